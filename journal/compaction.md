@@ -16,7 +16,7 @@ of the promised 2.5x, and 2.33x with four servers down, so little can be left ly
 The live values of sparse packs are written again through the ordinary path, with a record of *moves*.
 A move takes effect only if its value still lies where it was read from. So a crash, an overwrite, or
 two servers at one pack only waste work, and no lock or recovery step exists. The servers that are up
-divide the packs by serial number. `core/src/compaction.rs` chooses, and `node/src/maintenance/compactor` copies.
+divide the packs by serial number. `core/src/maintenance/compaction.rs` chooses, and `node/src/maintenance/compactor` copies.
 
 - **How much is left.** Dead bytes may be 15% of the live ones; 12.8%, 7.2% and 2% with two, three and
   four servers down; 2% when a disk is nearly full; and 0.5% while the set refuses writes. The emptiest packs go first.

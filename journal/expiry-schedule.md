@@ -1,7 +1,7 @@
 # Expiry's schedule in the index
 
 **What holds now.** For each run of about 1,024 keys under a lifecycle rule, the index has the time at which to read that run again
-(`core/src/expiry`). The record that deletes what a reading found also moves those times. The leader keeps one position for each rule in memory.
+(`core/src/maintenance/expiry.rs`). The record that deletes what a reading found also moves those times. The leader keeps one position for each rule in memory.
 
 ## The problem
 

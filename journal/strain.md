@@ -42,7 +42,7 @@ Slack hides a slow *holder*. Nothing hid a slow *gateway*.
 
 The third. Pings carry timestamps, so each server knows its median round trip, which one slow peer does
 not move and a slow self does. If that, or its disk's delay, is over 40 ms and three times the set's
-median, it declares itself *strained* (`core/src/strain.rs`). It then gets no shares, is not read from,
+median, it declares itself *strained* (`core/src/policy/slowness.rs`). It then gets no shares, is not read from,
 hands its packs to a peer, puts off its repairs, and gives up the lead. At most a quarter of F may be
 strained at once, and durability does not change: to the cover rule it is just a server that is away.
 

@@ -1,7 +1,7 @@
 # Finding a pack's values without reading the index
 
 **What holds now.** A pack ends with a table of contents: the name and offset of each value. Compaction, draining and merging read that table and look
-up each name, so a round's cost follows its packs and not the number of keys. The code is in `core/src/contents.rs` and
+up each name, so a round's cost follows its packs and not the number of keys. The code is in `core/src/model/contents.rs` and
 `node/src/maintenance/compactor/find.rs`.
 
 The table is only a hint. The index alone says which values are live, and a move takes effect only if its value still lies in the old

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use shardwright_core::seal::checksum;
+use shardwright_core::model::seal::checksum;
 
 use crate::harness::{BUCKET, Cluster, KIB, Value, Values, fails, files};
 

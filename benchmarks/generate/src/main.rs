@@ -22,11 +22,11 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use serde::Deserialize;
 use shardwright_api::Phase;
-use shardwright_core::head::Head;
-use shardwright_core::ids::{Owner, ServerId, SetId};
-use shardwright_core::index::{Change, Index};
-use shardwright_core::rows;
-use shardwright_core::set::Set;
+use shardwright_core::model::ids::{Owner, ServerId, SetId};
+use shardwright_core::model::index::{Change, Index};
+use shardwright_core::model::meta::Head;
+use shardwright_core::model::rows;
+use shardwright_core::model::set::Set;
 use shardwright_erasure::{Code, Level, Shape};
 use shardwright_store::{IndexSizes, LsmIndex, OsDisk, ShareOptions, ShareStore};
 
@@ -114,7 +114,7 @@ fn main() -> Result<()> {
         let keys = packs.keys(head.position).count() as u64;
         changes.extend(usage_row(packs::BUCKET, keys, packs::PACK_BYTES));
     }
-    changes.push((rows::HEAD.to_vec(), Some(rows::encode_head(&head))));
+    changes.push((rows::HEAD.to_vec(), Some(head.encode())));
     for index in &voters {
         let mut levels = segments.levels(&IndexSizes::default());
         match levels.first_mut() {
@@ -192,7 +192,7 @@ fn store_packs(dir: &Path, packs: &Packs) -> Result<()> {
 fn latest_checkpoint(voters: &[LsmIndex], shape: Shape) -> Result<(Head, Vec<Change>)> {
     let (mut latest, mut view) = (Head::genesis(shape), voters[0].view());
     for other in voters.iter().map(Index::view) {
-        let head = other.get(rows::HEAD)?.map(|row| rows::decode_head(&row)).transpose()?;
+        let head = other.get(rows::HEAD)?.map(|row| Head::decode(&row)).transpose()?;
         if let Some(head) = head.filter(|head| head.applied > latest.applied) {
             (latest, view) = (head, other);
         }

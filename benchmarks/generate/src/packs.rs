@@ -8,11 +8,10 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use shardwright_api::{Attributes, Etag, Info, Key, Position};
-use shardwright_core::contents::Unlisted;
-use shardwright_core::ids::{BatchId, Owner, PackId, SessionId, SetId};
-use shardwright_core::index::{Change, Row};
-use shardwright_core::rows::{self, Pack, Value};
-use shardwright_core::seal::{Sealed, checksum, seal_layers};
+use shardwright_core::model::ids::{BatchId, Owner, PackId, SessionId, SetId};
+use shardwright_core::model::index::{Change, Row};
+use shardwright_core::model::rows::{self, Pack, Unlisted, Value};
+use shardwright_core::model::seal::{Sealed, checksum, seal_layers};
 use shardwright_erasure::{Code, Level};
 use shardwright_store::{Delivery, ImportedLevel, ShareStore, Stretch};
 

@@ -7,9 +7,9 @@
 use std::ops::Range;
 
 use shardwright_api::{Attributes, Etag, Info, Key, Position};
-use shardwright_core::ids::{BatchId, PackId, SessionId, SetId};
-use shardwright_core::index::Row;
-use shardwright_core::rows::{self, Extent, MAX_PACK_BYTES, Value};
+use shardwright_core::model::ids::{BatchId, PackId, SessionId, SetId};
+use shardwright_core::model::index::Row;
+use shardwright_core::model::rows::{self, Extent, MAX_PACK_BYTES, Value};
 use shardwright_erasure::Shape;
 use shardwright_store::{ImportedLevel, IndexSizes, Stretch};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};

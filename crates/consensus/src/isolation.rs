@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_core::ids::{ServerId, SetId};
+use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_env::Moment;
 use shardwright_runtime::context::Context;
 

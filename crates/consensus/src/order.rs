@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use shardwright_api::{BucketConfig, Result};
-use shardwright_core::catalog::Catalog;
-use shardwright_core::effect::Effect;
-use shardwright_core::ids::{ServerId, SetId};
-use shardwright_core::question::Question;
-use shardwright_core::record::Record;
-use shardwright_core::room::Room;
-use shardwright_core::set::{Excerpt, Size};
-use shardwright_core::strain;
+use shardwright_core::model::catalog::Catalog;
+use shardwright_core::model::effect::Effect;
+use shardwright_core::model::ids::{ServerId, SetId};
+use shardwright_core::model::record::Record;
+use shardwright_core::model::set::{Excerpt, Size};
+use shardwright_core::policy::room::Room;
+use shardwright_core::policy::slowness;
+use shardwright_core::state::query::Question;
 use shardwright_runtime::context::Context;
 
 use crate::subscriber::Subscriber;
@@ -109,7 +109,7 @@ impl Order {
     /// is strained, and in a large set for the leader: every request waits for its messages, and
     /// those would queue behind the bytes.
     pub fn is_spared(&self, context: &Context, server: ServerId, bytes: usize) -> bool {
-        let is_large_set = strain::most_strained(context.identity.shape) > 0;
+        let is_large_set = slowness::most_strained(context.identity.shape) > 0;
         is_large_set && bytes >= BULK_BYTES && self.leader() == Some(server)
             || !context.peers.is_handy(server)
     }

@@ -1,8 +1,9 @@
 //! How the holder is told of changes to its set's pack table.
 
-use shardwright_core::ids::PackId;
-use shardwright_core::ledger::{Contradiction, Page};
-use shardwright_core::set::Excerpt;
+use shardwright_core::model::ids::PackId;
+use shardwright_core::model::rows::Page;
+use shardwright_core::model::set::Excerpt;
+use shardwright_core::prune::planner::Contradiction;
 use shardwright_runtime::rpc::message::Changes;
 
 /// Whoever follows the set's pack table. While that is being loaded, it lags the state that others read.

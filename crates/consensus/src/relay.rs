@@ -11,12 +11,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use shardwright_api::Phase;
 use shardwright_core::flaws::Flaw;
-use shardwright_core::ids::{PackId, ServerId, SetId};
-use shardwright_core::index;
-use shardwright_core::query::State;
-use shardwright_core::question::{AnyQuestion, Reach};
-use shardwright_core::recovery::lineage::{Lineage, Relation};
-use shardwright_core::room::Room;
+use shardwright_core::model::ids::{PackId, ServerId, SetId};
+use shardwright_core::model::index;
+use shardwright_core::model::lineage::{Lineage, Relation};
+use shardwright_core::policy::room::Room;
+use shardwright_core::state::query::{AnyQuestion, Reach};
+use shardwright_core::state::read::State;
 use shardwright_runtime::budget::Budget;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{

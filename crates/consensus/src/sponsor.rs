@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use shardwright_api::Phase;
-use shardwright_core::effect::Effect;
 use shardwright_core::flaws::Flaw;
-use shardwright_core::record::{Record, Rejoin};
+use shardwright_core::model::effect::Effect;
+use shardwright_core::model::record::{Record, Rejoin};
 use shardwright_core::recovery::Stage;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::Reply;

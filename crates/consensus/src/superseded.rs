@@ -1,7 +1,7 @@
 //! Telling that a later incarnation, or another machine, has taken this server's place.
 
-use shardwright_core::ids::{Incarnation, ServerId};
-use shardwright_core::set::Excerpt;
+use shardwright_core::model::ids::{Incarnation, ServerId};
+use shardwright_core::model::set::Excerpt;
 use shardwright_runtime::stop::Stop;
 
 /// Whether the seat has passed to a later incarnation. It fails if another machine has the seat.
@@ -21,8 +21,8 @@ pub fn is_superseded(
 mod tests {
     use std::sync::Arc;
 
-    use shardwright_core::catalog::Address;
-    use shardwright_core::head::Head;
+    use shardwright_core::model::catalog::Address;
+    use shardwright_core::model::meta::Head;
     use shardwright_erasure::Shape;
 
     use super::*;

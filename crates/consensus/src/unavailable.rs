@@ -2,8 +2,8 @@
 
 use itertools::Itertools;
 use shardwright_api::{Error, RoomFor};
-use shardwright_core::ids::ServerId;
-use shardwright_core::room::Room;
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::policy::room::Room;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::divergence;
 use shardwright_runtime::set_report;

@@ -4,12 +4,6 @@
 //! compiler removes. No crate turns the feature on unless it is asked to, and the `shardwright`
 //! command does not compile with it.
 
-use shardwright_erasure::Level;
-
-use crate::contents::Entry;
-use crate::ids::Serial;
-use crate::set::Excerpt;
-
 /// Whether flaws can be planted in this build.
 pub const ARE_BUILT_IN: bool = cfg!(feature = "flaws");
 
@@ -117,19 +111,11 @@ pub fn spoil_tables(is_on: bool) {
     SPOILS_TABLES.set(is_on);
 }
 
-/// Leaves out a table's entries, repeats one, or gives them each other's names.
-pub(crate) fn spoil_table(entries: &mut Vec<Entry>) {
+pub(crate) fn spoils_tables() -> bool {
     #[cfg(feature = "flaws")]
-    let is_on = SPOILS_TABLES.get();
+    return SPOILS_TABLES.get();
     #[cfg(not(feature = "flaws"))]
-    let is_on = false;
-    if is_on && let [first, .., last] = &mut entries[..] {
-        match last.1 % 3 {
-            0 => entries.clear(),
-            1 => *last = first.clone(),
-            _ => std::mem::swap(&mut first.0, &mut last.0),
-        }
-    }
+    false
 }
 
 impl Flaw {
@@ -177,14 +163,4 @@ impl Flaw {
         #[cfg(not(feature = "flaws"))]
         false
     }
-}
-
-/// Whether a planted flaw lets a recovering server off a pack of which it holds too little.
-pub(crate) fn excuses(excerpt: &Excerpt, serial: Serial, held: Option<Level>) -> bool {
-    let seems_covered = || {
-        let vouched = excerpt.set.members.iter().map(|one| one.marks.at(excerpt.shape, serial));
-        excerpt.shape.cover(&vouched.collect::<Vec<_>>()).is_some()
-    };
-    Flaw::RejoinWithOneFragment.is_planted() && held.is_some()
-        || Flaw::RejoinOnOthersWord.is_planted() && seems_covered()
 }

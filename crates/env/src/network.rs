@@ -2,7 +2,7 @@
 //! arrives is whole, and comes from the server that it is said to come from.
 
 use bytes::Bytes;
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 
 /// The largest frame that a server sends or accepts.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 use shardwright_env::{Inbox, Lane, Network};
 use shardwright_net::{Authority, Error, Limits, Mesh, Options};
 

@@ -9,7 +9,7 @@ use rcgen::{
 };
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 
 use crate::Error;
 

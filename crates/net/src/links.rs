@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicUsize;
 
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 use shardwright_env::Lane;
 
 use crate::link::Link;

@@ -15,7 +15,7 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{
     AlertDescription, CertificateError, DigitallySignedStruct, DistinguishedName, SignatureScheme,
 };
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 use tokio::sync::SetOnce;
 
 use crate::authority::certified;

@@ -5,7 +5,7 @@ use std::alloc::System;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 use shardwright_env::{Lane, Network};
 use shardwright_net::{Limits, Options};
 use stats_alloc::{INSTRUMENTED_SYSTEM, StatsAlloc};

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prometheus::proto::MetricFamily;
-use shardwright_core::head::Head;
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::meta::Head;
 use shardwright_env::{Inbox, Lane};
 use shardwright_runtime::context::Context;
 use shardwright_runtime::identity::Identity;

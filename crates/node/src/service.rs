@@ -12,8 +12,8 @@ use shardwright_api::{
     Span, Status, TokenRecord, TokenSerial, Upload, UploadListing, UploadsRequest, WriteClass,
 };
 use shardwright_consensus::unavailable;
-use shardwright_core::question::TokensAfter;
-use shardwright_core::record::Action;
+use shardwright_core::model::record::Action;
+use shardwright_core::state::query::TokensAfter;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::errors;
 use shardwright_runtime::set_report;

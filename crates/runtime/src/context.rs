@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shardwright_api::Meter;
-use shardwright_core::recovery::lineage::Lineage;
+use shardwright_core::model::lineage::Lineage;
 use shardwright_env::{CpuPressure, Disk, Env, Network};
 use shardwright_erasure::Code;
 

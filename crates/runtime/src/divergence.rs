@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_core::flaws::Flaw;
-use shardwright_core::ids::ServerId;
-use shardwright_core::recovery::lineage::{Lineage, Relation};
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::lineage::{Lineage, Relation};
 
 use crate::context::Context;
 use crate::notes;

@@ -1,7 +1,7 @@
 //! Which server of which cluster this is.
 
 use serde::{Deserialize, Serialize};
-use shardwright_core::ids::{Owner, ServerId, SetId};
+use shardwright_core::model::ids::{Owner, ServerId, SetId};
 use shardwright_erasure::Shape;
 
 /// Which server of which cluster this is.

@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use shardwright_core::room::Purpose;
+use shardwright_core::policy::room::Purpose;
 use shardwright_env::Lane;
 
 use crate::context::Context;

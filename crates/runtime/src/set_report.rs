@@ -1,7 +1,7 @@
 //! The state of this server's set, from its peers' latest pings.
 
 use shardwright_api::{NodeState, NodeStatus, Tally};
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 use shardwright_core::recovery::Stage;
 
 use crate::context::Context;

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardwright_core::contents::MAX_TABLE_BYTES;
-use shardwright_core::ids::SetId;
-use shardwright_core::record::{Caps, Record};
-use shardwright_core::rows::MAX_PACK_BYTES;
+use shardwright_core::model::contents::MAX_TABLE_BYTES;
+use shardwright_core::model::ids::SetId;
+use shardwright_core::model::record::Record;
+use shardwright_core::model::retained::Caps;
+use shardwright_core::model::rows::MAX_PACK_BYTES;
 use shardwright_store::ShareOptions;
 
 const MIB: u64 = 1 << 20;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardwright_core::ids::Incarnation;
+use shardwright_core::model::ids::Incarnation;
 
 use crate::watch::Watch;
 

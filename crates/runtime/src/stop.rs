@@ -1,7 +1,7 @@
 //! Why a server stops, and which reason follows from each error of its storage.
 
-use shardwright_core::index::IndexError;
-use shardwright_core::ledger::Contradiction;
+use shardwright_core::model::index::IndexError;
+use shardwright_core::prune::planner::Contradiction;
 use shardwright_store::StoreError;
 
 /// Why a server's process must end.

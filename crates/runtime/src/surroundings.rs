@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use shardwright_core::ids::{Generation, Owner};
-use shardwright_core::index::{self, Index};
+use shardwright_core::model::ids::{Generation, Owner};
+use shardwright_core::model::index::{self, Index};
 use shardwright_env::{Disk, Env, Network};
 use shardwright_store::{IndexSizes, LsmIndex};
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use shardwright_api::{NodeState, NodeStatus, Service};
-use shardwright_core::ids::{Generation, Owner, ServerId};
+use shardwright_core::model::ids::{Generation, Owner, ServerId};
 use shardwright_env::{Env, MemoryDisk};
 use shardwright_erasure::Shape;
 use shardwright_node::{Identity, IndexDir, LsmDir, Node, Settings, Stop, Surroundings};

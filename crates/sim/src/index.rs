@@ -10,11 +10,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shardwright_core::ids::ServerId;
-use shardwright_core::index::{
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::index::{
     Arriving, Change, Exported, Index, Listed, Result, Row, Staged, View,
 };
-use shardwright_core::rows;
+use shardwright_core::model::rows;
 use shardwright_node::{IndexDir, LsmDir};
 use shardwright_store::IndexSizes;
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shardwright_core::ids::ServerId;
-use shardwright_core::seal::checksum;
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::seal::checksum;
 use shardwright_env::{Frame, Inbox, Lane, MAX_FRAME_BYTES, Network};
 use shardwright_erasure::Shape;
 

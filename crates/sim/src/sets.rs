@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use shardwright_api::Phase;
-use shardwright_core::head::Head;
-use shardwright_core::ids::SetId;
+use shardwright_core::model::ids::SetId;
+use shardwright_core::model::meta::Head;
 
 use crate::cluster::Cluster;
 

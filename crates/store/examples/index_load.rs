@@ -14,8 +14,8 @@ use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
-use shardwright_core::ids::{Owner, ServerId};
-use shardwright_core::index::Index;
+use shardwright_core::model::ids::{Owner, ServerId};
+use shardwright_core::model::index::Index;
 use shardwright_store::{IndexSizes, IndexStats, LsmIndex, OsDisk};
 
 const OWNER: Owner = Owner { cluster: 1, server: ServerId(0) };

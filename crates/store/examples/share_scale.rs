@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::Instant;
 use std::{env, fs};
 
-use shardwright_core::ids::{BatchId, Owner, PackId, ServerId, SessionId};
-use shardwright_core::seal::{Label, Sealed};
+use shardwright_core::model::ids::{BatchId, Owner, PackId, ServerId, SessionId};
+use shardwright_core::model::seal::{Label, Sealed};
 use shardwright_store::{Delivery, OsDisk, ShareOptions, ShareStore};
 
 #[path = "../tests/shares/counting.rs"]

@@ -10,8 +10,8 @@ use std::{env, fs, thread};
 
 use bytes::Bytes;
 use rand::seq::IndexedRandom;
-use shardwright_core::ids::{BatchId, Owner, PackId, ServerId, SessionId};
-use shardwright_core::seal::{Label, Sealed};
+use shardwright_core::model::ids::{BatchId, Owner, PackId, ServerId, SessionId};
+use shardwright_core::model::seal::{Label, Sealed};
 use shardwright_erasure::Level;
 use shardwright_store::{Delivery, OsDisk, ShareOptions, ShareStore};
 

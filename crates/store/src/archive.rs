@@ -12,7 +12,7 @@ use std::io::ErrorKind;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shardwright_core::ids::Owner;
+use shardwright_core::model::ids::Owner;
 use shardwright_env::Disk;
 
 use crate::frame::{self, HEADER_BYTES, Place};

@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 
-use shardwright_core::ids::Owner;
+use shardwright_core::model::ids::Owner;
 
 /// The outcome of work on a disk.
 pub type Result<T, E = StoreError> = std::result::Result<T, E>;

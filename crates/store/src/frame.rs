@@ -12,8 +12,8 @@
 //! size: that is how a newer format is told from rot.
 
 use crc_fast::{CrcAlgorithm, Digest};
-use shardwright_core::ids::Owner;
-use shardwright_core::seal::checksum;
+use shardwright_core::model::ids::Owner;
+use shardwright_core::model::seal::checksum;
 use shardwright_env::File;
 
 use crate::{Result, StoreError};
@@ -163,7 +163,7 @@ pub fn find(bytes: &[u8], place: Place) -> Option<usize> {
 
 #[cfg(test)]
 mod tests {
-    use shardwright_core::ids::ServerId;
+    use shardwright_core::model::ids::ServerId;
 
     use super::*;
     use crate::TEST_OWNER as OWNER;

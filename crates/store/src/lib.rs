@@ -22,5 +22,7 @@ pub use raft_log::{Ballot, Base, DeadSegments, Entry, LogWrite, RaftLog, Recover
 pub use shares::{Delivery, Rechecked, ScrubPace, ShareOptions, ShareStore, Usage, WouldBlock};
 
 #[cfg(test)]
-const TEST_OWNER: shardwright_core::ids::Owner =
-    shardwright_core::ids::Owner { cluster: 1, server: shardwright_core::ids::ServerId(7) };
+const TEST_OWNER: shardwright_core::model::ids::Owner = shardwright_core::model::ids::Owner {
+    cluster: 1,
+    server: shardwright_core::model::ids::ServerId(7),
+};

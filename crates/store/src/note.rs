@@ -8,8 +8,8 @@ use std::io::ErrorKind;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use shardwright_core::ids::Owner;
-use shardwright_core::seal::checksum;
+use shardwright_core::model::ids::Owner;
+use shardwright_core::model::seal::checksum;
 use shardwright_env::Disk;
 
 use crate::frame::{self, Place};

@@ -6,9 +6,8 @@ use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_core::ids::Incarnation;
-use shardwright_core::ids::{Owner, ServerId};
-use shardwright_core::index::{Change, Index};
+use shardwright_core::model::ids::{Incarnation, Owner, ServerId};
+use shardwright_core::model::index::{Change, Index};
 use shardwright_env::Disk;
 use shardwright_store::{Base, Entry, IndexSizes, LogWrite, LsmIndex, OsDisk, RaftLog};
 

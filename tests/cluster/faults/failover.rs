@@ -11,7 +11,7 @@ use anyhow::ensure;
 use futures::future::select_all;
 use shardwright_api::Command;
 use shardwright_client::{Condition, Position};
-use shardwright_core::record::Action;
+use shardwright_core::model::record::Action;
 use tokio::task::JoinSet;
 
 use super::{FAULTS, SERVERS, allow_open_files, conclude, is_long, raft_log, wait_ms};

@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::Arc;
 
 use anyhow::Result;
-use shardwright_core::record::{Batch, Record};
+use shardwright_core::model::record::{Batch, Record};
 use shardwright_store::{OsDisk, RaftLog};
 
 use crate::harness::{Cluster, RAFT_LOG, files};

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use anyhow::ensure;
-use shardwright_core::seal::{BLOCK_BYTES, Sealed, checksum};
+use shardwright_core::model::seal::{BLOCK_BYTES, Sealed, checksum};
 use tokio::time::Instant;
 
 use crate::harness::monitoring::total;

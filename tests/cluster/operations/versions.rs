@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::ensure;
-use shardwright_core::seal::checksum;
+use shardwright_core::model::seal::checksum;
 use shardwright_store::frame::HEADER_BYTES;
 use shardwright_store::{OsDisk, note};
 use tokio::net::TcpStream;

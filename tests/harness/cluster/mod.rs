@@ -9,7 +9,7 @@ use std::process::Command;
 
 use rand::seq::SliceRandom;
 use shardwright_client::{Client, ClusterFile, Config, Retries, SingleClient};
-use shardwright_core::ids::{Owner, ServerId};
+use shardwright_core::model::ids::{Owner, ServerId};
 
 use super::{BUCKET, PATIENCE, Process, Site, UNCACHED, files, shardwright, succeeds};
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
-use shardwright_core::ids::{Generation, ServerId, SetId};
+use shardwright_core::model::ids::{Generation, ServerId, SetId};
 use shardwright_erasure::Shape;
 use shardwright_net::Credentials;
 use shardwright_node::{Identity, Settings};

@@ -10,7 +10,7 @@ use std::{env, io};
 
 use anyhow::{Context, Result, bail};
 use shardwright_api::Service;
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 use shardwright_env::{Env, TokioRuntime};
 use shardwright_net::Mesh;
 use shardwright_node::{Node, Stop, Surroundings};

@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_core::ids::{Incarnation, PackId, SetId};
-use shardwright_core::ledger::{Contradiction, Page};
-use shardwright_core::set::{Excerpt, Size};
+use shardwright_core::model::ids::{Incarnation, PackId, SetId};
+use shardwright_core::model::rows::Page;
+use shardwright_core::model::set::{Excerpt, Size};
+use shardwright_core::prune::planner::Contradiction;
 use shardwright_env::Lane;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{

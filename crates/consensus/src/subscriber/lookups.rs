@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shardwright_core::question::AnyQuestion;
+use shardwright_core::state::query::AnyQuestion;
 use shardwright_env::Lane;
 use shardwright_runtime::rpc::message::{RelayReply, RelayRequest};
 use tokio::sync::{Notify, oneshot};

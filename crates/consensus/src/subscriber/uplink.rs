@@ -11,9 +11,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use shardwright_core::ids::{ServerId, SetId};
-use shardwright_core::record::Record;
-use shardwright_core::room::Room;
+use shardwright_core::model::ids::{ServerId, SetId};
+use shardwright_core::model::record::Record;
+use shardwright_core::policy::room::Room;
 use shardwright_env::{Lane, Moment};
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{

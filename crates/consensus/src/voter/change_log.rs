@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use shardwright_core::flaws::Flaw;
-use shardwright_core::ids::{BatchId, PackId, SetId};
-use shardwright_core::rows::Pack;
+use shardwright_core::model::ids::{BatchId, PackId, SetId};
+use shardwright_core::model::rows::Pack;
 use shardwright_runtime::rpc::message::Changes;
 
 /// The limit is as many batches as this many ranges have.
@@ -147,7 +147,7 @@ impl ChangeLog {
 
 #[cfg(test)]
 mod tests {
-    use shardwright_core::ids::SessionId;
+    use shardwright_core::model::ids::SessionId;
 
     use super::*;
 

@@ -25,10 +25,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use shardwright_api::RoomFor;
-use shardwright_core::index::Index;
-use shardwright_core::query::State;
-use shardwright_core::record::Caps;
-use shardwright_core::room::Room;
+use shardwright_core::model::index::Index;
+use shardwright_core::model::retained::Caps;
+use shardwright_core::policy::room::Room;
+use shardwright_core::state::read::State;
 use shardwright_env::Space;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{IndexRoom, Report};

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use raft::eraftpb::Message;
-use shardwright_core::ids::ServerId;
-use shardwright_core::index::Staged;
-use shardwright_core::membership::RaftId;
-use shardwright_core::recovery::lineage::Lineage;
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::index::Staged;
+use shardwright_core::model::lineage::Lineage;
+use shardwright_core::model::membership::RaftId;
 use shardwright_core::recovery::restart;
 use shardwright_runtime::rpc::message::Commit;
 use shardwright_runtime::rpc::peers::Responder;

@@ -13,8 +13,8 @@ use raft::{
     Config, GetEntriesContext, INVALID_ID, Progress, ProgressState, RawNode, Ready, SnapshotStatus,
     StateRole,
 };
-use shardwright_core::ids::ServerId;
-use shardwright_core::membership::{Membership, RaftId, Step, server_of};
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::membership::{Membership, RaftId, Step, server_of};
 use shardwright_core::recovery::tail::LogEnd;
 
 use super::log::Log;

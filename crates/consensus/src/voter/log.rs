@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use raft::eraftpb::{self, HardState};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
-use shardwright_core::membership::Membership;
+use shardwright_core::model::membership::Membership;
 use shardwright_env::Moment;
 use shardwright_store::archive::ArchiveFile;
 use shardwright_store::{Ballot, Base, Entry, Recovered};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardwright_core::query::State;
+use shardwright_core::state::read::State;
 use shardwright_env::Lane;
 use shardwright_runtime::rpc::message::{Reply, Request};
 use tokio::sync::{Notify, oneshot};

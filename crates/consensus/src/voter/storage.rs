@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use shardwright_core::ids::Incarnation;
-use shardwright_core::index::Index;
-use shardwright_core::machine::Machine;
-use shardwright_core::query::State;
+use shardwright_core::model::ids::Incarnation;
+use shardwright_core::model::index::Index;
+use shardwright_core::state::machine::Machine;
+use shardwright_core::state::read::State;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::stop::Stop;
 use shardwright_store::archive::{self, ArchiveFile};

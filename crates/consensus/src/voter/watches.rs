@@ -15,7 +15,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shardwright_api::Op;
 use shardwright_core::flaws::Flaw;
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 use shardwright_env::Moment;
 use shardwright_runtime::rpc::message::{
     KeyHash, MAX_WATCHED_KEYS, Notice, POLL_HOLD, Reply, WatchAction, WatchReply, WatchRequest,

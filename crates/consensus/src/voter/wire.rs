@@ -4,10 +4,10 @@
 use bytes::Bytes;
 use protobuf::ProtobufEnum;
 use raft::eraftpb::{self, ConfState, EntryType, Message, MessageType};
-use shardwright_core::ids::{COUNTER_LIMIT, ServerId};
-use shardwright_core::membership::{Membership, RaftId, server_of};
+use shardwright_core::model::ids::{COUNTER_LIMIT, ServerId};
+use shardwright_core::model::lineage::Lineage;
+use shardwright_core::model::membership::{Membership, RaftId, server_of};
 use shardwright_core::recovery::Run;
-use shardwright_core::recovery::lineage::Lineage;
 use shardwright_env::MAX_FRAME_BYTES;
 use shardwright_runtime::rpc::message::RaftMessage;
 use shardwright_store::{Base, Entry};

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::Run;
 use super::tail::LogEnd;
 use crate::flaws::Flaw;
-use crate::membership::{Membership, RaftId};
+use crate::model::membership::{Membership, RaftId};
 
 /// A candidate's question to one voter, which sends it back unchanged if its vote stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

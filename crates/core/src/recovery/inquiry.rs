@@ -32,7 +32,7 @@ use shardwright_erasure::Shape;
 
 use super::Run;
 use super::tail::LogEnd;
-use crate::ids::{ServerId, SetId};
+use crate::model::ids::{ServerId, SetId};
 
 /// One voter's inquiry on behalf of one run of a restarted voter, which may be itself.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -17,10 +17,13 @@
 //!
 //! `tests/transcripts` has annotated runs of these, and `tests/model` checks them exhaustively.
 
+pub mod disaster;
 pub mod election;
 pub mod inquiry;
-pub mod lineage;
+pub mod loss;
 pub mod restart;
+pub mod retention;
+pub mod snapshot;
 pub mod startup;
 pub mod tail;
 

@@ -37,7 +37,7 @@ use super::inquiry::Inquiry;
 use super::tail::{LogEnd, Tail};
 use super::{Run, Stage};
 use crate::flaws::Flaw;
-use crate::ids::{COUNTER_LIMIT, ServerId, SetId};
+use crate::model::ids::{COUNTER_LIMIT, ServerId, SetId};
 
 /// A tail may be megabytes, so one peer is asked for its own no more often than this.
 const FETCH_INTERVAL: Duration = Duration::from_secs(1);

@@ -20,10 +20,10 @@ use std::time::Duration;
 
 use shardwright_erasure::Shape;
 
-use crate::effect::Effect;
 use crate::flaws::Flaw;
-use crate::ids::{Incarnation, ServerId};
-use crate::record::Rejoin;
+use crate::model::effect::Effect;
+use crate::model::ids::{Incarnation, ServerId};
+use crate::model::record::Rejoin;
 
 /// How often a directory that cannot be used is loaded again.
 const RELOAD_INTERVAL: Duration = Duration::from_millis(500);

@@ -13,7 +13,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::COUNTER_LIMIT;
+use crate::model::ids::COUNTER_LIMIT;
 
 /// The term and the index of a log's last entry. The greater of two belongs to the more complete log.
 #[derive(

@@ -1,9 +1,9 @@
 //! What a server keeps on its disk, and the seats that follow from its committed entries.
 
 use serde::{Deserialize, Serialize};
-use shardwright_core::ids::{Incarnation, ServerId};
-use shardwright_core::membership::{Membership, RaftId, raft_id, server_of};
-use shardwright_core::record::Rejoin;
+use shardwright_core::model::ids::{Incarnation, ServerId};
+use shardwright_core::model::membership::{Membership, RaftId, raft_id, server_of};
+use shardwright_core::model::record::Rejoin;
 use shardwright_core::recovery::tail::{self, LogEnd, Tail};
 
 /// What an entry says. Writes need no values, since a term and an index tell them apart.

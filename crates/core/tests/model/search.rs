@@ -22,7 +22,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use itertools::Itertools;
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 use shardwright_core::recovery::restart::{self, RaftState};
 use shardwright_core::recovery::{Stage, startup};
 

@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shardwright_core::ids::{Incarnation, ServerId};
-use shardwright_core::membership::{self, Membership, RaftId, raft_id, server_of};
+use shardwright_core::model::ids::{Incarnation, ServerId};
+use shardwright_core::model::membership::{self, Membership, RaftId, raft_id, server_of};
 use shardwright_core::recovery::election::Tally;
 use shardwright_core::recovery::restart::{self, Action, RaftState, Recovery};
 use shardwright_core::recovery::tail::LogEnd;

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_core::effect::Effect;
-use shardwright_core::ids::{Incarnation, ServerId};
-use shardwright_core::membership::raft_id;
-use shardwright_core::record::Rejoin;
+use shardwright_core::model::effect::Effect;
+use shardwright_core::model::ids::{Incarnation, ServerId};
+use shardwright_core::model::membership::raft_id;
+use shardwright_core::model::record::Rejoin;
 use shardwright_core::recovery::Run;
 use shardwright_core::recovery::restart::{self, Findings};
 use shardwright_core::recovery::startup::{self, Event, Startup, should_retire};

@@ -1,8 +1,9 @@
 //! No record is slow to apply, and what is sent whole stays small, whatever clients have done.
 
 use shardwright_api::{Command, Refusal};
-use shardwright_core::machine::Payload;
-use shardwright_core::record::{Caps, Record};
+use shardwright_core::model::record::Record;
+use shardwright_core::model::retained::Caps;
+use shardwright_core::state::machine::Payload;
 
 use crate::lifecycle::{MINUTE_MS, rule};
 use crate::story::{SCANNED_BYTES, Story, VALUE_BYTES, append, delete, put};
@@ -90,7 +91,7 @@ fn a_bucket_is_known_to_be_empty_without_a_scan_however_its_objects_came_and_wen
         let results = story.write([begin("k"), part(upload, 1), complete(upload, &[1])]);
         assert!(results.iter().all(Result::is_ok), "{results:?}");
     }
-    story.apply(Record::Expire(search.step(&story.state, MINUTE_MS, 9, 1).unwrap().unwrap()));
+    story.apply(Record::Expire(search.step(story.state.view(), MINUTE_MS, 9, 1).unwrap().unwrap()));
     for name in ["a", "k", "j"] {
         assert!(story.holds(name));
         SCANNED_BYTES.set(0);

@@ -1,8 +1,8 @@
 //! A pack's live values are found from its table of contents, and a wrong table is noticed.
 
 use shardwright_api::{Command, Name};
-use shardwright_core::contents::{self, Entry};
-use shardwright_core::ids::PackId;
+use shardwright_core::model::contents::{self, Entry};
+use shardwright_core::model::ids::PackId;
 
 use crate::story::{Story, VALUE_BYTES, append, delete, key, put};
 use crate::uploads::{begin, part};

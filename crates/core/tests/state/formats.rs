@@ -4,12 +4,15 @@ use bytes::Bytes;
 use shardwright_api::{
     BucketConfig, BucketSetting, Command, CorsRule, LifecycleRule, Lifetime, Policy, PrefixPattern,
 };
-use shardwright_core::expiry::Duty;
-use shardwright_core::ids::{BatchId, Incarnation, Owner, PackId, ServerId, SessionId, SetId};
-use shardwright_core::marks::Marks;
-use shardwright_core::record::{Caps, Expiry, Reading, Record, Rejoin, Unschedule};
-use shardwright_core::seal::{BLOCK_BYTES, Label, Sealed, checksum};
-use shardwright_core::session::Release;
+use shardwright_core::model::ids::{
+    BatchId, Incarnation, Owner, PackId, ServerId, SessionId, SetId,
+};
+use shardwright_core::model::record::{Expiry, Reading, Record, Rejoin, Unschedule};
+use shardwright_core::model::retained::Caps;
+use shardwright_core::model::schedule::Duty;
+use shardwright_core::model::seal::{BLOCK_BYTES, Label, Sealed, checksum};
+use shardwright_core::model::session::Release;
+use shardwright_core::model::watermarks::Marks;
 
 use crate::story::{Story, append, delete, put};
 use crate::uploads::{begin, complete, part};

@@ -6,8 +6,8 @@ use shardwright_api::{
     Author, BucketSetting, Change, Command, CorsRule, Credential, Grant, LifecycleRule, Lifetime,
     MAX_KEYS, Policy, Refusal, Right, Secret,
 };
-use shardwright_core::ids::SetId;
-use shardwright_core::record::{Action, Record};
+use shardwright_core::model::ids::SetId;
+use shardwright_core::model::record::{Action, Record};
 
 use crate::sets::{act, change};
 use crate::story::Story;

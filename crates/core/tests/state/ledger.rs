@@ -4,12 +4,12 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use shardwright_core::ids::{Incarnation, PackId, ServerId, SetId};
-use shardwright_core::ledger::{Ledger, Shelf};
-use shardwright_core::marks::Marks;
-use shardwright_core::record::{Batch, Record, Rejoin};
-use shardwright_core::rows::Pack;
-use shardwright_core::set::Excerpt;
+use shardwright_core::model::ids::{Incarnation, PackId, ServerId, SetId};
+use shardwright_core::model::record::{Batch, Record, Rejoin};
+use shardwright_core::model::rows::Pack;
+use shardwright_core::model::set::Excerpt;
+use shardwright_core::model::watermarks::Marks;
+use shardwright_core::prune::planner::{Ledger, Shelf};
 use shardwright_erasure::Level;
 
 use crate::story::{Story, delete, put};

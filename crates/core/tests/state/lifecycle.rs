@@ -4,8 +4,9 @@ use shardwright_api::{
     BucketSetting, Change, Command, LifecycleRule, Lifetime, LogRequest, Name, Op, Policy, Refusal,
     Step,
 };
-use shardwright_core::expiry::{Duty, Search};
-use shardwright_core::record::{Expiry, Mortal, Record};
+use shardwright_core::maintenance::expiry::Search;
+use shardwright_core::model::record::{Expiry, Record};
+use shardwright_core::model::schedule::{Duty, Mortal};
 
 use crate::sets::change;
 use crate::story::{Story, VALUE_BYTES, key, put};
@@ -37,7 +38,7 @@ impl Story {
 
     fn catch_up(&mut self, search: &mut Search, now_ms: u64) {
         while search.is_due(now_ms) {
-            if let Some(expiry) = search.step(&self.state, now_ms, RUN_KEYS, 1).unwrap() {
+            if let Some(expiry) = search.step(self.state.view(), now_ms, RUN_KEYS, 1).unwrap() {
                 assert!(expiry.keys.len() <= 2048);
                 self.apply(Record::Expire(expiry));
             }
@@ -58,7 +59,7 @@ fn overdue() -> (Story, Expiry) {
     let mut story = Story::new();
     let mut search = story.rule(rule("live/")).unwrap();
     story.write_at(0, [put("live/a"), put("kept")]);
-    let expiry = search.step(&story.state, MINUTE_MS, RUN_KEYS, 1).unwrap().unwrap();
+    let expiry = search.step(story.state.view(), MINUTE_MS, RUN_KEYS, 1).unwrap().unwrap();
     assert_eq!(expiry.keys, [("live/a".into(), 2)]);
     (story, expiry)
 }
@@ -80,7 +81,7 @@ fn large_objects_expire_a_few_to_a_record() {
     let mut search = story.rule(rule("")).unwrap();
     (0..20).for_each(|number| story.write_large(put(&format!("{number}")), 1000));
     while story.objects() > 0 {
-        let expiry = search.step(&story.state, 2 * MINUTE_MS, RUN_KEYS, 1).unwrap().unwrap();
+        let expiry = search.step(story.state.view(), 2 * MINUTE_MS, RUN_KEYS, 1).unwrap().unwrap();
         story.apply(Record::Expire(expiry));
         assert!(story.changes.len() <= 5000, "one record freed {} packs", story.changes.len());
     }
@@ -136,7 +137,7 @@ fn an_old_upload_is_aborted_and_takes_no_position() {
     let step = |step| Command::Multipart { key: key("k"), step: Box::new(step) };
     story.write_at(0, [step(Step::Begin { headers: Vec::new() }), put("k")]);
     story.write_at(1, [step(Step::Begin { headers: Vec::new() })]);
-    let expiry = search.step(&story.state, MINUTE_MS, RUN_KEYS, 1).unwrap().unwrap();
+    let expiry = search.step(story.state.view(), MINUTE_MS, RUN_KEYS, 1).unwrap().unwrap();
     assert_eq!((expiry.duty.mortal, expiry.keys.len()), (Mortal::Upload, 1));
     story.apply(Record::Expire(expiry));
     let aborts = story.write([1, 2].map(|upload| step(Step::Abort { upload })));

@@ -1,7 +1,8 @@
 //! Listings and the log.
 
 use shardwright_api::{Command, ListRequest, LogRequest, Name, Position, Refusal};
-use shardwright_core::record::{Caps, Record};
+use shardwright_core::model::record::Record;
+use shardwright_core::model::retained::Caps;
 
 use crate::story::{Story, VALUE_BYTES, append, delete, put};
 

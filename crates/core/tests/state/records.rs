@@ -1,11 +1,11 @@
 //! What records do, above all when they come twice or late.
 
 use shardwright_api::{Command, Condition, Etag, ExpectedFields, Name, Refusal};
-use shardwright_core::effect::Effect;
-use shardwright_core::ids::{BatchId, Incarnation, ServerId, SessionId, SetId};
-use shardwright_core::loss::Holding;
-use shardwright_core::record::{Action, Record, Rejoin};
-use shardwright_core::session::{Outcome, Release};
+use shardwright_core::model::effect::Effect;
+use shardwright_core::model::ids::{BatchId, Incarnation, ServerId, SessionId, SetId};
+use shardwright_core::model::record::{Action, Record, Rejoin};
+use shardwright_core::model::session::{Outcome, Release};
+use shardwright_core::model::set::Holding;
 
 use crate::story::{Story, VALUE_BYTES, append, delete, key, put, put_if};
 
@@ -32,7 +32,7 @@ fn conditions_are_decided_in_order_and_refusals_take_no_position() {
 }
 
 #[test]
-fn a_value_must_differ_from_every_tag_or_fit_every_part_of_a_likeness() {
+fn a_value_must_differ_from_every_tag_or_fit_every_part_of_a_expected() {
     let differs = |tags: [u8; 2]| Condition::Differs(tags.map(|tag| Etag::of([tag; 16])).into());
     let like = |tag, size: u32, modified_s| {
         let (tags, size) = (Some(vec![Etag::of([tag; 16])]), Some(size.into()));
@@ -198,7 +198,7 @@ fn an_idempotency_key_appends_one_value_once() {
 #[test]
 fn sessions_and_their_outcomes_do_not_pile_up() {
     let mut story = Story::new();
-    let head_bytes = |story: &Story| shardwright_core::rows::encode_head(&story.state.head).len();
+    let head_bytes = |story: &Story| story.state.head.encode().len();
     let before = head_bytes(&story);
     for nonce in 100..300 {
         story.apply(Record::OpenSession {

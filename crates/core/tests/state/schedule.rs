@@ -1,8 +1,9 @@
 //! Expiry's schedule in the index: what a new leader reads, and what becomes of the rows.
 
 use shardwright_api::BucketSetting;
-use shardwright_core::expiry::{Duty, Leftovers, Search};
-use shardwright_core::record::Record;
+use shardwright_core::maintenance::expiry::{Leftovers, Search};
+use shardwright_core::model::record::Record;
+use shardwright_core::model::schedule::Duty;
 
 use crate::lifecycle::{MINUTE_MS, rule};
 use crate::story::{Story, delete, put};
@@ -33,7 +34,7 @@ impl Story {
     }
 
     fn take_step(&mut self, search: &mut Search, now_ms: u64) -> Option<Record> {
-        let record = Record::Expire(search.step(&self.state, now_ms, RUN_KEYS, 1).unwrap()?);
+        let record = Record::Expire(search.step(self.state.view(), now_ms, RUN_KEYS, 1).unwrap()?);
         self.apply(record.clone());
         Some(record)
     }
@@ -87,10 +88,17 @@ fn a_clock_that_was_far_ahead_puts_nothing_off() {
 #[test]
 fn a_schedule_goes_with_its_rule_and_is_sound_if_that_returns_halfway() {
     let mut story = Story::scheduled(6000);
-    assert_eq!(Leftovers::default().step(&story.state, 1).unwrap(), None);
-    let late = story.new_search().step(&story.state, MINUTE_MS, RUN_KEYS, 1).unwrap().unwrap();
+    assert_eq!(
+        Leftovers::default().step(story.state.view(), &story.state.head.catalog, 1).unwrap(),
+        None
+    );
+    let late =
+        story.new_search().step(story.state.view(), MINUTE_MS, RUN_KEYS, 1).unwrap().unwrap();
     story.configure("b", BucketSetting::Lifecycle(Vec::new())).unwrap();
-    let first = Leftovers::default().step(&story.state, 1).unwrap().unwrap();
+    let first = Leftovers::default()
+        .step(story.state.view(), &story.state.head.catalog, 1)
+        .unwrap()
+        .unwrap();
     story.apply(Record::Unschedule(first.clone()));
     story.apply(Record::Expire(late));
     assert_eq!((story.runs(), story.objects()), (1500 - 1024, 6000));
@@ -101,7 +109,9 @@ fn a_schedule_goes_with_its_rule_and_is_sound_if_that_returns_halfway() {
 
     story.rule(rule("0"));
     let mut leftovers = Leftovers::default();
-    while let Some(record) = leftovers.step(&story.state, 1).unwrap() {
+    while let Some(record) =
+        leftovers.step(story.state.view(), &story.state.head.catalog, 1).unwrap()
+    {
         story.apply(Record::Unschedule(record));
     }
     assert_eq!(story.runs(), 0);

@@ -1,10 +1,10 @@
 //! Sets that come and go, and gateways that write to another set than their own.
 
 use shardwright_api::{Author, Change, Command, Phase, Refusal};
-use shardwright_core::effect::Effect;
-use shardwright_core::ids::{Incarnation, ServerId, SessionId, SetId};
-use shardwright_core::record::{Action, Record};
-use shardwright_core::session::Outcome;
+use shardwright_core::model::effect::Effect;
+use shardwright_core::model::ids::{Incarnation, ServerId, SessionId, SetId};
+use shardwright_core::model::record::{Action, Record};
+use shardwright_core::model::session::Outcome;
 
 use crate::story::{Story, delete, put};
 

@@ -6,15 +6,15 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use shardwright_api::{Attributes, Command, Condition, Etag, Key, Name, Position, Refusal, Step};
-use shardwright_core::effect::Effect;
-use shardwright_core::ids::{BatchId, PackId, ServerId, SessionId, SetId};
-use shardwright_core::index::{Change, Exported, Index, Result, Row, Staged, View};
-use shardwright_core::machine::{Machine, PackChanges, Payload};
-use shardwright_core::query::State;
-use shardwright_core::record::{Action, Batch, Cover, NewPack, Record, Slice, Write};
-use shardwright_core::rows::Extent;
-use shardwright_core::session::{Outcome, Release};
-use shardwright_core::set::Excerpt;
+use shardwright_core::model::effect::Effect;
+use shardwright_core::model::ids::{BatchId, PackId, ServerId, SessionId, SetId};
+use shardwright_core::model::index::{Change, Exported, Index, Result, Row, Staged, View};
+use shardwright_core::model::record::{Action, Batch, Cover, NewPack, Record, Slice, Write};
+use shardwright_core::model::rows::Extent;
+use shardwright_core::model::session::{Outcome, Release};
+use shardwright_core::model::set::Excerpt;
+use shardwright_core::state::machine::{Machine, PackChanges, Payload};
+use shardwright_core::state::read::State;
 use shardwright_erasure::{Level, Shape};
 
 pub const VALUE_BYTES: u32 = 100;

@@ -8,10 +8,10 @@ use shardwright_api::{
     Author, Change, Command, Grant, MAX_TOKENS, Refusal, RevokedTokens, Right, Secret, Terms,
     TokenRecord,
 };
-use shardwright_core::ids::{Generation, Incarnation, ServerId};
-use shardwright_core::record::Action;
-use shardwright_core::refounding::Plan;
-use shardwright_core::rows;
+use shardwright_core::model::ids::{Generation, Incarnation, ServerId};
+use shardwright_core::model::record::Action;
+use shardwright_core::model::rows;
+use shardwright_core::recovery::disaster::Plan;
 
 use crate::sets::change;
 use crate::story::Story;

@@ -4,7 +4,8 @@ use shardwright_api::{
     Attributes, Command, Condition, Etag, Layout, ListRequest, LogRequest, Name,
     ObjectPartsRequest, Op, PartsRequest, Position, Refusal, Step, UploadId, UploadsRequest,
 };
-use shardwright_core::record::{Action, Caps, Record};
+use shardwright_core::model::record::{Action, Record};
+use shardwright_core::model::retained::Caps;
 
 use crate::story::{Story, VALUE_BYTES, delete, key, put};
 

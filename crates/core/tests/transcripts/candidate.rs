@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::error::Error;
 
 use itertools::Itertools;
-use shardwright_core::head::Head;
-use shardwright_core::ids::{Incarnation, ServerId};
-use shardwright_core::membership::{RaftId, raft_id, server_of};
+use shardwright_core::model::ids::{Incarnation, ServerId};
+use shardwright_core::model::membership::{RaftId, raft_id, server_of};
+use shardwright_core::model::meta::Head;
 use shardwright_core::recovery::Run;
 use shardwright_core::recovery::election::{Tally, VoteCheck};
 use shardwright_core::recovery::tail::LogEnd;

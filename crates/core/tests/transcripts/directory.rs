@@ -3,8 +3,8 @@
 use std::error::Error;
 use std::time::Duration;
 
-use shardwright_core::effect::Effect;
-use shardwright_core::ids::{Incarnation, ServerId};
+use shardwright_core::model::effect::Effect;
+use shardwright_core::model::ids::{Incarnation, ServerId};
 use shardwright_core::recovery::startup::{Action, Event, Startup, should_retire};
 use shardwright_erasure::Shape;
 

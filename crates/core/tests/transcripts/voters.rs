@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 use shardwright_core::recovery::Run;
 use shardwright_core::recovery::restart::{Action, Findings, Message, RaftState, Recovery};
 use shardwright_core::recovery::tail::{Entry, LogEnd, Tail};

@@ -1,6 +1,6 @@
 //! Servers that are unknown at first, or that move.
 
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 use shardwright_env::{Lane, Network};
 use tokio::net::TcpListener;
 

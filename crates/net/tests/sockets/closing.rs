@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::prelude::*;
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 use shardwright_env::Lane;
 use shardwright_net::{Limits, Options};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

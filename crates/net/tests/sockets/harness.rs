@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 use shardwright_env::{Inbox, Lane, Network};
 use shardwright_net::{Authority, Credentials, Limits, Mesh, Options};
 use tokio::io::{AsyncRead, AsyncReadExt};

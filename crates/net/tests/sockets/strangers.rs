@@ -1,7 +1,7 @@
 //! Garbage, impostors and mistakes deliver nothing and crash nothing.
 
 use rand::prelude::*;
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 use shardwright_env::{Lane, MAX_FRAME_BYTES};
 use shardwright_net::{Authority, Credentials, Mesh, Options};
 use tokio::io::AsyncWriteExt;

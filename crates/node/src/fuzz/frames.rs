@@ -13,13 +13,13 @@ use futures::{FutureExt, TryStreamExt};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use shardwright_api::{Attributes, Command, Name, Result, Service};
-use shardwright_core::ids::{Generation, Incarnation, ServerId, SetId};
-use shardwright_core::membership::server_of;
-use shardwright_core::question::{SearchFor, SurvivorsIn};
-use shardwright_core::record::Rejoin;
-use shardwright_core::recovery::lineage::Lineage;
-use shardwright_core::room::Purpose;
-use shardwright_core::rows::Pack;
+use shardwright_core::model::ids::{Generation, Incarnation, ServerId, SetId};
+use shardwright_core::model::lineage::Lineage;
+use shardwright_core::model::membership::server_of;
+use shardwright_core::model::record::Rejoin;
+use shardwright_core::model::rows::Pack;
+use shardwright_core::policy::room::Purpose;
+use shardwright_core::state::query::{SearchFor, SurvivorsIn};
 use shardwright_env::{Env, Frame, Inbox, Lane, MemoryDisk, Network, TokioRuntime};
 use shardwright_erasure::Shape;
 use shardwright_runtime::identity::Identity;
@@ -168,7 +168,7 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
     let mut requests = Vec::new();
     if let Body::Request(_, Request::Store { pack: id, layers, .. }) = body {
         let bytes = &layers[0].bytes;
-        let (len, checksum) = (bytes.len() as u32, shardwright_core::seal::checksum(bytes));
+        let (len, checksum) = (bytes.len() as u32, shardwright_core::model::seal::checksum(bytes));
         let (live_bytes, value_bytes, born_s, is_volume) = (len, len, 0, false);
         let pack =
             Pack { serial: 1, len, checksum, level: 1, live_bytes, value_bytes, born_s, is_volume };

@@ -7,12 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use shardwright_core::head::Head;
-use shardwright_core::ids::{Owner, ServerId};
-use shardwright_core::index::{Index, Listed, Row};
-use shardwright_core::query::State;
-use shardwright_core::rows;
-use shardwright_core::snapshot::{self, Summary};
+use shardwright_core::model::ids::{Owner, ServerId};
+use shardwright_core::model::index::{Index, Listed, Row};
+use shardwright_core::model::meta::Head;
+use shardwright_core::state::read::State;
+
+use shardwright_core::recovery::snapshot::{self, Summary};
 use shardwright_env::{Inbox, MemoryDisk};
 use shardwright_erasure::Shape;
 use shardwright_runtime::rpc::message::{Body, Envelope, Reply, Request, SnapshotRequest};
@@ -48,9 +48,9 @@ const LIES: [fn(&mut Vec<Row>); 14] = [
 
 fn change_head(rows: &mut [Row], change: fn(&mut Head)) {
     let (_, row) = rows.last_mut().unwrap();
-    let mut head = rows::decode_head(row).unwrap();
+    let mut head = Head::decode(row).unwrap();
     change(&mut head);
-    *row = rows::encode_head(&head).into();
+    *row = head.encode().into();
 }
 
 /// Each spoils the list of a snapshot that is sound otherwise, and has several tables in one run.

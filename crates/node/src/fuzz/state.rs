@@ -9,19 +9,21 @@ use shardwright_api::{
     LifecycleRule, Lifetime, ListRequest, LogRequest, Name, ObjectPartsRequest, PartsRequest,
     Right, Secret, Step, Terms, TokenRecord, UploadsRequest,
 };
-use shardwright_core::expiry::Duty;
-use shardwright_core::head::Head;
-use shardwright_core::ids::{BatchId, Owner, PackId, ServerId, SessionId, SetId};
-use shardwright_core::index::Index;
-use shardwright_core::machine::{Machine, Payload};
-use shardwright_core::marks::Marks;
-use shardwright_core::query::State;
-use shardwright_core::record::{
-    Action, Batch, Caps, Cover, Expiry, Mortal, NewPack, Reading, Record, Rejoin, Slice, Write,
+use shardwright_core::model::ids::{BatchId, Owner, PackId, ServerId, SessionId, SetId};
+use shardwright_core::model::index::Index;
+use shardwright_core::model::meta::Head;
+use shardwright_core::model::record::{
+    Action, Batch, Cover, Expiry, NewPack, Reading, Record, Rejoin, Slice, Write,
 };
-use shardwright_core::session::Release;
-use shardwright_core::set::Size;
-use shardwright_core::{rows, snapshot};
+use shardwright_core::model::retained::Caps;
+use shardwright_core::model::rows;
+use shardwright_core::model::schedule::{Duty, Mortal};
+use shardwright_core::model::session::Release;
+use shardwright_core::model::set::Size;
+use shardwright_core::model::watermarks::Marks;
+use shardwright_core::recovery::snapshot;
+use shardwright_core::state::machine::{Machine, Payload};
+use shardwright_core::state::read::State;
 use shardwright_env::MemoryDisk;
 use shardwright_erasure::Shape;
 use shardwright_runtime::surroundings::{IndexDir, LsmDir};
@@ -261,7 +263,7 @@ fn any_record_that_decodes_can_be_applied_and_leaves_a_sound_state() {
             let size = state.head.sizes().get(&id).copied().unwrap_or_default();
             assert_eq!(size, Size { packs: packs.len() as u64, live_bytes }, "seed {seed}");
         }
-        assert_eq!(rows::decode_head(&rows::encode_head(&state.head)).unwrap(), *state.head);
+        assert_eq!(Head::decode(&state.head.encode()).unwrap(), *state.head);
         assert!(is_accepted(&state, &state.all_rows().unwrap()), "seed {seed}");
     }
     println!("{mutants} mutated records were applied");
@@ -313,7 +315,7 @@ fn a_mutated_row_is_read_or_called_damaged() {
 }
 
 /// Whether a voter would take a table of these rows for a snapshot of `state`.
-fn is_accepted(state: &State, table: &[shardwright_core::index::Row]) -> bool {
+fn is_accepted(state: &State, table: &[shardwright_core::model::index::Row]) -> bool {
     let head = table.iter().find(|(key, _)| key == rows::HEAD).map(|(_, row)| &row[..]);
     table.is_sorted_by(|a, b| a.0 < b.0)
         && table.iter().all(|(key, row)| snapshot::is_sound_row(key, Some(row)))

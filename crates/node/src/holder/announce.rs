@@ -5,10 +5,10 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use shardwright_consensus::order::Order;
-use shardwright_core::effect::Effect;
-use shardwright_core::ledger::Ledger;
-use shardwright_core::marks::Marks;
-use shardwright_core::record::Record;
+use shardwright_core::model::effect::Effect;
+use shardwright_core::model::record::Record;
+use shardwright_core::model::watermarks::Marks;
+use shardwright_core::prune::planner::Ledger;
 
 use super::{Holder, Shares};
 

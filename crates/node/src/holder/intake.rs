@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardwright_api::RoomFor;
-use shardwright_core::room::{Headroom, Limit, Purpose};
-use shardwright_core::rows::MAX_PACK_BYTES;
-use shardwright_core::seal::{Label, Sealed};
+use shardwright_core::model::rows::MAX_PACK_BYTES;
+use shardwright_core::model::seal::{Label, Sealed};
+use shardwright_core::policy::room::{Headroom, Limit, Purpose};
 use shardwright_env::{Moment, Space};
 use shardwright_erasure::Level;
 use shardwright_runtime::budget::{Budget, Reservation};

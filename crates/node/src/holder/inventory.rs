@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 use futures::StreamExt;
 use shardwright_api::Loss;
 use shardwright_consensus::order::Order;
-use shardwright_core::ids::{PackId, Serial};
-use shardwright_core::loss::{self, Holding};
-use shardwright_core::marks::Marks;
+use shardwright_core::model::ids::{PackId, Serial};
+use shardwright_core::model::set::Holding;
+use shardwright_core::model::watermarks::Marks;
+use shardwright_core::recovery::loss;
 use shardwright_erasure::Level;
 use shardwright_runtime::rpc::message::{MAX_LISTED_PACKS, Reply, Request};
 

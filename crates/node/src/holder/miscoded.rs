@@ -10,9 +10,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardwright_core::ids::{PackId, ServerId};
-use shardwright_core::rows::Pack;
-use shardwright_core::seal::{Label, Sealed};
+use shardwright_core::model::ids::{PackId, ServerId};
+use shardwright_core::model::rows::Pack;
+use shardwright_core::model::seal::{Label, Sealed};
 use shardwright_env::Lane;
 use shardwright_erasure::Level;
 use shardwright_runtime::rpc::message::{Reply, Request};

@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use shardwright_api::Position;
 use shardwright_consensus::order::Order;
-use shardwright_core::ids::Serial;
-use shardwright_core::ledger::Ledger;
-use shardwright_core::room::Room;
+use shardwright_core::model::ids::Serial;
+use shardwright_core::policy::room::Room;
+use shardwright_core::prune::planner::Ledger;
 use shardwright_runtime::stop::Stop;
 use shardwright_store::StoreError;
 

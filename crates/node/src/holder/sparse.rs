@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shardwright_core::candidates::Partition;
-use shardwright_core::compaction::{Emptiest, Scan};
-use shardwright_core::ids::{PackId, Serial};
-use shardwright_core::rows::Pack;
+use shardwright_core::maintenance::candidates::Partition;
+use shardwright_core::maintenance::compaction::{Emptiest, Scan};
+use shardwright_core::model::ids::{PackId, Serial};
+use shardwright_core::model::rows::Pack;
 use shardwright_env::Moment;
 use shardwright_erasure::Level;
 use shardwright_runtime::rpc::message::Changes;

@@ -11,9 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_consensus::order::Order;
-use shardwright_core::ids::{PackId, ServerId};
-use shardwright_core::ledger::Page;
-use shardwright_core::set::Excerpt;
+use shardwright_core::model::ids::{PackId, ServerId};
+use shardwright_core::model::rows::Page;
+use shardwright_core::model::set::Excerpt;
 use shardwright_env::Lane;
 use shardwright_runtime::rpc::message::{RelayReply, RelayRequest, Reply, Request};
 use shardwright_runtime::rpc::peers::Peers;

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_consensus::order::Order;
-use shardwright_core::catalog::Address;
-use shardwright_core::ids::{Incarnation, ServerId, SetId};
-use shardwright_core::record::Record;
+use shardwright_core::model::catalog::Address;
+use shardwright_core::model::ids::{Incarnation, ServerId, SetId};
+use shardwright_core::model::record::Record;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::notes;
 use shardwright_runtime::stop::Stop;

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use shardwright_api::Result;
 use shardwright_consensus::voter::Voter;
-use shardwright_core::catalog::Catalog;
-use shardwright_core::expiry::{Duty, Leftovers, Search};
-use shardwright_core::head::Head;
-use shardwright_core::record::Record;
-use shardwright_core::room::Room;
+use shardwright_core::maintenance::expiry::{Leftovers, Search};
+use shardwright_core::model::catalog::Catalog;
+use shardwright_core::model::meta::Head;
+use shardwright_core::model::record::Record;
+use shardwright_core::model::schedule::Duty;
+use shardwright_core::policy::room::Room;
 use shardwright_runtime::context::Context;
 
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -62,7 +63,7 @@ async fn expire_some(context: &Context, voter: &Voter, mut search: Search) -> Re
     let run_keys = context.settings.expiry_run_keys as usize * factor;
     let (now_ms, nonce) = (context.env.wall_ms(), context.env.random());
     let (state, read_before) = (voter.state(), search.read_rows());
-    let step = move || Ok((search.step(&state, now_ms, run_keys, nonce)?, search));
+    let step = move || Ok((search.step(state.view(), now_ms, run_keys, nonce)?, search));
     let (expiry, search) = voter.read(step).await?;
     context.counters.expiry_reads.inc_by(search.read_rows() - read_before);
     if search.read_rows() > read_before {
@@ -81,7 +82,7 @@ async fn unschedule_some(
     mut leftovers: Leftovers,
 ) -> Result<Option<Leftovers>> {
     let (state, nonce) = (voter.state(), context.env.random());
-    let step = move || Ok((leftovers.step(&state, nonce)?, leftovers));
+    let step = move || Ok((leftovers.step(state.view(), &state.head.catalog, nonce)?, leftovers));
     let (Some(record), leftovers) = voter.read(step).await? else { return Ok(None) };
     tracing::debug!("removing the schedule of a rule that is gone");
     order(voter, Record::Unschedule(record), nonce).await;

@@ -8,9 +8,10 @@ use shardwright_api::Phase;
 use shardwright_consensus::order::Order;
 use shardwright_consensus::voter::{Limits, Voter};
 use shardwright_core::flaws::Flaw;
-use shardwright_core::head::Head;
-use shardwright_core::record::{Caps, Record};
-use shardwright_core::room::Room;
+use shardwright_core::model::meta::Head;
+use shardwright_core::model::record::Record;
+use shardwright_core::model::retained::Caps;
+use shardwright_core::policy::room::Room;
 use shardwright_runtime::context::Context;
 
 const INTERVAL: Duration = Duration::from_millis(500);

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
 use shardwright_api::Result;
-use shardwright_core::ids::PackId;
-use shardwright_core::rows::Extent;
+use shardwright_core::model::ids::PackId;
+use shardwright_core::model::rows::Extent;
 
 use super::fetch::Fetched;
 

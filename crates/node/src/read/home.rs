@@ -13,9 +13,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
-use shardwright_core::ids::ServerId;
-use shardwright_core::rows::{Extent, MAX_PACK_BYTES};
-use shardwright_core::seal::checksum;
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::rows::{Extent, MAX_PACK_BYTES};
+use shardwright_core::model::seal::checksum;
 use shardwright_env::{Lane, Rank};
 use shardwright_runtime::rpc::message::{Reply, Request};
 use shardwright_runtime::rpc::peers::Responder;

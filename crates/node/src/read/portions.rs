@@ -8,8 +8,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use shardwright_api::{Layout, Name, Position, Refusal, Result, UploadId};
-use shardwright_core::question::PartValues;
-use shardwright_core::rows::{Extent, Value};
+use shardwright_core::model::rows::{Extent, Value};
+use shardwright_core::state::query::PartValues;
 use shardwright_runtime::errors;
 
 use super::Reader;

@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
-use shardwright_core::contents::MAX_TABLE_BYTES;
-use shardwright_core::ids::PackId;
-use shardwright_core::rows::{Extent, MAX_VOLUME_BYTES, Pack};
-use shardwright_core::seal::{checksum, seal_layers};
+use shardwright_core::model::contents::MAX_TABLE_BYTES;
+use shardwright_core::model::ids::PackId;
+use shardwright_core::model::rows::{Extent, MAX_VOLUME_BYTES, Pack};
+use shardwright_core::model::seal::{checksum, seal_layers};
 use shardwright_env::{Lane, MAX_FRAME_BYTES, Rank};
 use shardwright_erasure::Level;
 use shardwright_runtime::rpc::message::Reply;

@@ -7,9 +7,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use shardwright_core::ids::ServerId;
-use shardwright_core::rows::{Extent, Value};
-use shardwright_core::seal::checksum;
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::rows::{Extent, Value};
+use shardwright_core::model::seal::checksum;
 use shardwright_env::{Lane, Rank};
 use shardwright_runtime::rpc::message::{Reply, Request};
 use shardwright_runtime::rpc::peers::Responder;

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use shardwright_api::{Error, Key, KeyWatch, Result};
 use shardwright_consensus::order::Order;
 use shardwright_consensus::unavailable;
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 use shardwright_env::Lane;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_core::recovery::lineage::Lineage;
+use shardwright_core::model::lineage::Lineage;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::notes::save_note;
 use shardwright_runtime::stop::Stop;

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shardwright_core::ids::{Generation, Owner};
+use shardwright_core::model::ids::{Generation, Owner};
 use shardwright_env::Disk;
 use shardwright_runtime::context::{Context, on_disk};
 use shardwright_runtime::divergence::DIVERGED;

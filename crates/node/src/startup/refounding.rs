@@ -1,14 +1,14 @@
 //! The work of `cluster recover` on one stopped voter's data directory: describing it, and applying a
-//! plan to it. `shardwright_core::refounding` makes the plan. Everything here waits for the disk.
+//! plan to it. `shardwright_core::recovery::disaster` makes the plan. Everything here waits for the disk.
 
 use std::sync::Arc;
 
 use shardwright_consensus::voter::record_bytes;
-use shardwright_core::ids::{Generation, Incarnation};
-use shardwright_core::index::Index;
-use shardwright_core::machine::{Machine, Payload};
-use shardwright_core::record::Record;
-use shardwright_core::refounding::{DiskReport, History, LAST_GENERATION, Plan};
+use shardwright_core::model::ids::{Generation, Incarnation};
+use shardwright_core::model::index::Index;
+use shardwright_core::model::record::Record;
+use shardwright_core::recovery::disaster::{DiskReport, History, LAST_GENERATION, Plan};
+use shardwright_core::state::machine::{Machine, Payload};
 use shardwright_env::Disk;
 use shardwright_runtime::divergence::DIVERGED;
 use shardwright_runtime::identity::Identity;

@@ -20,9 +20,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_core::effect::Effect;
-use shardwright_core::ids::{Incarnation, ServerId, SetId};
-use shardwright_core::record::Rejoin;
+use shardwright_core::model::effect::Effect;
+use shardwright_core::model::ids::{Incarnation, ServerId, SetId};
+use shardwright_core::model::record::Rejoin;
 use shardwright_core::recovery::Stage;
 use shardwright_env::Lane;
 use shardwright_runtime::context::Context;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use shardwright_api::{Error, NodeState, NodeStatus, Phase};
 use shardwright_consensus::unavailable;
-use shardwright_core::ids::{ServerId, SetId};
+use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_env::Moment;
 use shardwright_runtime::rpc::message::SetReport;
 use shardwright_runtime::set_report;

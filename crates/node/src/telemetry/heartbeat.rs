@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_api::{IndexSpace, NodeState, RoomFor};
-use shardwright_core::membership::raft_id;
-use shardwright_core::room::Room;
-use shardwright_core::strain::Strain;
+use shardwright_core::model::membership::raft_id;
+use shardwright_core::policy::room::Room;
+use shardwright_core::policy::slowness::Strain;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::lag::LagDetector;
 

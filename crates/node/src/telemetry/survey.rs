@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use shardwright_api::{BucketUsage, NodeState, NodeStatus, Phase, SetStatus, Status, Tally};
-use shardwright_core::ids::SetId;
-use shardwright_core::question::AllUsage;
+use shardwright_core::model::ids::SetId;
+use shardwright_core::state::query::AllUsage;
 use shardwright_env::Lane;
 use shardwright_erasure::Shape;
 use shardwright_runtime::rpc::message::{Reply, Request, SetReport};

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use shardwright_core::ids::{PackId, SetId};
-use shardwright_core::loss::Holding;
-use shardwright_core::record::{Cover, NewPack};
+use shardwright_core::model::ids::{PackId, SetId};
+use shardwright_core::model::record::{Cover, NewPack};
+use shardwright_core::model::set::Holding;
 use shardwright_env::Lane;
 use shardwright_runtime::rpc::message::{MAX_LISTED_PACKS, Reply, Request};
 use shardwright_runtime::rpc::peers::Responder;

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardwright_api::{Position, Refusal, Result};
-use shardwright_core::ids::PackId;
-use shardwright_core::merging;
+use shardwright_core::maintenance::merging;
+use shardwright_core::model::ids::PackId;
 use shardwright_env::Class;
 use shardwright_runtime::budget::Reservation;
 use shardwright_runtime::errors;

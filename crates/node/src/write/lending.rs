@@ -13,10 +13,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use shardwright_core::dispersal::Dispersal;
-use shardwright_core::ids::{PackId, ServerId};
-use shardwright_core::rows::MAX_PACK_BYTES;
-use shardwright_core::seal::{checksum, seal_layers};
+use shardwright_core::model::ids::{PackId, ServerId};
+use shardwright_core::model::rows::MAX_PACK_BYTES;
+use shardwright_core::model::seal::{checksum, seal_layers};
+use shardwright_core::policy::dispersal::Dispersal;
 use shardwright_env::Lane;
 use shardwright_erasure::Level;
 use shardwright_runtime::rpc::message::{FanOutPlan, Reply, Request};

@@ -1,9 +1,9 @@
 //! Laying values end to end, followed by their table of contents.
 
 use bytes::Bytes;
-use shardwright_core::contents;
-use shardwright_core::record::{Action, Slice, Write};
-use shardwright_core::seal::checksum;
+use shardwright_core::model::contents;
+use shardwright_core::model::record::{Action, Slice, Write};
+use shardwright_core::model::seal::checksum;
 
 /// Keeps a record, and the time to apply it, small.
 pub(super) const MAX_WRITES: usize = 256;

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shardwright_core::ids::PackId;
+use shardwright_core::model::ids::PackId;
 use shardwright_env::Moment;
 
 use crate::read::RECENT;

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardwright_consensus::order::Order;
-use shardwright_core::effect::Effect;
-use shardwright_core::ids::{BatchId, SessionId, SetId};
-use shardwright_core::record::Record;
-use shardwright_core::session::Release;
+use shardwright_core::model::effect::Effect;
+use shardwright_core::model::ids::{BatchId, SessionId, SetId};
+use shardwright_core::model::record::Record;
+use shardwright_core::model::session::Release;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::watch::Watch;
 

@@ -7,9 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use shardwright_core::contents;
-use shardwright_core::ids::{PackId, ServerId};
-use shardwright_core::rows::{self, Extent};
+use shardwright_core::model::contents;
+use shardwright_core::model::ids::{PackId, ServerId};
+use shardwright_core::model::rows::{self, Extent};
 use shardwright_env::MemoryDisk;
 use shardwright_erasure::{Code, Level};
 use shardwright_store::{ShareOptions, ShareStore};

@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use shardwright_api::{Key, Layout, Op, Position, UploadId};
-use shardwright_core::head::Head;
-use shardwright_core::ids::PackId;
-use shardwright_core::index::Change;
-use shardwright_core::rows::{self, Extent, Usage};
+use shardwright_core::model::ids::PackId;
+use shardwright_core::model::index::Change;
+use shardwright_core::model::meta::Head;
+use shardwright_core::model::rows::{self, Extent, Usage};
 
 use super::model::Contents;
 use crate::index::Rows;
@@ -184,7 +184,7 @@ impl Oracle {
 
     /// The rows of the checkpoint that has this head.
     pub fn checkpoint(&self, head: &[u8]) -> Arc<Rows> {
-        let applied = rows::decode_head(head).expect("a head").applied;
+        let applied = Head::decode(head).expect("a head").applied;
         let rows = self.checkpoints.get(&applied).cloned();
         rows.unwrap_or_else(|| panic!("wrong row: nobody took a checkpoint at entry {applied}"))
     }
@@ -192,7 +192,7 @@ impl Oracle {
     /// Sees a server take a checkpoint.
     pub fn compare_checkpoint(&mut self, index: &Arc<Rows>) {
         let Some(head) = index.0.get(rows::HEAD).filter(|_| !self.is_forked) else { return };
-        let Head { applied, position, .. } = rows::decode_head(head).expect("a head");
+        let Head { applied, position, .. } = Head::decode(head).expect("a head");
         if !self.checkpoints.contains_key(&applied) {
             self.check_usage(index, position);
         }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use shardwright_api::{NodeState, Phase, Service, Status};
-use shardwright_core::head::Head;
-use shardwright_core::ids::{PackId, ServerId, SetId};
+use shardwright_core::model::ids::{PackId, ServerId, SetId};
+use shardwright_core::model::meta::Head;
 use shardwright_erasure::Code;
 use shardwright_store::RaftLog;
 

@@ -5,8 +5,8 @@
 //! destroys in response, the audit of durability holds against it.
 
 use bytes::Bytes;
-use shardwright_core::ids::Owner;
-use shardwright_core::seal::{Label, Sealed};
+use shardwright_core::model::ids::Owner;
+use shardwright_core::model::seal::{Label, Sealed};
 use shardwright_env::{MemoryDisk, ReadFault};
 use shardwright_store::{Delivery, ShareOptions, ShareStore};
 

@@ -8,12 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_api::{Command, Condition, Key, LogRequest, Name, Position, Refusal};
-use shardwright_core::head::Head;
-use shardwright_core::ids::Generation;
-use shardwright_core::machine::Machine;
-use shardwright_core::recovery::lineage::Relation;
-use shardwright_core::refounding::{NoPlan, Plan};
-use shardwright_core::rows::Extent;
+use shardwright_core::model::ids::Generation;
+use shardwright_core::model::lineage::Relation;
+use shardwright_core::model::meta::Head;
+use shardwright_core::model::rows::Extent;
+use shardwright_core::recovery::disaster::{NoPlan, Plan};
+use shardwright_core::state::machine::Machine;
 use shardwright_env::DiskImage;
 use shardwright_node::{IndexDir, LsmDir};
 

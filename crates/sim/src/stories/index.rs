@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 use shardwright_env::{Disk, DiskImage};
 
 use super::tell;

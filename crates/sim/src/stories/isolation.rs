@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use shardwright_api::{Command, Condition, Error, Key, Result, Service};
-use shardwright_core::ids::{ServerId, SetId};
+use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_node::Settings;
 
 use super::lasting::{EVERY_SIZE, follower, tell_of_sets, tell_of_sizes};

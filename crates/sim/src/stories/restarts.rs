@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardwright_api::{Command, Name, Service};
-use shardwright_core::ids::Owner;
+use shardwright_core::model::ids::Owner;
 use shardwright_env::DiskImage;
 use shardwright_node::Settings;
 use shardwright_store::note;

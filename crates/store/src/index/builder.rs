@@ -4,7 +4,7 @@ use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shardwright_core::seal::checksum;
+use shardwright_core::model::seal::checksum;
 use shardwright_env::File;
 
 use super::block::BlockBuilder;

@@ -12,7 +12,7 @@
 use std::io::ErrorKind;
 use std::sync::Arc;
 
-use shardwright_core::ids::Owner;
+use shardwright_core::model::ids::Owner;
 use shardwright_env::{Disk, File, Space};
 
 use crate::frame::{self, Place};

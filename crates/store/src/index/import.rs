@@ -5,7 +5,7 @@ use std::num::NonZero;
 use std::thread;
 
 use parking_lot::Mutex;
-use shardwright_core::index::{self, Row};
+use shardwright_core::model::index::{self, Row};
 
 use super::LsmIndex;
 use super::builder::RunBuilder;

@@ -11,7 +11,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use hashbrown::HashTable;
 use parking_lot::{Mutex, RwLock};
-use shardwright_core::index::Change;
+use shardwright_core::model::index::Change;
 
 use super::filter::KeyHash;
 use super::{Entries, Entry};

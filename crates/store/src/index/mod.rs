@@ -40,8 +40,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shardwright_core::ids::Owner;
-use shardwright_core::index::{self, Change, Exported, Index, IndexError, Staged, View};
+use shardwright_core::model::ids::Owner;
+use shardwright_core::model::index::{self, Change, Exported, Index, IndexError, Staged, View};
 use shardwright_env::Disk;
 
 use self::builder::RunBuilder;

@@ -18,8 +18,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shardwright_core::index::RowCheck;
-use shardwright_core::seal::checksum;
+use shardwright_core::model::index::RowCheck;
+use shardwright_core::model::seal::checksum;
 
 use super::block::Block;
 use super::cache::{Cache, Caches, Part};

@@ -17,8 +17,8 @@ use std::mem;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use shardwright_core::ids::ServerId;
-use shardwright_core::index::{
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::index::{
     self, Arriving, Exported, IndexError, Listed, RowCheck, Staged, View,
 };
 use shardwright_env::File;

@@ -6,7 +6,7 @@ use std::iter;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shardwright_core::index::{IndexError, Result, Row, View};
+use shardwright_core::model::index::{IndexError, Result, Row, View};
 
 use super::filter::KeyHash;
 use super::memtable::Memtable;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shardwright_core::ids::Incarnation;
+use shardwright_core::model::ids::Incarnation;
 
 use super::segment::Segment;
 use super::{Ballot, Base, Entry, LogWrite};

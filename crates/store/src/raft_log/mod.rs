@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shardwright_core::ids::{Incarnation, Owner};
+use shardwright_core::model::ids::{Incarnation, Owner};
 use shardwright_env::Disk;
 
 use self::commit::{Commit, State};

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use shardwright_core::ids::Owner;
+use shardwright_core::model::ids::Owner;
 use shardwright_env::Disk;
 
 use super::commit::{Commit, State};

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use shardwright_core::ids::Owner;
+use shardwright_core::model::ids::Owner;
 use shardwright_env::{Disk, File};
 
 use crate::frame::{self, HEADER_BYTES, Place};

@@ -7,7 +7,7 @@ use std::ops::Bound;
 
 use shardwright_core::dense::DenseMap;
 use shardwright_core::flaws::Flaw;
-use shardwright_core::ids::{BatchId, PackId};
+use shardwright_core::model::ids::{BatchId, PackId};
 use shardwright_erasure::Level;
 
 use super::hints::HintTable;
@@ -184,7 +184,7 @@ impl Catalog {
 
 #[cfg(test)]
 mod tests {
-    use shardwright_core::ids::SessionId;
+    use shardwright_core::model::ids::SessionId;
 
     use super::super::ShareOptions;
     use super::super::segment::Listing;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use shardwright_core::dense::DenseMap;
-use shardwright_core::ids::Owner;
+use shardwright_core::model::ids::Owner;
 use shardwright_env::{Disk, Stamp};
 
 use super::ShareOptions;

@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 
 use shardwright_core::dense::DenseMap;
-use shardwright_core::seal::checksum;
+use shardwright_core::model::seal::checksum;
 use shardwright_env::Stamp;
 
 use super::ShareStore;

@@ -37,8 +37,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use shardwright_core::ids::{Owner, PackId};
-use shardwright_core::seal::Sealed;
+use shardwright_core::model::ids::{Owner, PackId};
+use shardwright_core::model::seal::Sealed;
 use shardwright_env::Disk;
 use shardwright_erasure::Level;
 

@@ -14,7 +14,7 @@
 //! So a new segment never gets the name of one that is missing, and may yet come back. A segment is
 //! valid in any of the directories, so whoever puts one back need not know where it was.
 
-use shardwright_core::ids::{Owner, ServerId};
+use shardwright_core::model::ids::{Owner, ServerId};
 use shardwright_env::Disk;
 
 use super::DIR;

@@ -13,7 +13,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use shardwright_core::ids::PackId;
+use shardwright_core::model::ids::PackId;
 use shardwright_erasure::Level;
 
 use super::ledger::Ledger;

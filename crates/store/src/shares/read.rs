@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use shardwright_core::ids::PackId;
-use shardwright_core::seal::{Sealed, whole_blocks};
+use shardwright_core::model::ids::PackId;
+use shardwright_core::model::seal::{Sealed, whole_blocks};
 use shardwright_erasure::Level;
 
 use super::files::is_transient;

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shardwright_core::ids::PackId;
+use shardwright_core::model::ids::PackId;
 
 use super::catalog::Catalog;
 use super::names::{self, Directory, Kind, Listed};

@@ -7,7 +7,7 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use shardwright_core::seal::BLOCK_BYTES;
+use shardwright_core::model::seal::BLOCK_BYTES;
 
 use super::ShareStore;
 use super::files::Files;

@@ -16,8 +16,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shardwright_core::ids::{Owner, PackId};
-use shardwright_core::seal::{BLOCK_BYTES, Corrupt, Label, Sealed};
+use shardwright_core::model::ids::{Owner, PackId};
+use shardwright_core::model::seal::{BLOCK_BYTES, Corrupt, Label, Sealed};
 use shardwright_env::File;
 use shardwright_erasure::Level;
 

@@ -5,8 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use shardwright_core::ids::PackId;
-use shardwright_core::seal::Sealed;
+use shardwright_core::model::ids::PackId;
+use shardwright_core::model::seal::Sealed;
 use shardwright_erasure::Level;
 
 use super::ShareStore;

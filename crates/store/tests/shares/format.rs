@@ -1,7 +1,7 @@
 //! The stored format: pinned, versioned, and safe even when its checksums lie.
 
 use rand::Rng;
-use shardwright_core::seal::checksum;
+use shardwright_core::model::seal::checksum;
 use shardwright_store::StoreError;
 use shardwright_store::frame::{self, Place};
 

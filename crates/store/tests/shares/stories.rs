@@ -1,6 +1,6 @@
 //! What each call promises, one case at a time.
 
-use shardwright_core::seal::whole_blocks;
+use shardwright_core::model::seal::whole_blocks;
 use shardwright_store::{StoreError, WouldBlock};
 
 use super::*;

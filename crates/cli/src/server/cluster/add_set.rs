@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 use shardwright_client::{ClusterFile, ClusterNode, NodeState, Status};
-use shardwright_core::ids::{ServerId, SetId};
+use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_erasure::Shape;
 use tokio::time::{sleep, timeout};
 

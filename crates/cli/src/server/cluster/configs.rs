@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use rand::distr::{Alphanumeric, SampleString};
-use shardwright_core::ids::{Generation, ServerId, SetId};
+use shardwright_core::model::ids::{Generation, ServerId, SetId};
 use shardwright_erasure::Shape;
 
 use super::hosts::Placement;

@@ -22,7 +22,7 @@ use std::{io, iter, thread};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
-use shardwright_core::ids::{ServerId, SetId};
+use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_erasure::Shape;
 use shardwright_net::Authority;
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use shardwright_client::{ClusterFile, Phase, SetStatus};
-use shardwright_core::ids::SetId;
+use shardwright_core::model::ids::SetId;
 use tokio::time::sleep;
 
 use super::listing::write_targets;

@@ -4,7 +4,7 @@
 use std::num::NonZero;
 use std::{fs, thread};
 
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 use shardwright_node::Settings;
 
 use crate::server::config::Config;

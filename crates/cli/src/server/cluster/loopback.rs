@@ -9,7 +9,7 @@ use std::num::NonZero;
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result};
-use shardwright_core::ids::SetId;
+use shardwright_core::model::ids::SetId;
 use shardwright_erasure::Shape;
 
 use super::hosts::{Placement, port_of};

@@ -1,7 +1,7 @@
 //! Options that are written into every server's configuration.
 
 use anyhow::{Context, Result, ensure};
-use shardwright_core::ids::SetId;
+use shardwright_core::model::ids::SetId;
 use toml::{Table, Value};
 
 use super::https;

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::slice;
 
 use anyhow::{Context, Result, ensure};
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 
 use super::directory::Directory;
 use super::hosts::{self, OnHost, Placement};

@@ -11,7 +11,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use shardwright_core::ids::SetId;
+use shardwright_core::model::ids::SetId;
 
 pub const NAME: &str = "sets";
 

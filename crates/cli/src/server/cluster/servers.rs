@@ -13,7 +13,7 @@ use futures::stream::{self, FuturesUnordered, StreamExt};
 use indicatif::ProgressBar;
 use rustix::process::{Pid, Signal, kill_process};
 use shardwright_client::SingleClient;
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 use tokio::process::Command;
 use tokio::time::{Instant, sleep};
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use indicatif::ProgressIterator;
 use shardwright_client::{ClusterNode, Phase};
-use shardwright_core::ids::{ServerId, SetId};
+use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_erasure::Shape;
 use tokio::time::{MissedTickBehavior, interval};
 

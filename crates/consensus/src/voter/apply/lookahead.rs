@@ -10,10 +10,10 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shardwright_core::index::IndexError;
-use shardwright_core::lookahead::Lookup;
-use shardwright_core::query::State;
-use shardwright_core::record::Record;
+use shardwright_core::model::index::IndexError;
+use shardwright_core::model::record::Record;
+use shardwright_core::state::lookahead::Lookup;
+use shardwright_core::state::read::State;
 use shardwright_env::Pool;
 use tokio::sync::Notify;
 

@@ -6,8 +6,8 @@
 
 use std::sync::Arc;
 
-use shardwright_core::ids::{PackId, SetId};
-use shardwright_core::query::State;
+use shardwright_core::model::ids::{PackId, SetId};
+use shardwright_core::state::read::State;
 use shardwright_runtime::rpc::message::Changes;
 use shardwright_runtime::stop::Stop;
 

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use raft::eraftpb::{Message, MessageType};
 use shardwright_api::RoomFor;
-use shardwright_core::membership::server_of;
-use shardwright_core::room::Room;
+use shardwright_core::model::membership::server_of;
+use shardwright_core::policy::room::Room;
 
 use crate::voter::library::{RaftNode, Replication};
 use crate::voter::log::TAIL_OVERDRAFT;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raft::eraftpb::{Message, MessageType};
-use shardwright_core::membership::RaftId;
+use shardwright_core::model::membership::RaftId;
 use shardwright_env::Moment;
 use shardwright_store::StoreError;
 use shardwright_store::archive::Bookmark;

@@ -15,8 +15,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use raft::eraftpb::{Message, MessageType};
 use shardwright_core::flaws::Flaw;
-use shardwright_core::ids::ServerId;
-use shardwright_core::membership::RaftId;
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::membership::RaftId;
 use shardwright_core::recovery::Run;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Commit, Reply};

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raft::eraftpb::{Message, MessageType};
-use shardwright_core::ids::ServerId;
-use shardwright_core::membership::server_of;
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::membership::server_of;
 use shardwright_runtime::context::Context;
 
 use crate::voter::library::{HEARTBEAT_TICKS, RaftNode, Replica, Replication};

@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use raft::eraftpb::{EntryType, Message, MessageType};
-use shardwright_core::ids::ServerId;
-use shardwright_core::membership::server_of;
-use shardwright_core::record::Record;
-use shardwright_core::recovery::lineage::{Lineage, Relation};
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::lineage::{Lineage, Relation};
+use shardwright_core::model::membership::server_of;
+use shardwright_core::model::record::Record;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::divergence;
 use shardwright_runtime::rpc::message::Notice;

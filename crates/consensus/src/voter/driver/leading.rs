@@ -7,11 +7,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use raft::eraftpb::{Entry, Message, MessageType};
-use shardwright_core::head::Head;
-use shardwright_core::ids::ServerId;
-use shardwright_core::membership::{RaftId, server_of};
-use shardwright_core::record::Record;
-use shardwright_core::room::Room;
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::membership::{RaftId, server_of};
+use shardwright_core::model::meta::Head;
+use shardwright_core::model::record::Record;
+use shardwright_core::policy::room::Room;
 use shardwright_env::Moment;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Commit, Notice, Reply};

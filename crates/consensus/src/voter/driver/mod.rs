@@ -21,13 +21,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use raft::Ready;
 use raft::eraftpb::{Message, MessageType};
-use shardwright_core::ids::ServerId;
-use shardwright_core::membership::{RaftId, server_of};
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::membership::{RaftId, server_of};
+use shardwright_core::policy::room::Room;
 use shardwright_core::recovery::Stage;
 use shardwright_core::recovery::restart::{self, Action, Recovery};
 use shardwright_core::recovery::startup::should_retire;
 use shardwright_core::recovery::tail::LogEnd;
-use shardwright_core::room::Room;
 use shardwright_env::Lane;
 use shardwright_runtime::rpc::message::{Commit, Notice};
 use shardwright_runtime::stop::Stop;

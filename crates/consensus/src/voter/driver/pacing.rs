@@ -8,9 +8,9 @@
 
 use std::collections::BTreeMap;
 
-use shardwright_core::ids::ServerId;
-use shardwright_core::membership::server_of;
-use shardwright_core::room::Room;
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::membership::server_of;
+use shardwright_core::policy::room::Room;
 use shardwright_runtime::context::Context;
 
 use crate::voter::library::RaftNode;

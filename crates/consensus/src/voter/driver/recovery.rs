@@ -4,8 +4,8 @@
 //! [driver](super::driver) carries its decisions out with the functions here.
 
 use raft::eraftpb::{Message, MessageType};
-use shardwright_core::ids::{Incarnation, ServerId};
-use shardwright_core::membership::{raft_id, server_of};
+use shardwright_core::model::ids::{Incarnation, ServerId};
+use shardwright_core::model::membership::{raft_id, server_of};
 use shardwright_core::recovery::restart::RaftState;
 use shardwright_core::recovery::tail::{self, LogEnd, Tail};
 use shardwright_store::Entry;

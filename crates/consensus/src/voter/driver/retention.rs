@@ -3,14 +3,14 @@
 //! Memory holds the tail: what is not checkpointed, and the last half minute if that is small. An
 //! entry that leaves it goes to the [archive](shardwright_store::archive) if some voter still needs
 //! it, and is dropped otherwise. So with every voter up the archive is empty.
-//! [`shardwright_core::retention`] has the rule for what is needed.
+//! [`shardwright_core::recovery::retention`] has the rule for what is needed.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_core::ids::ServerId;
-use shardwright_core::retention::{Budget, Need};
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::recovery::retention::{Budget, Need};
 use shardwright_env::{Disk, Moment};
 use shardwright_runtime::context::Context;
 use shardwright_store::archive::{self, ArchiveFile};

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use raft::eraftpb::Message;
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 use shardwright_core::recovery::restart;
 use shardwright_store::LogWrite;
 use tokio::sync::mpsc;

@@ -1,7 +1,7 @@
 //! Holding granted votes back from Raft until the core's [`Tally`] says that they elect this server.
 
 use raft::eraftpb::{Message, MessageType};
-use shardwright_core::membership::RaftId;
+use shardwright_core::model::membership::RaftId;
 use shardwright_core::recovery::Run;
 use shardwright_core::recovery::election::{Tally, VoteCheck};
 

@@ -21,10 +21,10 @@ use std::time::Duration;
 
 use raft::eraftpb::Message;
 use shardwright_api::RoomFor;
-use shardwright_core::head::Head;
-use shardwright_core::ids::ServerId;
-use shardwright_core::index::Staged;
-use shardwright_core::snapshot::{self, Offer};
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::index::Staged;
+use shardwright_core::model::meta::Head;
+use shardwright_core::recovery::snapshot::{self, Offer};
 use shardwright_env::Moment;
 use shardwright_runtime::stop::Stop;
 use shardwright_store::Base;

@@ -10,10 +10,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardwright_core::ids::ServerId;
-use shardwright_core::index::{self, Exported, Listed};
-use shardwright_core::rows;
-use shardwright_core::snapshot::{self, Summary};
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::index::{self, Exported, Listed};
+use shardwright_core::model::meta::Head;
+use shardwright_core::model::rows;
+use shardwright_core::recovery::snapshot::{self, Summary};
 use shardwright_env::Moment;
 use shardwright_runtime::rpc::message::{Reply, SnapshotRequest};
 use shardwright_runtime::rpc::peers::Responder;
@@ -54,7 +55,7 @@ impl Pin {
     fn new(shared: &Shared, pass: u64) -> index::Result<Option<Pin>> {
         let checkpoint = shared.index.export()?;
         let Some(head) = checkpoint.view().get(rows::HEAD)? else { return Ok(None) };
-        let summary = Summary::of(rows::decode_head(&head)?.applied, checkpoint.tables());
+        let summary = Summary::of(Head::decode(&head)?.applied, checkpoint.tables());
         let places = Arc::new(checkpoint.tables().iter().map(|table| table.id).zip(0..).collect());
         let now = shared.context.env.now();
         Ok(Some(Pin { pass, summary, checkpoint, places, began: now, used: now }))

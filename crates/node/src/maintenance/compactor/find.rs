@@ -9,11 +9,11 @@ use std::pin::pin;
 
 use futures::{StreamExt, stream};
 use shardwright_api::Result;
-use shardwright_core::contents::{self, MAX_ENTRIES, PAGE_PACKS, Survivor};
-use shardwright_core::ids::PackId;
-use shardwright_core::merging::ROUND_PACKS;
-use shardwright_core::question::{SearchFor, SurvivorsIn};
-use shardwright_core::rows::Pack;
+use shardwright_core::maintenance::merging::ROUND_PACKS;
+use shardwright_core::model::contents::{self, MAX_ENTRIES, PAGE_PACKS, Survivor};
+use shardwright_core::model::ids::PackId;
+use shardwright_core::model::rows::Pack;
+use shardwright_core::state::query::{SearchFor, SurvivorsIn};
 use shardwright_runtime::errors;
 
 use super::{Compactor, READS_IN_FLIGHT};

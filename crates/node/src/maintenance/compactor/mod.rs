@@ -20,12 +20,12 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use shardwright_api::{Phase, Result};
 use shardwright_consensus::order::Order;
-use shardwright_core::compaction::Scan;
-use shardwright_core::contents::Survivor;
-use shardwright_core::ids::Serial;
-use shardwright_core::merging;
-use shardwright_core::question::InPlace;
-use shardwright_core::takers::Recipients;
+use shardwright_core::maintenance::compaction::Scan;
+use shardwright_core::maintenance::merging;
+use shardwright_core::model::contents::Survivor;
+use shardwright_core::model::ids::Serial;
+use shardwright_core::policy::health::Recipients;
+use shardwright_core::state::query::InPlace;
 use shardwright_env::Moment;
 use shardwright_runtime::context::Context;
 

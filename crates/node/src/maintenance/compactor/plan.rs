@@ -3,13 +3,14 @@
 
 use std::time::Duration;
 
-use shardwright_core::candidates::{self, PARTITIONS, Partition};
-use shardwright_core::ids::PackId;
-use shardwright_core::merging::{self, ROUND_PACKS};
-use shardwright_core::room::{Purpose, Room};
-use shardwright_core::rows::Pack;
-use shardwright_core::takers::Recipients;
-use shardwright_core::{compaction, strain};
+use shardwright_core::maintenance::candidates::{self, PARTITIONS, Partition};
+use shardwright_core::maintenance::compaction;
+use shardwright_core::maintenance::merging::{self, ROUND_PACKS};
+use shardwright_core::model::ids::PackId;
+use shardwright_core::model::rows::Pack;
+use shardwright_core::policy::health::Recipients;
+use shardwright_core::policy::room::{Purpose, Room};
+use shardwright_core::policy::slowness;
 
 use super::Compactor;
 use crate::holder::Census;
@@ -114,7 +115,7 @@ impl Compactor {
         let (mut workers, recipients) = (takers.workers(), takers.recipients());
         let affordable_bytes = takers.affordable_bytes(&recipients, workers.len());
         // Every request waits for the leader's messages, which would queue behind its volumes.
-        if strain::most_strained(shape) > 0 {
+        if slowness::most_strained(shape) > 0 {
             let leader = self.order.leader();
             workers.retain(|&place| Some(context.identity.set().server(shape, place)) != leader);
         }

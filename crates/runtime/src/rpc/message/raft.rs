@@ -3,9 +3,9 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shardwright_core::membership::RaftId;
+use shardwright_core::model::lineage::Lineage;
+use shardwright_core::model::membership::RaftId;
 use shardwright_core::recovery::Run;
-use shardwright_core::recovery::lineage::Lineage;
 
 /// One of Raft's messages.
 #[derive(Debug, Serialize, Deserialize)]

@@ -5,16 +5,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shardwright_core::catalog::Catalog;
-use shardwright_core::effect::Effect;
-use shardwright_core::ids::{PackId, ServerId, SetId};
-use shardwright_core::ledger::Page;
-use shardwright_core::question::AnyQuestion;
-use shardwright_core::record::Record;
-use shardwright_core::recovery::lineage::Lineage;
-use shardwright_core::room::Room;
-use shardwright_core::rows::Pack;
-use shardwright_core::set::{Excerpt, Size};
+use shardwright_core::model::catalog::Catalog;
+use shardwright_core::model::effect::Effect;
+use shardwright_core::model::ids::{PackId, ServerId, SetId};
+use shardwright_core::model::lineage::Lineage;
+use shardwright_core::model::record::Record;
+use shardwright_core::model::rows::{Pack, Page};
+use shardwright_core::model::set::{Excerpt, Size};
+use shardwright_core::policy::room::Room;
+use shardwright_core::state::query::AnyQuestion;
 
 /// Rows of one set's pack table that have changed. `None` means that the pack is dead.
 pub type Changes = Vec<(PackId, Option<Pack>)>;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::Key;
-use shardwright_core::seal::checksum;
+use shardwright_core::model::seal::checksum;
 
 /// The most keys that one server may watch. It is four times its limit on client connections.
 pub const MAX_WATCHED_KEYS: usize = 65_536;

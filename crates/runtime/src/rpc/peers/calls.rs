@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 use shardwright_env::{Lane, Rank};
 use tokio::sync::oneshot;
 

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 use shardwright_env::Lane;
 
 use super::Peers;

@@ -1,11 +1,11 @@
-//! Keeping the generations of a cluster apart. `shardwright_core::refounding` says why.
+//! Keeping the generations of a cluster apart. `shardwright_core::recovery::disaster` says why.
 //!
 //! Every frame names its sender's generation, and a frame of another generation is dropped. A sender
 //! that is behind is told so. It then restarts, and finds that its disk can only rejoin.
 
 use std::sync::atomic::Ordering;
 
-use shardwright_core::ids::{Generation, ServerId};
+use shardwright_core::model::ids::{Generation, ServerId};
 use shardwright_env::Lane;
 
 use super::Peers;

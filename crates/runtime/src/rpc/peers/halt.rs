@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardwright_core::ids::{ServerId, SetId};
-use shardwright_core::recovery::lineage::Lineage;
+use shardwright_core::model::ids::{ServerId, SetId};
+use shardwright_core::model::lineage::Lineage;
 use shardwright_env::Lane;
 
 use super::Peers;

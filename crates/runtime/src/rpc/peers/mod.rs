@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shardwright_core::ids::{Generation, ServerId};
+use shardwright_core::model::ids::{Generation, ServerId};
 use shardwright_core::recovery::{Run, Stage};
 use shardwright_env::{Env, Frame, Lane, LinkQueue, Moment, Network, Rank};
 

@@ -7,9 +7,9 @@
 use std::time::Duration;
 
 use shardwright_api::{NodeState, RoomFor};
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::policy::health::{Ability, Takers};
 use shardwright_core::recovery::{Run, Stage};
-use shardwright_core::takers::{Ability, Takers};
 use shardwright_env::{Lane, Moment};
 
 use super::Peers;

@@ -1,6 +1,6 @@
 //! Files that are missing, old or somebody else's: none is believed, and none is destroyed.
 
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 use shardwright_env::ReadFault;
 
 use super::*;

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Weak;
 
-use shardwright_core::ids::ServerId;
+use shardwright_core::model::ids::ServerId;
 use shardwright_env::{File, Space, Stamp};
 
 use super::*;

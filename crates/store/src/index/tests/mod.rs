@@ -9,7 +9,7 @@ use std::thread;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use shardwright_core::seal::checksum;
+use shardwright_core::model::seal::checksum;
 use shardwright_env::MemoryDisk;
 
 use self::transfer::{replace, stage};

@@ -1,7 +1,7 @@
 //! Copying one index's tables into another.
 
-use shardwright_core::ids::ServerId;
-use shardwright_core::index::Listed;
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::index::Listed;
 
 use super::*;
 use crate::index::builder::RunBuilder;

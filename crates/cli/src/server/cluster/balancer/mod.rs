@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use shardwright_client::{ClusterFile, ClusterNode, Phase};
-use shardwright_core::ids::SetId;
+use shardwright_core::model::ids::SetId;
 
 use crate::client::connect::Connect;
 use crate::client::fetch_status::fetch_status;

@@ -16,8 +16,8 @@ use std::{io, thread};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::de::DeserializeOwned;
 use shardwright_client::ClusterFile;
-use shardwright_core::ids::{Generation, ServerId, SetId};
-use shardwright_core::refounding::{DiskReport, NoPlan, Plan};
+use shardwright_core::model::ids::{Generation, ServerId, SetId};
+use shardwright_core::recovery::disaster::{DiskReport, NoPlan, Plan};
 use shardwright_erasure::Shape;
 use shardwright_node::Stop;
 

@@ -1,8 +1,8 @@
 //! What `cluster recover` shows before it changes anything.
 
-use shardwright_core::ids::{ServerId, SetId};
-use shardwright_core::refounding::{DiskReport, History, Plan};
-use shardwright_core::set::Size;
+use shardwright_core::model::ids::{ServerId, SetId};
+use shardwright_core::model::set::Size;
+use shardwright_core::recovery::disaster::{DiskReport, History, Plan};
 use shardwright_erasure::Shape;
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;

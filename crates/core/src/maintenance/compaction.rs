@@ -1,0 +1,227 @@
+//! Which sparse packs to rewrite.
+//!
+//! A pack is freed only when its last value dies, so overwrites and deletes leave dead bytes behind.
+//! Copying a live value costs as much as writing it did, so as many dead bytes are tolerated as the
+//! promise on disk leaves room for, and the emptiest packs go first.
+
+use shardwright_erasure::{Level, Shape};
+
+use crate::maintenance::candidates::{self, Rank};
+use crate::maintenance::merging::ROUND_PACKS;
+use crate::model::ids::PackId;
+use crate::model::rows::Pack;
+
+/// What shares and dead bytes may take together, in thousandths of the live bytes. The rest of the
+/// 2.5x is for the index, the Raft log and the store's own waste.
+const DISK_PER_MILLE: u64 = 2360;
+/// More dead bytes than this would save little copying.
+const MOST_DEAD_PER_MILLE: u64 = 150;
+/// Fewer than this would copy 50 bytes to free one.
+const LEAST_DEAD_PER_MILLE: u64 = 20;
+/// A set that is refusing writes copies even more than that, but only until it takes them again.
+pub const REFUSING_DEAD_PER_MILLE: u64 = 5;
+
+/// A live pack with dead bytes in it.
+#[derive(Clone, Copy, Debug)]
+pub struct Sparse {
+    /// The pack.
+    pub id: PackId,
+    /// Its row in the pack table.
+    pub pack: Pack,
+    /// The level that each server keeps of it.
+    pub floor: Level,
+}
+
+impl Sparse {
+    /// Whether its live values would take less room if written now, with `absent` servers away.
+    ///
+    /// A share is 1/(K−L) of its pack, and a new pack's level is at least `absent`. With 12 of 25
+    /// away, rewriting a pack that is half dead would make its shares six times larger.
+    pub fn is_worth_moving(&self, shape: Shape, absent: Level) -> bool {
+        u64::from(self.pack.live_bytes) * needed(shape, self.floor)
+            < u64::from(self.pack.value_bytes) * needed(shape, absent)
+    }
+}
+
+/// Whether a pack with this floor would take over twice the room if written now, with `absent` servers away.
+pub fn would_swell(shape: Shape, floor: Level, absent: Level) -> bool {
+    needed(shape, floor) > 2 * needed(shape, absent)
+}
+
+/// The highest level at which the live values of these packs take less room than the packs do now.
+pub fn highest_level_that_frees(shape: Shape, packs: &[Sparse]) -> Level {
+    let live_bytes: u64 = packs.iter().map(|sparse| u64::from(sparse.pack.live_bytes)).sum();
+    // In fractions of a byte, so that rounding cannot hide what a small pack frees.
+    let share = |bytes: u64, level| share_bytes(shape, bytes << 16, level);
+    let held: u64 = packs.iter().map(|it| share(it.pack.value_bytes.into(), it.floor)).sum();
+    (0..=shape.faults()).rfind(|&level| share(live_bytes, level) < held).unwrap_or(0)
+}
+
+/// About how much of so many bytes a share of this level holds.
+pub fn share_bytes(shape: Shape, bytes: u64, level: Level) -> u64 {
+    bytes.div_ceil(needed(shape, level).max(1))
+}
+
+/// How many shares of a level rebuild a pack. Each is that part of it.
+fn needed(shape: Shape, level: Level) -> u64 {
+    shape.threshold().saturating_sub(level.into()) as u64
+}
+
+/// Whether shares alone take 2.5 times their pack or more, while `absent` servers are away.
+pub fn breaks_promise(shape: Shape, absent: Level) -> bool {
+    let holders = shape.servers().saturating_sub(absent.into());
+    2 * holders >= 5 * holders.saturating_sub(shape.faults().into())
+}
+
+/// The dead bytes to tolerate, in thousandths of the live ones, while `absent` servers are away.
+/// When space `is_tight`, they should go before writes have to be refused.
+pub fn allowance_per_mille(shape: Shape, absent: Level, is_tight: bool) -> u64 {
+    let holders = (shape.servers() as u64).saturating_sub(absent.into());
+    let needed = holders.saturating_sub(shape.faults().into());
+    if is_tight {
+        return LEAST_DEAD_PER_MILLE;
+    }
+    if breaks_promise(shape, absent) {
+        // The shares alone break the promise, and this is when copying costs most.
+        return MOST_DEAD_PER_MILLE;
+    }
+    let room = (DISK_PER_MILLE * needed / holders).saturating_sub(1000);
+    room.clamp(LEAST_DEAD_PER_MILLE, MOST_DEAD_PER_MILLE)
+}
+
+/// The emptiest of one server's sparse packs.
+pub struct Emptiest {
+    /// Emptiest first.
+    pub packs: Vec<Sparse>,
+    /// In these, and in all its fuller ones.
+    pub dead_bytes: u64,
+}
+
+impl Emptiest {
+    /// Takes out the packs that pass a test, and their dead bytes.
+    pub fn extract(&mut self, passes: impl Fn(&Sparse) -> bool) -> Vec<Sparse> {
+        let extracted: Vec<_> = self.packs.extract_if(.., |sparse| passes(sparse)).collect();
+        self.dead_bytes = self.dead_bytes.saturating_sub(dead_bytes(&extracted));
+        extracted
+    }
+
+    /// The packs to rewrite.
+    ///
+    /// Nothing is chosen until the dead bytes pass the allowance and `slack_bytes`. Then enough is
+    /// chosen to bring them well under it, so that the survivors fill large packs.
+    pub fn victims(&self, allowed_bytes: u64, slack_bytes: u64) -> Vec<Sparse> {
+        let mut dead_bytes = self.dead_bytes;
+        if dead_bytes <= allowed_bytes.saturating_add(slack_bytes) {
+            return Vec::new();
+        }
+        let needed = |sparse: &&Sparse| {
+            let over = dead_bytes > allowed_bytes * 3 / 4;
+            dead_bytes = dead_bytes.saturating_sub(sparse.pack.dead_bytes());
+            over
+        };
+        self.packs.iter().take_while(needed).copied().collect()
+    }
+}
+
+/// The dead bytes in some packs.
+pub fn dead_bytes<'a>(packs: impl IntoIterator<Item = &'a Sparse>) -> u64 {
+    packs.into_iter().map(|sparse| sparse.pack.dead_bytes()).sum()
+}
+
+/// Where in the order of emptiness a server's next round begins.
+///
+/// A round looks at one page of [`ROUND_PACKS`] packs, which is usually the first. But while servers
+/// are away or full, any number of the emptiest packs may not be worth moving, although fuller ones
+/// with higher floors are. Then the rounds go through all the pages in turn.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Scan {
+    /// The start of the next page.
+    pub from: Rank,
+    /// The dead bytes before that which were not worth freeing.
+    pub passed_bytes: u64,
+}
+
+impl Scan {
+    /// Moves on after a round that has `passed` over some packs of a page and `taken` others.
+    /// `page_end` is the page's last pack, if more may follow it.
+    pub fn advance(&mut self, page_end: Option<Sparse>, passed: &[Sparse], taken: &[Sparse]) {
+        let hides_others = page_end.is_some() && passed.len() >= ROUND_PACKS / 2;
+        let goes_on = hides_others || self.is_under_way();
+        let Some(last) = taken.last().or(page_end.as_ref()).filter(|_| goes_on) else {
+            *self = Scan::default();
+            return;
+        };
+        let (rank, serial) = candidates::emptiness(&last.pack);
+        self.from = (rank, serial + 1);
+        self.passed_bytes +=
+            dead_bytes(passed.iter().filter(|it| candidates::emptiness(&it.pack) < self.from));
+    }
+
+    /// Whether the next page is not the first.
+    pub fn is_under_way(&self) -> bool {
+        *self != Scan::default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn percent_live(live_bytes: u32) -> Sparse {
+        let pack = Pack::example(0, 100, live_bytes);
+        Sparse { id: PackId::from_bytes([0; 20]), pack, floor: 0 }
+    }
+
+    #[test]
+    fn the_allowance_shrinks_while_it_can_still_keep_the_promise_and_when_a_disk_is_full() {
+        let shape = Shape::new(25).unwrap();
+        let allowances =
+            [0, 1, 2, 3, 4, 5, 12, 24].map(|absent| allowance_per_mille(shape, absent, false));
+        assert_eq!(allowances, [150, 150, 128, 72, 20, 150, 150, 150]);
+        assert_eq!(allowance_per_mille(shape, 0, true), 20);
+    }
+
+    #[test]
+    fn no_pack_is_rewritten_into_larger_shares() {
+        let fullest_moved = |floor, absent| {
+            let is_moved = |&live: &u32| {
+                Sparse { floor, ..percent_live(live) }
+                    .is_worth_moving(Shape::new(25).unwrap(), absent)
+            };
+            (1..100).rfind(is_moved)
+        };
+        let found = [(0, 0), (4, 4), (0, 4), (0, 12), (0, 13)]
+            .map(|(floor, absent)| fullest_moved(floor, absent));
+        assert_eq!(found, [Some(99), Some(99), Some(69), Some(7), None]);
+    }
+
+    #[test]
+    fn a_scan_leaves_the_first_page_only_if_that_is_mostly_not_worth_moving() {
+        let (half_dead, fuller) = (percent_live(50), percent_live(70));
+        let mut scan = Scan::default();
+        scan.advance(Some(half_dead), &[half_dead; 9], &[]);
+        scan.advance(None, &[half_dead; ROUND_PACKS - 1], &[]);
+        assert!(!scan.is_under_way());
+
+        scan.advance(Some(half_dead), &[half_dead; ROUND_PACKS], &[]);
+        assert_eq!(scan, Scan { from: (1 << 15, 1), passed_bytes: 50 * ROUND_PACKS as u64 });
+        scan.advance(None, &[percent_live(90)], &[fuller]);
+        assert!(scan.from > candidates::emptiness(&fuller.pack));
+        assert_eq!(scan.passed_bytes, 50 * ROUND_PACKS as u64, "the next page has the fullest");
+        scan.advance(None, &[percent_live(90)], &[]);
+        assert!(!scan.is_under_way());
+    }
+
+    #[test]
+    fn the_emptiest_go_first_and_only_as_many_as_are_needed() {
+        let chosen = |allowed_bytes| {
+            let packs = [10, 40, 70, 90].map(percent_live).into();
+            let victims = Emptiest { packs, dead_bytes: 190 }.victims(allowed_bytes, 5);
+            victims.iter().map(|sparse| sparse.pack.live_bytes).collect::<Vec<_>>()
+        };
+        assert_eq!(chosen(185), [0; 0]);
+        assert_eq!(chosen(180), [10]);
+        assert_eq!(chosen(100), [10, 40]);
+        assert_eq!(chosen(0), [10, 40, 70, 90]);
+    }
+}

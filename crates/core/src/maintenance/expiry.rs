@@ -1,0 +1,273 @@
+//! Finding what has expired, without a row for each key by time and without reading a bucket over
+//! and over.
+//!
+//! The keys under a rule are divided into *runs* of about a thousand. Of each, only this is
+//! remembered: when to read it again. That is when its oldest object ends, or when one written just
+//! after the reading would, whichever is sooner. So writes do no work for expiry, and a run in which
+//! nothing ends is read once in a lifetime.
+//!
+//! This schedule is kept in the index, so it takes no memory and outlives a leader. The leader's
+//! [`Search`] reads the runs that are due, and one record deletes what it found and moves their times.
+//! A wrong schedule can delay an expiry, by one lifetime at most. It cannot cause one.
+//!
+//! The leader's part: reading the runs that are due, and finding the schedules that no rule needs.
+//!
+//! Both keep only a place in memory. Each step counts on its record being applied before the next
+//! step, and on no other server's records changing the schedule meanwhile.
+
+use shardwright_api::{Lifetime, Pending};
+
+use crate::model::catalog::Catalog;
+use crate::model::index::{Result, View};
+use crate::model::record::RECORD_EXTENTS;
+use crate::model::schedule::{self, Duty, JOINED_RUNS, Run, Schedule};
+
+use crate::model::record::{Expiry, Reading, Unschedule};
+use crate::model::rows::{self, ByKey, Value};
+use crate::model::schedule::Mortal;
+
+/// A step begins no further reading after this many, or after this many rows.
+const STEP_READINGS: usize = 32;
+const STEP_ROWS: u64 = 32 << 10;
+/// A record is full at any of these, so that it is quick to send and to apply.
+const RECORD_KEYS: usize = 2048;
+const RECORD_BYTES: usize = 128 << 10;
+/// If keys are in no order of age, something in every run is always about to end. So a run is read
+/// at most this often in a lifetime, and an object may stay for that much longer.
+const READS_PER_LIFETIME: u64 = 10;
+const LEAST_REST_MS: u64 = 500;
+
+impl Duty {
+    fn table(&self) -> ByKey {
+        match self.mortal {
+            Mortal::Object => ByKey::Objects,
+            Mortal::Upload => ByKey::Uploads,
+        }
+    }
+
+    fn life_in(&self, row: &[u8]) -> Result<Life> {
+        let (start_ms, number, extents) = match self.mortal {
+            Mortal::Object => {
+                let Value { info, extents, .. } = rows::decode(row)?;
+                (info.modified_ms, info.position, extents.len())
+            }
+            Mortal::Upload => {
+                let Pending { begun_ms, upload, .. } = rows::decode(row)?;
+                (begun_ms, upload, 0)
+            }
+        };
+        Ok(Life { end_ms: self.lifetime.end_ms(start_ms), number, extents })
+    }
+
+    /// When to read a run again that is read now, if the first of the objects left in it ends then.
+    fn due_ms(&self, now_ms: u64, first_end_ms: u64) -> u64 {
+        let rest_ms = match self.lifetime {
+            Lifetime::Seconds(_) => LEAST_REST_MS.max(self.lifetime.end_ms(0) / READS_PER_LIFETIME),
+            // These end together, at a midnight.
+            Lifetime::Days(_) | Lifetime::Until(_) => LEAST_REST_MS,
+        };
+        first_end_ms.min(self.lifetime.end_ms(now_ms)).max(now_ms.saturating_add(rest_ms))
+    }
+}
+
+/// What a row says of an object or an upload.
+struct Life {
+    end_ms: u64,
+    /// What tells it from others of its key.
+    number: u64,
+    /// How many extents the record that ends it will free. Parts are left to later records.
+    extents: usize,
+}
+
+/// The search for what one duty ends.
+pub struct Search {
+    duty: Duty,
+    schedule: Schedule,
+    /// No run comes before this by time. Without it, every step would pass over the tombstones of
+    /// all the rows that earlier steps have removed.
+    cursor: Run,
+    /// No run is due before this.
+    idle_until_ms: u64,
+    read_rows: u64,
+}
+
+impl Search {
+    /// One that carries on from the schedule in the index.
+    pub fn new(duty: Duty) -> Search {
+        let idle_until_ms = if let Lifetime::Until(end_ms) = duty.lifetime { end_ms } else { 0 };
+        let schedule = Schedule::of(&duty);
+        Search { duty, schedule, cursor: Run::default(), idle_until_ms, read_rows: 0 }
+    }
+
+    /// Whether a step may have something to do.
+    pub fn is_due(&self, now_ms: u64) -> bool {
+        self.idle_until_ms <= now_ms
+    }
+
+    /// How many objects' or uploads' rows it has read in all.
+    pub fn read_rows(&self) -> u64 {
+        self.read_rows
+    }
+
+    /// Reads a bounded number of the runs that are due, in a state that is about as new as `now_ms`,
+    /// and divides them into runs of `run_keys`.
+    pub fn step(
+        &mut self,
+        view: &dyn View,
+        now_ms: u64,
+        run_keys: usize,
+        nonce: u64,
+    ) -> Result<Option<Expiry>> {
+        let has_rows = view.get(&self.schedule.by_key(&[]))?.is_some();
+        let due = if has_rows {
+            self.due_runs(view, now_ms)?
+        } else {
+            self.cursor = Run::default();
+            vec![Run::default()]
+        };
+        let mut found = Found::default();
+        for run in due {
+            let mut next = Some(run);
+            while let Some(run) = next.filter(|run| found.may_read(&run.start)) {
+                next = self.read(view, run, now_ms, run_keys, &mut found)?;
+                next.take_if(|rest| rest.due_ms > now_ms);
+            }
+        }
+        let Found { keys, mut readings, rows, .. } = found;
+        self.read_rows += rows;
+        // The time of a single run is kept here alone, so that an idle rule makes no records.
+        if let [whole] = &readings[..]
+            && whole.is_whole()
+        {
+            self.idle_until_ms = whole.due_ms;
+            readings.retain(|_| has_rows);
+        }
+        let is_news = !keys.is_empty() || !readings.is_empty();
+        let duty = self.duty.clone();
+        Ok(is_news.then_some(Expiry { nonce, time_ms: now_ms, duty, keys, readings }))
+    }
+
+    /// The runs that have been due for longest. If there are none, the search goes idle.
+    fn due_runs(&mut self, view: &dyn View, now_ms: u64) -> Result<Vec<Run>> {
+        let list = |first: &Run| -> Result<Vec<Run>> {
+            self.schedule.in_time_order(view, first).take(STEP_READINGS).collect()
+        };
+        let now = Run { due_ms: now_ms, start: Vec::new() };
+        let mut runs = list(&self.cursor)?;
+        let first = runs.first().cloned().unwrap_or(Run { due_ms: u64::MAX, start: Vec::new() });
+        runs.retain(|run| run.due_ms <= now_ms);
+        // A time that no reading could give now was given by a clock that was ahead.
+        if let Some(due_ms) = self.duty.due_ms(now_ms, u64::MAX).checked_add(1)
+            && runs.is_empty()
+        {
+            runs = list(&Run { due_ms, start: Vec::new() })?;
+        }
+        if runs.is_empty() {
+            self.idle_until_ms = first.due_ms;
+        }
+        self.cursor = first.min(now);
+        Ok(runs)
+    }
+
+    /// Reads `run_keys` rows from the start of a run, wherever that ends. So runs that have grown are
+    /// split, and those that have shrunk are joined. Returns the run that will follow.
+    fn read(
+        &self,
+        view: &dyn View,
+        run: Run,
+        now_ms: u64,
+        run_keys: usize,
+        found: &mut Found,
+    ) -> Result<Option<Run>> {
+        let duty = &self.duty;
+        let later = self.schedule.in_key_order(view, &[&run.start[..], &[0]].concat(), None);
+        let later: Vec<_> = later.take(JOINED_RUNS).collect::<Result<_>>()?;
+        let read_already = found.readings.iter().map(|read| &read.start);
+        let limits = read_already.chain(later.get(JOINED_RUNS - 1).map(|last| &last.start));
+        let mut stop = limits.filter(|&limit| *limit > run.start).min().cloned();
+
+        let stem = duty.table().start(&duty.bucket, &duty.prefix);
+        let row_at = |start: &Vec<u8>| [&stem[..], start].concat();
+        let end = stop.as_ref().map_or_else(|| rows::after_all(&stem), row_at);
+        let mut first_end_ms = u64::MAX;
+        for (count, row) in view.scan(&row_at(&run.start), &end).enumerate() {
+            let (key, row) = row?;
+            if count == run_keys || found.is_full() {
+                stop = Some(key[stem.len()..].into());
+                break;
+            }
+            found.rows += 1;
+            let life = duty.life_in(&row)?;
+            if life.end_ms <= now_ms {
+                found.push(duty.table().key_in(&duty.bucket, &key)?, &life);
+            } else {
+                first_end_ms = first_end_ms.min(life.end_ms);
+            }
+        }
+        let rest = stop.clone().map(|start| {
+            let around = later.iter().rfind(|later| later.start <= start).unwrap_or(&run);
+            Run { due_ms: around.due_ms, start }
+        });
+        let due_ms = duty.due_ms(now_ms, first_end_ms);
+        found.readings.push(Reading { start: run.start, stop, due_ms });
+        Ok(rest)
+    }
+}
+
+#[derive(Default)]
+struct Found {
+    keys: Vec<(String, u64)>,
+    bytes: usize,
+    extents: usize,
+    readings: Vec<Reading>,
+    rows: u64,
+}
+
+impl Found {
+    fn push(&mut self, key: String, life: &Life) {
+        self.extents += life.extents;
+        self.bytes += key.len();
+        self.keys.push((key, life.number));
+    }
+
+    fn is_full(&self) -> bool {
+        self.keys.len() >= RECORD_KEYS
+            || self.bytes >= RECORD_BYTES
+            || self.extents >= RECORD_EXTENTS
+    }
+
+    fn may_read(&self, start: &[u8]) -> bool {
+        !self.is_full()
+            && self.readings.len() < STEP_READINGS
+            && self.rows < STEP_ROWS
+            && !self.readings.iter().any(|read| read.covers(start))
+    }
+}
+
+/// The search for the schedules of duties that are no longer in force.
+#[derive(Default)]
+pub struct Leftovers {
+    /// The row that it has come to.
+    from: Vec<u8>,
+}
+
+impl Leftovers {
+    /// The record that removes the next of their runs, or `None` once all are gone. It reads one row
+    /// of each other schedule.
+    pub fn step(
+        &mut self,
+        view: &dyn View,
+        catalog: &Catalog,
+        nonce: u64,
+    ) -> Result<Option<Unschedule>> {
+        while let Some((duty, from)) = schedule::first_from(view, &self.from)? {
+            let schedule = Schedule::of(&duty);
+            if !duty.is_in_force(catalog) {
+                self.from = schedule.by_key(&from);
+                return Ok(Some(Unschedule { nonce, duty, from }));
+            }
+            self.from = rows::after_all(&schedule.by_key(&[]));
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,6 @@
+//! maintenance
+
+pub mod candidates;
+pub mod compaction;
+pub mod expiry;
+pub mod merging;

@@ -1,0 +1,132 @@
+//! The part of the replicated state that every server keeps a copy of: small, and seldom changed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shardwright_api::{
+    Author, Bucket, BucketConfig, BucketSetting, Keyring, Phase, Position, Refusal,
+};
+
+use crate::model::ids::{Generation, ServerId, SetId};
+
+use crate::model::rows;
+
+// Every server is sent all of the catalog in one message when it changes.
+const BUCKET_CONFIG_BYTES: usize = 64 << 10;
+const ALL_CONFIG_BYTES: usize = 1 << 20;
+/// The most that a key which is limited to some buckets can take of that, so that it leaves room for others.
+const KEY_CONFIG_BYTES: usize = ALL_CONFIG_BYTES / 8;
+
+/// The buckets, the sets, and where the servers are.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    /// The Raft index of its last change.
+    pub changed_at: u64,
+    /// Each bucket, and when it was created.
+    pub buckets: BTreeMap<String, u64>,
+    /// The configuration of those buckets that have any.
+    pub configs: BTreeMap<String, Arc<BucketConfig>>,
+    /// Every set that there has ever been.
+    pub phases: BTreeMap<SetId, Phase>,
+    /// Where each server has last said that it is.
+    pub addresses: BTreeMap<ServerId, Address>,
+    /// The access keys, and what is needed to check tokens.
+    pub keyring: Arc<Keyring>,
+    /// The recoveries that this history has been through, oldest first.
+    pub recoveries: Vec<Recovery>,
+}
+
+/// One recovery, as the replicated state remembers it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    /// The generation that it began.
+    pub generation: Generation,
+    /// The first position that the source did not have.
+    pub lost_from: Position,
+    /// The position of the recovery's own line in the log. Those from `lost_from` up to it are unused.
+    pub position: Position,
+}
+
+/// Where a server is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Address {
+    /// Its `host:port`.
+    pub at: String,
+    /// It may not be where the cluster's first configuration files say.
+    pub has_moved: bool,
+    /// 0 for the seat's first machine, and higher for each that has replaced another.
+    pub tenure: u64,
+}
+
+impl Catalog {
+    /// All buckets, by name.
+    pub fn buckets(&self) -> Vec<Bucket> {
+        let buckets = self.buckets.iter();
+        buckets.map(|(name, &created_ms)| Bucket { name: name.clone(), created_ms }).collect()
+    }
+
+    /// A bucket's configuration as it would be with this setting, or `None` if that changes nothing.
+    /// Only a setting that makes it larger can be refused for lack of room.
+    pub fn configured(
+        &self,
+        bucket: &str,
+        setting: BucketSetting,
+        author: Option<&Author>,
+    ) -> Result<Option<BucketConfig>, Refusal> {
+        self.buckets.get(bucket).ok_or(Refusal::NoSuchBucket)?;
+        let old = self.configs.get(bucket).cloned().unwrap_or_default();
+        let mut config = BucketConfig::clone(&old);
+        config.set(setting);
+        if config == *old {
+            return Ok(None);
+        }
+        let bytes = config_bytes(bucket, &config);
+        if bytes <= config_bytes(bucket, &old) {
+            return Ok(Some(config));
+        }
+        if bytes > BUCKET_CONFIG_BYTES
+            || bytes + self.bytes_of_others(bucket, self.configs.keys()) > ALL_CONFIG_BYTES
+        {
+            return Err(Refusal::TooMuchConfig);
+        }
+        let key = author.and_then(|author| self.keyring.credentials.get(author.id()));
+        if let Some(buckets) = key.and_then(|key| key.grant.buckets.as_ref())
+            && bytes + self.bytes_of_others(bucket, buckets.iter()) > KEY_CONFIG_BYTES
+        {
+            return Err(Refusal::TooMuchConfigForKey);
+        }
+        Ok(Some(config))
+    }
+
+    /// The size of the configuration of some buckets, leaving out `bucket`.
+    fn bytes_of_others<'a>(&self, bucket: &str, names: impl Iterator<Item = &'a String>) -> usize {
+        let others = names.filter(|name| *name != bucket);
+        others.filter_map(|name| Some(config_bytes(name, self.configs.get(name)?))).sum()
+    }
+
+    /// The recovery that has given up a position, if one has.
+    pub fn recovery_that_lost(&self, position: Position) -> Option<&Recovery> {
+        self.recoveries.iter().find(|it| (it.lost_from..it.position).contains(&position))
+    }
+
+    /// The sets that are in a phase.
+    pub fn sets(&self, phase: Phase) -> impl Iterator<Item = SetId> {
+        self.phases.iter().filter(move |&(_, &is)| is == phase).map(|(&set, _)| set)
+    }
+
+    /// Whether a set is to be removed once it is empty. The first never is, since it votes.
+    pub fn is_leaving(&self, set: SetId) -> bool {
+        set != SetId::FIRST && self.is(set, Phase::Draining)
+    }
+
+    /// Whether a set is in a phase.
+    pub fn is(&self, set: SetId, phase: Phase) -> bool {
+        self.phases.get(&set) == Some(&phase)
+    }
+}
+
+/// What a bucket's configuration adds to the catalog. The default one is not stored.
+fn config_bytes(bucket: &str, config: &BucketConfig) -> usize {
+    if *config == BucketConfig::default() { 0 } else { rows::encode(&(bucket, config)).len() }
+}

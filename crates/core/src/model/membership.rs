@@ -1,0 +1,102 @@
+//! Raft's voters, and how they follow the incarnations.
+//!
+//! Each incarnation has a Raft id of its own, so a server that has forgotten its votes and its log
+//! can never be taken for its former self. It starts as a learner. Once it has caught up, one joint
+//! change swaps it for the old id, so there are always N voters. The next step is a function of
+//! the replicated state alone, so any new leader carries on where the last one stopped.
+
+use serde::{Deserialize, Serialize};
+
+use crate::model::ids::{Incarnation, ServerId};
+
+/// One incarnation of one server, as Raft knows it. A later incarnation has a greater id.
+pub type RaftId = u64;
+
+/// The Raft id of an incarnation.
+pub fn raft_id(server: ServerId, incarnation: Incarnation) -> RaftId {
+    u64::from(incarnation.0) << 16 | u64::from(server.0)
+}
+
+/// The server that a Raft id belongs to.
+pub fn server_of(id: RaftId) -> ServerId {
+    ServerId(id as u16)
+}
+
+/// Raft's configuration.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// Those who vote.
+    pub voters: Vec<RaftId>,
+    /// During a joint change, those who voted before it.
+    pub outgoing: Vec<RaftId>,
+    /// Those who only follow the log.
+    pub learners: Vec<RaftId>,
+}
+
+/// One change of Raft's configuration.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Starts sending the log to a new incarnation.
+    AddLearner(RaftId),
+    /// Forgets a learner that lost its disk again.
+    RemoveLearner(RaftId),
+    /// Begins a joint change that replaces the first of each pair by the second.
+    Swap(Vec<(RaftId, RaftId)>),
+    /// Ends the joint change.
+    Finish,
+}
+
+impl Membership {
+    /// The next step towards making voters of `newest`. That list may be stale, so a step only
+    /// ever moves a seat to a later incarnation.
+    pub fn next_step(&self, newest: &[RaftId], caught_up: impl Fn(RaftId) -> bool) -> Option<Step> {
+        if !self.outgoing.is_empty() {
+            return Some(Step::Finish);
+        }
+        let seated = |ids: &[RaftId], id: RaftId| {
+            ids.iter().copied().find(|&other| server_of(other) == server_of(id))
+        };
+        let mut swaps = Vec::new();
+        for &id in newest {
+            match (seated(&self.voters, id), seated(&self.learners, id)) {
+                (_, Some(learner)) if learner < id => return Some(Step::RemoveLearner(learner)),
+                (Some(voter), None) if voter < id => return Some(Step::AddLearner(id)),
+                (Some(voter), Some(learner)) if caught_up(learner) => swaps.push((voter, learner)),
+                _ => {}
+            }
+        }
+        (!swaps.is_empty()).then_some(Step::Swap(swaps))
+    }
+
+    /// Whether the voters that pass a test are a majority, of both configurations if there are two.
+    pub fn is_majority(&self, passes: impl Fn(RaftId) -> bool) -> bool {
+        let has_majority =
+            |voters: &[RaftId]| voters.iter().filter(|&&id| passes(id)).count() > voters.len() / 2;
+        has_majority(&self.voters) && (self.outgoing.is_empty() || has_majority(&self.outgoing))
+    }
+
+    /// Whether an incarnation votes, with no change under way.
+    pub fn is_settled_voter(&self, id: RaftId) -> bool {
+        self.outgoing.is_empty() && self.voters.contains(&id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_seat_moves_only_forward_and_only_to_a_learner_that_has_caught_up() {
+        let id = |server, life| raft_id(ServerId(server), Incarnation(life));
+        let newest = |life| [id(0, 1), id(1, life), id(2, 1)];
+        let mut membership = Membership { voters: newest(2).into(), ..Membership::default() };
+        assert_eq!(membership.next_step(&newest(1), |_| true), None);
+        assert_eq!(membership.next_step(&newest(3), |_| true), Some(Step::AddLearner(id(1, 3))));
+
+        membership.learners.push(id(1, 3));
+        assert_eq!(membership.next_step(&newest(3), |_| false), None);
+        assert_eq!(membership.next_step(&newest(4), |_| true), Some(Step::RemoveLearner(id(1, 3))));
+        let swap = Step::Swap(vec![(id(1, 2), id(1, 3))]);
+        assert_eq!(membership.next_step(&newest(3), |_| true), Some(swap));
+    }
+}

@@ -1,0 +1,164 @@
+//! The small part of the replicated state, which lives in memory: counters, sets, the catalog.
+//!
+//! It is copied for readers after every round of applying, so its larger parts are shared until
+//! they change. It is written to the index only with a checkpoint.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shardwright_api::{Phase, Position, TokenSerial, UploadId};
+use shardwright_erasure::Shape;
+
+use crate::model::catalog::Catalog;
+use crate::model::ids::{Generation, Incarnation, ServerId, SetId};
+use crate::model::index::{IndexError, Result};
+use crate::model::lineage::Lineage;
+use crate::model::membership::{Membership, RaftId, raft_id};
+use crate::model::retained::Retained;
+use crate::model::rows;
+use crate::model::set::{Excerpt, Member, Set, Size};
+
+const VERSION: u8 = 6;
+
+/// Everything replicated that does not grow with the data.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// The size of each set.
+    pub shape: Shape,
+    /// The last Raft entry applied.
+    pub applied: u64,
+    /// That entry's term.
+    pub term: u64,
+    /// A summary of all the entries up to it.
+    pub lineage: Lineage,
+    /// Raft's configuration at that entry.
+    pub membership: Arc<Membership>,
+    /// The last position given out.
+    pub position: Position,
+    /// The last multipart upload begun.
+    pub last_upload: UploadId,
+    /// What every server keeps a copy of.
+    pub catalog: Arc<Catalog>,
+    /// The sets, other than those that have been removed.
+    pub sets: BTreeMap<SetId, Arc<Set>>,
+    /// How much of the log is remembered.
+    pub retained: Retained,
+    /// The nonce of the last record of expiry that was applied, for its proposer to wait on.
+    pub last_expiry: u64,
+    /// The last Raft entry that did more than move the times in expiry's schedule. Such entries may
+    /// never cease, and they leave the servers no work, so `settled` is judged at this index.
+    pub changed_at: u64,
+    /// The counters that go with the rows of tokens.
+    pub tokens: Tokens,
+}
+
+/// The counters that go with the rows of tokens.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tokens {
+    /// The last serial number given out.
+    pub last_serial: TokenSerial,
+    /// How many tokens have rows.
+    pub count: u64,
+    /// None of them expires before this, so a search for expired ones can skip older tombstones.
+    pub expiries_from_ms: u64,
+}
+
+impl Head {
+    /// The state before the first Raft entry, the same on every server, however late it joins.
+    pub fn genesis(shape: Shape) -> Head {
+        let phases = [(SetId::FIRST, Phase::Active)].into();
+        let voters = SetId::FIRST.servers(shape).map(|server| raft_id(server, Incarnation::FIRST));
+        Head {
+            shape,
+            applied: 0,
+            term: 0,
+            lineage: Lineage::default(),
+            membership: Arc::new(Membership { voters: voters.collect(), ..Membership::default() }),
+            position: 0,
+            last_expiry: 0,
+            changed_at: 0,
+            last_upload: 0,
+            tokens: Tokens::default(),
+            catalog: Arc::new(Catalog { phases, ..Catalog::default() }),
+            sets: [(SetId::FIRST, Arc::new(Set::founded(shape)))].into(),
+            retained: Retained {
+                trimmed_before: 1,
+                appends_from: 1,
+                history_from: 1,
+                history_bytes: 0,
+                idempotency_from: 1,
+                idempotency_keys: 0,
+                sweeps_from: 0,
+                swept_parts: 0,
+                sweeps_to: 0,
+            },
+        }
+    }
+
+    /// The value of its row in the index, which starts with the format's version.
+    pub fn encode(&self) -> Vec<u8> {
+        rows::encode(&(VERSION, self))
+    }
+
+    /// The reverse of [`Head::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Head> {
+        match bytes {
+            [VERSION, rest @ ..] => rows::decode(rest),
+            [found, ..] => Err(IndexError::Unsupported(format!("version {found}, not {VERSION}"))),
+            [] => Err(IndexError::Invalid("the head is empty".into())),
+        }
+    }
+
+    /// What the servers of a set need of this, if there is such a set.
+    pub fn excerpt(&self, set: SetId) -> Option<Excerpt> {
+        let &Head { shape, applied, changed_at, position, retained, .. } = self;
+        Some(Excerpt {
+            shape,
+            applied,
+            changed_at,
+            epoch: self.lineage.current(),
+            position,
+            retained,
+            set: self.sets.get(&set)?.clone(),
+            catalog: self.catalog.clone(),
+        })
+    }
+
+    /// The excerpt of the first set, which is never removed.
+    pub fn voters_excerpt(&self) -> Excerpt {
+        self.excerpt(SetId::FIRST).expect("the first set stays")
+    }
+
+    /// The generation that this state belongs to.
+    pub fn generation(&self) -> Generation {
+        self.catalog.recoveries.last().map_or(Generation(0), |recovery| recovery.generation)
+    }
+
+    /// Whether this is the state with which a recovery began a generation, before any Raft entry.
+    pub fn is_start_of(&self, generation: Generation) -> bool {
+        let founded_now = |member: &Member| member.since == self.applied;
+        self.generation() == generation && self.sets[&SetId::FIRST].members.iter().all(founded_now)
+    }
+
+    /// The holder of a seat.
+    pub fn member(&self, server: ServerId) -> Option<&Member> {
+        self.sets.get(&server.set(self.shape))?.members.get(server.place(self.shape))
+    }
+
+    /// The newest incarnation of each server that should vote.
+    pub fn newest_voters(&self) -> Vec<RaftId> {
+        let seats = SetId::FIRST.servers(self.shape).zip(self.sets[&SetId::FIRST].members.iter());
+        seats.map(|(server, member)| raft_id(server, member.incarnation)).collect()
+    }
+
+    /// How much each set holds.
+    pub fn sizes(&self) -> BTreeMap<SetId, Size> {
+        self.sets.iter().map(|(&id, set)| (id, set.size)).collect()
+    }
+
+    /// The bytes of all objects and appended values.
+    pub fn live_bytes(&self) -> u64 {
+        self.sets.values().map(|set| set.size.live_bytes).sum()
+    }
+}

@@ -1,0 +1,286 @@
+//! What Raft orders. A record never carries a value's bytes, only where they are.
+//!
+//! Proposals are retried across leaders, so any record may be applied twice, or long after it was
+//! sent. Each kind is harmless then. This is a stored format: add variants at the end.
+
+use serde::{Deserialize, Serialize};
+use shardwright_api::{Author, Change, Command, Name};
+use shardwright_erasure::Level;
+
+use crate::model::ids::{BatchId, Incarnation, PackId, ServerId, SessionId, SetId};
+use crate::model::retained::Caps;
+use crate::model::rows::{MAX_PACK_BYTES, MAX_VOLUME_BYTES};
+use crate::model::schedule::Duty;
+use crate::model::session::Release;
+use crate::model::watermarks::Marks;
+
+const VERSION: u8 = 6;
+
+/// About the most extents that one record frees, so that applying it never takes long.
+pub(crate) const RECORD_EXTENTS: usize = 4096;
+
+/// One entry of the Raft log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record {
+    /// Clients' writes, whose packs are already covered.
+    Batch(Batch),
+    /// Gives a gateway a new session in a set, and closes its old one there.
+    OpenSession {
+        /// The set that it will write to.
+        set: SetId,
+        /// The gateway.
+        server: ServerId,
+        /// How it will recognise the session as its own.
+        nonce: u64,
+        /// The last Raft index that it had applied. A session opened since then is left alone.
+        seen: u64,
+    },
+    /// Fences a gateway that has gone silent, so that its orphans can be dropped.
+    CloseSession(SetId, SessionId),
+    /// Lets go of batches, when there is no new batch to say so.
+    Release(SetId, SessionId, Release),
+    /// Admits a server that has lost its disk, as the next incarnation.
+    Rejoin(Rejoin),
+    /// What one server vouches that it holds.
+    Marks(ServerId, Incarnation, Marks),
+    /// Removes a bounded amount of what is trimmed, over its cap, or left of an upload.
+    Tidy(Caps),
+    /// Adds a set, whose servers are all in their first incarnation.
+    Enlist(SetId),
+    /// Removes a set that is being drained, if it is empty.
+    Remove(SetId),
+    /// The `host:port` at which one server says that it can be reached, and its machine's tenure.
+    Locate(ServerId, Incarnation, String, u64),
+    /// Removes objects or uploads that have outlived a lifecycle rule.
+    Expire(Expiry),
+    /// A leader's first record: a random number, which tells its entries from those of any other
+    /// leader in a [`Lineage`](crate::model::lineage::Lineage).
+    Lead(u64),
+    /// Like `Enlist`. If this is the cluster's second set, the first is drained from then on.
+    Relieve(SetId),
+    /// Removes a bounded part of the expiry schedule of a rule that is no longer in force.
+    Unschedule(Unschedule),
+    /// Withdraws a server's acknowledgements of all packs that have not committed yet, because it
+    /// may have lost their shares.
+    Retract {
+        /// The server.
+        server: ServerId,
+        /// Its incarnation, which stays the same.
+        incarnation: Incarnation,
+        /// A Raft index that was current after the loss. If the server has retracted since then,
+        /// nothing happens.
+        seen: u64,
+    },
+}
+
+/// The writes that reached one gateway together.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// Its name.
+    pub id: BatchId,
+    /// The set that its session is in, and that holds its packs.
+    pub set: SetId,
+    /// The earlier batches that the gateway is done with.
+    pub release: Release,
+    /// The gateway's wall clock, in milliseconds since 1970.
+    pub time_ms: u64,
+    /// The packs that hold the values, by number.
+    pub packs: Vec<NewPack>,
+    /// The writes, in order.
+    pub writes: Vec<Write>,
+}
+
+impl Batch {
+    /// Whether every byte of every value lies in one of the packs, and belongs to that value alone.
+    pub fn is_sound(&self) -> bool {
+        let mut slices = self.writes.iter().flat_map(|write| &write.slices);
+        let mut ends = vec![0; self.packs.len()];
+        self.packs.iter().all(|pack| pack.len <= MAX_VOLUME_BYTES)
+            && slices.all(|slice| {
+                let (number, start) = (slice.number as usize, u64::from(slice.offset));
+                let Some(pack) = self.packs.get(number) else { return false };
+                let end = start + u64::from(slice.len);
+                let previous_end = std::mem::replace(&mut ends[number], end);
+                previous_end <= start
+                    && (1..=MAX_PACK_BYTES).contains(&slice.len)
+                    && end <= pack.len.into()
+            })
+    }
+}
+
+/// A covered pack.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewPack {
+    /// Its length.
+    pub len: u32,
+    /// The checksum of all its bytes.
+    pub checksum: u32,
+    /// Who holds what.
+    pub cover: Cover,
+    /// Whether the compactor made it large enough never to be merged.
+    pub is_volume: bool,
+}
+
+/// The evidence that a pack is safe: N−L servers have level L on disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cover {
+    /// L.
+    pub level: Level,
+    /// The places in the set that did not acknowledge that level. Shorter than listing the rest.
+    pub absent: Vec<u8>,
+    /// A Raft index that was committed before the acknowledgements were asked for. A server that
+    /// has rejoined or retracted since then no longer counts.
+    pub roster: u64,
+}
+
+/// One write.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    /// What it asks for.
+    pub action: Action,
+    /// Its value, end to end. An empty value has no slices.
+    pub slices: Vec<Slice>,
+}
+
+/// What a write does with its value.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// What a client asked for.
+    Client(Command),
+    /// Points one extent of a value at a copy of its bytes, if it has not changed since they were
+    /// read. Clients see nothing of this, and it takes no position.
+    Move {
+        /// An object, an appended value or a part.
+        name: Name,
+        /// The pack that the bytes were read from.
+        pack: PackId,
+        /// Where in that pack.
+        offset: u32,
+    },
+    /// A change that an administrator asked for. It is refused if their key has been revoked.
+    Change(Author, Change),
+    /// A command that only an administrator may give, on the same terms.
+    Administer(Author, Box<Command>),
+    /// Nothing. The leader has put this in place of a write that the voters have no room for.
+    NoRoom,
+}
+
+impl Action {
+    /// Whether it may add rows to the index for good. Of the changes, only a new token does: the
+    /// catalog is bounded, and a lifecycle rule is a way to delete.
+    pub fn adds_rows(&self) -> bool {
+        match self {
+            Action::Client(command) => command.adds_rows(),
+            Action::Administer(_, command) => command.adds_rows(),
+            Action::Change(_, Change::IssueToken { .. }) => true,
+            Action::Move { .. } | Action::Change(..) | Action::NoRoom => false,
+        }
+    }
+}
+
+/// A run of bytes in one of a batch's packs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slice {
+    /// The pack's number in the batch.
+    pub number: u32,
+    /// Where it starts.
+    pub offset: u32,
+    /// Its length.
+    pub len: u32,
+    /// The checksum of its bytes.
+    pub checksum: u32,
+}
+
+/// A request to take a server's seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Rejoin {
+    /// The seat.
+    pub server: ServerId,
+    /// How the asker will recognise the new incarnation as its own. It is never stored on the
+    /// asker's disk, so no two disks can claim one incarnation.
+    pub nonce: u64,
+    /// The incarnation to supersede. If the seat has moved on, nothing happens.
+    pub replaces: Incarnation,
+}
+
+/// Things that seem to have expired. Each is judged again when this is applied.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Expiry {
+    /// How the finder will know that this has been applied.
+    pub nonce: u64,
+    /// The finder's wall clock, in milliseconds since 1970.
+    pub time_ms: u64,
+    /// The rule that they were found by.
+    pub duty: Duty,
+    /// Each key, and the position of the write that it held, or the id of its upload.
+    pub keys: Vec<(String, u64)>,
+    /// The ranges that were read to find them.
+    pub readings: Vec<Reading>,
+}
+
+/// A range of a duty's keys that has been read, and becomes one run of its schedule.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reading {
+    /// Its first key, less the duty's prefix.
+    pub start: Vec<u8>,
+    /// The first after it, unless it reaches to the end.
+    pub stop: Option<Vec<u8>>,
+    /// When to read it again.
+    pub due_ms: u64,
+}
+
+impl Reading {
+    pub(crate) fn covers(&self, key: &[u8]) -> bool {
+        *self.start <= *key && self.stop.as_deref().is_none_or(|stop| key < stop)
+    }
+
+    pub(crate) fn is_whole(&self) -> bool {
+        self.start.is_empty() && self.stop.is_none()
+    }
+}
+
+/// The next runs to remove from a schedule.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unschedule {
+    /// How the proposer will know that this has been applied.
+    pub nonce: u64,
+    /// Whose schedule it is.
+    pub duty: Duty,
+    /// The start of the first run that is left.
+    pub from: Vec<u8>,
+}
+
+impl Record {
+    /// Turns the writes that would add rows to the index into refusals. Whichever copy of a batch
+    /// is applied first decides its outcome, so it does no harm if another leader lets them stand.
+    pub fn refuse_new_rows(&mut self) {
+        let Record::Batch(batch) = self else { return };
+        for write in &mut batch.writes {
+            if write.action.adds_rows() {
+                write.action = Action::NoRoom;
+            }
+        }
+    }
+
+    /// The bytes of its Raft entry.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![VERSION]).expect("a record serializes")
+    }
+
+    /// The number in a Raft entry that holds a [`Record::Lead`]. Longer entries are not decoded.
+    pub fn leader_nonce(bytes: &[u8]) -> Option<u64> {
+        const LONGEST_BYTES: usize = 12;
+        match (bytes.len() <= LONGEST_BYTES).then(|| Record::decode(bytes))?? {
+            Record::Lead(nonce) => Some(nonce),
+            _ => None,
+        }
+    }
+
+    /// The record in a Raft entry, unless a newer version wrote it.
+    pub fn decode(bytes: &[u8]) -> Option<Record> {
+        match bytes {
+            [VERSION, rest @ ..] => postcard::from_bytes(rest).ok(),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,358 @@
+//! The large part of the replicated state, as rows of the index.
+//!
+//! | key | value |
+//! |---|---|
+//! | `a` position | an appended [`Value`] |
+//! | `c` bucket | its [`Usage`], if it has any objects |
+//! | `e` duty, first key | when to read a run of keys for [expiry](crate::maintenance::expiry) |
+//! | `f` duty, that time, first key | nothing: the same runs, by time |
+//! | `h` last position | the [`Op`]s of one batch: history |
+//! | `i` idempotency key | the position and tag of its append, or of a completed upload |
+//! | `j` position | that idempotency key again, so that the oldest can be found |
+//! | `m` upload, number | a part's [`Value`], from its upload until its object's death |
+//! | `o` bucket, 0, key | an object's [`Value`] |
+//! | `p` set, pack | a live [`Pack`], and what it leaves [`Unlisted`]: the pack table |
+//! | `s` number | a [`Sweep`] |
+//! | `t` serial number | a [`TokenRecord`] |
+//! | `u` bucket, 0, key, 0, upload | a [`Pending`] upload |
+//! | `x` time of expiry, serial number | nothing: the tokens that expire, by time |
+//! | `z` | a version and the [`Head`], as of the last checkpoint |
+//!
+//! Numbers in keys are big-endian, so that rows sort by them. Values are postcard.
+
+use std::ops::Range;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shardwright_api::{Info, Key, Layout, Name, Position, TokenSerial, UploadId};
+use shardwright_erasure::{Level, Shape};
+
+use crate::model::ids::{PackId, Serial, ServerId, SetId};
+use crate::model::index::{IndexError, Result};
+
+/// The key of the head. It sorts after every other.
+pub const HEAD: &[u8] = b"z";
+
+/// No pack of clients' writes is longer than this, whatever the settings of the gateway that made it.
+/// Nor, therefore, is any extent of a value.
+pub const MAX_PACK_BYTES: u32 = 8 << 20;
+/// No pack at all is longer than this: 64 MiB of values, and room for their names.
+pub const MAX_VOLUME_BYTES: u32 = 72 << 20;
+
+/// An object, an appended value or a part.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Value {
+    /// What clients see of it.
+    pub info: Info,
+    /// Where its bytes are, end to end.
+    pub extents: Vec<Extent>,
+    /// An object that was uploaded in parts has this instead of extents.
+    pub layout: Option<Box<Layout>>,
+    /// The server that took it from its client, and keeps it in memory for a moment.
+    pub gateway: ServerId,
+}
+
+/// What a bucket holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// The number of its objects.
+    pub objects: u64,
+    /// The sum of their sizes.
+    pub bytes: u64,
+}
+
+/// An upload whose parts are to be freed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sweep {
+    /// The upload, and those of its parts that stay.
+    pub kept: Layout,
+}
+
+/// A run of bytes in a pack, with all that a reader needs to find them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    /// The set that holds the pack.
+    pub set: SetId,
+    /// The pack.
+    pub pack: PackId,
+    /// The pack's length, which decides where its fragments begin.
+    pub pack_len: u32,
+    /// Where the run starts.
+    pub offset: u32,
+    /// Its length.
+    pub len: u32,
+    /// The checksum of its bytes.
+    pub checksum: u32,
+}
+
+/// A committed pack with at least one live value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pack {
+    /// Its number in its set.
+    pub serial: Serial,
+    /// Its length.
+    pub len: u32,
+    /// The checksum of all its bytes.
+    pub checksum: u32,
+    /// The level at which its record says it was covered.
+    pub level: Level,
+    /// How many of its bytes belong to live values.
+    pub live_bytes: u32,
+    /// How many ever did. The rest, at its end, are its table of contents.
+    pub value_bytes: u32,
+    /// When it was proposed, by its gateway's clock, in seconds since 1970.
+    pub born_s: u32,
+    /// Whether it is large enough never to be merged.
+    pub is_volume: bool,
+}
+
+impl Value {
+    /// Whether its extents or its parts add up to its size. One that a peer sent may not.
+    pub fn is_sound(&self, shape: Shape) -> bool {
+        let bytes = match &self.layout {
+            Some(layout) => layout.measure().map(|(_, bytes)| bytes),
+            None => Some(self.extents.iter().map(|extent| u64::from(extent.len)).sum()),
+        };
+        let is_sound = |extent: &Extent| extent.is_sound(shape) && extent.len <= MAX_PACK_BYTES;
+        bytes == Some(self.info.size) && self.extents.iter().all(is_sound)
+    }
+}
+
+impl Extent {
+    /// Whether it names some bytes of a pack that could exist.
+    pub fn is_sound(&self, shape: Shape) -> bool {
+        let end = u64::from(self.offset) + u64::from(self.len);
+        self.set.exists_in(shape)
+            && self.len > 0
+            && end <= self.pack_len.into()
+            && self.pack_len <= MAX_VOLUME_BYTES
+    }
+}
+
+impl Pack {
+    /// Whether a record could have put this row in the pack table.
+    pub fn is_sound(&self, shape: Shape) -> bool {
+        (1..=self.value_bytes).contains(&self.live_bytes)
+            && self.value_bytes <= self.len
+            && self.len <= MAX_VOLUME_BYTES
+            && self.level <= shape.faults()
+    }
+
+    /// How many of its bytes belonged to values that have died.
+    pub fn dead_bytes(&self) -> u64 {
+        (self.value_bytes - self.live_bytes).into()
+    }
+
+    /// The extent of the whole pack.
+    pub fn extent(&self, set: SetId, pack: PackId) -> Extent {
+        Extent { set, pack, pack_len: self.len, offset: 0, len: self.len, checksum: self.checksum }
+    }
+}
+
+#[cfg(test)]
+impl Pack {
+    /// A row for tests, of a pack with no table of contents.
+    pub(crate) fn example(serial: Serial, len: u32, live_bytes: u32) -> Pack {
+        let (value_bytes, is_volume) = (len, false);
+        Pack { serial, len, checksum: 0, level: 0, live_bytes, value_bytes, born_s: 0, is_volume }
+    }
+}
+
+/// The tables whose rows are keyed by a position.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub(crate) enum ByPosition {
+    Appends = b'a',
+    History = b'h',
+    IdempotencyKeys = b'j',
+}
+
+impl ByPosition {
+    pub(crate) fn key(self, position: Position) -> Vec<u8> {
+        [&[self as u8], &position.to_be_bytes()[..]].concat()
+    }
+
+    pub(crate) fn end(self) -> Vec<u8> {
+        vec![self as u8 + 1]
+    }
+}
+
+pub(crate) fn position_in(key: &[u8]) -> Result<Position> {
+    Ok(Position::from_be_bytes(tail(key)?))
+}
+
+pub(crate) fn idempotency(key: &str) -> Vec<u8> {
+    [b"i", key.as_bytes()].concat()
+}
+
+/// The tables whose rows are keyed by a bucket and a key.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub(crate) enum ByKey {
+    Objects = b'o',
+    Uploads = b'u',
+}
+
+impl ByKey {
+    /// What the rows of the keys with a prefix start with.
+    pub(crate) fn start(self, bucket: &str, prefix: &str) -> Vec<u8> {
+        [&[self as u8], bucket.as_bytes(), b"\0", prefix.as_bytes()].concat()
+    }
+
+    /// The client's key, in that of one of a bucket's rows.
+    pub(crate) fn key_in(self, bucket: &str, row: &[u8]) -> Result<String> {
+        let suffix_len = match self {
+            ByKey::Objects => 0,
+            ByKey::Uploads => 1 + size_of::<UploadId>(),
+        };
+        let key = row.get(bucket.len() + 2..row.len().saturating_sub(suffix_len));
+        Ok(String::from_utf8_lossy(key.ok_or_else(too_short)?).into_owned())
+    }
+}
+
+/// The key of an object's row.
+pub fn object(key: &Key) -> Vec<u8> {
+    ByKey::Objects.start(&key.bucket, &key.key)
+}
+
+/// The key of the row that holds a bucket's [`Usage`].
+pub fn usage(bucket: &str) -> Vec<u8> {
+    [b"c", bucket.as_bytes()].concat()
+}
+
+pub(crate) fn upload(key: &Key, upload: UploadId) -> Vec<u8> {
+    [&ByKey::Uploads.start(&key.bucket, &key.key), &[0][..], &upload.to_be_bytes()].concat()
+}
+
+/// The reverse of [`upload`], for a row that is a pending upload's.
+pub(crate) fn pending_key_in(row: &[u8]) -> Option<Key> {
+    let name = row.strip_prefix(b"u")?;
+    let name = String::from_utf8_lossy(&name[..name.len().checked_sub(1 + size_of::<UploadId>())?]);
+    let (bucket, key) = name.split_once('\0')?;
+    Some(Key { bucket: bucket.into(), key: key.into() })
+}
+
+pub(crate) fn part(upload: UploadId, number: u16) -> Vec<u8> {
+    [b"m", &upload.to_be_bytes()[..], &number.to_be_bytes()].concat()
+}
+
+pub(crate) fn after_parts(upload: UploadId) -> Vec<u8> {
+    [part(upload, u16::MAX), vec![0]].concat()
+}
+
+pub(crate) fn number_in(key: &[u8]) -> Result<u16> {
+    Ok(u16::from_be_bytes(tail(key)?))
+}
+
+pub(crate) fn sweep(number: u64) -> Vec<u8> {
+    [b"s", &number.to_be_bytes()[..]].concat()
+}
+
+pub(crate) fn token(serial: TokenSerial) -> Vec<u8> {
+    [b"t", &serial.to_be_bytes()[..]].concat()
+}
+
+pub(crate) fn token_in(key: &[u8]) -> Result<TokenSerial> {
+    Ok(TokenSerial::from_be_bytes(tail(key)?))
+}
+
+pub(crate) fn token_expiry(expires_ms: u64, serial: TokenSerial) -> Vec<u8> {
+    [b"x", &expires_ms.to_be_bytes()[..], &serial.to_be_bytes()].concat()
+}
+
+/// The reverse of [`token_expiry`].
+pub(crate) fn token_expiry_in(key: &[u8]) -> Result<(u64, TokenSerial)> {
+    let both = u128::from_be_bytes(tail(key)?);
+    Ok(((both >> 64) as u64, both as TokenSerial))
+}
+
+/// The front of a value's row. The rest can be long, and is not decoded.
+pub(crate) fn info_in(row: &[u8]) -> Result<Info> {
+    decode(row)
+}
+
+/// The row of a value.
+pub(crate) fn value(name: &Name) -> Vec<u8> {
+    match name {
+        Name::Key(key) => object(key),
+        Name::Position(position) => ByPosition::Appends.key(*position),
+        Name::Part { upload, number } => part(*upload, *number),
+    }
+}
+
+/// The runs of keys whose rows are values.
+pub(crate) const VALUES: [(&[u8], &[u8]); 3] = [(b"a", b"b"), (b"m", b"n"), (b"o", b"p")];
+
+/// The reverse of [`value`].
+pub(crate) fn name_in(row: &[u8]) -> Result<Name> {
+    if let [b'm', upload @ .., _, _] = row {
+        return Ok(Name::Part { upload: position_in(upload)?, number: number_in(row)? });
+    }
+    let Some(name) = row.strip_prefix(b"o") else { return Ok(Name::Position(position_in(row)?)) };
+    let name = String::from_utf8_lossy(name);
+    let (bucket, key) = name.split_once('\0').unwrap_or((&name, ""));
+    Ok(Name::Key(Key { bucket: bucket.into(), key: key.into() }))
+}
+
+/// The key of a pack's row.
+pub fn pack(set: SetId, pack: PackId) -> Vec<u8> {
+    [b"p", &set.0.to_be_bytes()[..], &pack.to_bytes()].concat()
+}
+
+pub(crate) fn pack_in(key: &[u8]) -> Result<PackId> {
+    Ok(PackId::from_bytes(tail(key)?))
+}
+
+/// The first key after all those that start with `prefix`.
+pub(crate) fn after_all(prefix: &[u8]) -> Vec<u8> {
+    let last = prefix.iter().rposition(|&byte| byte != 0xff).expect("keys start with a letter");
+    [&prefix[..last], &[prefix[last] + 1]].concat()
+}
+
+/// The value of a row.
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, Vec::with_capacity(96)).expect("a row serializes")
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(|error| IndexError::Invalid(format!("a row: {error}")))
+}
+
+fn tail<const N: usize>(key: &[u8]) -> Result<[u8; N]> {
+    key.last_chunk().copied().ok_or_else(too_short)
+}
+
+fn too_short() -> IndexError {
+    IndexError::Invalid("a key is too short".into())
+}
+
+/// The values of a pack that its table of contents leaves out. This follows the [`Pack`] in its row.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Unlisted {
+    /// There are none.
+    #[default]
+    Nothing,
+    /// The pack has no table, and all of it belongs to this value.
+    Whole(Name),
+    /// Appends, which are among the `count` positions from `first` on.
+    #[allow(missing_docs, reason = "said above")]
+    Appends { first: Position, count: u32 },
+}
+
+/// All the rows that a pack table has in one range of ids.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    /// The range.
+    pub ids: Range<PackId>,
+    /// Its rows, in order.
+    pub rows: Vec<(PackId, Pack)>,
+}
+
+impl Page {
+    /// Whether its rows are in order, and within its range. One that a peer sent may not be.
+    pub fn is_sound(&self) -> bool {
+        let ids = self.rows.iter().map(|&(id, _)| id);
+        let is_within = ids.clone().all(|id| self.ids.contains(&id));
+        !self.ids.is_empty() && is_within && ids.is_sorted_by(|a, b| a < b)
+    }
+}

@@ -1,0 +1,157 @@
+//! The schedule's rows. Each run has one that sorts by its keys, and one that sorts by its time.
+//!
+//! A run is named by its start: its first row's key, less what all the duty's rows start with. It
+//! reaches to the next run. The first starts at the empty key, and is due at once if it has no rows.
+//! So a new rule needs none, and nor does one whose keys make a single run.
+
+use serde::{Deserialize, Serialize};
+use shardwright_api::{BucketConfig, LifecycleRule, Lifetime};
+
+use crate::model::catalog::Catalog;
+use crate::model::index::{IndexError, Result, Row, View};
+use crate::model::rows;
+
+const BY_KEY: u8 = b'e';
+const BY_TIME: u8 = b'f';
+
+/// The most runs that one reading joins, so that it is quick to apply.
+pub(crate) const JOINED_RUNS: usize = 32;
+
+/// What one rule says of one bucket's objects, or of its uploads.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Duty {
+    /// The bucket.
+    pub bucket: String,
+    /// What the keys start with.
+    pub prefix: String,
+    /// Objects or uploads.
+    pub mortal: Mortal,
+    /// How long they last.
+    pub lifetime: Lifetime,
+}
+
+impl Duty {
+    /// All that are in force.
+    pub fn all(catalog: &Catalog) -> impl Iterator<Item = Duty> {
+        catalog.configs.iter().flat_map(|(bucket, config)| Duty::of(bucket, config))
+    }
+
+    fn of(bucket: &str, config: &BucketConfig) -> impl Iterator<Item = Duty> {
+        config.lifecycle.iter().filter(|rule| rule.is_enabled).flat_map(move |rule| {
+            [Mortal::Object, Mortal::Upload].into_iter().filter_map(move |mortal| {
+                let lifetime = mortal.lifetime(rule)?;
+                Some(Duty { bucket: bucket.into(), prefix: rule.prefix.clone(), mortal, lifetime })
+            })
+        })
+    }
+
+    pub(crate) fn is_in_force(&self, catalog: &Catalog) -> bool {
+        let config = catalog.configs.get(&self.bucket);
+        config.is_some_and(|config| Duty::of(&self.bucket, config).any(|duty| duty == *self))
+    }
+}
+
+/// What can expire.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Mortal {
+    /// An object. Its deletion takes a position.
+    Object,
+    /// An unfinished multipart upload.
+    Upload,
+}
+
+impl Mortal {
+    /// How long a rule lets it last.
+    pub fn lifetime(self, rule: &LifecycleRule) -> Option<Lifetime> {
+        match self {
+            Mortal::Object => rule.objects,
+            Mortal::Upload => rule.uploads,
+        }
+    }
+}
+
+/// Some consecutive keys of a duty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Run {
+    /// When to read them.
+    pub(crate) due_ms: u64,
+    pub(crate) start: Vec<u8>,
+}
+
+/// Names the rows of one duty.
+pub(crate) struct Schedule {
+    /// The encoded duty. No other duty's name starts with it.
+    name: Vec<u8>,
+}
+
+impl Schedule {
+    pub(crate) fn of(duty: &Duty) -> Schedule {
+        Schedule { name: rows::encode(duty) }
+    }
+
+    /// The key of the row that holds a run's time.
+    pub(crate) fn by_key(&self, start: &[u8]) -> Vec<u8> {
+        [&[BY_KEY], &self.name[..], start].concat()
+    }
+
+    /// The key of a run's other row, which is empty.
+    pub(crate) fn by_time(&self, run: &Run) -> Vec<u8> {
+        [&[BY_TIME], &self.name[..], &run.due_ms.to_be_bytes(), &run.start].concat()
+    }
+
+    /// The runs that have rows and start at `from` or later, but not after `through`.
+    pub(crate) fn in_key_order<'a>(
+        &'a self,
+        view: &'a dyn View,
+        from: &[u8],
+        through: Option<&[u8]>,
+    ) -> impl Iterator<Item = Result<Run>> + use<'a> {
+        let end = match through {
+            Some(last) => [self.by_key(last), vec![0]].concat(),
+            None => rows::after_all(&self.by_key(&[])),
+        };
+        view.scan(&self.by_key(from), &end).map(|row| {
+            let (key, row) = row?;
+            Ok(Run { due_ms: rows::decode(&row)?, start: key[1 + self.name.len()..].into() })
+        })
+    }
+
+    /// The runs that have rows, by time, from `first` on.
+    pub(crate) fn in_time_order<'a>(
+        &'a self,
+        view: &'a dyn View,
+        first: &Run,
+    ) -> impl Iterator<Item = Result<Run>> + use<'a> {
+        let end = rows::after_all(&[&[BY_TIME], &self.name[..]].concat());
+        view.scan(&self.by_time(first), &end).map(|row| {
+            let (key, _) = row?;
+            let (due, start) =
+                key[1 + self.name.len()..].split_first_chunk().ok_or_else(invalid)?;
+            Ok(Run { due_ms: u64::from_be_bytes(*due), start: start.into() })
+        })
+    }
+}
+
+/// The duty and the start of the first run, of any duty, whose row is at `from` or later.
+pub(crate) fn first_from(view: &dyn View, from: &[u8]) -> Result<Option<(Duty, Vec<u8>)>> {
+    let decode = |(key, _): Row| {
+        let (duty, start) = postcard::take_from_bytes(&key[1..]).map_err(|_| invalid())?;
+        Ok((duty, start.into()))
+    };
+    let first = view.scan(from.max(&[BY_KEY]), &[BY_KEY + 1]).next();
+    first.map(|row| decode(row?)).transpose()
+}
+
+/// Whether a row is one of the schedule's.
+pub(crate) fn is_well_formed(key: &[u8], row: &[u8]) -> bool {
+    let Some((&table, name)) = key.split_first() else { return false };
+    let Ok((_, rest)) = postcard::take_from_bytes::<Duty>(name) else { return false };
+    match table {
+        BY_KEY => matches!(postcard::take_from_bytes::<u64>(row), Ok((_, []))),
+        _ => table == BY_TIME && rest.len() >= size_of::<u64>() && row.is_empty(),
+    }
+}
+
+fn invalid() -> IndexError {
+    IndexError::Invalid("a row of expiry's schedule has a malformed key".into())
+}

@@ -1,0 +1,142 @@
+//! Checksums that bind bytes to their cluster, server, pack, layer and offset.
+//!
+//! Whoever codes a share seals it, and the same checksums then travel to the holder, onto its disk
+//! and back to readers. So bytes that rot, or that land in the wrong place, are caught wherever it
+//! happened. The only way from [`Sealed`] to usable bytes is [`Sealed::open`].
+
+use std::ops::{Range, RangeInclusive};
+
+use bytes::Bytes;
+use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
+use serde::{Deserialize, Serialize};
+use shardwright_erasure::Level;
+
+use crate::model::ids::{Owner, PackId};
+
+/// The bytes under one checksum. A layer's last block may be shorter.
+pub const BLOCK_BYTES: usize = 4096;
+
+/// CRC-32C.
+pub fn checksum(bytes: &[u8]) -> u32 {
+    crc32_iscsi(bytes)
+}
+
+/// The [`checksum`] of some pieces, end to end.
+pub fn checksum_of(pieces: &[Bytes]) -> u32 {
+    let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+    pieces.iter().for_each(|piece| digest.update(piece));
+    digest.finalize() as u32
+}
+
+/// The [`checksum`] of two runs of bytes end to end, given each one's and the length of the second.
+/// `crc_fast` can do this too, but builds its matrices anew at every call.
+pub fn extend_checksum(first: u32, second: u32, second_len: u32) -> u32 {
+    // A checksum is a polynomial, and each byte that follows multiplies it by x^8.
+    let (mut shifted, mut power) = (first, 1 << (31 - 8));
+    for bit in 0..u32::BITS - second_len.leading_zeros() {
+        if second_len >> bit & 1 == 1 {
+            shifted = multiply(shifted, power);
+        }
+        power = multiply(power, power);
+    }
+    shifted ^ second
+}
+
+/// The product of two polynomials modulo that of CRC-32C. The highest bit stands for x^0.
+fn multiply(left: u32, mut right: u32) -> u32 {
+    const POLYNOMIAL: u32 = 0x82f6_3b78;
+    let mut product = 0;
+    for bit in (0..u32::BITS).rev() {
+        product ^= (left >> bit & 1) * right;
+        right = (right >> 1) ^ ((right & 1) * POLYNOMIAL);
+    }
+    product
+}
+
+/// The smallest run of whole blocks that contains `range`, in a layer of `len` bytes.
+pub fn whole_blocks(range: Range<usize>, len: usize) -> Range<usize> {
+    let end = range.end.min(len).next_multiple_of(BLOCK_BYTES).min(len);
+    range.start.min(end) / BLOCK_BYTES * BLOCK_BYTES..end
+}
+
+/// Which layer some bytes belong to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Label {
+    /// The pack.
+    pub pack: PackId,
+    /// The server whose share it is.
+    pub owner: Owner,
+    /// The layer of that share.
+    pub layer: Level,
+}
+
+impl Label {
+    fn sums(self, offset: usize, bytes: &[u8]) -> impl Iterator<Item = u32> {
+        let mut name = [0; 21 + Owner::BYTES];
+        name[..20].copy_from_slice(&self.pack.to_bytes());
+        name[20] = self.layer;
+        name[21..].copy_from_slice(&self.owner.to_bytes());
+        let salt = checksum(&name).wrapping_add((offset / BLOCK_BYTES) as u32);
+        let blocks = bytes.chunks(BLOCK_BYTES).zip(0u32..);
+        blocks.map(move |(block, number)| checksum(block) ^ salt.wrapping_add(number))
+    }
+}
+
+/// Whole blocks of one layer, with their checksums, not yet verified.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sealed {
+    /// The blocks.
+    pub bytes: Bytes,
+    /// One checksum for each block, four bytes each, little-endian.
+    pub sums: Bytes,
+}
+
+/// Seals some layers of one server's share, which is given from layer 0 on.
+pub fn seal_layers(
+    pack: PackId,
+    owner: Owner,
+    share: &[Bytes],
+    layers: RangeInclusive<Level>,
+) -> Vec<Sealed> {
+    let seal = |layer| Sealed::new(Label { pack, owner, layer }, share[usize::from(layer)].clone());
+    layers.map(seal).collect()
+}
+
+/// Bytes that do not match their checksums.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a block does not match its checksum")]
+pub struct Corrupt;
+
+impl Sealed {
+    /// Seals a whole layer.
+    pub fn new(label: Label, bytes: Bytes) -> Sealed {
+        let sums: Vec<u8> = label.sums(0, &bytes).flat_map(u32::to_le_bytes).collect();
+        Sealed { bytes, sums: sums.into() }
+    }
+
+    /// The length of the checksums of `len` bytes.
+    pub fn sums_len(len: usize) -> usize {
+        len.div_ceil(BLOCK_BYTES) * 4
+    }
+
+    /// The bytes, if they are the blocks of that layer which start at `offset`.
+    pub fn open(&self, label: Label, offset: usize) -> Result<&Bytes, Corrupt> {
+        let expected = label.sums(offset, &self.bytes).flat_map(u32::to_le_bytes);
+        if expected.eq(self.sums.iter().copied()) { Ok(&self.bytes) } else { Err(Corrupt) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_checksums_extend_to_that_of_their_bytes_end_to_end() {
+        let bytes: Vec<u8> = (0..700_000u64).map(|at| (at * at % 251) as u8).collect();
+        for cut in [0, 1, 4096, 175_713, bytes.len() - 1, bytes.len()] {
+            let (first, second) = bytes.split_at(cut);
+            let whole = extend_checksum(checksum(first), checksum(second), second.len() as u32);
+            assert_eq!(whole, checksum(&bytes), "cut at {cut}");
+        }
+    }
+}

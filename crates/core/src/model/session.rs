@@ -1,0 +1,145 @@
+//! Exactly-once application of batches, and the fences that make orphans safe to drop.
+//!
+//! A session remembers each batch's outcome until its gateway releases it, so a retried batch gets
+//! its first answer. A released batch can never be applied, whether or not it was before, and nor
+//! can any batch of a closed session. So once a batch is *decided* in one of these ways, a pack of
+//! it that is not in the pack table never will be.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shardwright_api::{Position, Refusal};
+
+use crate::flaws::Flaw;
+use crate::model::ids::ServerId;
+
+/// What became of a batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Each write took effect or was refused.
+    Applied(Arc<[Result<Position, Refusal>]>),
+    /// Nothing happened, because a cover counted a server that has since rejoined or retracted. That
+    /// does not decide the batch, so its shares are kept and it may be proposed with new covers.
+    /// A session remembers this outcome only for a batch that is malformed.
+    Uncovered,
+}
+
+/// The batches that a gateway is done with. They finish out of order, hence the exceptions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    /// Every sequence below this…
+    pub below: u64,
+    /// …except these, which ascend.
+    pub except: Vec<u64>,
+}
+
+impl Release {
+    /// Whether a sequence is released.
+    pub fn contains(&self, sequence: u64) -> bool {
+        sequence < self.below && self.except.binary_search(&sequence).is_err()
+    }
+
+    /// Whether `other` would add nothing to this.
+    pub fn includes(&self, other: &Release) -> bool {
+        self.union(other) == *self
+    }
+
+    fn is_sound(&self) -> bool {
+        self.except.is_sorted()
+    }
+
+    fn union(&self, other: &Release) -> Release {
+        let (older, newer) = if self.below <= other.below { (self, other) } else { (other, self) };
+        let except = newer.except.iter().copied().filter(|&open| !older.contains(open));
+        Release { below: newer.below, except: except.collect() }
+    }
+}
+
+/// One run of one gateway.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Session {
+    /// The gateway.
+    pub server: ServerId,
+    /// The nonce of the record that opened it.
+    pub nonce: u64,
+    released: Release,
+    /// Sorted by sequence. There are few, and every voter copies them in each round that changes one.
+    outcomes: Vec<(u64, Outcome)>,
+}
+
+impl Session {
+    pub(crate) fn new(server: ServerId, nonce: u64) -> Session {
+        Session { server, nonce, released: Release::default(), outcomes: Vec::new() }
+    }
+
+    /// What has been released so far.
+    pub fn released(&self) -> &Release {
+        &self.released
+    }
+
+    /// The outcome of a batch that has been applied and not yet released.
+    pub fn outcome(&self, sequence: u64) -> Option<&Outcome> {
+        self.place_of(sequence).ok().map(|at| &self.outcomes[at].1)
+    }
+
+    /// Whether a record with this sequence would now do nothing.
+    pub fn is_decided(&self, sequence: u64) -> bool {
+        self.released.contains(sequence) || self.place_of(sequence).is_ok()
+    }
+
+    pub(crate) fn is_sound(&self) -> bool {
+        self.released.is_sound() && self.outcomes.is_sorted_by(|a, b| a.0 < b.0)
+    }
+
+    pub(crate) fn decide(&mut self, sequence: u64, outcome: Outcome) {
+        let is_first = !self.is_decided(sequence) || Flaw::ApplyTwice.is_planted();
+        assert!(is_first, "a batch is decided only once");
+        match self.place_of(sequence) {
+            Ok(at) => self.outcomes[at].1 = outcome,
+            Err(at) => self.outcomes.insert(at, (sequence, outcome)),
+        }
+    }
+
+    /// A release whose exceptions do not ascend is ignored.
+    pub(crate) fn release(&mut self, release: &Release) {
+        if !release.is_sound() {
+            return;
+        }
+        self.released = self.released.union(release);
+        for (sequence, _) in self.outcomes.extract_if(.., |(at, _)| release.contains(*at)) {
+            assert!(self.released.contains(sequence), "a batch that is decided stays decided");
+        }
+    }
+
+    fn place_of(&self, sequence: u64) -> Result<usize, usize> {
+        self.outcomes.binary_search_by_key(&sequence, |&(sequence, _)| sequence)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn every_release() -> impl Iterator<Item = Release> {
+        (0..5).flat_map(|below| {
+            (0..1 << below).map(move |open: u64| Release {
+                below,
+                except: (0..below).filter(|bit| open >> bit & 1 == 1).collect(),
+            })
+        })
+    }
+
+    #[test]
+    fn releases_add_up_in_whichever_order_they_arrive() {
+        for (a, b) in every_release().flat_map(|a| every_release().map(move |b| (a.clone(), b))) {
+            let mut session = Session::new(ServerId(0), 0);
+            session.release(&a);
+            session.release(&b);
+            for sequence in 0..6 {
+                let either = a.contains(sequence) || b.contains(sequence);
+                assert_eq!(a.union(&b).contains(sequence), either, "{a:?} {b:?} {sequence}");
+                assert_eq!(session.is_decided(sequence), either, "{a:?} {b:?} {sequence}");
+            }
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! One set's part of the replicated state, and the excerpt of the head that its servers act on.
+//!
+//! Every pack of a set is written under one of that set's sessions, wherever its gateway sits. So
+//! a holder can decide what to keep from its own set's part alone, and only the voters need the rest.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shardwright_api::{Phase, Position};
+use shardwright_erasure::{Level, Shape};
+
+use crate::flaws::Flaw;
+use crate::model::catalog::Catalog;
+use crate::model::ids::{BatchId, COUNTER_LIMIT, Incarnation, Serial, ServerId, SessionId, SetId};
+use crate::model::retained::Retained;
+
+use crate::model::lineage::{Epoch, Lineage};
+use crate::model::record::Cover;
+use crate::model::session::Session;
+use crate::model::watermarks::{Covers, Marks};
+
+/// One set of servers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Set {
+    /// Its servers, by place.
+    pub members: Arc<Vec<Member>>,
+    /// The serial of its newest pack.
+    pub last_serial: Serial,
+    /// How far its packs may be pruned.
+    pub covers: Arc<Covers>,
+    /// The gateways that may add packs to it: its own, and *guests* from other sets.
+    pub sessions: BTreeMap<SessionId, Arc<Session>>,
+    /// How much it holds.
+    pub size: Size,
+}
+
+/// How much a set holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Size {
+    /// Its live packs.
+    pub packs: u64,
+    /// The bytes of the live values in them.
+    pub live_bytes: u64,
+}
+
+impl Size {
+    /// The phase that the status shows for a set of this size, given that in the catalog.
+    pub fn shown_phase(&self, set: SetId, phase: Phase) -> Phase {
+        let is_drained = set == SetId::FIRST && phase == Phase::Draining && self.packs == 0;
+        if is_drained { Phase::Voting } else { phase }
+    }
+}
+
+/// The present holder of one seat.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Which life of the server this is.
+    pub incarnation: Incarnation,
+    /// The nonce of the record that admitted it.
+    pub nonce: u64,
+    /// The Raft index of that record, or of its last [`Retract`](crate::model::record::Record::Retract).
+    /// Only the shares that it has acknowledged since then count towards a cover.
+    pub since: u64,
+    /// What it last vouched for.
+    pub marks: Marks,
+}
+
+impl Set {
+    /// A set that has just enlisted.
+    pub fn founded(shape: Shape) -> Set {
+        let founder = Member { incarnation: Incarnation::FIRST, ..Member::default() };
+        Set {
+            members: Arc::new(vec![founder; shape.servers()]),
+            last_serial: 0,
+            covers: Arc::default(),
+            sessions: BTreeMap::new(),
+            size: Size::default(),
+        }
+    }
+
+    /// Whether it has the form that the state machine gives it by the Raft index `applied`. One that
+    /// a peer sent must pass this before it is used.
+    pub fn is_sound(&self, shape: Shape, applied: u64) -> bool {
+        let is_seated = |member: &Member| {
+            member.since <= applied && (1..u32::MAX / 2).contains(&member.incarnation.0)
+        };
+        let counters = [applied, self.last_serial, self.size.packs, self.size.live_bytes];
+        self.members.len() == shape.servers()
+            && self.members.iter().all(is_seated)
+            && counters.iter().all(|&counter| counter < COUNTER_LIMIT)
+            && self.covers.is_sound()
+            && self.sessions.values().all(|session| session.is_sound())
+    }
+
+    /// A gateway's open session. It has at most one in each set.
+    pub fn session_of(&self, server: ServerId) -> Option<(SessionId, &Session)> {
+        let found = self.sessions.iter().find(|(_, open)| open.server == server);
+        found.map(|(&id, open)| (id, &**open))
+    }
+
+    /// Whether a cover still stands, without the servers that have rejoined or retracted since it
+    /// was counted. Once it does not, it never will again.
+    pub fn is_covered(&self, shape: Shape, cover: &Cover) -> bool {
+        let held: Vec<_> = self.still_acknowledged(cover).collect();
+        cover.level <= shape.faults() && shape.cover(&held).is_some()
+    }
+
+    /// For each place, the level for which a cover can still count on that server.
+    fn still_acknowledged(&self, cover: &Cover) -> impl Iterator<Item = Option<Level>> {
+        self.members.iter().zip(0..).map(|(member, place): (&Member, u8)| {
+            let stands = member.since <= cover.roster || Flaw::CountLostDisk.is_planted();
+            (stands && !cover.absent.contains(&place)).then_some(cover.level)
+        })
+    }
+}
+
+/// What one server of a set said when it was asked about a pack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holding {
+    /// It did not answer.
+    Unknown,
+    /// It can read this level of the pack from its disk, or nothing of it.
+    Known(Option<Level>),
+}
+
+/// What the servers of one set need of the head. It does not grow with the other sets' traffic.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Excerpt {
+    /// The size of each set.
+    pub shape: Shape,
+    /// The last Raft entry applied.
+    pub applied: u64,
+    /// See [`Head::changed_at`](crate::model::meta::Head::changed_at).
+    pub changed_at: u64,
+    /// The epoch of the last entry applied.
+    pub epoch: Epoch,
+    /// The last position given out.
+    pub position: Position,
+    /// How much of the log is remembered.
+    pub retained: Retained,
+    /// The set.
+    pub set: Arc<Set>,
+    /// It seldom changes, so it travels apart.
+    #[serde(skip)]
+    pub catalog: Arc<Catalog>,
+}
+
+impl Excerpt {
+    /// The end of the history that this was taken from.
+    pub fn lineage(&self) -> Lineage {
+        Lineage::ending(self.applied, self.epoch)
+    }
+
+    /// The holder of one of this set's seats.
+    pub fn member(&self, server: ServerId) -> &Member {
+        &self.set.members[server.place(self.shape)]
+    }
+
+    /// A cover that stands in this state, from what is left of an `old` one and from what the servers
+    /// have said since this state was committed. An answer overrides an old acknowledgement.
+    pub fn renew(&self, old: &Cover, answers: &[Holding]) -> Option<Cover> {
+        let latest = |(acknowledged, answer): (Option<Level>, &Holding)| match *answer {
+            Holding::Known(level) => level,
+            Holding::Unknown => acknowledged,
+        };
+        let held: Vec<_> = self.set.still_acknowledged(old).zip(answers).map(latest).collect();
+        let level = self.shape.cover(&held)?;
+        let absent = held.iter().zip(0..).filter(|&(&held, _)| held < Some(level));
+        Some(Cover {
+            level,
+            absent: absent.map(|(_, place)| place).collect(),
+            roster: self.applied,
+        })
+    }
+
+    /// Whether a session of this set can add no more packs. One that is not open is closed, or
+    /// else opens later in the log than we are.
+    pub fn is_closed(&self, session: SessionId) -> bool {
+        session.0 <= self.applied && !self.set.sessions.contains_key(&session)
+    }
+
+    /// Whether a batch can no longer add a pack to this set.
+    pub fn is_decided(&self, batch: BatchId) -> bool {
+        let session = self.set.sessions.get(&batch.session);
+        let is_closed = self.is_closed(batch.session) || Flaw::DropUnheardOf.is_planted();
+        session.map_or(is_closed, |open| open.is_decided(batch.sequence))
+    }
+}

@@ -1,0 +1,42 @@
+//! Checks the form of rows that come from another server, before they enter the index.
+
+use serde::de::DeserializeOwned;
+use shardwright_api::{Etag, Op, Pending, Position, TokenRecord, UploadId};
+
+use crate::model::ids::SetId;
+use crate::model::rows::{self, Pack, Sweep, Unlisted, Usage, Value};
+use crate::model::schedule;
+
+/// Whether a row, other than the head, has the key and the value of one of the tables.
+pub(crate) fn is_well_formed(key: &[u8], row: &[u8]) -> bool {
+    fn exactly<T: DeserializeOwned>(row: &[u8]) -> Option<T> {
+        let (value, rest) = postcard::take_from_bytes(row).ok()?;
+        rest.is_empty().then_some(value)
+    }
+    let Some((&table, name)) = key.split_first() else { return false };
+    let is_number = name.len() == size_of::<u64>();
+    match table {
+        b'a' => is_number && exactly::<Value>(row).is_some(),
+        b'c' => exactly::<Usage>(row).is_some(),
+        b'e' | b'f' => schedule::is_well_formed(key, row),
+        b'h' => is_number && exactly::<Vec<Op>>(row).is_some(),
+        b'i' => exactly::<(Position, Etag)>(row).is_some(),
+        b'j' => is_number && exactly::<String>(row).is_some(),
+        b'm' => {
+            name.len() == size_of::<UploadId>() + size_of::<u16>()
+                && exactly::<Value>(row).is_some()
+        }
+        b'o' => name.contains(&0) && exactly::<Value>(row).is_some(),
+        b'p' => {
+            let is_named =
+                rows::pack_in(key).is_ok_and(|id| rows::pack(SetId::FIRST, id).len() == key.len());
+            let adds_up = |pack: Pack| [pack.live_bytes, pack.value_bytes, pack.len].is_sorted();
+            is_named && exactly::<(Pack, Unlisted)>(row).is_some_and(|(pack, _)| adds_up(pack))
+        }
+        b's' => is_number && exactly::<Sweep>(row).is_some(),
+        b't' => is_number && exactly::<TokenRecord>(row).is_some(),
+        b'x' => name.len() == 2 * size_of::<u64>() && row.is_empty(),
+        b'u' => name.len() >= 2 + size_of::<UploadId>() && exactly::<Pending>(row).is_some(),
+        _ => false,
+    }
+}

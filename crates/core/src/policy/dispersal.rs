@@ -1,0 +1,170 @@
+//! Getting one pack covered: what to send to whom, and when to stop.
+//!
+//! Level L is a cover once N−L servers have it on disk. So a pack starts at a level that allows for
+//! the servers that seem to be away, plus some slack for stragglers, and goes higher only if more
+//! turn out to be away or late. Only the acknowledgements decide; the rest is economy.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use shardwright_erasure::{Level, Shape};
+
+use crate::flaws::Flaw;
+
+/// The progress of one pack. Servers are named by their place in the set.
+#[derive(Debug)]
+pub struct Dispersal {
+    shape: Shape,
+    level: Level,
+    /// The level sent to each server, in messages that are not known to have failed.
+    sent: Vec<Option<Level>>,
+    held: Vec<Option<Level>>,
+    away: Vec<bool>,
+}
+
+impl Dispersal {
+    /// Starts on a pack, given which servers seem to be away.
+    pub fn new(shape: Shape, away: Vec<bool>, slack: Level) -> Dispersal {
+        assert_eq!(away.len(), shape.servers(), "each server of the set is away or present");
+        let none = vec![None; shape.servers()];
+        let mut dispersal = Dispersal { shape, level: 0, sent: none.clone(), held: none, away };
+        // Each level costs more than the last, so the slack shrinks to nothing as F comes near.
+        let absent = dispersal.absent();
+        dispersal.raise(absent + slack.min(shape.faults().saturating_sub(absent) / 3));
+        dispersal
+    }
+
+    /// The level being sent.
+    pub fn level(&self) -> Level {
+        self.level
+    }
+
+    /// About what the shares of a pack of this length come to, at the level being sent.
+    pub fn share_bytes(&self, pack_bytes: u64) -> u64 {
+        self.share_bytes_at(self.level, pack_bytes)
+    }
+
+    /// The approximate size of one of those shares.
+    pub fn bytes_per_share(&self, pack_bytes: u64) -> u64 {
+        pack_bytes / (self.shape.threshold() - usize::from(self.level)) as u64
+    }
+
+    /// About how many more bytes [`Dispersal::give_up_on_silent`] would have sent.
+    pub fn cost_of_giving_up(&self, pack_bytes: u64) -> u64 {
+        let level = self.level.max(self.silent().min(self.shape.faults()));
+        self.share_bytes_at(level, pack_bytes) - self.share_bytes(pack_bytes)
+    }
+
+    fn share_bytes_at(&self, level: Level, pack_bytes: u64) -> u64 {
+        let present = self.shape.servers() - usize::from(self.absent());
+        pack_bytes * present as u64 / (self.shape.threshold() - usize::from(level)) as u64
+    }
+
+    /// The places of the servers that do not seem to be away.
+    pub fn present(&self) -> impl Iterator<Item = usize> {
+        (0..self.shape.servers()).filter(|&place| !self.away[place])
+    }
+
+    /// The layers to send now, and to whom.
+    pub fn sends(&mut self) -> Vec<(usize, RangeInclusive<Level>)> {
+        let behind = |&place: &usize| self.sent[place] < Some(self.level);
+        let places: Vec<usize> = self.present().filter(behind).collect();
+        let send = |place: usize| {
+            let first = self.sent[place].replace(self.level).map_or(0, |sent| sent + 1);
+            (place, first..=self.level)
+        };
+        places.into_iter().map(send).collect()
+    }
+
+    /// A server has this level on disk.
+    pub fn acknowledged(&mut self, place: usize, level: Option<Level>) {
+        self.held[place] = self.held[place].max(level.min(Some(self.level)));
+    }
+
+    /// A server has refused its share, or cannot be reached.
+    pub fn failed(&mut self, place: usize) {
+        self.away[place] = true;
+        self.raise(self.absent());
+    }
+
+    /// The level at which the pack is covered, and the places that do not hold it.
+    pub fn cover(&self) -> Option<(Level, Vec<u8>)> {
+        if Flaw::CommitOnMajority.is_planted() && self.silent() <= self.shape.faults() {
+            return Some((0, Vec::new()));
+        }
+        let level = self.shape.cover(&self.held)?;
+        let absent = self.held.iter().zip(0..).filter(|&(&held, _)| held < Some(level));
+        let absent: Vec<u8> = absent.map(|(_, place)| place).collect();
+        assert!(absent.len() <= level.into(), "at most L servers lack a cover of level L");
+        assert!(level <= self.level, "a cover counts only layers that were sent");
+        Some((level, absent))
+    }
+
+    /// Whether too many servers are away for any level to be a cover.
+    pub fn is_hopeless(&self) -> bool {
+        self.absent() > self.shape.faults()
+    }
+
+    /// How long to wait for the silent servers before [`Dispersal::give_up_on_silent`], or `None`
+    /// if that would not help. The wait grows with the bytes that giving up would cost, or a busy
+    /// cluster would answer slowness with more load.
+    pub fn patience(&self, unit: Duration) -> Option<Duration> {
+        let (silent, threshold) = (self.silent(), self.shape.threshold() as u32);
+        let helps = silent > self.level && silent <= self.shape.faults();
+        helps.then(|| unit * threshold / (threshold - u32::from(silent)))
+    }
+
+    /// Goes up to the level at which the servers that have answered are enough.
+    pub fn give_up_on_silent(&mut self) {
+        self.raise(self.silent());
+    }
+
+    fn raise(&mut self, level: Level) {
+        self.level = self.level.max(level.min(self.shape.faults()));
+    }
+
+    fn absent(&self) -> Level {
+        self.away.iter().filter(|&&away| away).count() as Level
+    }
+
+    fn silent(&self) -> Level {
+        let servers = self.held.iter().zip(&self.away);
+        servers.filter(|&(&held, &away)| away || held < Some(self.level)).count() as Level
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn with_away(away: usize) -> Dispersal {
+        Dispersal::new(Shape::new(25).unwrap(), (0..25).map(|place| place < away).collect(), 2)
+    }
+
+    #[test]
+    fn the_slack_shrinks_as_the_level_nears_f() {
+        let levels = [0, 3, 7, 10, 12].map(|away| with_away(away).level());
+        assert_eq!(levels, [2, 5, 8, 10, 12]);
+        assert!(with_away(13).is_hopeless() && !with_away(12).is_hopeless());
+    }
+
+    #[test]
+    fn shares_grow_to_whole_copies_as_servers_go_away() {
+        assert_eq!([0, 3, 12].map(|away| with_away(away).share_bytes(88)), [200, 242, 13 * 88]);
+    }
+
+    #[test]
+    fn late_servers_cost_further_layers_and_never_a_weaker_cover() {
+        let mut dispersal = with_away(0);
+        assert_eq!(dispersal.sends().len(), 25);
+        (4..25).for_each(|place| dispersal.acknowledged(place, Some(2)));
+        assert_eq!(dispersal.cover(), None, "21 servers at level 2 are not enough");
+
+        dispersal.give_up_on_silent();
+        assert!(dispersal.sends().iter().all(|(_, layers)| *layers == (3..=4)));
+        (5..25).for_each(|place| dispersal.acknowledged(place, Some(4)));
+        assert_eq!(dispersal.cover(), None, "nor are 20 at level 4");
+        dispersal.acknowledged(4, Some(4));
+        assert_eq!(dispersal.cover(), Some((4, vec![0, 1, 2, 3])));
+    }
+}

@@ -1,0 +1,316 @@
+//! What each server of a set can be asked to do, and so who takes which shares.
+//!
+//! A server may take no share because it is down, or because it is full. Either way the others'
+//! shares are larger. Dispersal, repair, placement, merging and compaction all have to allow for
+//! that, and they work against each other if they disagree. So each of them asks [`Takers`].
+//!
+//! The view comes from pings, and may be out of date. That can waste work but cannot lose data, since
+//! only acknowledgements make a cover.
+
+use shardwright_api::Phase;
+use shardwright_erasure::{Level, Shape};
+
+use crate::maintenance::compaction::{self, Sparse};
+use crate::model::set::Set;
+use crate::policy::dispersal::Dispersal;
+use crate::policy::placement::Fitness;
+use crate::policy::room::{Headroom, Purpose, Room};
+
+/// The rounds of all servers together take at most this part of the room that a disk has for moves.
+/// The rest is for the rounds that follow before that room is given back.
+const ROOM_DIVISOR: u64 = 4;
+/// Shares are padded, so a move is planned with this part added to them.
+const PADDING_DIVISOR: u64 = 16;
+
+/// What one server can be asked to do. By default that is nothing.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Ability {
+    /// It is likely to answer a request.
+    pub is_serving: bool,
+    /// It is slow or about to stop, and should be given no work that another can do.
+    pub is_spared: bool,
+    /// It is seconds behind in applying the order, and so cannot do its part of the compactor's work.
+    pub is_lagging: bool,
+    /// It has no room for the snapshot that it needs. It may take shares, but it cannot follow the
+    /// pack table, so it neither vouches for them nor drops any.
+    pub is_stranded: bool,
+    /// Its file system has lately refused a share. A user's quota or a lack of inodes does not show in
+    /// the free space, so the server may look roomy, but no move should depend on it.
+    pub has_refused: bool,
+    /// Its room for shares.
+    pub headroom: Headroom,
+    /// The Raft index at which it has no share left to add or to free, if there is one.
+    pub balanced_at: Option<u64>,
+}
+
+impl Ability {
+    /// Whether it is likely to answer a request, and has not asked to be spared.
+    pub fn is_fit(&self) -> bool {
+        self.is_serving && !self.is_spared
+    }
+
+    fn takes(&self, purpose: Purpose, bytes: u64) -> bool {
+        self.is_serving && self.headroom.takes(purpose, bytes)
+    }
+}
+
+/// One server's view of its set.
+#[derive(Clone, Debug)]
+pub struct Takers {
+    shape: Shape,
+    /// By place.
+    servers: Vec<Ability>,
+}
+
+/// Who is to take the shares of some values that are moved.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Recipients {
+    /// By place, what each server is asked for. `None` stands for one that is down or has no room.
+    purposes: Vec<Option<Purpose>>,
+    /// The move is abandoned if its shares would need a higher level than this.
+    pub top_level: Level,
+}
+
+impl Recipients {
+    /// The level that the shares will have, unless more servers fail.
+    pub fn level(&self) -> Level {
+        self.purposes.iter().filter(|purpose| purpose.is_none()).count() as Level
+    }
+
+    /// What to ask of one server. One that was left out may have come back or found room since.
+    pub fn purpose(&self, place: usize) -> Purpose {
+        self.purposes[place].unwrap_or(Purpose::Upkeep)
+    }
+
+    /// Adds another pack to the move, if it goes to the same servers.
+    fn join(&mut self, other: &Recipients) -> bool {
+        let mut pairs = self.purposes.iter().zip(&other.purposes);
+        let is_alike = pairs.all(|(ours, theirs)| ours.is_some() == theirs.is_some());
+        if is_alike {
+            let pairs = self.purposes.iter_mut().zip(&other.purposes);
+            pairs.for_each(|(ours, &theirs)| *ours = theirs.min(*ours));
+        }
+        is_alike
+    }
+}
+
+/// Writes, repair and placement.
+impl Takers {
+    /// The view of a set whose servers, by place, can do this.
+    pub fn new(shape: Shape, servers: Vec<Ability>) -> Takers {
+        assert_eq!(servers.len(), shape.servers(), "the view has each server of the set");
+        Takers { shape, servers }
+    }
+
+    /// How many servers take no shares for this purpose, because they are down or full.
+    pub fn absent(&self, purpose: Purpose) -> Level {
+        self.count(|server| !server.takes(purpose, 0))
+    }
+
+    /// How many are up, but too full for that.
+    pub fn full(&self, purpose: Purpose) -> Level {
+        self.count(|server| server.is_serving && !server.takes(purpose, 0))
+    }
+
+    /// Whether enough servers are up for a cover, but too few of them have room.
+    pub fn lack_room(&self, purpose: Purpose) -> bool {
+        let faults = self.shape.faults();
+        self.count(|server| !server.is_serving) <= faults && self.absent(purpose) > faults
+    }
+
+    /// The level that the server at `place` repairs up to: the number of others that will not come to
+    /// vouch for a share.
+    pub fn repair_level(&self, place: usize) -> Level {
+        let is_absent = |server: &Ability| server.is_stranded || !server.takes(Purpose::Upkeep, 0);
+        self.count(is_absent) - Level::from(is_absent(&self.servers[place]))
+    }
+
+    /// The room of the fullest server that is up.
+    pub fn least_room(&self) -> Room {
+        let up = self.servers.iter().filter(|server| server.is_serving);
+        up.map(|server| server.headroom.room()).max().unwrap_or_default()
+    }
+
+    /// Whether enough servers for a cover have plenty of room.
+    pub fn are_roomy(&self) -> bool {
+        self.roomy() >= self.shape.threshold()
+    }
+
+    /// How good a place the set is for new packs.
+    pub fn fitness(&self, phase: Phase) -> Fitness {
+        let taking = self.shape.servers() - usize::from(self.absent(Purpose::Write));
+        Fitness::of(self.shape, phase, taking, self.roomy())
+    }
+
+    /// Starts on a pack. If it `may_spare` them, strained servers are left out in place of some of
+    /// the slack, unless many are away anyway.
+    pub fn dispersal(&self, purpose: Purpose, slack: Level, may_spare: bool) -> Dispersal {
+        let away = self.servers.iter().map(|server| !server.takes(purpose, 0)).collect();
+        self.dispersal_without(away, slack, if may_spare { self.shape.faults() / 2 } else { 0 })
+    }
+
+    /// The same for values that are moved. Nobody waits for those, so they get no slack.
+    pub fn dispersal_of_move(&self, recipients: &Recipients, may_spare: bool) -> Dispersal {
+        let is_away = |(place, server): (usize, &Ability)| match recipients.purposes[place] {
+            Some(purpose) => !server.takes(purpose, 0),
+            // It may have been left out for the size of its share, which only plenty of room rules out.
+            None => !server.is_serving || server.headroom.room() != Room::Plenty,
+        };
+        let away = self.servers.iter().enumerate().map(is_away).collect();
+        let most_left_out = recipients.top_level.min(self.shape.faults() / 2);
+        self.dispersal_without(away, 0, if may_spare { most_left_out } else { 0 })
+    }
+
+    fn dispersal_without(&self, away: Vec<bool>, slack: Level, most_left_out: Level) -> Dispersal {
+        let count = |servers: &[bool]| servers.iter().filter(|&&is_out| is_out).count() as Level;
+        let left_out: Vec<_> = self
+            .servers
+            .iter()
+            .zip(&away)
+            .map(|(server, &away)| away || server.is_spared)
+            .collect();
+        if count(&left_out) > most_left_out {
+            return Dispersal::new(self.shape, away, slack);
+        }
+        let slack = slack.saturating_sub(count(&left_out) - count(&away)).max(slack.min(1));
+        Dispersal::new(self.shape, left_out, slack)
+    }
+
+    fn roomy(&self) -> usize {
+        self.count(|server| server.is_serving && server.headroom.room() == Room::Plenty).into()
+    }
+
+    fn count(&self, passes: impl Fn(&Ability) -> bool) -> Level {
+        self.servers.iter().filter(|server| passes(server)).count() as Level
+    }
+}
+
+/// Compaction and merging.
+impl Takers {
+    /// The places of the servers that share the compactor's work.
+    pub fn workers(&self) -> Vec<usize> {
+        let works =
+            |&place: &usize| self.servers[place].is_serving && !self.servers[place].is_lagging;
+        (0..self.servers.len()).filter(works).collect()
+    }
+
+    /// Those of them that compact. They are no more than can afford a volume each, or they might use
+    /// up the room on parts of volumes and finish none.
+    pub fn compactors(&self, volume_bytes: u64) -> Vec<usize> {
+        // A server that something else has filled is left out of most moves, and must not slow them all.
+        let counts = |server: &&Ability| {
+            server.is_serving
+                && server.headroom.move_bytes() >= server.headroom.largest_share_bytes()
+        };
+        let rooms: Vec<_> =
+            self.servers.iter().filter(counts).map(|server| server.headroom.move_bytes()).collect();
+        let mut workers = self.workers();
+        workers.truncate((self.affordable_with(&rooms) / volume_bytes).max(1) as usize);
+        workers
+    }
+
+    /// Whether every server's room in this view is what it will stay while the order rests at
+    /// `changed_at`. Until then a pack that cannot be moved may only be waiting for room.
+    pub fn is_final_at(&self, changed_at: u64) -> bool {
+        self.count(|server| server.is_serving && server.balanced_at != Some(changed_at)) == 0
+    }
+
+    /// The recipients of a move that frees nothing, or not soon. It gets only the room that repair does.
+    pub fn recipients(&self) -> Recipients {
+        let purpose =
+            |server: &Ability| server.takes(Purpose::Upkeep, 0).then_some(Purpose::Upkeep);
+        Recipients {
+            purposes: self.servers.iter().map(purpose).collect(),
+            top_level: self.shape.faults(),
+        }
+    }
+
+    /// The recipients of a sparse pack's live values, if moving those would make its shares smaller.
+    ///
+    /// A full server takes part if it holds the pack and will get back more than it gives. Each
+    /// server that does not take part makes the others' shares larger, which may leave out more.
+    pub fn recipients_of(&self, sparse: &Sparse, set: &Set) -> Option<Recipients> {
+        let (shape, pack) = (self.shape, sparse.pack);
+        let mut level = 0;
+        while sparse.is_worth_moving(shape, level) {
+            let new_bytes = compaction::share_bytes(shape, pack.len.into(), level)
+                - compaction::share_bytes(shape, pack.dead_bytes(), level);
+            let purpose = |(place, server): (usize, &Ability)| {
+                // Marks leave out some packs that are held, but a floor of 0 means that all have held it.
+                let held = set.members[place].marks.at(shape, pack.serial).min(Some(sparse.floor));
+                let held =
+                    held.or((sparse.floor == 0).then_some(0)).filter(|_| !server.is_stranded);
+                let old_bytes =
+                    held.map_or(0, |held| compaction::share_bytes(shape, pack.len.into(), held));
+                let padded = |bytes| bytes + bytes / PADDING_DIVISOR;
+                let purpose = server.headroom.purpose_of_move(padded(new_bytes), padded(old_bytes));
+                // The last of a server's room is better spent on repair, which goes in order.
+                let is_wanted = purpose > Purpose::Upkeep || server.takes(Purpose::Write, 0);
+                let has_room = server.takes(purpose, padded(new_bytes)) && !server.has_refused;
+                (is_wanted && has_room).then_some(purpose)
+            };
+            let purposes = self.servers.iter().enumerate().map(purpose).collect();
+            let recipients = Recipients { purposes, top_level: shape.faults() };
+            if recipients.level() <= level {
+                return Some(recipients);
+            }
+            level = recipients.level();
+        }
+        None
+    }
+
+    /// Keeps the first of some sparse packs and those that go to the same servers, as far as one of
+    /// `workers` can afford them. Returns their recipients.
+    pub fn plan_round(&self, packs: &mut Vec<Sparse>, set: &Set, workers: usize) -> Recipients {
+        let Some(mut recipients) = packs.first().and_then(|first| self.recipients_of(first, set))
+        else {
+            packs.clear();
+            return self.recipients();
+        };
+        let mut left_bytes = self.affordable_bytes(&recipients, workers);
+        let mut is_first = true;
+        packs.retain(|sparse| {
+            let live_bytes = u64::from(sparse.pack.live_bytes);
+            let is_taken = std::mem::take(&mut is_first)
+                || live_bytes <= left_bytes
+                    && self.recipients_of(sparse, set).is_some_and(|its| recipients.join(&its));
+            if is_taken || live_bytes > left_bytes {
+                left_bytes = left_bytes.saturating_sub(live_bytes);
+            }
+            is_taken
+        });
+        // With room to spare, shares that grow because a server has failed are pruned when it is back.
+        if self.least_room() != Room::Plenty {
+            recipients.top_level = compaction::highest_level_that_frees(self.shape, packs);
+        }
+        recipients
+    }
+
+    /// The live bytes that each of `workers` may take on in a round. It is never 0.
+    ///
+    /// A round sorts its values into new packs, so an old pack may die only with the last of those. If a
+    /// disk filled before that, nothing would be freed, and there would be no room to go on.
+    pub fn affordable_bytes(&self, recipients: &Recipients, workers: usize) -> u64 {
+        let rooms: Vec<_> = self.headrooms(recipients).map(Headroom::move_bytes).collect();
+        (self.affordable_with(&rooms) / workers.max(1) as u64).max(1)
+    }
+
+    /// The largest share that all the recipients could compact again on a full disk.
+    pub fn largest_share_bytes(&self, recipients: &Recipients) -> u64 {
+        self.headrooms(recipients).map(Headroom::largest_share_bytes).min().unwrap_or(u64::MAX)
+    }
+
+    /// The live bytes that all rounds together may take on, if the recipients have these rooms for moves.
+    fn affordable_with(&self, room_bytes: &[u64]) -> u64 {
+        let needed = room_bytes.len().saturating_sub(self.shape.faults().into()) as u64;
+        room_bytes.iter().min().map_or(0, |room| (room / ROOM_DIVISOR).saturating_mul(needed))
+    }
+
+    fn headrooms(&self, recipients: &Recipients) -> impl Iterator<Item = Headroom> {
+        let servers = self.servers.iter().zip(&recipients.purposes);
+        servers.filter_map(|(server, purpose)| purpose.map(|_| server.headroom))
+    }
+}
+
+#[cfg(test)]
+mod tests;

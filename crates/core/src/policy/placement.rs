@@ -1,0 +1,54 @@
+//! Which set a gateway writes to.
+//!
+//! Its own, as long as that is sound: load then spreads as the clients do, and bytes stay where
+//! the connections are warm. Another set costs one more trip for the pack, so it must be strictly
+//! fitter. This is all economy. A pack is as safe in one set as in another, once it is covered.
+
+use serde::{Deserialize, Serialize};
+use shardwright_api::Phase;
+use shardwright_erasure::{Level, Shape};
+
+use crate::maintenance::compaction::breaks_promise;
+
+/// How good a place a set is for new packs, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Fitness {
+    /// Nothing is against it.
+    Sound,
+    /// It is nearly full.
+    Tight,
+    /// So many of its servers take no shares that the others' are large.
+    Degraded,
+    /// Whatever it takes will have to be moved.
+    Draining,
+    /// No pack can be covered in it.
+    Unable,
+}
+
+impl Fitness {
+    /// That of a set in which `taking` servers take shares, `roomy` of them with plenty of room.
+    pub fn of(shape: Shape, phase: Phase, taking: usize, roomy: usize) -> Fitness {
+        match phase {
+            _ if taking < shape.threshold() => Fitness::Unable,
+            Phase::Draining | Phase::Removed | Phase::Voting => Fitness::Draining,
+            _ if breaks_promise(shape, (shape.servers() - taking) as Level) => Fitness::Degraded,
+            _ if roomy < shape.threshold() => Fitness::Tight,
+            Phase::Active => Fitness::Sound,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Fitness::*;
+    use super::*;
+
+    #[test]
+    fn a_set_is_left_from_five_down_or_when_most_of_it_is_nearly_full() {
+        let of = |phase, taking, roomy| Fitness::of(Shape::new(25).unwrap(), phase, taking, roomy);
+        let active = [(25, 25), (21, 13), (25, 12), (20, 20), (13, 13), (12, 12)];
+        let found = active.map(|(taking, roomy)| of(Phase::Active, taking, roomy));
+        assert_eq!(found, [Sound, Sound, Tight, Degraded, Degraded, Unable]);
+        assert_eq!(of(Phase::Draining, 25, 25), Draining);
+    }
+}

@@ -1,0 +1,141 @@
+//! Taking in later states of the pack table, as changes or in pages, after checking that they can follow.
+
+use super::{Ledger, Shelf};
+use crate::flaws::Flaw;
+use crate::model::ids::PackId;
+use crate::model::rows::{Pack, Page};
+use crate::model::set::Excerpt;
+
+/// A state that no log could have led to from the one before it. The ledger has not taken it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the pack table contradicts itself: {0}")]
+pub struct Contradiction(&'static str);
+
+impl<S: Shelf> Ledger<S> {
+    /// Moves on to a later state, given the rows of the pack table that changed on the way.
+    pub fn follow(
+        &mut self,
+        excerpt: Excerpt,
+        changes: impl Iterator<Item = (PackId, Option<Pack>)> + Clone,
+    ) -> Result<(), Contradiction> {
+        self.absorb(&excerpt, changes)?;
+        self.excerpt = excerpt;
+        Ok(())
+    }
+
+    /// Takes in some of the rows of a later state, without moving on to it.
+    pub fn absorb(
+        &mut self,
+        later: &Excerpt,
+        changes: impl Iterator<Item = (PackId, Option<Pack>)> + Clone,
+    ) -> Result<(), Contradiction> {
+        self.check(later, changes.clone())?;
+        let earlier = std::mem::replace(&mut self.covers, later.set.covers.clone());
+        if earlier != self.covers {
+            self.lowered.extend(self.covers.changed_since(&earlier));
+            self.review_lowered();
+        }
+        for (id, pack) in changes {
+            match pack {
+                Some(pack) => self.enter(id, pack),
+                None => self.forget(id),
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes in a page of a later state's table from the id `from` on, as far as one step goes, and
+    /// returns the id at which to go on. Packs that the page lacks are dead.
+    pub fn load(
+        &mut self,
+        later: &Excerpt,
+        page: &Page,
+        from: PackId,
+    ) -> Result<PackId, Contradiction> {
+        let rows = &page.rows[page.rows.partition_point(|&(id, _)| id < from)..];
+        let known = |end| self.packs.range(from..end).map(|(id, _)| id);
+        let end = rows.get(self.step_packs).map_or(page.ids.end, |&(id, _)| id);
+        let end = known(end).nth(self.step_packs).unwrap_or(end);
+        let rows = &rows[..rows.partition_point(|&(id, _)| id < end)];
+        let is_dead = |id: &PackId| rows.binary_search_by_key(id, |&(id, _)| id).is_err();
+        let dead: Vec<_> = known(end).filter(is_dead).map(|id| (id, None)).collect();
+        self.absorb(
+            later,
+            dead.into_iter().chain(rows.iter().map(|&(id, pack)| (id, Some(pack)))),
+        )?;
+        if Flaw::FollowPartOfTable.is_planted() {
+            self.excerpt = later.clone();
+        }
+        Ok(end)
+    }
+
+    /// Drops and prunes the shares in one page's range as a later state allows, from the id `from` on
+    /// and as far as one step goes. Returns the id at which to go on.
+    ///
+    /// This is for a voter that needs room before it can reach that state. The ledger does not move on,
+    /// since it must still follow the voter's own index. It may go on vouching for what it lets go
+    /// of here, which does no harm: dead packs stay dead, and floors only fall.
+    pub fn prune_ahead(
+        &self,
+        later: &Excerpt,
+        page: &Page,
+        from: PackId,
+    ) -> Result<PackId, Contradiction> {
+        ensure(later.applied >= self.excerpt.applied, "it is older than the last one")?;
+        ensure(page.ids.contains(&from), "it is not the page that was asked for")?;
+        let mut held = self.shelf.packs_from(from, self.step_packs + 1);
+        held.retain(|id| page.ids.contains(id));
+        let next = if held.len() > self.step_packs { held.pop() } else { None };
+        for id in held {
+            match page.rows.binary_search_by_key(&id, |&(id, _)| id).map(|at| page.rows[at].1) {
+                Ok(pack) => {
+                    check_row(later, &pack)?;
+                    self.shelf.keep(id, Some(later.set.covers.floor(pack.serial, pack.level)));
+                }
+                Err(_) if later.is_decided(id.batch) => self.shelf.keep(id, None),
+                Err(_) => {}
+            }
+        }
+        Ok(next.unwrap_or(page.ids.end))
+    }
+
+    fn check(
+        &self,
+        later: &Excerpt,
+        changes: impl Iterator<Item = (PackId, Option<Pack>)>,
+    ) -> Result<(), Contradiction> {
+        let (was, is) = (&self.excerpt.set, &later.set);
+        let is_later = later.applied >= self.excerpt.applied && is.last_serial >= was.last_serial;
+        ensure(is_later, "it is older than the last one")?;
+        let has_fallen = is.covers == self.covers || is.covers.is_at_or_below(&self.covers);
+        ensure(has_fallen, "a floor has risen")?;
+        let mut new = Vec::new();
+        for (id, pack) in changes.filter_map(|(id, pack)| Some((id, pack?))) {
+            check_row(later, &pack)?;
+            if let Some(known) = self.packs.get(id) {
+                let expected = Pack { live_bytes: pack.live_bytes, ..known };
+                ensure(pack == expected, "more of a pack has changed than its live bytes")?;
+            } else {
+                let is_new = pack.serial > was.last_serial || Flaw::FollowPartOfTable.is_planted();
+                ensure(is_new, "a dead pack has come back")?;
+                new.push((id, pack.serial));
+            }
+        }
+        new.sort_unstable();
+        new.dedup();
+        let has_distinct_ids = new.is_sorted_by(|a, b| a.0 < b.0);
+        new.sort_unstable_by_key(|&(_, serial)| serial);
+        let has_distinct_serials = new.is_sorted_by(|a, b| a.1 < b.1)
+            && new.iter().all(|&(_, serial)| self.ids.get(serial).is_none());
+        ensure(has_distinct_ids && has_distinct_serials, "two rows have one id or one serial")
+    }
+}
+
+fn check_row(excerpt: &Excerpt, pack: &Pack) -> Result<(), Contradiction> {
+    let is_given_out = (1..=excerpt.set.last_serial).contains(&pack.serial);
+    ensure(is_given_out && pack.is_sound(excerpt.shape), "a row is impossible")
+}
+
+fn ensure(holds: bool, otherwise: &'static str) -> Result<(), Contradiction> {
+    holds.then_some(()).ok_or(Contradiction(otherwise))
+}

@@ -1,0 +1,260 @@
+//! Founding the first set anew, after more than F of its disks are lost: `cluster recover`.
+//!
+//! Every voter has the whole index, so one surviving disk is enough to go on from. Each stopped
+//! voter describes its disk in a [`DiskReport`], [`Plan::choose`] picks the most complete history,
+//! and the plan is applied to every voter's disk. The *source* keeps its history, and the others get
+//! an empty Raft log. All N are voters from the start, so nothing is acknowledged until F+1 of them
+//! have copied the index, and a voter with an empty log cannot stand for election.
+//!
+//! The lost voters may have got further than the source, and nobody knows how far. Two rules keep
+//! what they did from being confused with what follows:
+//!
+//! - The cluster enters a new [`Generation`]. A server hears only servers of its own generation, and
+//!   a disk of an earlier one can only rejoin.
+//! - Raft indexes, positions and upload ids skip far ahead, so that none is given out twice. Sessions
+//!   are named by Raft indexes and packs by sessions, so that holds for them too.
+
+use serde::{Deserialize, Serialize};
+use shardwright_api::Position;
+
+use crate::model::ids::{Generation, Incarnation, Owner, ServerId, SetId};
+use crate::model::membership::{Membership, raft_id};
+use crate::model::meta::Head;
+use crate::model::set::Size;
+
+/// Each recovery skips more than this many values of each counter. At 50,000 writes a second, the
+/// lost voters would have had to be seven months ahead of the source to use them up.
+const SKIP: u64 = 1_000_000_000_000;
+
+/// The last generation. Its positions are still below 2^53, so every JSON parser reads them exactly.
+pub const LAST_GENERATION: Generation = Generation(2000);
+
+/// The value with which a counter goes on after `generations` recoveries. It is more than one if the
+/// source has missed a recovery, whose numbers must then be skipped as well.
+pub(crate) fn skip_ahead(counter: u64, generations: u32) -> u64 {
+    (counter / SKIP + 2 * u64::from(generations)) * SKIP
+}
+
+/// What one stopped voter has on its disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskReport {
+    /// The cluster's id.
+    pub cluster: u64,
+    /// The voter.
+    pub server: ServerId,
+    /// The latest generation that it has heard of.
+    pub generation: Generation,
+    /// The incarnation that the disk would vote as in that generation, or why it could not vote.
+    pub vote: Result<Incarnation, String>,
+    /// It has halted, because it has met another committed history.
+    pub has_diverged: bool,
+    /// Its index and Raft log, unless the index is empty or unusable.
+    pub history: Option<History>,
+    /// Whether `shares/` holds any segments.
+    pub has_shares: bool,
+}
+
+impl DiskReport {
+    /// The report of a voter whose data directory does not exist.
+    pub fn of_empty_disk(Owner { cluster, server }: Owner) -> DiskReport {
+        DiskReport {
+            cluster,
+            server,
+            generation: Generation(0),
+            vote: Err("it has no data directory".into()),
+            has_diverged: false,
+            history: None,
+            has_shares: false,
+        }
+    }
+}
+
+/// The end of a voter's history, once all of its Raft log is applied.
+///
+/// That includes entries which it does not know to be committed, since any of them may have been
+/// acknowledged. Shares are stored before their record is proposed, so applying one is safe.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// The generation that wrote it.
+    pub generation: Generation,
+    /// The term of its last Raft entry.
+    pub term: u64,
+    /// That entry's index.
+    pub index: u64,
+    /// The position of its last write.
+    pub position: Position,
+    /// When the last write in its Raft log was made, in milliseconds since 1970.
+    pub written_ms: Option<u64>,
+    /// Raft's configuration at the index's last checkpoint.
+    pub membership: Membership,
+    /// The highest incarnation of any voter.
+    pub last_incarnation: Incarnation,
+    /// How much each set holds.
+    pub sizes: Vec<(SetId, Size)>,
+}
+
+impl History {
+    /// Describes the history that has led to a head.
+    pub fn of(head: &Head, written_ms: Option<u64>) -> History {
+        let incarnations = head.sets[&SetId::FIRST].members.iter().map(|member| member.incarnation);
+        History {
+            generation: head.generation(),
+            term: head.term,
+            index: head.applied,
+            position: head.position,
+            written_ms,
+            membership: (*head.membership).clone(),
+            last_incarnation: incarnations.max().unwrap_or_default(),
+            sizes: head.sizes().into_iter().collect(),
+        }
+    }
+
+    /// As in an election, the log with the later term is the more complete, and then the longer one.
+    fn rank(&self) -> (Generation, u64, u64) {
+        (self.generation, self.term, self.index)
+    }
+}
+
+/// What every voter's disk is to become.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    /// The cluster's id.
+    pub cluster: u64,
+    /// The generation to begin.
+    pub generation: Generation,
+    /// The incarnation of every voter in it. It is never the first, because an empty index lists the
+    /// first incarnations as voters, and empty disks could then elect one of themselves.
+    pub incarnation: Incarnation,
+    /// The voter whose history is kept.
+    pub source: ServerId,
+    /// The Raft index at which that history ended when it was reported.
+    pub source_index: u64,
+}
+
+/// Why there is no plan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NoPlan {
+    /// This many disks can vote, and they are a majority. Starting their servers loses nothing.
+    HasMajority(usize),
+    /// No disk has a history, or the one that was asked for has none.
+    NoHistory,
+    /// The disks hold two histories, and only an operator can say which to keep.
+    Diverged,
+    /// The cluster is in [`LAST_GENERATION`].
+    NoGenerationLeft,
+}
+
+impl Plan {
+    /// Plans to go on from the most complete history, or else from that of the voter `wanted`.
+    /// `known` is the latest generation that the configuration files name.
+    pub fn choose(
+        reports: &[DiskReport],
+        known: Generation,
+        wanted: Option<ServerId>,
+    ) -> Result<Plan, NoPlan> {
+        let histories = || reports.iter().filter_map(|it| Some((it, it.history.as_ref()?)));
+        let candidates = histories().filter(|(it, _)| wanted.is_none_or(|id| id == it.server));
+        let best = candidates.max_by_key(|(it, history)| {
+            (history.rank(), it.vote.is_ok(), std::cmp::Reverse(it.server))
+        });
+        let (source, history) = best.ok_or(NoPlan::NoHistory)?;
+        let latest = reports.iter().map(|report| report.generation).fold(known, Generation::max);
+
+        let current = reports.iter().filter(|report| report.generation == latest);
+        let votes = current.clone().filter_map(|it| Some((it.server, *it.vote.as_ref().ok()?)));
+        if wanted.is_none() {
+            if current.clone().any(|report| report.has_diverged) {
+                return Err(NoPlan::Diverged);
+            }
+            let ids: Vec<_> = votes.clone().map(|(server, life)| raft_id(server, life)).collect();
+            let electable =
+                histories().filter(|(it, history)| it.vote.is_ok() && history.generation == latest);
+            let leader = electable.map(|(_, history)| history).max_by_key(|history| history.rank());
+            if leader.is_some_and(|it| it.membership.is_majority(|id| ids.contains(&id))) {
+                return Err(NoPlan::HasMajority(ids.len()));
+            }
+        }
+        if latest >= LAST_GENERATION {
+            return Err(NoPlan::NoGenerationLeft);
+        }
+        let incarnations = histories().map(|(_, history)| history.last_incarnation);
+        let last_incarnation =
+            incarnations.chain(votes.map(|(_, life)| life)).fold(Incarnation::FIRST, Ord::max);
+        Ok(Plan {
+            cluster: source.cluster,
+            generation: Generation(latest.0 + 1),
+            incarnation: Incarnation(last_incarnation.0 + 1),
+            source: source.server,
+            source_index: history.index,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardwright_erasure::Shape;
+
+    use super::*;
+
+    /// A sound disk of a set of five, whose log ends with this term and index.
+    fn disk(server: u16, term: u64, index: u64) -> DiskReport {
+        let head = Head { term, applied: index, ..Head::genesis(Shape::new(5).unwrap()) };
+        DiskReport {
+            cluster: 1,
+            server: ServerId(server),
+            generation: Generation(0),
+            vote: Ok(Incarnation::FIRST),
+            has_diverged: false,
+            history: Some(History::of(&head, None)),
+            has_shares: true,
+        }
+    }
+
+    fn source(reports: &[DiskReport], wanted: Option<u16>) -> Result<u16, NoPlan> {
+        Plan::choose(reports, Generation(0), wanted.map(ServerId)).map(|plan| plan.source.0)
+    }
+
+    #[test]
+    fn the_source_has_the_latest_generation_then_the_latest_term_then_the_longest_log() {
+        assert_eq!(source(&[disk(0, 2, 10), disk(1, 2, 11)], None), Ok(1));
+        assert_eq!(source(&[disk(0, 3, 10), disk(1, 2, 99)], None), Ok(0));
+        let mut recovered = DiskReport { generation: Generation(1), ..disk(4, 1, 5) };
+        recovered.history.as_mut().unwrap().generation = Generation(1);
+        assert_eq!(source(&[disk(0, 9, 9), disk(1, 9, 9), disk(2, 9, 9), recovered], None), Ok(4));
+    }
+
+    #[test]
+    fn a_majority_or_a_fork_is_overridden_only_by_naming_the_source() {
+        let mut reports = [disk(0, 1, 5), disk(1, 1, 6), disk(2, 1, 7)];
+        assert_eq!(source(&reports, None), Err(NoPlan::HasMajority(3)));
+        assert_eq!(source(&reports, Some(1)), Ok(1));
+        assert_eq!(source(&reports, Some(3)), Err(NoPlan::NoHistory));
+        let unseated = DiskReport { vote: Err("it has no identity".into()), ..disk(3, 1, 8) };
+        assert_eq!(
+            source(&[&reports[..], &[unseated]].concat(), None),
+            Err(NoPlan::HasMajority(3))
+        );
+        reports[0].vote = Err("its Raft log is missing".into());
+        assert_eq!(source(&reports, None), Ok(2));
+        reports[0].has_diverged = true;
+        assert_eq!(source(&reports, None), Err(NoPlan::Diverged));
+        assert_eq!(source(&reports, Some(0)), Ok(0));
+    }
+
+    #[test]
+    fn a_majority_that_a_recovery_has_fenced_does_not_count() {
+        let reports = [disk(0, 1, 5), disk(1, 1, 6), disk(2, 1, 7)];
+        let plan = Plan::choose(&reports, Generation(3), None).unwrap();
+        assert_eq!((plan.generation, plan.incarnation), (Generation(4), Incarnation(2)));
+    }
+
+    #[test]
+    fn a_source_that_missed_a_recovery_skips_that_recoverys_numbers_too() {
+        for counter in [0, SKIP - 1, SKIP, 5 * SKIP + 7] {
+            let first = skip_ahead(counter, 1);
+            assert!(first > counter + SKIP);
+            assert!(skip_ahead(counter, 2) > first + SKIP);
+        }
+        assert!(skip_ahead(1000 * SKIP, LAST_GENERATION.0) < 1 << 53);
+    }
+}

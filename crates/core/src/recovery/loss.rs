@@ -1,0 +1,74 @@
+//! Telling which packs cannot be rebuilt, which takes more than F failures.
+
+use std::ops::RangeInclusive;
+
+use shardwright_api::Loss;
+use shardwright_erasure::{Level, Shape};
+
+use crate::model::ids::Serial;
+use crate::model::set::Holding;
+use crate::model::watermarks::{self, Marks};
+
+/// Whether the servers that answered can rebuild a pack by themselves.
+pub fn can_rebuild(shape: Shape, holdings: &[Holding]) -> bool {
+    can_rebuild_assuming(shape, holdings, None)
+}
+
+/// Why a pack that was covered at level `recorded` cannot be rebuilt, if it cannot.
+pub fn judge(shape: Shape, recorded: Level, holdings: &[Holding]) -> Option<Loss> {
+    if can_rebuild(shape, holdings) {
+        None
+    } else if can_rebuild_assuming(shape, holdings, Some(recorded)) {
+        Some(Loss::Unreachable)
+    } else {
+        Some(Loss::Gone)
+    }
+}
+
+fn can_rebuild_assuming(shape: Shape, holdings: &[Holding], unknown: Option<Level>) -> bool {
+    let level = |holding: &Holding| match *holding {
+        Holding::Unknown => unknown,
+        Holding::Known(level) => level,
+    };
+    shape.rebuild_level(&holdings.iter().map(level).collect::<Vec<_>>()).is_some()
+}
+
+/// The runs of serials up to `last` for which fewer than K of these marks vouch. Every other pack
+/// can be rebuilt from the marks' servers, so a healthy set is checked without visiting any pack.
+pub fn doubtful_runs(shape: Shape, marks: &[Marks], last: Serial) -> Vec<RangeInclusive<Serial>> {
+    let edges = marks.iter().flat_map(Marks::edges).filter(|&edge| edge < last);
+    let is_doubtful = |run: &RangeInclusive<Serial>| {
+        let holders = marks.iter().filter(|marks| marks.at(shape, *run.end()).is_some());
+        holders.count() < shape.threshold()
+    };
+    watermarks::runs(edges.chain([last])).filter(is_doubtful).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Holding::{Known, Unknown};
+    use super::*;
+
+    #[test]
+    fn a_pack_is_gone_only_if_the_silent_servers_could_not_make_up_for_it() {
+        let shape = Shape::new(5).unwrap();
+        let (has, lacks) = (Known(Some(0)), Known(None));
+        assert_eq!(judge(shape, 0, &[has, has, has, lacks, Unknown]), None);
+        assert_eq!(judge(shape, 0, &[has, has, lacks, lacks, Unknown]), Some(Loss::Unreachable));
+        assert_eq!(judge(shape, 0, &[has, lacks, lacks, lacks, Unknown]), Some(Loss::Gone));
+        // A share of level F is enough by itself.
+        assert_eq!(judge(shape, 2, &[has, lacks, lacks, lacks, Unknown]), Some(Loss::Unreachable));
+        assert_eq!(judge(shape, 2, &[Known(Some(2)), lacks, lacks, lacks, lacks]), None);
+    }
+
+    #[test]
+    fn only_runs_with_too_few_holders_are_doubtful() {
+        let shape = Shape::new(3).unwrap();
+        let lacking = |serials: &[Serial]| {
+            Marks::summarize(9, &serials.iter().map(|&serial| (serial, None)).collect::<Vec<_>>())
+        };
+        let marks = [lacking(&[2, 5]), lacking(&[5, 7]), lacking(&[])];
+        assert_eq!(doubtful_runs(shape, &marks, 9), [5..=5]);
+        assert_eq!(doubtful_runs(shape, &marks[1..], 10), [5..=5, 7..=7, 10..=10]);
+    }
+}

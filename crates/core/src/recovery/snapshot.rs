@@ -1,0 +1,260 @@
+//! The decisions of a voter that copies a snapshot: what to believe of it, and when it is done.
+//!
+//! A snapshot is the tables of one of a peer's checkpoints. Once installed it replaces the whole
+//! index, and a row that cannot be read stops the server at every later start. So the list of
+//! tables, each row and the head are checked first. The checks are of form: a peer is trusted not
+//! to invent a state, as it is trusted not to invent entries of the log.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shardwright_api::Phase;
+use shardwright_erasure::Shape;
+
+use crate::model::ids::{COUNTER_LIMIT, SetId};
+use crate::model::index::Listed;
+use crate::model::membership::{Membership, RaftId};
+use crate::model::meta::Head;
+use crate::model::seal::checksum;
+use crate::model::{rows, validate};
+
+/// Many times the longest key that a client can cause. The index keeps some keys in memory.
+const MAX_KEY_BYTES: usize = 64 << 10;
+/// These are far beyond any real index, and keep sums of sizes from overflowing.
+const MAX_RUNS: u32 = 1 << 16;
+const MAX_TABLES: u32 = 1 << 24;
+const MAX_TABLE_BYTES: u64 = 1 << 36;
+
+/// Why a snapshot is abandoned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// The pages do not add up to the list that they claim to be of.
+    #[error("its list of tables is garbled")]
+    GarbledList,
+    /// No index could consist of these tables.
+    #[error("its list of tables is malformed")]
+    BadList,
+    /// The head is missing or cannot be decoded, or no log of this cluster could have led to it.
+    #[error("its head is malformed")]
+    BadHead,
+}
+
+/// What every page of a list of tables says of the whole list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The Raft entry after which the checkpoint was taken.
+    pub applied: u64,
+    /// The number of tables.
+    pub tables: u32,
+    sum: u32,
+}
+
+impl Summary {
+    /// Sums up the tables of the checkpoint after entry `applied`.
+    pub fn of(applied: u64, tables: &[Listed]) -> Summary {
+        let sum = checksum(&rows::encode(&(applied, tables)));
+        Summary { applied, tables: tables.len() as u32, sum }
+    }
+}
+
+/// A list of tables that is arriving, a page at a time.
+#[derive(Default)]
+pub struct Listing {
+    summary: Option<Summary>,
+    /// The tables so far. They can be believed only once the list is whole.
+    pub tables: Vec<Listed>,
+}
+
+impl Listing {
+    /// Takes the next page. Returns the Raft entry of the checkpoint if the list is now whole.
+    pub fn extend(&mut self, summary: Summary, page: Vec<Listed>) -> Result<Option<u64>, Refusal> {
+        if *self.summary.get_or_insert(summary) != summary
+            || summary.tables > MAX_TABLES
+            || page.is_empty()
+        {
+            return Err(Refusal::GarbledList);
+        }
+        self.tables.extend(page);
+        if self.tables.len() < summary.tables as usize {
+            return Ok(None);
+        }
+        if Summary::of(summary.applied, &self.tables) != summary {
+            return Err(Refusal::GarbledList);
+        }
+        let mut ids = BTreeSet::new();
+        let is_sound = |table: &Listed| {
+            ids.insert(table.id)
+                && table.run < MAX_RUNS
+                && (table.contents_bytes.into()..MAX_TABLE_BYTES).contains(&table.bytes)
+        };
+        if !self.tables.is_sorted_by_key(|table| table.run) || !self.tables.iter().all(is_sound) {
+            return Err(Refusal::BadList);
+        }
+        Ok(Some(summary.applied))
+    }
+}
+
+/// The checksum of a chunk of a table. It covers the chunk's place, in case the request was garbled.
+pub fn chunk_sum(table_id: u64, offset: u64, bytes: &[u8]) -> u32 {
+    checksum(&rows::encode(&(table_id, offset, checksum(bytes))))
+}
+
+/// Whether a table may hold this row, or this tombstone. Of the heads, only the newest is ever read.
+pub fn is_sound_row(key: &[u8], row: Option<&[u8]>) -> bool {
+    key == rows::HEAD
+        || key.len() <= MAX_KEY_BYTES && row.is_none_or(|row| validate::is_well_formed(key, row))
+}
+
+/// Decodes the head of a snapshot that claims to be of the state after entry `applied`.
+pub fn check_head(shape: Shape, applied: u64, row: Option<&[u8]>) -> Result<Head, Refusal> {
+    let head = row.and_then(|row| Head::decode(row).ok());
+    head.filter(|head| head.applied == applied && is_possible(head, shape)).ok_or(Refusal::BadHead)
+}
+
+/// A leader's word that its log no longer reaches a voter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Offer {
+    /// The voter's incarnation.
+    pub to: RaftId,
+    /// The leader's term.
+    pub term: u64,
+    /// The leader has the entries after this one.
+    pub index: u64,
+}
+
+impl Offer {
+    /// Whether a state, from any voter, may be installed in answer to this offer.
+    ///
+    /// The voter will acknowledge the state's last entry to this leader. That entry is committed, and
+    /// may be beyond the leader's commit index, which does no harm. But if it is of a later term, the
+    /// leader has been deposed and may have another entry there, which it would count as stored.
+    pub fn is_met_by(&self, head: &Head) -> bool {
+        let Membership { voters, outgoing, learners } = &*head.membership;
+        head.term <= self.term
+            && head.applied >= self.index
+            && [voters, outgoing, learners].iter().any(|ids| ids.contains(&self.to))
+    }
+}
+
+/// Whether to fetch what is new at the source, after a pass that fetched `bytes` and `took` so long.
+/// That is quicker than replaying the log of the same time, for as long as the passes shrink.
+pub fn is_worth_another_pass(
+    bytes: u64,
+    bytes_before: Option<u64>,
+    took: Duration,
+    short_pass: Duration,
+) -> bool {
+    took > short_pass && bytes_before.is_none_or(|before| bytes < before / 2)
+}
+
+/// How long to wait for a source that has stopped answering. Voters compact independently, so no
+/// other has the same tables. Waiting for as long as it would take to copy them again costs at most
+/// twice what the better choice would have, but a machine that is away for longer than a reboot
+/// is unlikely to return soon.
+pub fn patience(held_bytes: u64, bytes_per_s: u64) -> Duration {
+    // A majority may need this voter, and its election may have taken half of the 20 s that it has.
+    const RESTART_S: u64 = 5;
+    const REBOOT_S: u64 = 900;
+    let seconds = (held_bytes / bytes_per_s).clamp(RESTART_S, REBOOT_S);
+    Duration::from_secs(if held_bytes == 0 { 0 } else { seconds })
+}
+
+/// Whether a head has all that Raft and the server take for granted.
+fn is_possible(head: &Head, shape: Shape) -> bool {
+    let counters = 1..COUNTER_LIMIT;
+    let phases = &head.catalog.phases;
+    let present = phases.iter().filter(|&(_, &phase)| phase != Phase::Removed);
+    counters.contains(&head.applied)
+        && counters.contains(&head.term)
+        && head.lineage.last_index() == head.applied
+        && head.shape == shape
+        && head.sets.contains_key(&SetId::FIRST)
+        && head.sets.keys().eq(present.map(|(set, _)| set))
+        && head.catalog.sets(Phase::Active).next().is_some()
+        && head.catalog.sets(Phase::Voting).next().is_none()
+        && phases.keys().all(|set| set.exists_in(shape))
+        && head.sets.values().all(|set| set.is_sound(shape, head.applied))
+        && head.position.max(head.last_upload).max(head.tokens.last_serial) < COUNTER_LIMIT
+        && head.retained.is_sound(head.position)
+        && is_configuration(&head.membership)
+}
+
+/// The Raft library panics on a configuration that its own changes could not have produced.
+fn is_configuration(Membership { voters, outgoing, learners }: &Membership) -> bool {
+    let is_set = |ids: &[RaftId]| !ids.contains(&0) && ids.is_sorted_by(|a, b| a < b);
+    !voters.is_empty()
+        && is_set(voters)
+        && is_set(outgoing)
+        && is_set(learners)
+        && voters.iter().chain(outgoing).all(|id| learners.binary_search(id).is_err())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::model::rows::ByPosition;
+
+    fn table(id: u64) -> Listed {
+        Listed { run: 0, id, bytes: 100, contents_bytes: 10, sum: 0 }
+    }
+
+    #[test]
+    fn a_list_is_believed_only_when_its_pages_add_up() {
+        let whole = [table(1), table(2), table(3)];
+        let after_one_page = |summary, page: &[Listed]| {
+            let mut listing = Listing::default();
+            assert_eq!(listing.extend(Summary::of(7, &whole), vec![table(1)]), Ok(None));
+            listing.extend(summary, page.to_vec())
+        };
+        let (summary, garbled) = (Summary::of(7, &whole), Err(Refusal::GarbledList));
+        assert_eq!(after_one_page(summary, &whole[1..]), Ok(Some(7)));
+        assert_eq!(after_one_page(Summary::of(8, &whole), &whole[1..]), garbled);
+        assert_eq!(after_one_page(summary, &[table(3), table(2)]), garbled);
+        assert_eq!(after_one_page(summary, &[table(2), Listed { run: 1, ..table(3) }]), garbled);
+        assert_eq!(after_one_page(summary, &whole), garbled);
+        assert_eq!(after_one_page(summary, &[]), garbled);
+    }
+
+    #[test]
+    fn a_list_that_no_index_could_have_is_refused() {
+        let lists = [
+            [table(1), table(1)],
+            [Listed { run: 1, ..table(1) }, table(2)],
+            [table(1), Listed { run: u32::MAX, ..table(2) }],
+            [table(1), Listed { bytes: 9, ..table(2) }],
+            [table(1), Listed { bytes: u64::MAX, ..table(2) }],
+        ];
+        for list in lists {
+            let outcome = Listing::default().extend(Summary::of(7, &list), list.into());
+            assert_eq!(outcome, Err(Refusal::BadList));
+        }
+    }
+
+    #[test]
+    fn a_row_may_not_be_padded() {
+        let (key, row) = (ByPosition::IdempotencyKeys.key(3), rows::encode(&"key"));
+        assert!(is_sound_row(&key, Some(&row)) && is_sound_row(&key, None));
+        assert!(!is_sound_row(&key, Some(&[&row, &[0; 100][..]].concat())));
+    }
+
+    #[test]
+    fn a_state_meets_an_offer_unless_it_is_too_old_or_of_a_later_leader() {
+        let head = Head { applied: 7, term: 2, ..Head::genesis(Shape::new(3).unwrap()) };
+        let offer = Offer { to: head.membership.voters[0], term: 2, index: 7 };
+        assert!(offer.is_met_by(&head) && Offer { term: 3, index: 1, ..offer }.is_met_by(&head));
+        assert!(!Offer { index: 8, ..offer }.is_met_by(&head));
+        assert!(!Offer { term: 1, ..offer }.is_met_by(&head));
+        assert!(!Offer { to: u64::MAX, ..offer }.is_met_by(&head));
+    }
+
+    #[test]
+    fn passes_go_on_only_while_they_are_long_and_shrink() {
+        let second = Duration::from_secs(1);
+        assert!(is_worth_another_pass(100, None, 2 * second, second));
+        assert!(is_worth_another_pass(10, Some(100), 2 * second, second));
+        assert!(!is_worth_another_pass(60, Some(100), 2 * second, second));
+        assert!(!is_worth_another_pass(0, Some(0), 2 * second, second));
+        assert!(!is_worth_another_pass(100, None, second, second));
+    }
+}

@@ -1,0 +1,126 @@
+//! Finding which of a pack's values are still live, so that compaction can copy them.
+//!
+//! Each name in the pack's [table of contents](crate::model::contents) is looked up in the index. If those
+//! values do not add up to the pack's live bytes, the caller falls back on [`State::search`].
+
+use std::collections::BTreeSet;
+
+use shardwright_api::{Name, UploadId};
+
+use crate::model::contents::{Entry, MAX_ENTRIES, PAGE_PACKS, Survivor, Survivors};
+use crate::model::ids::{PackId, SetId};
+use crate::model::index::{Result, Row};
+use crate::model::rows::{self, ByPosition, Extent, Pack, Unlisted, Value};
+use crate::state::read::State;
+
+/// How many extents, or values without any, one page of a search looks at.
+const SEARCH_EXTENTS: usize = 4096;
+
+impl State {
+    /// The [`State::survivors`] of each of some packs, or of as many as fit in one answer.
+    pub fn survivors_in(
+        &self,
+        set: SetId,
+        tables: &[(PackId, Vec<Entry>)],
+    ) -> Result<Vec<Survivors>> {
+        tables.iter().take(PAGE_PACKS).map(|(id, table)| self.survivors(set, *id, table)).collect()
+    }
+
+    /// The live values of a pack, given its table of contents. It reads one row for each value that
+    /// the pack ever had.
+    pub fn survivors(&self, set: SetId, id: PackId, entries: &[Entry]) -> Result<Survivors> {
+        let Some(row) = self.view.get(&rows::pack(set, id))? else {
+            return Ok(Survivors::default());
+        };
+        let (pack, unlisted): (Pack, Unlisted) = rows::decode(&row)?;
+        let is_inside = |extent: &Extent| (extent.set, extent.pack) == (set, id);
+        let mut found = Vec::new();
+        for (name, offset) in entries.iter().take(MAX_ENTRIES) {
+            let is_listed = |extent: &Extent| is_inside(extent) && extent.offset == *offset;
+            let value = self.get(&rows::value(name))?;
+            found.extend(value.iter().flat_map(|value| matching(name, value, is_listed)));
+        }
+        match unlisted {
+            Unlisted::Nothing => {}
+            Unlisted::Whole(name) => {
+                let value = self.get(&rows::value(&name))?;
+                found.extend(value.iter().flat_map(|value| matching(&name, value, is_inside)));
+            }
+            Unlisted::Appends { first, count } => {
+                let (table, end) = (ByPosition::Appends, first.saturating_add(count.into()));
+                for row in self.view.scan(&table.key(first), &table.key(end)) {
+                    let (key, row) = row?;
+                    found.extend(matching(&rows::name_in(&key)?, &rows::decode(&row)?, is_inside));
+                }
+            }
+        }
+        let in_order = |mut found: Vec<Survivor>| {
+            found.sort_by_key(|survivor| survivor.extent.offset);
+            found.dedup_by_key(|survivor| survivor.extent.offset);
+            let found_bytes = found.iter().map(|survivor| u64::from(survivor.extent.len)).sum();
+            let missing_bytes = u64::from(pack.live_bytes).saturating_sub(found_bytes);
+            Survivors { found, missing_bytes }
+        };
+        let mut survivors = in_order(found);
+        let retained = &self.head.retained;
+        if survivors.missing_bytes > 0 && retained.has_sweeps() {
+            // A deleted value that waits for a sweep has been given another name.
+            let newest = rows::part(UploadId::MAX - (retained.sweeps_to - 1), 0);
+            let end = rows::after_parts(UploadId::MAX - retained.sweeps_from);
+            survivors.found.extend(page(self.view.scan(&newest, &end), is_inside)?.0);
+            survivors = in_order(survivors.found);
+        }
+        Ok(survivors)
+    }
+
+    /// One page of a search of all values for the extents in some packs, from the row `from` on.
+    /// Returns the row to go on from too. This is the last resort, for packs whose tables are wrong.
+    pub fn search(&self, packs: &BTreeSet<PackId>, from: &[u8]) -> Result<Page> {
+        let tables = rows::VALUES.into_iter().filter(|&(_, end)| from < end);
+        let values = tables.flat_map(|(start, end)| self.view.scan(start.max(from), end));
+        page(values, |extent| packs.contains(&extent.pack))
+    }
+
+    /// Whether each of these extents still belongs to its value.
+    pub fn in_place(&self, survivors: &[Survivor]) -> Result<Vec<bool>> {
+        let is_in_place = |Survivor { name, extent, .. }: &Survivor| {
+            Ok(self.get(&rows::value(name))?.is_some_and(|value| value.extents.contains(extent)))
+        };
+        survivors.iter().map(is_in_place).collect()
+    }
+}
+
+/// What one page of a search has found, and the row at which the next begins.
+type Page = (Vec<Survivor>, Option<Vec<u8>>);
+
+fn page(
+    values: impl Iterator<Item = Result<Row>>,
+    is_wanted: impl Fn(&Extent) -> bool + Copy,
+) -> Result<Page> {
+    let (mut found, mut seen) = (Vec::new(), 0);
+    for row in values {
+        let (key, row) = row?;
+        if seen >= SEARCH_EXTENTS || found.len() >= MAX_ENTRIES {
+            return Ok((found, Some(key.into())));
+        }
+        let value: Value = rows::decode(&row)?;
+        seen += value.extents.len().max(1);
+        if value.extents.iter().any(is_wanted) {
+            found.extend(matching(&rows::name_in(&key)?, &value, is_wanted));
+        }
+    }
+    Ok((found, None))
+}
+
+fn matching(
+    name: &Name,
+    value: &Value,
+    is_wanted: impl Fn(&Extent) -> bool,
+) -> impl Iterator<Item = Survivor> {
+    let extents = value.extents.iter().filter(move |extent| is_wanted(extent));
+    extents.map(|&extent| Survivor {
+        name: name.clone(),
+        extent,
+        modified_ms: value.info.modified_ms,
+    })
+}

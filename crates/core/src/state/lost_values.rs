@@ -1,0 +1,132 @@
+//! Finding the values that lie in lost packs, for `shardwright lost`.
+//!
+//! A pack's table of contents is lost with the pack, so its values can be found only by reading the
+//! whole index. That takes one pass, however many packs are lost.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use shardwright_api::{Key, Name, Pending, Position, UploadId, ValueName, upload_id_text};
+
+use crate::model::ids::{PackId, SetId};
+use crate::model::index::Result;
+use crate::model::rows::{self, Value};
+use crate::state::read::State;
+
+/// A page of the search ends once it has looked at this many extents, or found this many values.
+const PAGE_EXTENTS: usize = 4096;
+const PAGE_VALUES: usize = 256;
+
+/// The rows that name values: appends, objects and pending uploads. Parts are reached through the
+/// last two, since a part's own row does not say which key it belongs to.
+const TABLES: [(&[u8], &[u8]); 3] = [(b"a", b"b"), (b"o", b"p"), (b"u", b"v")];
+
+/// A value that has bytes in some of the packs that a search is for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Suspect {
+    owner: Owner,
+    /// Its length in bytes.
+    pub size: u64,
+    /// Those packs.
+    pub packs: Vec<(SetId, PackId)>,
+}
+
+/// A [`ValueName`] in a form that postcard can carry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Owner {
+    Object(Key, Position),
+    Part(Key, UploadId, u16),
+    Append(Position),
+}
+
+/// What one page of a search has found, and the row at which the next page begins.
+pub type Suspects = (Vec<Suspect>, Option<Vec<u8>>);
+
+impl Suspect {
+    /// The value's name.
+    pub fn name(self) -> ValueName {
+        match self.owner {
+            Owner::Object(Key { bucket, key }, position) => {
+                ValueName::Object { bucket, key, position }
+            }
+            Owner::Part(Key { bucket, key }, upload, number) => {
+                ValueName::Part { bucket, key, upload_id: upload_id_text(upload), number }
+            }
+            Owner::Append(position) => ValueName::Append { position },
+        }
+    }
+}
+
+impl State {
+    /// One page of the values that have bytes in a range of packs, from the row `from` on. A page
+    /// does not end inside an upload, so it may read up to 10,000 rows more than its limit.
+    pub fn values_in(&self, packs: &RangeInclusive<PackId>, from: &[u8]) -> Result<Suspects> {
+        let mut search = Search { packs, found: Vec::new(), seen_extents: 0 };
+        let tables = TABLES.into_iter().filter(|&(_, end)| from < end);
+        for row in tables.flat_map(|(start, end)| self.view.scan(start.max(from), end)) {
+            let (key, row) = row?;
+            if search.seen_extents >= PAGE_EXTENTS || search.found.len() >= PAGE_VALUES {
+                return Ok((search.found, Some(key.into())));
+            }
+            match rows::pending_key_in(&key) {
+                Some(key) => self.search_upload(&mut search, &key, &rows::decode(&row)?)?,
+                None => self.search_value(&mut search, &key, &rows::decode(&row)?)?,
+            }
+        }
+        Ok((search.found, None))
+    }
+
+    fn search_value(&self, search: &mut Search, row_key: &[u8], value: &Value) -> Result<()> {
+        let mut packs = search.packs_of(value);
+        if let Some(layout) = &value.layout {
+            for part in self.parts_of(layout.upload) {
+                let (number, part) = part?;
+                if layout.contains(number) {
+                    packs.extend(search.packs_of(&part));
+                }
+            }
+        }
+        if !packs.is_empty() {
+            let owner = match rows::name_in(row_key)? {
+                Name::Key(key) => Owner::Object(key, value.info.position),
+                _ => Owner::Append(value.info.position),
+            };
+            search.found.push(Suspect { owner, size: value.info.size, packs });
+        }
+        Ok(())
+    }
+
+    fn search_upload(&self, search: &mut Search, key: &Key, pending: &Pending) -> Result<()> {
+        search.seen_extents += 1;
+        for part in self.parts_of(pending.upload) {
+            let (number, part) = part?;
+            let packs = search.packs_of(&part);
+            if !packs.is_empty() {
+                let owner = Owner::Part(key.clone(), pending.upload, number);
+                search.found.push(Suspect { owner, size: part.info.size, packs });
+            }
+        }
+        Ok(())
+    }
+
+    fn parts_of(&self, upload: UploadId) -> impl Iterator<Item = Result<(u16, Value)>> {
+        self.view.scan(&rows::part(upload, 0), &rows::after_parts(upload)).map(|row| {
+            let (key, row) = row?;
+            Ok((rows::number_in(&key)?, rows::decode(&row)?))
+        })
+    }
+}
+
+struct Search<'a> {
+    packs: &'a RangeInclusive<PackId>,
+    found: Vec<Suspect>,
+    seen_extents: usize,
+}
+
+impl Search<'_> {
+    fn packs_of(&mut self, value: &Value) -> Vec<(SetId, PackId)> {
+        self.seen_extents += value.extents.len().max(1);
+        let wanted = value.extents.iter().filter(|extent| self.packs.contains(&extent.pack));
+        wanted.map(|extent| (extent.set, extent.pack)).collect()
+    }
+}

@@ -1,0 +1,92 @@
+//! Administrators' requests. Each is checked against the keyring as it is at the request's place in
+//! the order, because a client can delay its request for as long as it likes after a server has
+//! authorised it.
+//!
+//! A request that is refused or changes nothing is not in the audit trail, and leaves the catalog
+//! untouched, so that it is not sent to every server again.
+
+use std::sync::Arc;
+
+use shardwright_api::{Author, Change, Command, Keyring, Refusal};
+
+use super::Machine;
+use super::writes::{Incoming, Verdict};
+use crate::model::index::Result;
+use crate::state::audit::{self, Event};
+use crate::state::read::Answer;
+
+impl Machine {
+    /// The administrative changes that have taken effect since this was last called.
+    pub fn take_audit_events(&mut self) -> Vec<Event> {
+        std::mem::take(&mut self.audit_events)
+    }
+
+    pub(super) fn administer(
+        &mut self,
+        author: Author,
+        command: Command,
+        incoming: &mut Incoming,
+    ) -> Result<Verdict> {
+        if let Err(refusal) = self.head.catalog.keyring.check(&author) {
+            return Ok(Verdict::Refused(refusal));
+        }
+        let description = audit::describe_command(&command);
+        let trimmed_before = self.head.retained.trimmed_before;
+        let trims_nothing = matches!(command, Command::Trim { before } if before <= trimmed_before);
+        let verdict = self.apply_command(command, incoming)?;
+        if !trims_nothing && !matches!(verdict, Verdict::Refused(_)) {
+            self.audit_events.push(Event { index: self.head.applied, author, description });
+        }
+        Ok(verdict)
+    }
+
+    pub(super) fn apply_change(&mut self, author: Author, change: Change) -> Result<Verdict> {
+        if let Err(refusal) = self.head.catalog.keyring.check(&author) {
+            return Ok(Verdict::Refused(refusal));
+        }
+        let next_token = self.head.tokens.last_serial + 1;
+        let description = audit::describe_change(&change, next_token);
+        let number = match change {
+            Change::IssueToken { .. } => next_token,
+            _ => self.head.position,
+        };
+        match self.change(&author, change)? {
+            Err(refusal) => return Ok(Verdict::Refused(refusal)),
+            Ok(false) => {}
+            Ok(true) => {
+                self.audit_events.push(Event { index: self.head.applied, author, description })
+            }
+        }
+        Ok(Verdict::Done(number))
+    }
+
+    /// Says whether anything changed.
+    fn change(&mut self, author: &Author, change: Change) -> Answer<bool> {
+        Ok(match change {
+            Change::Drain { set } => self.drain(set),
+            Change::Keep { set } => self.stop_draining(set),
+            Change::Issue(key) => self.change_keys(|keyring| keyring.issue(key)),
+            Change::Revoke { id, founder } => {
+                self.change_keys(|keyring| keyring.revoke(&id, &founder))
+            }
+            Change::Configure { bucket, setting } => self.configure(bucket, setting, Some(author)),
+            Change::IssueToken { token, signing_key } => {
+                self.issue_token(&token, &signing_key)?.map(|()| true)
+            }
+            Change::RevokeToken(serial) => self.revoke_token(serial)?.map(|()| true),
+        })
+    }
+
+    fn change_keys(
+        &mut self,
+        change: impl FnOnce(&mut Keyring) -> std::result::Result<(), Refusal>,
+    ) -> std::result::Result<bool, Refusal> {
+        let mut keyring = Keyring::clone(&self.head.catalog.keyring);
+        change(&mut keyring)?;
+        let has_changed = keyring.revision != self.head.catalog.keyring.revision;
+        if has_changed {
+            self.catalog().keyring = Arc::new(keyring);
+        }
+        Ok(has_changed)
+    }
+}

@@ -1,0 +1,121 @@
+//! Buckets, their configuration, and the count of what they hold.
+
+use std::sync::Arc;
+
+use shardwright_api::{Author, BucketConfig, BucketSetting, Op, Refusal};
+
+use super::Machine;
+use super::writes::Verdict;
+use crate::model::catalog::Catalog;
+use crate::model::index::Result;
+use crate::model::rows::{self, Usage};
+
+// Every server keeps a copy of the catalog, and is sent all of it in one message when it changes.
+const MOST_BUCKETS: usize = 10_000;
+
+/// What an entry adds to a bucket's [`Usage`].
+pub(super) struct UsageChange {
+    objects: i64,
+    bytes: i64,
+}
+
+impl Machine {
+    pub(super) fn create_bucket(
+        &mut self,
+        bucket: String,
+        is_public: bool,
+        time_ms: u64,
+    ) -> Verdict {
+        let Catalog { buckets, configs, .. } = &*self.head.catalog;
+        if buckets.contains_key(&bucket) {
+            let has_that_acl =
+                configs.get(&bucket).is_some_and(|config| config.is_public) == is_public;
+            let refusal =
+                if has_that_acl { Refusal::BucketExists } else { Refusal::BucketHasOtherAcl };
+            return Verdict::Refused(refusal);
+        }
+        if buckets.len() >= MOST_BUCKETS {
+            return Verdict::Refused(Refusal::TooManyBuckets);
+        }
+        self.catalog().buckets.insert(bucket.clone(), time_ms);
+        if is_public
+            && let Err(refusal) = self.configure(bucket.clone(), BucketSetting::Public(true), None)
+        {
+            self.catalog().buckets.remove(&bucket);
+            return Verdict::Refused(refusal);
+        }
+        Verdict::New(Op::CreateBucket { bucket })
+    }
+
+    pub(super) fn delete_bucket(&mut self, bucket: String) -> Result<Verdict> {
+        if !self.head.catalog.buckets.contains_key(&bucket) {
+            return Ok(Verdict::Refused(Refusal::NoSuchBucket));
+        }
+        // A scan for the first object would pass over the tombstones of all that have been deleted,
+        // while nothing else is applied. So the count decides whether the bucket is empty.
+        self.save_usage()?;
+        if self.draft.get::<Usage>(&rows::usage(&bucket))?.is_some() || !self.abort_all(&bucket)? {
+            return Ok(Verdict::Refused(Refusal::BucketNotEmpty));
+        }
+        self.catalog().buckets.remove(&bucket);
+        self.catalog().configs.remove(&bucket);
+        Ok(Verdict::New(Op::DeleteBucket { bucket }))
+    }
+
+    /// Notes that a bucket has gained an object of this size.
+    pub(super) fn count_added(&mut self, bucket: &str, bytes: u64) {
+        self.change_usage(bucket, UsageChange { objects: 1, bytes: bytes.cast_signed() });
+    }
+
+    /// Notes that it has lost one.
+    pub(super) fn count_removed(&mut self, bucket: &str, bytes: u64) {
+        let bytes = bytes.cast_signed().wrapping_neg();
+        self.change_usage(bucket, UsageChange { objects: -1, bytes });
+    }
+
+    fn change_usage(&mut self, bucket: &str, change: UsageChange) {
+        match self.usage_changes.get_mut(bucket) {
+            Some(sum) => {
+                sum.objects += change.objects;
+                sum.bytes = sum.bytes.wrapping_add(change.bytes);
+            }
+            None => _ = self.usage_changes.insert(bucket.into(), change),
+        }
+    }
+
+    /// Writes each bucket's row once for a whole entry, however many of its keys that changed.
+    pub(super) fn save_usage(&mut self) -> Result<()> {
+        while let Some((bucket, change)) = self.usage_changes.pop_first() {
+            if change.objects == 0 && change.bytes == 0 {
+                continue;
+            }
+            let row = rows::usage(&bucket);
+            let old: Usage = self.draft.get(&row)?.unwrap_or_default();
+            let objects = old.objects.wrapping_add_signed(change.objects);
+            let bytes = old.bytes.wrapping_add_signed(change.bytes);
+            match objects {
+                0 => self.draft.remove(row),
+                _ => self.draft.put(row, &Usage { objects, bytes }),
+            }
+        }
+        Ok(())
+    }
+
+    /// Says whether the configuration changed.
+    pub(super) fn configure(
+        &mut self,
+        bucket: String,
+        setting: BucketSetting,
+        author: Option<&Author>,
+    ) -> std::result::Result<bool, Refusal> {
+        let Some(config) = self.head.catalog.configured(&bucket, setting, author)? else {
+            return Ok(false);
+        };
+        if config == BucketConfig::default() {
+            self.catalog().configs.remove(&bucket);
+        } else {
+            self.catalog().configs.insert(bucket, Arc::new(config));
+        }
+        Ok(true)
+    }
+}

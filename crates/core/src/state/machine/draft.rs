@@ -1,0 +1,55 @@
+//! The index, with the changes of the entries applied since it was last written.
+
+#![allow(clippy::disallowed_types, reason = "nothing depends on the order of the changes")]
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::model::index::{Index, Result, View};
+use crate::model::rows;
+
+pub(super) struct Draft {
+    view: Arc<dyn View>,
+    changes: HashMap<Vec<u8>, Option<Vec<u8>>>,
+}
+
+impl Draft {
+    pub(super) fn new(view: Arc<dyn View>) -> Draft {
+        Draft { view, changes: HashMap::new() }
+    }
+
+    pub(super) fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
+        match self.changes.get(key) {
+            Some(change) => change.as_deref().map(rows::decode).transpose(),
+            None => self.view.get(key)?.as_deref().map(rows::decode).transpose(),
+        }
+    }
+
+    pub(super) fn put(&mut self, key: Vec<u8>, value: &impl Serialize) {
+        self.put_bytes(key, rows::encode(value));
+    }
+
+    pub(super) fn put_bytes(&mut self, key: Vec<u8>, value: Vec<u8>) {
+        self.changes.insert(key, Some(value));
+    }
+
+    pub(super) fn remove(&mut self, key: Vec<u8>) {
+        self.changes.insert(key, None);
+    }
+
+    pub(super) fn write_to(&mut self, index: &dyn Index) -> Arc<dyn View> {
+        if !self.changes.is_empty() {
+            let next = HashMap::with_capacity(self.changes.len());
+            let mut changes = Vec::from_iter(std::mem::replace(&mut self.changes, next));
+            // Sorting once costs less than keeping them sorted, and leaves nothing to chance.
+            changes.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
+            index.write(changes);
+        }
+        // Even with no changes, since an old view pins tables that compaction has replaced.
+        self.view = index.view();
+        self.view.clone()
+    }
+}

@@ -1,0 +1,115 @@
+//! The deletions that lifecycle rules call for, and the schedule by which they are looked for.
+
+use shardwright_api::{Condition, Key, Op, Pending};
+
+use super::Machine;
+use crate::model::index::Result;
+use crate::model::record::{Expiry, Reading, Unschedule};
+use crate::model::rows::{self, Value};
+use crate::model::schedule::{Duty, JOINED_RUNS, Mortal, Run, Schedule};
+
+/// The most runs that one record removes from a schedule that is not needed.
+const UNSCHEDULED_RUNS: usize = 1024;
+
+impl Machine {
+    pub(super) fn expire(&mut self, expiry: Expiry) -> Result<()> {
+        let Expiry { nonce, time_ms, duty, keys, readings } = expiry;
+        self.head.last_expiry = nonce;
+        // Without its rule the keys stay, and then their runs must stay due.
+        if duty.is_in_force(&self.head.catalog) {
+            let schedule = Schedule::of(&duty);
+            for reading in readings {
+                self.reschedule(&schedule, reading)?;
+            }
+        }
+        self.delete_expired(duty, keys, time_ms)
+    }
+
+    /// Takes the proposer's word for nothing but the time.
+    fn delete_expired(&mut self, duty: Duty, keys: Vec<(String, u64)>, time_ms: u64) -> Result<()> {
+        let Duty { bucket, mortal, .. } = duty;
+        let Some(config) = self.head.catalog.configs.get(&bucket).cloned() else { return Ok(()) };
+        let is_over = |key: &Key, start_ms| {
+            let mut lifetimes = config.rules_for(&key.key).filter_map(|r| mortal.lifetime(r));
+            lifetimes.any(|lifetime| lifetime.end_ms(start_ms) <= time_ms)
+        };
+        let mut ops = Vec::new();
+        for (key, number) in keys {
+            let key = Key { bucket: bucket.clone(), key };
+            match mortal {
+                Mortal::Object => {
+                    let row = rows::object(&key);
+                    let Some(Value { info, .. }) = self.draft.get(&row)? else { continue };
+                    if info.position == number && is_over(&key, info.modified_ms) {
+                        self.vacate(&bucket, &row, &Condition::Always)?
+                            .expect("there is no condition");
+                        self.draft.remove(row);
+                        self.head.position += 1;
+                        ops.push(Op::Delete { key });
+                    }
+                }
+                Mortal::Upload => {
+                    let row = rows::upload(&key, number);
+                    let Some(pending) = self.draft.get::<Pending>(&row)? else { continue };
+                    if is_over(&key, pending.begun_ms) {
+                        self.abort(row, &pending);
+                    }
+                }
+            }
+        }
+        self.add_history(&ops);
+        Ok(())
+    }
+
+    /// Makes one run of what was read. The rest of the last run that it reached keeps its time. What
+    /// a reading says stays true, so it may be applied twice or late; it is ignored if it no longer
+    /// begins where a run does.
+    fn reschedule(&mut self, schedule: &Schedule, reading: Reading) -> Result<()> {
+        if !reading.covers(&reading.start) {
+            return Ok(());
+        }
+        let view = self.view();
+        let runs = schedule.in_key_order(&*view, &reading.start, reading.stop.as_deref());
+        let mut runs: Vec<_> = runs.take(JOINED_RUNS + 2).collect::<Result<_>>()?;
+        if runs.first().is_none_or(|first| first.start != reading.start) {
+            if !reading.start.is_empty() {
+                return Ok(());
+            }
+            runs.insert(0, Run::default());
+        }
+        let following = runs.pop_if(|last| !reading.covers(&last.start));
+        let Some(last) = runs.last().filter(|_| runs.len() <= JOINED_RUNS) else { return Ok(()) };
+        runs.iter().for_each(|run| self.remove_run(schedule, run));
+        if let (Some(start), None) = (reading.stop.clone(), following) {
+            self.put_run(schedule, Run { due_ms: last.due_ms, start });
+        }
+        if !reading.is_whole() {
+            self.put_run(schedule, Run { due_ms: reading.due_ms, start: reading.start });
+        }
+        Ok(())
+    }
+
+    /// Runs are removed from the front. So if the rule comes back halfway, their keys belong to a
+    /// first run without rows, which is due at once.
+    pub(super) fn unschedule(&mut self, record: Unschedule) -> Result<()> {
+        let Unschedule { nonce, duty, from } = record;
+        self.head.last_expiry = nonce;
+        if !duty.is_in_force(&self.head.catalog) {
+            let (schedule, view) = (Schedule::of(&duty), self.view());
+            for run in schedule.in_key_order(&*view, &from, None).take(UNSCHEDULED_RUNS) {
+                self.remove_run(&schedule, &run?);
+            }
+        }
+        Ok(())
+    }
+
+    fn put_run(&mut self, schedule: &Schedule, run: Run) {
+        self.draft.put(schedule.by_key(&run.start), &run.due_ms);
+        self.draft.put(schedule.by_time(&run), &());
+    }
+
+    fn remove_run(&mut self, schedule: &Schedule, run: &Run) {
+        self.draft.remove(schedule.by_key(&run.start));
+        self.draft.remove(schedule.by_time(run));
+    }
+}

@@ -1,0 +1,235 @@
+//! The replicated state machine: what applying a record does.
+//!
+//! It is a function of the records and their order alone. A record that makes no sense, because it
+//! is a repeat or has come too late, does nothing.
+//!
+//! Every voter applies every record, so an assertion that a record could trip would stop them all
+//! for good. Assertions here are about this code alone. Rows that contradict each other give an error.
+
+mod administration;
+mod buckets;
+mod disaster;
+mod draft;
+mod expiry;
+mod sessions;
+mod sets;
+mod tokens;
+mod trim;
+mod uploads;
+mod writes;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use shardwright_api::Op;
+use shardwright_erasure::Shape;
+
+use self::buckets::UsageChange;
+use self::draft::Draft;
+use crate::flaws::Flaw;
+use crate::model::catalog::Catalog;
+use crate::model::ids::{Incarnation, PackId, ServerId, SetId};
+use crate::model::index::{Index, Result, View};
+use crate::model::membership::Membership;
+use crate::model::meta::Head;
+use crate::model::record::{Batch, Record, Rejoin};
+use crate::model::rows::{self, Pack};
+use crate::model::session::Outcome;
+use crate::model::set::{Member, Set};
+use crate::model::watermarks::Marks;
+use crate::state::audit::Event;
+use crate::state::read::State;
+
+/// The rows of the pack table that have changed. `None` means that the pack is dead.
+pub type PackChanges = BTreeMap<(SetId, PackId), Option<Pack>>;
+
+/// What a committed Raft entry holds.
+pub enum Payload {
+    /// Nothing: a new leader's first entry.
+    Empty,
+    /// A record.
+    Record(Record),
+    /// Raft's new configuration.
+    Membership(Membership),
+}
+
+/// Applies entries to the head and the index.
+pub struct Machine {
+    index: Arc<dyn Index>,
+    head: Head,
+    draft: Draft,
+    packs: PackChanges,
+    /// How many extents the entry that is being applied has freed so far.
+    freed_extents: usize,
+    /// What it has done to each bucket's usage, and is not in the draft yet.
+    usage_changes: BTreeMap<String, UsageChange>,
+    audit_events: Vec<Event>,
+    /// The clients' writes that took effect in the entry that was applied last.
+    last_writes: Vec<Op>,
+}
+
+impl Machine {
+    /// Carries on from the index's checkpoint, or from the beginning if the index is empty.
+    pub fn open(index: Arc<dyn Index>, shape: Shape) -> Result<Machine> {
+        let view = index.view();
+        let head = match view.get(rows::HEAD)? {
+            Some(row) => Head::decode(&row)?,
+            None => Head::genesis(shape),
+        };
+        let (draft, packs) = (Draft::new(view), PackChanges::new());
+        Ok(Machine {
+            index,
+            head,
+            draft,
+            packs,
+            freed_extents: 0,
+            usage_changes: BTreeMap::new(),
+            audit_events: Vec::new(),
+            last_writes: Vec::new(),
+        })
+    }
+
+    /// Applies the next entry. Nobody sees its effect until [`Machine::publish`].
+    pub fn apply(&mut self, index: u64, term: u64, payload: Payload) -> Result<()> {
+        assert_eq!(index, self.head.applied + 1, "entries are applied in order");
+        assert!(term >= self.head.term, "terms never fall along the log");
+        (self.head.applied, self.head.term) = (index, term);
+        let nonce =
+            if let Payload::Record(Record::Lead(nonce)) = payload { Some(nonce) } else { None };
+        self.head.lineage.extend(term, nonce);
+        if !matches!(&payload, Payload::Record(Record::Expire(expiry)) if expiry.keys.is_empty()) {
+            self.head.changed_at = index;
+        }
+        self.freed_extents = 0;
+        self.last_writes.clear();
+        match payload {
+            Payload::Empty => {}
+            Payload::Membership(membership) => self.head.membership = Arc::new(membership),
+            Payload::Record(record) => self.apply_record(record)?,
+        }
+        self.save_usage()
+    }
+
+    /// The clients' writes that took effect in the entry that was applied last.
+    pub fn last_writes(&self) -> &[Op] {
+        &self.last_writes
+    }
+
+    /// Writes what has been applied to the index. Returns the new state, and what changed in the
+    /// pack table.
+    pub fn publish(&mut self) -> (State, PackChanges) {
+        let view = self.view();
+        (State { head: Arc::new(self.head.clone()), view }, std::mem::take(&mut self.packs))
+    }
+
+    /// Marks a checkpoint at the last entry applied.
+    pub fn checkpoint(&mut self) {
+        self.draft.put_bytes(rows::HEAD.to_vec(), self.head.encode());
+        self.draft.write_to(&*self.index);
+        self.index.seal();
+    }
+
+    fn apply_record(&mut self, record: Record) -> Result<()> {
+        match record {
+            Record::Batch(batch) => self.apply_batch(batch)?,
+            Record::OpenSession { set, server, nonce, seen } => {
+                self.open_session(set, server, nonce, seen)
+            }
+            Record::CloseSession(set, id) => self.close_session(set, id),
+            Record::Release(set, id, release) => {
+                if let Some(session) = self.session(set, id) {
+                    session.release(&release);
+                }
+            }
+            Record::Rejoin(rejoin) => self.rejoin(rejoin),
+            Record::Marks(server, incarnation, marks) => self.mark(server, incarnation, marks),
+            Record::Tidy(caps) => self.tidy(caps)?,
+            Record::Enlist(set) => self.enlist(set),
+            Record::Relieve(set) => self.relieve(set),
+            Record::Remove(set) => self.remove(set),
+            Record::Locate(server, incarnation, at, tenure) => {
+                self.locate(server, incarnation, at, tenure)
+            }
+            Record::Expire(expiry) => self.expire(expiry)?,
+            Record::Lead(_) => {}
+            Record::Unschedule(record) => self.unschedule(record)?,
+            Record::Retract { server, incarnation, seen } => {
+                self.retract(server, incarnation, seen)
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_batch(&mut self, batch: Batch) -> Result<()> {
+        let (id, set) = (batch.id, batch.set);
+        let Some(session) = self.session(set, id.session) else { return Ok(()) };
+        let gateway = session.server;
+        session.release(&batch.release);
+        if session.is_decided(id.sequence) && !Flaw::ApplyTwice.is_planted() {
+            return Ok(());
+        }
+        if !self.head.is_covered(&batch) {
+            return Ok(());
+        }
+        let outcome = if batch.is_sound() {
+            let writes = batch.writes.len();
+            let results = self.apply_writes(batch, gateway)?;
+            assert_eq!(results.len(), writes, "each write of a batch gets one result");
+            Outcome::Applied(results.into())
+        } else {
+            Outcome::Uncovered
+        };
+        let session = self.session(set, id.session).expect("it was open above");
+        session.decide(id.sequence, outcome);
+        Ok(())
+    }
+
+    fn retract(&mut self, server: ServerId, incarnation: Incarnation, seen: u64) {
+        let applied = self.head.applied;
+        if let Some(member) = self.member(server, incarnation).filter(|it| it.since <= seen) {
+            member.since = applied;
+        }
+    }
+
+    fn rejoin(&mut self, Rejoin { server, nonce, replaces }: Rejoin) {
+        let since = self.head.applied;
+        if let Some(member) = self.member(server, replaces) {
+            let incarnation = Incarnation(replaces.0 + 1);
+            *member = Member { incarnation, nonce, since, marks: Marks::default() };
+        }
+    }
+
+    fn mark(&mut self, server: ServerId, incarnation: Incarnation, marks: Marks) {
+        let Some(member) = self.member(server, incarnation) else { return };
+        member.marks = marks;
+        let shape = self.head.shape;
+        let set = self.set(server.set(shape)).expect("it has a member");
+        let marks: Vec<_> = set.members.iter().map(|member| &member.marks).collect();
+        Arc::make_mut(&mut set.covers).lower(shape, &marks);
+    }
+
+    /// The rows as they are now, to scan. Scans are rare, so instead of merging the draft into one,
+    /// this writes it first.
+    fn view(&mut self) -> Arc<dyn View> {
+        self.draft.write_to(&*self.index)
+    }
+
+    fn set(&mut self, id: SetId) -> Option<&mut Set> {
+        self.head.sets.get_mut(&id).map(Arc::make_mut)
+    }
+
+    /// The catalog, about to be changed.
+    fn catalog(&mut self) -> &mut Catalog {
+        let catalog = Arc::make_mut(&mut self.head.catalog);
+        catalog.changed_at = self.head.applied;
+        catalog
+    }
+
+    /// The holder of a seat, if it is this incarnation.
+    fn member(&mut self, server: ServerId, incarnation: Incarnation) -> Option<&mut Member> {
+        let shape = self.head.shape;
+        let set = self.set(server.set(shape))?;
+        let member = &mut Arc::make_mut(&mut set.members)[server.place(shape)];
+        (member.incarnation == incarnation).then_some(member)
+    }
+}

@@ -1,0 +1,45 @@
+//! Opening and closing sessions.
+//!
+//! A gateway's *resident* session is in its own set, whose servers hear it and so can fence it when it
+//! falls silent. Nobody watches its *guest* sessions in other sets, so those end with the resident one.
+
+use std::sync::Arc;
+
+use super::Machine;
+use crate::flaws::Flaw;
+use crate::model::ids::{ServerId, SessionId, SetId};
+use crate::model::session::Session;
+
+impl Machine {
+    pub(super) fn open_session(&mut self, set: SetId, server: ServerId, nonce: u64, seen: u64) {
+        let (sets, own) = (&self.head.sets, server.set(self.head.shape));
+        let is_resident = || sets.get(&own).is_some_and(|own| own.session_of(server).is_some());
+        let Some(state) = sets.get(&set).filter(|_| set == own || is_resident()) else { return };
+        match state.session_of(server) {
+            Some((id, open)) if id.0 > seen || open.nonce == nonce => return,
+            Some((id, _)) => self.close_session(set, id),
+            None => {}
+        }
+        let (id, session) = (SessionId(self.head.applied), Session::new(server, nonce));
+        self.set(set).expect("it was there above").sessions.insert(id, Arc::new(session));
+    }
+
+    pub(super) fn close_session(&mut self, set: SetId, id: SessionId) {
+        let Some(closed) = self.set(set).and_then(|set| set.sessions.remove(&id)) else { return };
+        if closed.server.set(self.head.shape) == set && !Flaw::KeepIdleGuests.is_planted() {
+            self.close_guest_sessions(closed.server);
+        }
+    }
+
+    pub(super) fn close_guest_sessions(&mut self, server: ServerId) {
+        for set in self.head.sets.values_mut() {
+            if let Some((id, _)) = set.session_of(server) {
+                Arc::make_mut(set).sessions.remove(&id);
+            }
+        }
+    }
+
+    pub(super) fn session(&mut self, set: SetId, id: SessionId) -> Option<&mut Session> {
+        self.set(set)?.sessions.get_mut(&id).map(Arc::make_mut)
+    }
+}

@@ -1,0 +1,104 @@
+//! Removing what is trimmed or over its cap, a little at a time so that no entry is slow to apply.
+
+use shardwright_api::Op;
+
+use super::Machine;
+use crate::model::index::{IndexError, Result};
+use crate::model::retained::Caps;
+use crate::model::rows::{self, ByPosition, Value};
+
+/// The most rows that one record removes from each table. The leader proposes one such record at a
+/// time, some 25 a second under load, and 1,000 gateways add 50,000 rows of history in a second.
+const ROWS: usize = 8192;
+/// One record frees no further value once it has seen this many extents, or values without any.
+pub(super) const EXTENTS: usize = 1024;
+/// Nor does it remove more history once it has removed this much. A row can have a megabyte.
+const HISTORY_BYTES: u64 = 4 << 20;
+
+impl Machine {
+    pub(super) fn tidy(&mut self, caps: Caps) -> Result<()> {
+        self.sweep()?;
+        self.tidy_appends()?;
+        self.tidy_history(caps.history_bytes)?;
+        self.tidy_idempotency_keys(caps.idempotency_keys)
+    }
+
+    fn tidy_appends(&mut self) -> Result<()> {
+        let (from, to) = (self.head.retained.appends_from, self.head.retained.trimmed_before);
+        if from >= to {
+            return Ok(());
+        }
+        let (table, mut seen) = (ByPosition::Appends, 0);
+        for row in self.view().scan(&table.key(from), &table.key(to)) {
+            let (key, row) = row?;
+            let Value { extents, .. } = rows::decode(&row)?;
+            self.free(&extents)?;
+            self.draft.remove(key.to_vec());
+            seen += extents.len().max(1);
+            if seen >= EXTENTS {
+                self.head.retained.appends_from = rows::position_in(&key)? + 1;
+                return Ok(());
+            }
+        }
+        self.head.retained.appends_from = to;
+        Ok(())
+    }
+
+    fn tidy_history(&mut self, cap_bytes: u64) -> Result<()> {
+        let before = self.head.retained;
+        if before.history_from >= before.trimmed_before && before.history_bytes <= cap_bytes {
+            return Ok(());
+        }
+        let table = ByPosition::History;
+        for row in self.view().scan(&table.key(before.history_from), &table.end()).take(ROWS) {
+            let (key, row) = row?;
+            let (last, retained) = (rows::position_in(&key)?, &mut self.head.retained);
+            if last > self.head.position || row.len() as u64 > retained.history_bytes {
+                return Err(miscounted());
+            }
+            if last >= retained.trimmed_before && retained.history_bytes <= cap_bytes {
+                // The trim may end inside this row. Then only the row's front goes.
+                let mut ops: Vec<Op> = rows::decode(&row)?;
+                let kept = match ops[..] {
+                    // It may also end among the unused positions before a recovery's line.
+                    [Op::Recover { .. }] => 1,
+                    _ => (last + 1 - retained.oldest()) as usize,
+                };
+                let first_kept = ops.len().checked_sub(kept).ok_or_else(miscounted)?;
+                let rest = rows::encode(&ops.split_off(first_kept));
+                retained.history_from = retained.oldest();
+                retained.history_bytes -= (row.len() - rest.len()) as u64;
+                self.draft.put_bytes(key.into(), rest);
+                break;
+            }
+            retained.history_from = last + 1;
+            retained.history_bytes -= row.len() as u64;
+            self.draft.remove(key.into());
+            if before.history_bytes - retained.history_bytes >= HISTORY_BYTES {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn tidy_idempotency_keys(&mut self, cap: u64) -> Result<()> {
+        let excess = self.head.retained.idempotency_keys.saturating_sub(cap);
+        if excess == 0 {
+            return Ok(());
+        }
+        let (table, from) = (ByPosition::IdempotencyKeys, self.head.retained.idempotency_from);
+        for row in self.view().scan(&table.key(from), &table.end()).take(ROWS.min(excess as usize))
+        {
+            let (key, row) = row?;
+            self.head.retained.idempotency_from = rows::position_in(&key)?.saturating_add(1);
+            self.head.retained.idempotency_keys -= 1;
+            self.draft.remove(rows::idempotency(&rows::decode::<String>(&row)?));
+            self.draft.remove(key.into());
+        }
+        Ok(())
+    }
+}
+
+fn miscounted() -> IndexError {
+    IndexError::Invalid("history does not match its bounds".into())
+}

@@ -1,0 +1,325 @@
+//! Clients' writes: their conditions, their positions, and the life and death of packs.
+
+use shardwright_api::{
+    Attributes, Command, Condition, Etag, Info, Key, Name, Op, Position, Refusal,
+};
+
+use super::Machine;
+use crate::flaws::Flaw;
+use crate::model::ids::{PackId, ServerId, SetId};
+use crate::model::index::{IndexError, Result};
+use crate::model::record::{Action, Batch, Slice};
+use crate::model::rows::{self, ByPosition, Extent, Pack, Unlisted, Value};
+use crate::model::set::Set;
+use crate::state::read::Answer;
+
+/// What a write comes to.
+pub(super) enum Verdict {
+    /// It takes the next position.
+    New(Op),
+    /// It takes no position, and is answered with this number: the position of the write that it
+    /// repeats, moves or follows, the id of the upload that it begins, or the serial number of its token.
+    Done(u64),
+    Refused(Refusal),
+}
+
+/// A write's value, before it has a position.
+pub(super) struct Incoming {
+    extents: Vec<Extent>,
+    pub(super) time_ms: u64,
+    pub(super) gateway: ServerId,
+}
+
+impl Machine {
+    pub(super) fn apply_writes(
+        &mut self,
+        batch: Batch,
+        gateway: ServerId,
+    ) -> Result<Vec<std::result::Result<Position, Refusal>>> {
+        // Each pack enters the table as if all its values were live. The refused ones then leave
+        // it as a deleted value would.
+        let extent = |slice: &Slice| {
+            let (pack, Slice { number, offset, len, checksum }) =
+                (&batch.packs[slice.number as usize], *slice);
+            let id = PackId { batch: batch.id, number };
+            Extent { set: batch.set, pack: id, pack_len: pack.len, offset, len, checksum }
+        };
+        let first_position = self.head.position;
+        self.add_packs(&batch);
+        let (mut results, mut ops) = (Vec::with_capacity(batch.writes.len()), Vec::new());
+        for write in batch.writes {
+            let extents = write.slices.iter().map(extent).collect();
+            let mut incoming = Incoming { extents, time_ms: batch.time_ms, gateway };
+            results.push(self.apply_action(write.action, &mut incoming, &mut ops)?);
+            self.free(&incoming.extents)?;
+        }
+        let taken = self.head.position - first_position;
+        assert_eq!(
+            taken,
+            ops.len() as u64,
+            "each position that is given out has a line in history"
+        );
+        self.add_history(&ops);
+        self.last_writes = ops;
+        Ok(results)
+    }
+
+    /// If the write takes a position, it is added to `ops`.
+    fn apply_action(
+        &mut self,
+        action: Action,
+        incoming: &mut Incoming,
+        ops: &mut Vec<Op>,
+    ) -> Answer<Position> {
+        let verdict = match action {
+            Action::Client(command) => self.apply_command(command, incoming)?,
+            Action::Move { name, pack, offset } => {
+                self.relocate(&name, (pack, offset), incoming)?
+            }
+            Action::NoRoom => Verdict::Refused(Refusal::IndexFull),
+            Action::Change(author, change) => self.apply_change(author, change)?,
+            Action::Administer(author, command) => self.administer(author, *command, incoming)?,
+        };
+        Ok(match verdict {
+            Verdict::New(op) => {
+                ops.push(op);
+                self.head.position += 1;
+                Ok(self.head.position)
+            }
+            Verdict::Done(position) => Ok(position),
+            Verdict::Refused(refusal) => Err(refusal),
+        })
+    }
+
+    /// Adds to history the writes that took the last positions.
+    pub(super) fn add_history(&mut self, ops: &[Op]) {
+        if !ops.is_empty() {
+            let row = rows::encode(&ops);
+            self.head.retained.history_bytes += row.len() as u64;
+            self.draft.put_bytes(ByPosition::History.key(self.head.position), row);
+        }
+    }
+
+    /// Applies a client's write. If it keeps its value, it takes the extents out of `incoming`.
+    pub(super) fn apply_command(
+        &mut self,
+        command: Command,
+        incoming: &mut Incoming,
+    ) -> Result<Verdict> {
+        match command {
+            Command::CreateBucket { bucket, is_public } => {
+                Ok(self.create_bucket(bucket, is_public, incoming.time_ms))
+            }
+            Command::DeleteBucket { bucket } => self.delete_bucket(bucket),
+            Command::Put { key, attributes, condition } => {
+                self.replace(key, &condition, Some((attributes, incoming)))
+            }
+            Command::Delete { key, condition } => self.replace(key, &condition, None),
+            Command::Append { attributes, idempotency_key } => {
+                self.append(attributes, idempotency_key, incoming)
+            }
+            Command::Trim { before } => {
+                let before = before.min(self.head.position + 1);
+                let trimmed = &mut self.head.retained.trimmed_before;
+                *trimmed = before.max(*trimmed);
+                Ok(Verdict::New(Op::Trim { before }))
+            }
+            Command::Multipart { key, step } => self.step(key, *step, incoming),
+        }
+    }
+
+    /// Gives a key a new value, or none.
+    fn replace(
+        &mut self,
+        key: Key,
+        condition: &Condition,
+        new: Option<(Attributes, &mut Incoming)>,
+    ) -> Result<Verdict> {
+        if !self.head.catalog.buckets.contains_key(&key.bucket) {
+            return Ok(Verdict::Refused(Refusal::NoSuchBucket));
+        }
+        let row = rows::object(&key);
+        let was_held = match self.vacate(&key.bucket, &row, condition)? {
+            Ok(was_held) => was_held,
+            Err(refusal) => return Ok(Verdict::Refused(refusal)),
+        };
+        Ok(Verdict::New(match new {
+            Some((attributes, incoming)) => {
+                let (size, etag) = self.keep(row, attributes, incoming);
+                self.count_added(&key.bucket, size);
+                Op::Put { key, size, etag }
+            }
+            None => {
+                if was_held {
+                    self.draft.remove(row);
+                }
+                Op::Delete { key }
+            }
+        }))
+    }
+
+    /// Frees the object in one of a bucket's rows if a condition holds, and says whether there was one. The caller
+    /// must then write or remove the row.
+    pub(super) fn vacate(
+        &mut self,
+        bucket: &str,
+        row: &[u8],
+        condition: &Condition,
+    ) -> Answer<bool> {
+        let old: Option<Value> = self.draft.get(row)?;
+        if let Some(refusal) = refusal(condition, old.as_ref().map(|old| &old.info)) {
+            return Ok(Err(refusal));
+        }
+        let Some(old) = old else { return Ok(Ok(false)) };
+        self.count_removed(bucket, old.info.size);
+        self.discard(&old)?;
+        if let Some(layout) = old.layout {
+            self.free_parts(layout.upload);
+        }
+        Ok(Ok(true))
+    }
+
+    fn append(
+        &mut self,
+        attributes: Attributes,
+        idempotency_key: Option<String>,
+        incoming: &mut Incoming,
+    ) -> Result<Verdict> {
+        let position = self.head.position + 1;
+        if let Some(key) = idempotency_key {
+            match self.recall(&key)? {
+                Some((first, etag)) if etag == attributes.etag => {
+                    return Ok(Verdict::Done(first));
+                }
+                Some(_) => return Ok(Verdict::Refused(Refusal::IdempotencyMismatch)),
+                None => self.remember(key, attributes.etag),
+            }
+        }
+        let (size, etag) = self.keep(ByPosition::Appends.key(position), attributes, incoming);
+        Ok(Verdict::New(Op::Append { size, etag }))
+    }
+
+    /// The position and tag of the write that used an idempotency key.
+    pub(super) fn recall(&self, key: &str) -> Result<Option<(Position, Etag)>> {
+        self.draft.get(&rows::idempotency(key))
+    }
+
+    /// Gives an idempotency key to the write that is about to get the next position.
+    pub(super) fn remember(&mut self, key: String, etag: Etag) {
+        let position = self.head.position + 1;
+        self.draft.put(rows::idempotency(&key), &(position, etag));
+        self.draft.put(ByPosition::IdempotencyKeys.key(position), &key);
+        self.head.retained.idempotency_keys += 1;
+    }
+
+    /// Swaps an extent for its copy, so that the old one is what `incoming` is left to free.
+    fn relocate(
+        &mut self,
+        name: &Name,
+        from: (PackId, u32),
+        incoming: &mut Incoming,
+    ) -> Result<Verdict> {
+        let row = rows::value(name);
+        let is_original = |old: &Extent, copy: &Extent| {
+            (old.pack, old.offset) == from && (old.len, old.checksum) == (copy.len, copy.checksum)
+                || Flaw::MoveBlindly.is_planted()
+        };
+        if let (Some(mut value), [copy]) =
+            (self.draft.get::<Value>(&row)?, &mut incoming.extents[..])
+            && let Some(old) = value.extents.iter_mut().find(|old| is_original(old, copy))
+        {
+            std::mem::swap(old, copy);
+            self.draft.put(row, &value);
+            return Ok(Verdict::Done(value.info.position));
+        }
+        Ok(Verdict::Refused(Refusal::Gone))
+    }
+
+    /// Stores the value of the write that is about to get the next position.
+    pub(super) fn keep(
+        &mut self,
+        row: Vec<u8>,
+        attributes: Attributes,
+        incoming: &mut Incoming,
+    ) -> (u64, Etag) {
+        let extents = std::mem::take(&mut incoming.extents);
+        let (size, etag) =
+            (extents.iter().map(|extent| u64::from(extent.len)).sum(), attributes.etag);
+        let position = self.head.position + 1;
+        let info = Info { position, size, modified_ms: incoming.time_ms, attributes };
+        self.draft.put(row, &Value { info, extents, layout: None, gateway: incoming.gateway });
+        (size, etag)
+    }
+
+    fn add_packs(&mut self, batch: &Batch) {
+        let mut used = vec![0u32; batch.packs.len()];
+        for slice in batch.writes.iter().flat_map(|write| &write.slices) {
+            used[slice.number as usize] += slice.len;
+        }
+        let (shape, first_position) = (self.head.shape, self.head.position + 1);
+        let born_s = u32::try_from(batch.time_ms.div_ceil(1000)).unwrap_or(u32::MAX);
+        for ((new, live_bytes), number) in batch.packs.iter().zip(used).zip(0..) {
+            let set = self.set(batch.set).expect("the batch's session is in it");
+            set.last_serial += 1;
+            let pack = Pack {
+                serial: set.last_serial,
+                len: new.len,
+                checksum: new.checksum,
+                level: new.cover.level,
+                live_bytes,
+                value_bytes: live_bytes,
+                born_s,
+                is_volume: new.is_volume,
+            };
+            assert!(live_bytes == 0 || pack.is_sound(shape), "only a sound pack enters the table");
+            set.size.live_bytes += u64::from(live_bytes);
+            set.size.packs += u64::from(live_bytes > 0);
+            let unlisted = Unlisted::of(&pack, &batch.writes, first_position);
+            self.put_pack(batch.set, PackId { batch: batch.id, number }, (pack, unlisted));
+        }
+    }
+
+    /// Counts these extents as dead.
+    pub(super) fn free(&mut self, extents: &[Extent]) -> Result<()> {
+        self.freed_extents += extents.len();
+        for extent in extents {
+            let row = self.draft.get::<(Pack, Unlisted)>(&rows::pack(extent.set, extent.pack))?;
+            let row = row.filter(|(pack, _)| pack.live_bytes >= extent.len);
+            let counts_it =
+                |set: &&mut Set| set.size.packs > 0 && set.size.live_bytes >= extent.len.into();
+            let (Some((mut pack, unlisted)), Some(set)) =
+                (row, self.set(extent.set).filter(counts_it))
+            else {
+                return Err(IndexError::Invalid(format!("pack {} is miscounted", extent.pack)));
+            };
+            pack.live_bytes -= extent.len;
+            set.size.live_bytes -= u64::from(extent.len);
+            set.size.packs -= u64::from(pack.live_bytes == 0);
+            self.put_pack(extent.set, extent.pack, (pack, unlisted));
+        }
+        Ok(())
+    }
+
+    fn put_pack(&mut self, set: SetId, id: PackId, (pack, unlisted): (Pack, Unlisted)) {
+        let live = (pack.live_bytes > 0).then_some(pack);
+        match live {
+            Some(pack) => self.draft.put(rows::pack(set, id), &(pack, unlisted)),
+            None => self.draft.remove(rows::pack(set, id)),
+        }
+        self.packs.insert((set, id), live);
+    }
+}
+
+/// Why a write may not go ahead, given what its key holds.
+fn refusal(condition: &Condition, held: Option<&Info>) -> Option<Refusal> {
+    let holds = match (condition, held) {
+        (Condition::Always, _) | (Condition::Absent | Condition::Differs(_), None) => true,
+        (_, None) => return Some(Refusal::NoSuchKey),
+        (Condition::Absent, Some(_)) => false,
+        (Condition::Present, Some(_)) => true,
+        (Condition::Matches(tags), Some(held)) => tags.contains(&held.attributes.etag),
+        (Condition::Differs(tags), Some(held)) => !tags.contains(&held.attributes.etag),
+        (Condition::MatchesFields(expected), Some(held)) => expected.fits(held),
+    };
+    (!holds).then_some(Refusal::ConditionFailed)
+}

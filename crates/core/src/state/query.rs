@@ -1,0 +1,137 @@
+//! The queries that a server may need answered, as values, so that one without an index can send
+//! them to a voter. A voter runs its own directly, and encodes nothing.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shardwright_api::{
+    BucketUsage, Line, ListRequest, Listing, LogRequest, Name, ObjectParts, ObjectPartsRequest,
+    PartListing, PartsRequest, TokenRecord, TokenSerial, UploadId, UploadListing, UploadsRequest,
+};
+
+use crate::model::contents::{Entry, Survivor, Survivors};
+use crate::model::ids::{PackId, SetId};
+use crate::model::index::Result;
+use crate::model::rows::{self, Value};
+use crate::state::lost_values::Suspects;
+use crate::state::read::{Answer, State};
+
+/// Something to ask of the replicated state.
+pub trait Question: Into<AnyQuestion> + Send + 'static {
+    /// What is found.
+    type Found: Serialize + DeserializeOwned + Send + 'static;
+    /// How much of the index it reads.
+    const REACH: Reach;
+    /// Finds it.
+    fn answer(&self, state: &State) -> Answer<Self::Found>;
+}
+
+/// How much of the index a question reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reach {
+    /// A row or two.
+    Row,
+    /// A bounded number of rows.
+    Page,
+}
+
+/// The live values in some packs of a set, given their tables of contents.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "said above")]
+pub struct SurvivorsIn {
+    pub set: SetId,
+    pub tables: Vec<(PackId, Vec<Entry>)>,
+}
+
+/// One page of a search of all values for those in these packs, from a row on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "said above")]
+pub struct SearchFor {
+    pub packs: BTreeSet<PackId>,
+    pub from: Vec<u8>,
+}
+
+/// One page of the values that have bytes in a range of packs, from a row on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "said above")]
+pub struct ValuesIn {
+    pub packs: RangeInclusive<PackId>,
+    pub from: Vec<u8>,
+}
+
+/// Whether each of these extents still belongs to its value.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InPlace(pub Vec<Survivor>);
+
+/// These parts of an upload, or as many of the first as fit in one answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "said above")]
+pub struct PartValues {
+    pub upload: UploadId,
+    pub numbers: Vec<u16>,
+}
+
+/// What each bucket holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AllUsage;
+
+/// One page of the tokens with higher serial numbers than this.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TokensAfter(pub TokenSerial);
+
+macro_rules! questions {
+    ($($question:ident -> $found:ty, $reach:ident: $answer:expr;)*) => {
+        /// Any question, on the wire.
+        #[derive(Clone, Debug, Serialize, Deserialize)]
+        #[allow(missing_docs, reason = "each is the type of the same name")]
+        pub enum AnyQuestion { $($question($question),)* }
+
+        impl AnyQuestion {
+            /// How much of the index it reads.
+            pub fn reach(&self) -> Reach {
+                match self { $(Self::$question(_) => Reach::$reach,)* }
+            }
+
+            /// Its answer or refusal, in postcard.
+            pub fn answer(&self, state: &State) -> Result<Vec<u8>> {
+                match self {
+                    $(Self::$question(question) => Ok(rows::encode(&question.answer(state)?)),)*
+                }
+            }
+        }
+
+        $(impl From<$question> for AnyQuestion {
+            fn from(question: $question) -> AnyQuestion {
+                AnyQuestion::$question(question)
+            }
+        }
+
+        impl Question for $question {
+            type Found = $found;
+            const REACH: Reach = Reach::$reach;
+
+            fn answer(&self, state: &State) -> Answer<$found> {
+                let answer: fn(&State, &Self) -> Answer<$found> = $answer;
+                answer(state, self)
+            }
+        })*
+    };
+}
+
+questions! {
+    Name -> Value, Row: State::value;
+    ListRequest -> Listing, Page: State::list;
+    LogRequest -> Vec<Line>, Page: |state, request| state.log(*request);
+    InPlace -> Vec<bool>, Page: |state, asked| state.in_place(&asked.0).map(Ok);
+    SurvivorsIn -> Vec<Survivors>, Page: |state, asked| state.survivors_in(asked.set, &asked.tables).map(Ok);
+    SearchFor -> (Vec<Survivor>, Option<Vec<u8>>), Page: |state, asked| state.search(&asked.packs, &asked.from).map(Ok);
+    UploadsRequest -> UploadListing, Page: State::uploads;
+    PartsRequest -> PartListing, Page: State::parts;
+    ObjectPartsRequest -> ObjectParts, Page: State::object_parts;
+    PartValues -> Vec<Value>, Page: |state, asked| state.part_values(asked.upload, &asked.numbers);
+    ValuesIn -> Suspects, Page: |state, asked| state.values_in(&asked.packs, &asked.from).map(Ok);
+    AllUsage -> Vec<BucketUsage>, Page: |state, _| state.usage().map(Ok);
+    TokensAfter -> Vec<(TokenSerial, TokenRecord)>, Page: |state, asked| state.tokens_after(asked.0).map(Ok);
+}

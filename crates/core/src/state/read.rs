@@ -1,0 +1,148 @@
+//! Reading the replicated state as it was after one entry.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use shardwright_api::{
+    BucketUsage, Line, LogRequest, Name, Op, Position, Refusal, TOKENS_PER_PAGE, TokenRecord,
+    TokenSerial,
+};
+
+use crate::model::ids::{PackId, SetId};
+use crate::model::index::{IndexError, Result, Row, View};
+use crate::model::meta::Head;
+use crate::model::rows::{self, ByPosition, Pack, Page, Usage, Value};
+
+/// An answer or a refusal, unless the index itself fails.
+pub type Answer<T> = Result<std::result::Result<T, Refusal>>;
+
+/// The whole replicated state after one entry. It never changes.
+#[derive(Clone)]
+pub struct State {
+    /// The part in memory.
+    pub head: Arc<Head>,
+    pub(crate) view: Arc<dyn View>,
+}
+
+impl State {
+    /// The rows of the index.
+    pub fn view(&self) -> &dyn View {
+        &*self.view
+    }
+
+    /// The value that a name stands for.
+    pub fn value(&self, name: &Name) -> Answer<Value> {
+        match name {
+            Name::Key(key) if !self.head.catalog.buckets.contains_key(&key.bucket) => {
+                Ok(Err(Refusal::NoSuchBucket))
+            }
+            Name::Key(key) => Ok(self.get(&rows::object(key))?.ok_or(Refusal::NoSuchKey)),
+            Name::Position(position) => self.value_at(*position),
+            Name::Part { .. } => Ok(self.get(&rows::value(name))?.ok_or(Refusal::Gone)),
+        }
+    }
+
+    fn value_at(&self, position: Position) -> Answer<Value> {
+        if position == 0 || position > self.head.position {
+            return Ok(Err(Refusal::NoSuchPosition));
+        }
+        let is_lost = self.head.catalog.recovery_that_lost(position).is_some();
+        if is_lost || position < self.head.retained.trimmed_before {
+            return Ok(Err(Refusal::Gone));
+        }
+        if let Some(appended) = self.get(&ByPosition::Appends.key(position))? {
+            return Ok(Ok(appended));
+        }
+        let line = self.log(LogRequest { from: position, limit: 1, appends_only: false })?;
+        Ok(match line.as_deref() {
+            Ok([Line { op: Op::Put { key, .. }, .. }]) => {
+                let held = self.get(&rows::object(key))?;
+                held.filter(|held| held.info.position == position).ok_or(Refusal::Gone)
+            }
+            Ok(_) => Err(Refusal::NoSuchPosition),
+            Err(_) => Err(Refusal::Gone),
+        })
+    }
+
+    /// One page of the log.
+    pub fn log(&self, LogRequest { from, limit, appends_only }: LogRequest) -> Answer<Vec<Line>> {
+        let (table, oldest) = match appends_only {
+            true => (ByPosition::Appends, self.head.retained.trimmed_before),
+            false => (ByPosition::History, self.head.retained.oldest()),
+        };
+        // A reader that is past the first lost position has seen lines that are no longer in the log.
+        let resume_at = |from| match self.head.catalog.recovery_that_lost(from) {
+            Some(recovery) if from > recovery.lost_from => recovery.position,
+            _ => from,
+        };
+        let oldest = resume_at(oldest.max(from));
+        if from.max(1) < oldest {
+            return Ok(Err(Refusal::Trimmed { oldest }));
+        }
+        let mut lines = Vec::new();
+        let mut scan = self.view.scan(&table.key(from), &table.end());
+        while lines.len() < limit
+            && let Some((key, row)) = scan.next().transpose()?
+        {
+            let ops = if appends_only { vec![appended(&row)?] } else { rows::decode(&row)? };
+            let end = Some(rows::position_in(&key)?).filter(|&last| last <= self.head.position);
+            let first = end.and_then(|last| (last + 1).checked_sub(ops.len() as u64));
+            let first =
+                first.ok_or_else(|| IndexError::Invalid("a line has no position".into()))?;
+            let row = (first..).zip(ops).map(|(position, op)| Line { position, op });
+            lines.extend(row.filter(|line| line.position >= from));
+        }
+        lines.truncate(limit);
+        Ok(Ok(lines))
+    }
+
+    /// What each bucket holds, by name. It reads one row for each bucket, and none of the objects'.
+    pub fn usage(&self) -> Result<Vec<BucketUsage>> {
+        let of_bucket = |name: &String| {
+            let row = self.view.get(&rows::usage(name))?;
+            let Usage { objects, bytes } =
+                row.as_deref().map(rows::decode).transpose()?.unwrap_or_default();
+            Ok(BucketUsage { name: name.clone(), objects, bytes })
+        };
+        self.head.catalog.buckets.keys().map(of_bucket).collect()
+    }
+
+    /// One page of the tokens, oldest first.
+    pub fn tokens_after(&self, serial: TokenSerial) -> Result<Vec<(TokenSerial, TokenRecord)>> {
+        let (from, to) = (rows::token(serial.saturating_add(1)), rows::token(TokenSerial::MAX));
+        let decode = |(key, row): Row| Ok((rows::token_in(&key)?, rows::decode(&row)?));
+        self.view.scan(&from, &to).take(TOKENS_PER_PAGE).map(|row| decode(row?)).collect()
+    }
+
+    /// One set's part of the pack table.
+    pub fn packs(&self, set: SetId) -> Result<Vec<(PackId, Pack)>> {
+        Ok(self.pack_page(set, PackId::FIRST..PackId::END, usize::MAX)?.rows)
+    }
+
+    /// The first `limit` of its rows in a range of ids. There may be millions of packs.
+    pub fn pack_page(&self, set: SetId, mut ids: Range<PackId>, limit: usize) -> Result<Page> {
+        let decode = |(key, row): Row| Ok((rows::pack_in(&key)?, rows::decode(&row)?));
+        let scan = self.view.scan(&rows::pack(set, ids.start), &rows::pack(set, ids.end));
+        let mut found = scan.map(|row| decode(row?));
+        let rows = found.by_ref().take(limit).collect::<Result<_>>()?;
+        if let Some((next, _)) = found.next().transpose()? {
+            ids.end = next;
+        }
+        Ok(Page { ids, rows })
+    }
+
+    /// Every row, ending with the head's. It is for comparing small states.
+    pub fn all_rows(&self) -> Result<Vec<Row>> {
+        let head = (rows::HEAD.into(), self.head.encode().into());
+        self.view.scan(&[], rows::HEAD).chain([Ok(head)]).collect()
+    }
+
+    pub(crate) fn get(&self, key: &[u8]) -> Result<Option<Value>> {
+        self.view.get(key)?.as_deref().map(rows::decode).transpose()
+    }
+}
+
+fn appended(row: &[u8]) -> Result<Op> {
+    let Value { info, .. } = rows::decode(row)?;
+    Ok(Op::Append { size: info.size, etag: info.attributes.etag })
+}
