@@ -52,11 +52,11 @@ describes the code of its time, so the mechanism that it names may have been rep
   `a_read_of_whole_shares_does_not_wait_for_a_server_that_talks_but_cannot_hear`.
 - **Sparing a strained server could stop all writes** (review). If F others pinged but took no
   shares, every attempt left out the one server that would have completed the cover. Only the first
-  attempt now spares anyone. Test: `a_strained_server_is_not_spared_when_a_write_needs_it`.
+  attempt now spares anyone. Test: `a_slow_server_is_not_spared_when_a_write_needs_it`.
 - **A strained leader could try for ever to hand over to a server whose log was stuck** (review).
   It takes no writes during an attempt, and by default the next began on the tick that ended the
   last. The heir must now have all that is committed, and attempts are eight election timeouts apart.
-  Test: `a_strained_leader_does_not_hand_over_to_a_server_whose_log_is_stuck`.
+  Test: `a_slow_leader_does_not_hand_over_to_a_server_whose_log_is_stuck`.
 - **Damage to the identity file showed only at a restart** (review), when it might have cost many
   servers their votes at once. It is now read every five seconds. Test:
   `rot_in_the_identity_is_found_while_running`.
@@ -67,8 +67,8 @@ describes the code of its time, so the mechanism that it names may have been rep
 - **A server that stayed strained was never repaired** (review). One that is always slow or far away
   kept the cluster from settling, and after losing its disk counted as a failure for good. It now puts
   off repairs only while clients write and it owes nothing. Tests:
-  `a_server_that_stays_strained_gets_its_shares_once_writes_are_quiet`,
-  `a_server_that_stays_strained_recovers_a_lost_disk_though_writes_go_on`.
+  `a_server_that_stays_slow_gets_its_shares_once_writes_are_quiet`,
+  `a_server_that_stays_slow_recovers_a_lost_disk_though_writes_go_on`.
 - **A pause or a jump of the clock could stop a server's compaction for hours** (simulator, two seeds
   in 6,000). The compactor rests four times as long as it took to plan, and took the gap for planning.
   The rest is now at most 20 s. Test:
@@ -117,7 +117,7 @@ describes the code of its time, so the mechanism that it names may have been rep
   `a_download_that_pauses_while_its_next_parts_are_looked_up_goes_on`.
 - **Every `Tidy` record read 1,024 rows of history, even with none to remove** (review). That was little until
   DeleteObjects and expiry made rows of up to a megabyte, and freeing parts made such records common. Scans are now
-  lazy, and stop at 4 MiB. Test: `tidying_reads_only_the_history_that_it_removes_and_a_few_megabytes_at_a_time`.
+  lazy, and stop at 4 MiB. Test: `trimming_reads_only_the_history_that_it_removes_and_a_few_megabytes_at_a_time`.
 - **Expiry and trimming bounded their records in values, and not in extents** (review), so one record could free
   millions of packs while every write waited. Tests: `large_objects_expire_a_few_to_a_record`,
   `large_appends_are_trimmed_a_few_to_a_record`. DeleteObjects did the same, and [now queues](everyday-s3.md#deleteobjects-is-one-record)
@@ -388,13 +388,13 @@ Test: `many_voters_that_need_a_snapshot_do_not_wait_for_each_other_in_turn`.
 Tests: `a_copy_resumes_after_a_power_cut_of_its_receiver_and_of_its_source`, `a_copy_ends_though_its_source_keeps_replaced_tables_for_only_a_second`.
 
 **Deleting a large bucket could stop all applying, and history could outgrow its cap** (review; [more](bounded-upkeep.md)).
-Tests: `a_bucket_is_known_to_be_empty_without_a_scan_however_its_objects_came_and_went`, `tidying_keeps_up_with_a_thousand_gateways`.
+Tests: `a_bucket_is_known_to_be_empty_without_a_scan_however_its_objects_came_and_went`, `trimming_keeps_up_with_a_thousand_gateways`.
 
 **Repair was quadratic.** Every ping, announcement and round walked all missing packs under one lock, so a wiped server with millions
 of them refilled slowly and looked dead ([more](pack-ledger.md)). Test: `no_call_does_more_work_with_thirty_times_as_many_packs`.
 
 **A set's covers grew without bound while one server missed packs and repaired none,** by two steps for each. They are in every
-excerpt and checkpoint. This was found by reading. Test: `covers_stay_small_while_a_server_misses_packs_and_repairs_none`.
+excerpt and checkpoint. This was found by reading. Test: `floors_stay_small_while_a_server_misses_packs_and_repairs_none`.
 
 **A packer filled clients' packs to the size of a volume** (found by reading, minutes after volumes were added). A pack of over 8 MiB would have stopped its server.
 Test: `values_that_would_fill_the_largest_pack_leave_room_for_its_table_of_contents`.

@@ -251,7 +251,7 @@ tests:
   - name: slowness
     interval: 1m
     input_series:
-      - {series: 'shardwright_strained{job="shardwright", server="4"}', values: 0x9 1 1 0x9 1x20}
+      - {series: 'shardwright_slow{job="shardwright", server="4"}', values: 0x9 1 1 0x9 1x20}
       - {series: 'shardwright_slow_downs_total{job="shardwright", server="4"}', values: 0+1x19 119+100x20}
       - {series: 'shardwright_requests_total{job="shardwright", server="4", operation="put"}', values: 0+1000x40}
       - {series: 'shardwright_write_stage_seconds_bucket{job="shardwright", server="4", stage="cover", le="0.25"}', values: 0+100x19 1900x20}

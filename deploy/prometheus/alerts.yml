@@ -155,7 +155,7 @@ groups:
   - name: shardwright-service
     rules:
       - alert: ShardwrightServerSlow
-        expr: avg_over_time(shardwright_strained[10m]) > 0.5
+        expr: avg_over_time(shardwright_slow[10m]) > 0.5
         for: 10m
         labels: {severity: ticket}
         annotations:

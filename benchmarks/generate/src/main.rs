@@ -24,7 +24,7 @@ use serde::Deserialize;
 use shardwright_api::Phase;
 use shardwright_core::model::ids::{Owner, ServerId, SetId};
 use shardwright_core::model::index::{Change, Index};
-use shardwright_core::model::meta::Head;
+use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::rows;
 use shardwright_core::model::set::Set;
 use shardwright_erasure::{Code, Level, Shape};
@@ -96,25 +96,25 @@ fn main() -> Result<()> {
     }
     let open = |id| open_index(&args.dir, id);
     let voters: Vec<_> = (0..shape.servers()).map(open).collect::<Result<_>>()?;
-    let (mut head, mut changes) = latest_checkpoint(&voters, shape)?;
+    let (mut meta, mut changes) = latest_checkpoint(&voters, shape)?;
 
     let segments = Segments {
         bucket: args.bucket,
         count: args.keys as u64,
         streams: args.streams,
         rows: args.rows,
-        first_position: head.position + 1,
+        first_position: meta.position + 1,
         shape,
     };
-    advance(&mut head, &segments)?;
+    advance(&mut meta, &segments)?;
     changes.extend(usage_row(&segments.bucket, segments.count, segments.mean_bytes()));
     if packs.count > 0 {
-        enter_packs(&mut head, &packs)?;
-        changes.extend(packs.keys(head.position));
-        let keys = packs.keys(head.position).count() as u64;
+        enter_packs(&mut meta, &packs)?;
+        changes.extend(packs.keys(meta.position));
+        let keys = packs.keys(meta.position).count() as u64;
         changes.extend(usage_row(packs::BUCKET, keys, packs::PACK_BYTES));
     }
-    changes.push((rows::HEAD.to_vec(), Some(head.encode())));
+    changes.push((rows::META.to_vec(), Some(meta.encode())));
     for index in &voters {
         let mut levels = segments.levels(&IndexSizes::default());
         match levels.first_mut() {
@@ -188,47 +188,47 @@ fn store_packs(dir: &Path, packs: &Packs) -> Result<()> {
     })
 }
 
-/// The head and the other rows of the voter that has got furthest.
-fn latest_checkpoint(voters: &[LsmIndex], shape: Shape) -> Result<(Head, Vec<Change>)> {
-    let (mut latest, mut view) = (Head::genesis(shape), voters[0].view());
+/// The cluster metadata and the other rows of the voter that has got furthest.
+fn latest_checkpoint(voters: &[LsmIndex], shape: Shape) -> Result<(ClusterMeta, Vec<Change>)> {
+    let (mut latest, mut view) = (ClusterMeta::genesis(shape), voters[0].view());
     for other in voters.iter().map(Index::view) {
-        let head = other.get(rows::HEAD)?.map(|row| Head::decode(&row)).transpose()?;
-        if let Some(head) = head.filter(|head| head.applied > latest.applied) {
-            (latest, view) = (head, other);
+        let meta = other.get(rows::META)?.map(|row| ClusterMeta::decode(&row)).transpose()?;
+        if let Some(meta) = meta.filter(|meta| meta.applied > latest.applied) {
+            (latest, view) = (meta, other);
         }
     }
     ensure!(latest.applied < SKIPPED_ENTRIES, "this cluster has been filled already");
-    let rows = view.scan(b"", rows::HEAD);
+    let rows = view.scan(b"", rows::META);
     let changes = rows.map(|row| row.map(|(key, value)| (key.into(), Some(value.into()))));
     Ok((latest, changes.collect::<Result<_, _>>()?))
 }
 
-/// Makes the head what it would be if the segments had been written, and their history trimmed.
-fn advance(head: &mut Head, segments: &Segments) -> Result<()> {
-    head.term = head.term.max(1);
-    head.applied += SKIPPED_ENTRIES;
-    (0..SKIPPED_ENTRIES).for_each(|_| head.lineage.extend(head.term, None));
-    head.position += segments.count;
-    head.retained.trimmed_before = head.position + 1;
-    head.retained.history_from = head.position + 1;
-    let catalog = Arc::make_mut(&mut head.catalog);
-    catalog.changed_at = head.applied;
+/// Makes the cluster metadata what it would be if the segments had been written, and their history trimmed.
+fn advance(meta: &mut ClusterMeta, segments: &Segments) -> Result<()> {
+    meta.term = meta.term.max(1);
+    meta.applied += SKIPPED_ENTRIES;
+    (0..SKIPPED_ENTRIES).for_each(|_| meta.lineage.extend(meta.term, None));
+    meta.position += segments.count;
+    meta.retained.trimmed_before = meta.position + 1;
+    meta.retained.history_from = meta.position + 1;
+    let catalog = Arc::make_mut(&mut meta.catalog);
+    catalog.changed_at = meta.applied;
     let is_new = catalog.buckets.insert(segments.bucket.clone(), segments::FIRST_MS).is_none();
     ensure!(is_new, "the bucket {} exists", segments.bucket);
     Ok(())
 }
 
 /// Likewise for the packs.
-fn enter_packs(head: &mut Head, packs: &Packs) -> Result<()> {
-    let set = head.sets.entry(packs.set).or_insert_with(|| Arc::new(Set::founded(head.shape)));
+fn enter_packs(meta: &mut ClusterMeta, packs: &Packs) -> Result<()> {
+    let set = meta.sets.entry(packs.set).or_insert_with(|| Arc::new(Set::founded(meta.shape)));
     let set = Arc::make_mut(set);
     ensure!(set.last_serial == 0, "set {} has held packs before", packs.set);
     (set.last_serial, set.size.packs) = (packs.count, packs.count);
     set.size.live_bytes = packs.count * u64::from(packs::PACK_BYTES);
-    head.position += 1;
-    head.retained.trimmed_before = head.position + 1;
-    head.retained.history_from = head.position + 1;
-    let catalog = Arc::make_mut(&mut head.catalog);
+    meta.position += 1;
+    meta.retained.trimmed_before = meta.position + 1;
+    meta.retained.history_from = meta.position + 1;
+    let catalog = Arc::make_mut(&mut meta.catalog);
     catalog.phases.insert(packs.set, Phase::Active);
     catalog.buckets.insert(packs::BUCKET.into(), segments::FIRST_MS);
     Ok(())

@@ -130,7 +130,7 @@ pub struct NodeStatus {
     #[serde(default)]
     pub snapshot: Option<SnapshotProgress>,
     /// It is much slower than the others, and is being spared work that they can do instead.
-    pub strained: bool,
+    pub slow: bool,
     /// The packs for which its share is missing or lacks layers.
     pub repair_packs: u64,
     /// How many of those packs it has found to be [gone](crate::Loss::Gone).

@@ -11,10 +11,10 @@ use shardwright_core::model::catalog::Catalog;
 use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_core::model::record::Record;
-use shardwright_core::model::set::{Excerpt, Size};
+use shardwright_core::model::set::{SetView, Size};
 use shardwright_core::policy::room::Room;
 use shardwright_core::policy::slowness;
-use shardwright_core::state::query::Question;
+use shardwright_core::state::query::Query;
 use shardwright_runtime::context::Context;
 
 use crate::subscriber::Subscriber;
@@ -31,10 +31,10 @@ pub enum Order {
 
 impl Order {
     /// What this server knows of its own set. It may be stale; see [`Order::current`].
-    pub fn excerpt(&self) -> Excerpt {
+    pub fn set_view(&self) -> SetView {
         match self {
-            Order::Voter(voter) => voter.state().head.voters_excerpt(),
-            Order::Subscriber(subscriber) => subscriber.excerpt(),
+            Order::Voter(voter) => voter.state().meta.voters_set_view(),
+            Order::Subscriber(subscriber) => subscriber.set_view(),
         }
     }
 
@@ -48,36 +48,36 @@ impl Order {
         }
     }
 
-    /// An excerpt that includes every write acknowledged, by any server, before this call.
-    pub async fn current(&self) -> Excerpt {
+    /// A set view that includes every write acknowledged, by any server, before this call.
+    pub async fn current(&self) -> SetView {
         match self {
-            Order::Voter(voter) => voter.current().await.head.voters_excerpt(),
+            Order::Voter(voter) => voter.current().await.meta.voters_set_view(),
             Order::Subscriber(subscriber) => subscriber.current().await,
         }
     }
 
-    /// Waits until this server's excerpt passes a test.
-    pub async fn wait(&self, passes: impl Fn(&Excerpt) -> bool) {
+    /// Waits until this server's set view passes a test.
+    pub async fn wait(&self, passes: impl Fn(&SetView) -> bool) {
         match self {
             Order::Voter(voter) => {
-                voter.wait(|head| passes(&head.voters_excerpt()).then_some(())).await
+                voter.wait(|meta| passes(&meta.voters_set_view()).then_some(())).await
             }
             Order::Subscriber(subscriber) => subscriber.wait(passes).await,
         }
     }
 
     /// Answers a question from a state that is current.
-    pub async fn ask<Q: Question>(&self, question: Q) -> Result<Q::Found> {
+    pub async fn ask<Q: Query>(&self, query: Q) -> Result<Q::Found> {
         match self {
-            Order::Voter(voter) => voter.ask(question).await,
-            Order::Subscriber(subscriber) => subscriber.ask(question).await,
+            Order::Voter(voter) => voter.ask(query).await,
+            Order::Subscriber(subscriber) => subscriber.ask(query).await,
         }
     }
 
     /// Proposes a record until it has had its effect.
     pub async fn propose(&self, record: Record) -> Effect {
         match self {
-            Order::Voter(voter) => voter.propose(&record, |head| record.effect(head)).await,
+            Order::Voter(voter) => voter.propose(&record, |meta| record.effect(meta)).await,
             Order::Subscriber(subscriber) => subscriber.propose(record).await,
         }
     }
@@ -106,10 +106,10 @@ impl Order {
     }
 
     /// Whether to keep optional work on this many bytes away from a server. That goes for one that
-    /// is strained, and in a large set for the leader: every request waits for its messages, and
+    /// is slow, and in a large set for the leader: every request waits for its messages, and
     /// those would queue behind the bytes.
     pub fn is_spared(&self, context: &Context, server: ServerId, bytes: usize) -> bool {
-        let is_large_set = slowness::most_strained(context.identity.shape) > 0;
+        let is_large_set = slowness::max_slow_servers(context.identity.shape) > 0;
         is_large_set && bytes >= BULK_BYTES && self.leader() == Some(server)
             || !context.peers.is_handy(server)
     }
@@ -117,7 +117,7 @@ impl Order {
     /// How much each set holds, as far as this server knows.
     pub fn sizes(&self) -> BTreeMap<SetId, Size> {
         match self {
-            Order::Voter(voter) => voter.state().head.sizes(),
+            Order::Voter(voter) => voter.state().meta.sizes(),
             Order::Subscriber(subscriber) => subscriber.sizes(),
         }
     }

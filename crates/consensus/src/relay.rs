@@ -15,7 +15,7 @@ use shardwright_core::model::ids::{PackId, ServerId, SetId};
 use shardwright_core::model::index;
 use shardwright_core::model::lineage::{Lineage, Relation};
 use shardwright_core::policy::room::Room;
-use shardwright_core::state::query::{AnyQuestion, Reach};
+use shardwright_core::state::query::{AnyQuery, Reach};
 use shardwright_core::state::read::State;
 use shardwright_runtime::budget::Budget;
 use shardwright_runtime::context::Context;
@@ -84,9 +84,9 @@ impl Relay {
             RelayRequest::Propose(record) => {
                 let bytes = postcard::experimental::serialized_size(&record).ok()?;
                 let _memory = self.records.try_reserve(bytes as u64)?;
-                RelayReply::Propose(self.voter.propose(&record, |head| record.effect(head)).await)
+                RelayReply::Propose(self.voter.propose(&record, |meta| record.effect(meta)).await)
             }
-            RelayRequest::Ask(questions) => RelayReply::Ask(self.answer(questions).await?),
+            RelayRequest::Ask(queries) => RelayReply::Ask(self.answer(queries).await?),
             RelayRequest::Follow(follow) => {
                 let news = self.news(asker, follow).await?;
                 let stale =
@@ -94,14 +94,14 @@ impl Relay {
                 RelayReply::Follow(self.status(stale).await, news)
             }
             RelayRequest::IsRemoved => {
-                RelayReply::IsRemoved(self.voter.state().head.catalog.is(set, Phase::Removed))
+                RelayReply::IsRemoved(self.voter.state().meta.catalog.is(set, Phase::Removed))
             }
             RelayRequest::PackTable { from, followed } => {
                 let state = self.state_after(asker, &followed).await?;
-                let excerpt = state.head.excerpt(set).filter(|_| from < PackId::END)?;
+                let set_view = state.meta.set_view(set).filter(|_| from < PackId::END)?;
                 let rows = self.context.settings.change_log_rows as usize;
                 let page = self.voter.read(move || state.pack_page(set, from..PackId::END, rows));
-                RelayReply::PackTable(Box::new(excerpt), page.await.ok()?)
+                RelayReply::PackTable(Box::new(set_view), page.await.ok()?)
             }
         })
     }
@@ -111,7 +111,7 @@ impl Relay {
     async fn state_after(&self, asker: ServerId, followed: &Lineage) -> Option<State> {
         self.catch_up(followed.last_index()).await?;
         let state = self.voter.state();
-        let relation = divergence::compare(&self.context, &state.head.lineage, asker, followed);
+        let relation = divergence::compare(&self.context, &state.meta.lineage, asker, followed);
         (relation == Relation::Consistent).then_some(state)
     }
 
@@ -123,7 +123,7 @@ impl Relay {
         let is_busy = self.voter.is_leader()
             || !keeps_pace
             || stale.is_some_and(has_forgotten)
-            || !self.context.peers.is_fit(self.context.identity.me)
+            || !self.context.peers.is_healthy(self.context.identity.me)
             || self.context.peers.is_lagging(self.context.identity.me)
             || self.voter.disk_budget().own_room() == Room::None
                 && self.voter.disk_budget().room() != Room::None;
@@ -133,26 +133,26 @@ impl Relay {
     /// Its subscribers learn no outcome before it has applied it, so they are as slow as it is.
     async fn keeps_pace(&self) -> bool {
         let usual = lag::usual_progress(self.context.peers.of_serving_peers(|peer| peer.progress));
-        let reached = self.voter.wait(|head| (head.applied >= usual).then_some(()));
+        let reached = self.voter.wait(|meta| (meta.applied >= usual).then_some(()));
         self.context.env.timeout(KEEP_PACE, reached).await.is_some()
     }
 
     async fn catch_up(&self, index: u64) -> Option<()> {
-        let caught_up = self.voter.wait(|head| (head.applied >= index).then_some(()));
+        let caught_up = self.voter.wait(|meta| (meta.applied >= index).then_some(()));
         self.context.env.timeout(CATCH_UP, caught_up).await
     }
 
-    async fn answer(&self, questions: Vec<AnyQuestion>) -> Option<Vec<Bytes>> {
-        let reach = reach(&questions);
-        let reach = if questions.len() > INLINE_ROWS { reach.max(Reach::Page) } else { reach };
+    async fn answer(&self, queries: Vec<AnyQuery>) -> Option<Vec<Bytes>> {
+        let reach = reach(&queries);
+        let reach = if queries.len() > INLINE_ROWS { reach.max(Reach::Page) } else { reach };
         let state = match Flaw::RelayStale.is_planted() {
             true => self.voter.state(),
             false => self.voter.current().await,
         };
         let answer = move |state: &State| {
             let (mut answers, mut bytes) = (Vec::new(), 0);
-            for question in &questions {
-                let answer = question.answer(state)?;
+            for query in &queries {
+                let answer = query.answer(state)?;
                 bytes += answer.len();
                 answers.push(answer.into());
                 if bytes >= ANSWER_BYTES {
@@ -172,19 +172,19 @@ impl Relay {
         }
         self.catch_up(follow.since).await?;
         let state = self.state_after(asker, &follow.followed).await?;
-        assert!(state.head.applied >= follow.since, "a subscriber is never sent an older state");
-        let Some(excerpt) = state.head.excerpt(set) else {
-            let is_removed = state.head.catalog.is(set, Phase::Removed);
+        assert!(state.meta.applied >= follow.since, "a subscriber is never sent an older state");
+        let Some(set_view) = state.meta.set_view(set) else {
+            let is_removed = state.meta.catalog.is(set, Phase::Removed);
             return Some(if is_removed { FollowReply::Removed } else { FollowReply::Unknown });
         };
-        if follow.since == excerpt.applied && follow.stale.is_none() {
+        if follow.since == set_view.applied && follow.stale.is_none() {
             return Some(FollowReply::None);
         }
-        let changes = voter.change_log().between(set, follow.since, excerpt.applied);
+        let changes = voter.change_log().between(set, follow.since, set_view.applied);
         let mut update = Update {
-            catalog: (excerpt.catalog.changed_at > follow.since).then(|| excerpt.catalog.clone()),
-            excerpt,
-            sizes: state.head.sizes(),
+            catalog: (set_view.catalog.changed_at > follow.since).then(|| set_view.catalog.clone()),
+            set_view,
+            sizes: state.meta.sizes(),
             stale: if changes.is_some() { follow.stale } else { Some(after_gap(&follow)) },
             changes: changes.unwrap_or_default(),
             pages: Vec::new(),
@@ -244,6 +244,6 @@ fn add_pages(
     Ok(())
 }
 
-fn reach(questions: &[AnyQuestion]) -> Reach {
-    questions.iter().map(AnyQuestion::reach).max().unwrap_or(Reach::Row)
+fn reach(queries: &[AnyQuery]) -> Reach {
+    queries.iter().map(AnyQuery::reach).max().unwrap_or(Reach::Row)
 }

@@ -21,19 +21,19 @@ pub fn sponsor(context: &Arc<Context>, order: &Order, rejoin: Rejoin, responder:
         // Without a majority the record would lie in a log until a lost disk is found. That
         // may be the asker's own, and then it no longer wants a new incarnation.
         let outcome = async {
-            let excerpt = order.current().await;
+            let set_view = order.current().await;
             let has_disk = context.peers.stage_of(rejoin.server).is_some_and(Stage::has_disk);
-            match excerpt.catalog.phases.get(&rejoin.server.set(excerpt.shape)) {
+            match set_view.catalog.phases.get(&rejoin.server.set(set_view.shape)) {
                 _ if has_disk && !Flaw::DeposeFoundDisk.is_planted() => Reply::Refused,
                 None => {
                     // The set may have enlisted in a history that a recovery has given up.
-                    if !excerpt.catalog.recoveries.is_empty() {
-                        let set = rejoin.server.set(excerpt.shape);
+                    if !set_view.catalog.recoveries.is_empty() {
+                        let set = rejoin.server.set(set_view.shape);
                         order.propose_once(context.settings.enlistment(set));
                     }
                     Reply::Refused
                 }
-                Some(Phase::Removed) => Reply::Rejoin(Effect::Overtaken),
+                Some(Phase::Removed) => Reply::Rejoin(Effect::Superseded),
                 Some(_) => Reply::Rejoin(order.propose(Record::Rejoin(rejoin)).await),
             }
         };

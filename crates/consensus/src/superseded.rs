@@ -1,20 +1,20 @@
 //! Telling that a later incarnation, or another machine, has taken this server's place.
 
 use shardwright_core::model::ids::{Incarnation, ServerId};
-use shardwright_core::model::set::Excerpt;
+use shardwright_core::model::set::SetView;
 use shardwright_runtime::stop::Stop;
 
 /// Whether the seat has passed to a later incarnation. It fails if another machine has the seat.
 pub fn is_superseded(
-    excerpt: &Excerpt,
+    set_view: &SetView,
     me: ServerId,
     incarnation: Incarnation,
     tenure: u64,
 ) -> Result<bool, Stop> {
-    if excerpt.catalog.addresses.get(&me).is_some_and(|known| known.tenure > tenure) {
+    if set_view.catalog.addresses.get(&me).is_some_and(|known| known.tenure > tenure) {
         return Err(Stop::Replaced);
     }
-    Ok(excerpt.member(me).incarnation > incarnation)
+    Ok(set_view.member(me).incarnation > incarnation)
 }
 
 #[cfg(test)]
@@ -22,19 +22,20 @@ mod tests {
     use std::sync::Arc;
 
     use shardwright_core::model::catalog::Address;
-    use shardwright_core::model::meta::Head;
+    use shardwright_core::model::meta::ClusterMeta;
     use shardwright_erasure::Shape;
 
     use super::*;
 
     #[test]
     fn a_machine_does_not_try_to_win_its_seat_back_from_a_later_tenure() {
-        let mut excerpt = Head::genesis(Shape::new(3).unwrap()).voters_excerpt();
+        let mut set_view = ClusterMeta::genesis(Shape::new(3).unwrap()).voters_set_view();
         let address = Address { at: "new:1".into(), has_moved: true, tenure: 7 };
-        Arc::make_mut(&mut excerpt.catalog).addresses.insert(ServerId(1), address);
-        Arc::make_mut(&mut Arc::make_mut(&mut excerpt.set).members)[1].incarnation = Incarnation(2);
+        Arc::make_mut(&mut set_view.catalog).addresses.insert(ServerId(1), address);
+        Arc::make_mut(&mut Arc::make_mut(&mut set_view.set).members)[1].incarnation =
+            Incarnation(2);
         let check = |me, incarnation, tenure| {
-            is_superseded(&excerpt, ServerId(me), Incarnation(incarnation), tenure)
+            is_superseded(&set_view, ServerId(me), Incarnation(incarnation), tenure)
         };
         assert_eq!(check(1, 1, 0), Err(Stop::Replaced));
         assert_eq!(check(1, 1, 7), Ok(true));

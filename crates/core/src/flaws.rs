@@ -20,7 +20,7 @@ pub enum Flaw {
     SkipRetraction,
     /// A server that lost its disk is whole again with one fragment of each pack.
     RejoinWithOneFragment,
-    /// It is whole again wherever the servers' marks make a cover, though it holds nothing.
+    /// It is whole again wherever the servers' watermarks make a cover, though it holds nothing.
     RejoinOnOthersWord,
     /// A read uses whatever its server has applied.
     SkipReadIndex,
@@ -40,7 +40,7 @@ pub enum Flaw {
     RelayStale,
     /// A relay sends the changes that it remembers, though it has forgotten some that are needed.
     FeedWithGaps,
-    /// A ledger moves on to a later state while it has only a part of that state's pack table.
+    /// A planner moves on to a later state while it has only a part of that state's pack table.
     FollowPartOfTable,
     /// A subscriber that misses changes while it loads does not go over its earlier pages again.
     KeepOutdatedPages,
@@ -86,18 +86,18 @@ pub fn plant(flaw: Option<Flaw>) {
 }
 
 #[cfg(feature = "flaws")]
-thread_local!(static SWEEPS_ALL: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
+thread_local!(static DEFERS_FREES: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
 
-/// Has the servers on this thread leave every value that is deleted or replaced to a sweep. That is
+/// Has the servers on this thread leave every value that is deleted or replaced to part GC. That is
 /// no mistake, but a simulated value is far too small to go that way by itself.
 #[cfg(feature = "flaws")]
-pub fn sweep_all(is_on: bool) {
-    SWEEPS_ALL.set(is_on);
+pub fn defer_frees(is_on: bool) {
+    DEFERS_FREES.set(is_on);
 }
 
-pub(crate) fn sweeps_all() -> bool {
+pub(crate) fn defers_frees() -> bool {
     #[cfg(feature = "flaws")]
-    return SWEEPS_ALL.get();
+    return DEFERS_FREES.get();
     #[cfg(not(feature = "flaws"))]
     false
 }

@@ -47,7 +47,7 @@ impl Keeper {
     }
 
     pub(crate) fn start(self: &Arc<Self>, order: &Order) {
-        self.adopt(&order.excerpt().catalog.keyring);
+        self.adopt(&order.set_view().catalog.keyring);
         self.env.spawn(self.clone().follow(order.clone()));
         self.env.spawn(self.clone().renew(order.clone()));
     }
@@ -79,8 +79,8 @@ impl Keeper {
     async fn follow(self: Arc<Self>, order: Order) {
         loop {
             let known = self.held.read().0.revision;
-            order.wait(|excerpt| excerpt.catalog.keyring.revision > known).await;
-            self.adopt(&order.excerpt().catalog.keyring);
+            order.wait(|set_view| set_view.catalog.keyring.revision > known).await;
+            self.adopt(&order.set_view().catalog.keyring);
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prometheus::proto::MetricFamily;
 use shardwright_core::model::ids::ServerId;
-use shardwright_core::model::meta::Head;
+use shardwright_core::model::meta::ClusterMeta;
 use shardwright_env::{Inbox, Lane};
 use shardwright_runtime::context::Context;
 use shardwright_runtime::identity::Identity;
@@ -68,9 +68,9 @@ impl Node {
         metrics::of_buckets(&self.context, self.server.get().as_deref()).await
     }
 
-    /// The head of the replicated state as far as it is applied here, if this is a running voter.
-    pub fn applied_head(&self) -> Option<Arc<Head>> {
-        Some(self.server.get()?.order.voter()?.state().head)
+    /// The cluster metadata of the replicated state as far as it is applied here, if this is a running voter.
+    pub fn applied_meta(&self) -> Option<Arc<ClusterMeta>> {
+        Some(self.server.get()?.order.voter()?.state().meta)
     }
 }
 

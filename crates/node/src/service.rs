@@ -175,7 +175,7 @@ impl Service for Node {
 
     async fn reached(&self, position: Position) {
         let server = self.server.wait(Clone::clone).await;
-        server.order.wait(|excerpt| excerpt.position >= position).await;
+        server.order.wait(|set_view| set_view.position >= position).await;
     }
 
     fn status(&self) -> Status {

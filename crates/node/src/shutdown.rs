@@ -3,7 +3,7 @@
 //! Safety needs none of this: whatever was acknowledged is durable, and a server may die at any
 //! step. It only spares the others from finding out the hard way. A server that is *leaving* still
 //! does all that it is asked, so that a set which needs it can finish its requests. But like a
-//! strained one it is sent no shares, relays for nobody, and does not lead.
+//! slow one it is sent no shares, relays for nobody, and does not lead.
 
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ impl Node {
         let Some(server) = self.server.get() else { return };
         let hand_over = async {
             let leads = || server.order.voter().is_some_and(|voter| voter.is_leader());
-            while leads() && peers.any(Peers::is_fit).is_some() {
+            while leads() && peers.any(Peers::is_healthy).is_some() {
                 env.sleep(POLL).await;
             }
         };

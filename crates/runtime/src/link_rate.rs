@@ -60,7 +60,8 @@ pub async fn estimate(context: Arc<Context>) {
             None => until_next_probe(&context).await,
         }
         let rate = loop {
-            if context.peers.takers().absent(Purpose::Upkeep) <= context.identity.shape.faults() {
+            if context.peers.set_health().absent(Purpose::Upkeep) <= context.identity.shape.faults()
+            {
                 break probe(&context).await;
             }
             env.sleep(Duration::from_millis(200 + env.random() % 1000)).await;
@@ -104,7 +105,7 @@ async fn probe(context: &Context) -> Option<u64> {
 /// long a reply took on average.
 async fn pull(context: &Context, window: usize) -> Option<(u64, Duration)> {
     let (env, peers) = (&context.env, &context.peers);
-    let fit: Vec<_> = context.identity.peers().filter(|&peer| peers.is_fit(peer)).collect();
+    let fit: Vec<_> = context.identity.peers().filter(|&peer| peers.is_healthy(peer)).collect();
     let ask = |peer| {
         let (asked_at, reply) = (env.now(), peers.call(peer, Lane::Read, Request::Probe));
         async move { matches!(reply.await, Reply::Probe(_)).then(|| (peer, env.since(asked_at))) }

@@ -407,7 +407,11 @@ impl Settings {
 
     /// The record that adds a set to the cluster.
     pub fn enlistment(&self, set: SetId) -> Record {
-        if self.first_set_holds_values { Record::Enlist(set) } else { Record::Relieve(set) }
+        if self.first_set_holds_values {
+            Record::AddSet(set)
+        } else {
+            Record::AddSetAndDrainFirst(set)
+        }
     }
 
     pub fn caps(&self) -> Caps {

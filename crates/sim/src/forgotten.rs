@@ -33,7 +33,7 @@ enum LogDebt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct LogEnd {
     /// The latest term, and whether a vote was cast in it.
-    ballot: (u64, bool),
+    hard_state: (u64, bool),
     /// The term and the index of the last entry.
     last: (u64, u64),
 }
@@ -43,13 +43,13 @@ impl LogEnd {
         let (_, log) = RaftLog::open(copy.shared(), owner(id)).ok()?;
         let last = log.entries.last().map(|entry| (entry.term, entry.index));
         Some(LogEnd {
-            ballot: (log.ballot.term, log.ballot.vote != 0),
+            hard_state: (log.hard_state.term, log.hard_state.vote != 0),
             last: last.unwrap_or((log.base.term, log.base.index)),
         })
     }
 
     fn reaches(self, other: LogEnd) -> bool {
-        self.ballot >= other.ballot && self.last >= other.last
+        self.hard_state >= other.hard_state && self.last >= other.last
     }
 }
 
@@ -61,7 +61,7 @@ impl Cluster {
 
     /// The latest term in a voter's Raft log, or 0 if that cannot be read.
     pub fn durable_term(&self, id: usize) -> u64 {
-        LogEnd::read(self.disk(id).durable_copy(), id).map_or(0, |end| end.ballot.0)
+        LogEnd::read(self.disk(id).durable_copy(), id).map_or(0, |end| end.hard_state.0)
     }
 
     /// Call this just before a stopped server's disk is made to forget.

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::index::{
-    Arriving, Change, Exported, Index, Listed, Result, Row, Staged, View,
+    Change, Exported, IncomingTable, Index, Result, Row, Staged, TableInfo, View,
 };
 use shardwright_core::model::rows;
 use shardwright_node::{IndexDir, LsmDir};
@@ -81,11 +81,11 @@ impl IndexDir for ObservedDir {
         Ok(self.observe(self.real.create()?, Arc::default()))
     }
 
-    /// An index must open exactly at a checkpoint, and its head says at which.
+    /// An index must open exactly at a checkpoint, and its cluster metadata says at which.
     fn open(&self) -> Result<Arc<dyn Index>> {
         let real = self.real.open()?;
-        let head = real.view().get(rows::HEAD)?.filter(|_| !self.oracle.lock().is_forked);
-        let rows = head.map(|head| self.oracle.lock().checkpoint(&head));
+        let meta = real.view().get(rows::META)?.filter(|_| !self.oracle.lock().is_forked);
+        let rows = meta.map(|meta| self.oracle.lock().checkpoint(&meta));
         Ok(self.observe(real, rows.unwrap_or_default()))
     }
 }
@@ -171,11 +171,11 @@ impl Staged for ObservedReplacement {
         self.real.held()
     }
 
-    fn plan(&self, source: ServerId, tables: &[Listed]) -> Vec<usize> {
+    fn plan(&self, source: ServerId, tables: &[TableInfo]) -> Vec<usize> {
         self.real.plan(source, tables)
     }
 
-    fn receive(&self, source: ServerId, table: &Listed) -> Result<Box<dyn Arriving>> {
+    fn receive(&self, source: ServerId, table: &TableInfo) -> Result<Box<dyn IncomingTable>> {
         self.real.receive(source, table)
     }
 

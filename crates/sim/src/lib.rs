@@ -55,8 +55,8 @@ pub struct Options {
     pub sets: Option<usize>,
     /// A mistake for the servers to make.
     pub flaw: Option<Flaw>,
-    /// Whether every value that is deleted or replaced is left to a sweep, as only large ones are.
-    pub sweep_all: bool,
+    /// Whether every value that is deleted or replaced is left to part GC, as only large ones are.
+    pub defer_frees: bool,
     /// Whether packs get wrong tables of contents.
     pub spoil_tables: bool,
     /// Whether peers also send nonsense. Only a panic in a server then counts as a failure.
@@ -70,7 +70,7 @@ pub struct Options {
 impl Options {
     /// Whether they change the servers' code, which only a build with the `flaws` feature can do.
     pub fn needs_flaws(&self) -> bool {
-        self.flaw.is_some() || self.sweep_all || self.spoil_tables
+        self.flaw.is_some() || self.defer_frees || self.spoil_tables
     }
 }
 
@@ -131,7 +131,7 @@ where
 #[cfg(feature = "flaws")]
 fn plant(options: Options) {
     shardwright_core::flaws::plant(options.flaw);
-    shardwright_core::flaws::sweep_all(options.sweep_all);
+    shardwright_core::flaws::defer_frees(options.defer_frees);
     shardwright_core::flaws::spoil_tables(options.spoil_tables);
 }
 

@@ -32,9 +32,9 @@ struct Arguments {
     /// Plants a flaw in the servers, to see it caught.
     #[arg(long, value_parser = parse_flaw)]
     flaw: Option<Flaw>,
-    /// Leaves every value that is deleted or replaced to a sweep, as only large ones are.
+    /// Leaves every value that is deleted or replaced to part GC, as only large ones are.
     #[arg(long)]
-    sweep_all: bool,
+    defer_frees: bool,
     /// Gives packs wrong tables of contents.
     #[arg(long)]
     spoil_tables: bool,
@@ -66,12 +66,12 @@ impl Arguments {
         let servers = self.servers.map(|shape| format!(" --servers {}", shape.servers()));
         let sets = self.sets.map(|sets| format!(" --sets {sets}"));
         let flaw = self.flaw.map(|flaw| format!(" --flaw {flaw:?}"));
-        let sweep_all = self.sweep_all.then(|| " --sweep-all".into());
+        let defer_frees = self.defer_frees.then(|| " --defer-frees".into());
         let spoil = self.spoil_tables.then(|| " --spoil-tables".into());
         let garble = self.garble.then(|| " --garble".into());
         let fill = self.fill.then(|| " --fill".into());
         let options: String =
-            [servers, sets, flaw, sweep_all, spoil, garble, fill].into_iter().flatten().collect();
+            [servers, sets, flaw, defer_frees, spoil, garble, fill].into_iter().flatten().collect();
         let features = if cfg!(feature = "flaws") { " --features flaws" } else { "" };
         format!("cargo run --release -p shardwright-sim{features} -- --replay {seed}{options}")
     }
@@ -87,14 +87,14 @@ fn main() -> ExitCode {
         shape: arguments.servers,
         sets: arguments.sets.map(usize::from),
         flaw: arguments.flaw,
-        sweep_all: arguments.sweep_all,
+        defer_frees: arguments.defer_frees,
         spoil_tables: arguments.spoil_tables,
         garble: arguments.garble,
         fill: arguments.fill,
         verbose: arguments.replay.is_some(),
     };
     if options.needs_flaws() && !cfg!(feature = "flaws") {
-        eprintln!("error: build with `--features flaws` to use --flaw or --sweep-all");
+        eprintln!("error: build with `--features flaws` to use --flaw or --defer-frees");
         return ExitCode::FAILURE;
     }
     let cores = std::thread::available_parallelism().map_or(1, usize::from);

@@ -95,8 +95,8 @@ impl Runtime for ServerRuntime {
         after_latency(self.world.clone(), self.pid, latency, slowed, move || {
             let cluster = cluster.upgrade().expect("the cluster outlives its processes");
             work();
-            let head = cluster.process(server).and_then(|(_, node)| node.applied_head());
-            cluster.oracle.lock().end_round(head.as_deref());
+            let meta = cluster.process(server).and_then(|(_, node)| node.applied_meta());
+            cluster.oracle.lock().end_round(meta.as_deref());
             // If the disk died partway through, that was the moment of a crash, and the process
             // must not live to act on the error.
             cluster.reap(server);

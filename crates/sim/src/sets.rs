@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use shardwright_api::Phase;
 use shardwright_core::model::ids::SetId;
-use shardwright_core::model::meta::Head;
+use shardwright_core::model::meta::ClusterMeta;
 
 use crate::cluster::Cluster;
 
@@ -49,17 +49,17 @@ impl Cluster {
     }
 
     pub fn is_removed(&self, set: usize) -> bool {
-        let is_gone = |head: Arc<Head>| head.catalog.is(SetId(set as u16), Phase::Removed);
+        let is_gone = |meta: Arc<ClusterMeta>| meta.catalog.is(SetId(set as u16), Phase::Removed);
         let stage = self.stages.lock()[set];
-        if matches!(stage, Stage::Draining | Stage::Doubtful) && self.head().is_some_and(is_gone) {
+        if matches!(stage, Stage::Draining | Stage::Doubtful) && self.meta().is_some_and(is_gone) {
             self.stages.lock()[set] = Stage::Removed;
         }
         self.stages.lock()[set] == Stage::Removed
     }
 
-    /// The latest head that any running voter has.
-    pub fn head(&self) -> Option<Arc<Head>> {
-        let heads = self.members(0).filter_map(|id| self.process(id)?.1.applied_head());
-        heads.max_by_key(|head| head.applied)
+    /// The latest cluster metadata that any running voter has.
+    pub fn meta(&self) -> Option<Arc<ClusterMeta>> {
+        let metas = self.members(0).filter_map(|id| self.process(id)?.1.applied_meta());
+        metas.max_by_key(|meta| meta.applied)
     }
 }

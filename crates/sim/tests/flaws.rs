@@ -10,9 +10,9 @@ use shardwright_sim::{Flaw, Options, run, sweep};
 use crate::common::{passes, threads};
 
 #[test]
-fn seeds_pass_when_every_deleted_value_is_left_to_a_sweep() {
-    let totals = passes(0..150, Options { sweep_all: true, ..Options::default() });
-    assert!(totals.contains_key("check: values moved while they waited for a sweep"));
+fn seeds_pass_when_every_deleted_value_is_left_to_part_gc() {
+    let totals = passes(0..150, Options { defer_frees: true, ..Options::default() });
+    assert!(totals.contains_key("check: values moved while they waited for part GC"));
 }
 
 /// A run ends only when its drains have, and its sparse packs are compacted.

@@ -28,5 +28,5 @@ pub fn read(cluster: &Cluster, id: usize) -> Result<Logged> {
         Record::Batch(batch) => Some((entry.index, batch)),
         _ => None,
     });
-    Ok(Logged { commit: recovered.ballot.commit, batches: batches.collect() })
+    Ok(Logged { commit: recovered.hard_state.commit, batches: batches.collect() })
 }

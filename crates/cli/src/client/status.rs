@@ -163,7 +163,7 @@ impl Overview<'_> {
                 node.waits_for_room.map(|what| what.to_string()).unwrap_or_default(),
             ),
             (node.snapshot.is_some(), node.snapshot.map(copying).unwrap_or_default()),
-            (node.strained, "strained".to_owned()),
+            (node.slow, "slow".to_owned()),
             (node.incarnation > 1, format!("incarnation {}", node.incarnation)),
             (node.damaged_shares > 0, format!("{} damaged shares found", node.damaged_shares)),
             (node.unreadable_files > 0, format!("{} unreadable files", node.unreadable_files)),
@@ -272,7 +272,7 @@ fn has_problem(node: &NodeStatus) -> bool {
         || node.full
         || node.index_full
         || node.waits_for_room.is_some()
-        || node.strained
+        || node.slow
         || node.damaged_shares > 0
         || node.unreadable_files > 0
 }

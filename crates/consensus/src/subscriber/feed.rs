@@ -1,16 +1,16 @@
-//! Following the set's part of the state: the excerpt, and the pack table.
+//! Following the set's part of the state: the set view, and the pack table.
 //!
 //! The subscriber pulls, so a voter spends nothing on one that is slow or dead. It may lag by any
-//! amount, since a ledger may. After a start or an absence it loads the table in pages. Every answer
-//! still brings an excerpt, so the server serves meanwhile, and only its ledger waits for the last page.
+//! amount, since a planner may. After a start or an absence it loads the table in pages. Every answer
+//! still brings a set view, so the server serves meanwhile, and only its planner waits for the last page.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_core::model::ids::{Incarnation, PackId, SetId};
-use shardwright_core::model::rows::Page;
-use shardwright_core::model::set::{Excerpt, Size};
+use shardwright_core::model::rows::PackPage;
+use shardwright_core::model::set::{SetView, Size};
 use shardwright_core::prune::planner::Contradiction;
 use shardwright_env::Lane;
 use shardwright_runtime::context::Context;
@@ -31,7 +31,7 @@ pub struct Feed {
     uplink: Arc<Uplink>,
     observer: Arc<dyn PackTableObserver>,
     /// The last that has come.
-    excerpt: Option<Excerpt>,
+    set_view: Option<SetView>,
     pub(super) sizes: BTreeMap<SetId, Size>,
     stale: Option<StaleRows>,
     patience: Duration,
@@ -43,7 +43,7 @@ pub struct Feed {
 enum Step {
     Unanswered,
     Unchanged,
-    Later(Excerpt),
+    Later(SetView),
 }
 
 impl Feed {
@@ -57,24 +57,24 @@ impl Feed {
             patience: uplink.patience(),
             uplink,
             observer,
-            excerpt: None,
+            set_view: None,
             sizes: BTreeMap::new(),
             stale: Some(StaleRows::whole_table(0)),
             is_enlisting: false,
         }
     }
 
-    pub(super) async fn first_excerpt(&mut self) -> Result<Excerpt, Stop> {
+    pub(super) async fn first_set_view(&mut self) -> Result<SetView, Stop> {
         loop {
-            if let Step::Later(excerpt) = self.step(self.is_enlisting).await? {
-                return Ok(excerpt);
+            if let Step::Later(set_view) = self.step(self.is_enlisting).await? {
+                return Ok(set_view);
             }
         }
     }
 
     async fn step(&mut self, is_urgent: bool) -> Result<Step, Stop> {
         let env = self.context.env.clone();
-        let since = self.excerpt.as_ref().map_or(0, |last| last.applied);
+        let since = self.set_view.as_ref().map_or(0, |last| last.applied);
         let followed = self.context.followed.lock().clone();
         let request =
             RelayRequest::Follow(Follow { since, followed, is_urgent, stale: self.stale });
@@ -94,7 +94,7 @@ impl Feed {
             FollowReply::Removed => return Err(Stop::Removed),
             FollowReply::Update(update) if self.is_sound(&update, since) => {
                 match self.take(*update).await {
-                    Ok(excerpt) => return Ok(Step::Later(excerpt)),
+                    Ok(set_view) => return Ok(Step::Later(set_view)),
                     Err(why) => tracing::warn!("a relay's update was refused: {why}"),
                 }
             }
@@ -106,48 +106,48 @@ impl Feed {
         Ok(Step::Unanswered)
     }
 
-    /// Whether an update has the right form. The ledger then checks that it can follow the last.
+    /// Whether an update has the right form. The planner then checks that it can follow the last.
     fn is_sound(&self, update: &Update, since: u64) -> bool {
-        let Update { excerpt, catalog, changes, pages, stale, .. } = update;
+        let Update { set_view, catalog, changes, pages, stale, .. } = update;
         let shape = self.context.identity.shape;
         let mut sets = catalog.iter().flat_map(|catalog| catalog.phases.keys());
-        excerpt.shape == shape
-            && excerpt.applied >= since
-            && pages.iter().all(Page::is_sound)
+        set_view.shape == shape
+            && set_view.applied >= since
+            && pages.iter().all(PackPage::is_sound)
             && stale.is_none_or(|stale| stale.from < PackId::END)
-            && excerpt.set.is_sound(shape, excerpt.applied)
+            && set_view.set.is_sound(shape, set_view.applied)
             && sets.all(|set| set.exists_in(shape))
             && changes.iter().all(|(_, pack)| pack.is_none_or(|pack| pack.is_sound(shape)))
     }
 
     /// If the follower refuses an update, the same question is asked again.
-    async fn take(&mut self, update: Update) -> Result<Excerpt, Contradiction> {
-        let Update { mut excerpt, catalog, sizes, changes, pages, stale } = update;
-        *self.context.followed.lock() = excerpt.lineage();
-        let known = self.excerpt.as_ref().map(|last| last.catalog.clone());
-        excerpt.catalog = catalog.or(known).unwrap_or_default();
+    async fn take(&mut self, update: Update) -> Result<SetView, Contradiction> {
+        let Update { mut set_view, catalog, sizes, changes, pages, stale } = update;
+        *self.context.followed.lock() = set_view.lineage();
+        let known = self.set_view.as_ref().map(|last| last.catalog.clone());
+        set_view.catalog = catalog.or(known).unwrap_or_default();
         if pages.is_empty() && stale.is_none() {
-            self.observer.follow(excerpt.clone(), changes)?;
+            self.observer.follow(set_view.clone(), changes)?;
         } else {
             match self.stale {
-                Some(_) if self.excerpt.is_none() => {}
+                Some(_) if self.set_view.is_none() => {}
                 Some(_) => tracing::debug!("loaded a further page of the pack table"),
                 None => tracing::debug!("missed too many changes, and goes over the pack table"),
             }
-            let (observer, later) = (self.observer.clone(), excerpt.clone());
+            let (observer, later) = (self.observer.clone(), set_view.clone());
             let load = move || load(&*observer, later, changes, &pages, stale.is_none());
             self.context.env.blocking(load).await?;
         }
-        (self.excerpt, self.sizes, self.stale) = (Some(excerpt.clone()), sizes, stale);
-        Ok(excerpt)
+        (self.set_view, self.sizes, self.stale) = (Some(set_view.clone()), sizes, stale);
+        Ok(set_view)
     }
 }
 
 fn load(
     observer: &dyn PackTableObserver,
-    later: Excerpt,
+    later: SetView,
     changes: Changes,
-    pages: &[Page],
+    pages: &[PackPage],
     is_last: bool,
 ) -> Result<(), Contradiction> {
     observer.absorb(&later, &changes)?;
@@ -166,30 +166,30 @@ pub(super) async fn run(
     mut feed: Feed,
 ) -> Result<(), Stop> {
     let (context, mut urgent) = (&subscriber.context, Vec::new());
-    let check_incarnation = |excerpt: &Excerpt| {
+    let check_incarnation = |set_view: &SetView| {
         let tenure = context.network.tenure();
-        match is_superseded(excerpt, context.identity.me, incarnation, tenure)? {
+        match is_superseded(set_view, context.identity.me, incarnation, tenure)? {
             true => Err(Stop::Superseded),
             false => Ok(()),
         }
     };
-    // The excerpt that was loaded at the start may already name a successor.
-    check_incarnation(&subscriber.excerpt())?;
+    // The set view that was loaded at the start may already name a successor.
+    check_incarnation(&subscriber.set_view())?;
     loop {
         urgent.append(&mut subscriber.urgent.take());
         urgent.retain(|caller| !caller.is_closed());
         match feed.step(!urgent.is_empty()).await? {
             Step::Unanswered => continue,
             Step::Unchanged => {}
-            Step::Later(excerpt) => {
-                check_incarnation(&excerpt)?;
-                let is_later = excerpt.applied >= subscriber.excerpt().applied;
+            Step::Later(set_view) => {
+                check_incarnation(&set_view)?;
+                let is_later = set_view.applied >= subscriber.set_view().applied;
                 assert!(is_later, "a subscriber's state never goes back");
                 *subscriber.sizes.lock() = feed.sizes.clone();
-                subscriber.excerpt.set(excerpt);
+                subscriber.set_view.set(set_view);
             }
         }
-        urgent.drain(..).for_each(|caller| drop(caller.send(subscriber.excerpt())));
+        urgent.drain(..).for_each(|caller| drop(caller.send(subscriber.set_view())));
         if feed.stale.is_some() {
             continue;
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shardwright_core::state::query::AnyQuestion;
+use shardwright_core::state::query::AnyQuery;
 use shardwright_env::Lane;
 use shardwright_runtime::rpc::message::{RelayReply, RelayRequest};
 use tokio::sync::{Notify, oneshot};
@@ -41,10 +41,10 @@ impl<T> Waiting<T> {
 }
 
 impl Subscriber {
-    pub(super) async fn look_up(&self, question: AnyQuestion) -> Bytes {
+    pub(super) async fn look_up(&self, query: AnyQuery) -> Bytes {
         loop {
             let (sender, answer) = oneshot::channel();
-            self.lookups.push((question.clone(), sender));
+            self.lookups.push((query.clone(), sender));
             if let Ok(answer) = answer.await {
                 return answer;
             }
@@ -52,13 +52,12 @@ impl Subscriber {
     }
 
     /// A caller who is dropped here asks again, if it is still there.
-    async fn ask_together(&self, mut lookups: Vec<(AnyQuestion, oneshot::Sender<Bytes>)>) {
+    async fn ask_together(&self, mut lookups: Vec<(AnyQuery, oneshot::Sender<Bytes>)>) {
         let mut patience = self.uplink.patience();
         lookups.truncate(MOST_LOOKUPS);
         while !lookups.is_empty() {
-            let request = || {
-                RelayRequest::Ask(lookups.iter().map(|(question, _)| question.clone()).collect())
-            };
+            let request =
+                || RelayRequest::Ask(lookups.iter().map(|(query, _)| query.clone()).collect());
             let relayed = tokio::select! {
                 biased;
                 relayed = self.uplink.try_once(Lane::Order, request(), &mut patience) => relayed,

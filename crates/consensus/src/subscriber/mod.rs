@@ -19,9 +19,9 @@ use shardwright_core::model::catalog::Catalog;
 use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{Incarnation, ServerId, SetId};
 use shardwright_core::model::record::Record;
-use shardwright_core::model::set::{Excerpt, Size};
+use shardwright_core::model::set::{SetView, Size};
 use shardwright_core::policy::room::Room;
-use shardwright_core::state::query::{AnyQuestion, Question, Reach};
+use shardwright_core::state::query::{AnyQuery, Query, Reach};
 use shardwright_env::Lane;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::errors::invalid_peer_reply;
@@ -40,11 +40,11 @@ const PAGE_PATIENCE: Duration = Duration::from_secs(2);
 pub struct Subscriber {
     context: Arc<Context>,
     uplink: Arc<Uplink>,
-    excerpt: Watch<Excerpt>,
+    set_view: Watch<SetView>,
     sizes: Mutex<BTreeMap<SetId, Size>>,
-    /// Those who want an excerpt that is current.
-    urgent: Waiting<oneshot::Sender<Excerpt>>,
-    lookups: Waiting<(AnyQuestion, oneshot::Sender<Bytes>)>,
+    /// Those who want a set view that is current.
+    urgent: Waiting<oneshot::Sender<SetView>>,
+    lookups: Waiting<(AnyQuery, oneshot::Sender<Bytes>)>,
 }
 
 impl Subscriber {
@@ -56,11 +56,11 @@ impl Subscriber {
     ) -> Result<(Arc<Subscriber>, Feed), Stop> {
         let uplink = Uplink::start(context);
         let mut feed = Feed::new(context.clone(), uplink.clone(), observer);
-        let excerpt = feed.first_excerpt().await?;
+        let set_view = feed.first_set_view().await?;
         let subscriber = Subscriber {
             context: context.clone(),
             uplink,
-            excerpt: Watch::new(excerpt),
+            set_view: Watch::new(set_view),
             sizes: Mutex::new(feed.sizes.clone()),
             urgent: Waiting::default(),
             lookups: Waiting::default(),
@@ -77,41 +77,41 @@ impl Subscriber {
         self.uplink.room()
     }
 
-    pub fn excerpt(&self) -> Excerpt {
-        self.excerpt.get()
+    pub fn set_view(&self) -> SetView {
+        self.set_view.get()
     }
 
     pub(crate) fn peek_catalog<T>(&self, look: impl FnOnce(&Catalog) -> T) -> T {
-        self.excerpt.peek(|excerpt| look(&excerpt.catalog))
+        self.set_view.peek(|set_view| look(&set_view.catalog))
     }
 
-    pub async fn current(&self) -> Excerpt {
+    pub async fn current(&self) -> SetView {
         loop {
-            let (sender, excerpt) = oneshot::channel();
+            let (sender, set_view) = oneshot::channel();
             self.urgent.push(sender);
-            if let Ok(excerpt) = excerpt.await {
-                return excerpt;
+            if let Ok(set_view) = set_view.await {
+                return set_view;
             }
         }
     }
 
-    pub async fn wait(&self, passes: impl Fn(&Excerpt) -> bool) {
-        self.excerpt.wait(|excerpt| passes(excerpt).then_some(())).await;
+    pub async fn wait(&self, passes: impl Fn(&SetView) -> bool) {
+        self.set_view.wait(|set_view| passes(set_view).then_some(())).await;
     }
 
-    pub async fn ask<Q: Question>(&self, question: Q) -> Result<Q::Found> {
+    pub async fn ask<Q: Query>(&self, query: Q) -> Result<Q::Found> {
         let answer = match Q::REACH {
-            Reach::Row => self.look_up(question.into()).await,
-            Reach::Page => self.ask_alone(question.into()).await?,
+            Reach::Row => self.look_up(query.into()).await,
+            Reach::Page => self.ask_alone(query.into()).await?,
         };
         let answer = postcard::from_bytes::<Result<Q::Found, Refusal>>(&answer);
         Ok(answer.map_err(|_| invalid_peer_reply())??)
     }
 
-    async fn ask_alone(&self, question: AnyQuestion) -> Result<Bytes> {
+    async fn ask_alone(&self, query: AnyQuery) -> Result<Bytes> {
         match self
             .uplink
-            .send(Lane::Background, RelayRequest::Ask(vec![question]), PAGE_PATIENCE)
+            .send(Lane::Background, RelayRequest::Ask(vec![query]), PAGE_PATIENCE)
             .await
         {
             RelayReply::Ask(mut answers) => answers.pop().ok_or(Error::Overloaded),

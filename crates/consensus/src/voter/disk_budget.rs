@@ -320,7 +320,7 @@ impl DiskBudget {
         let room_bytes = (space.free_bytes.saturating_add(self.archive_bytes()))
             .saturating_sub(limits.reserve_bytes * RESERVES_BESIDE_ARCHIVE)
             .min(if room == Room::None { 0 } else { space.total_bytes / ARCHIVE_DIVISOR });
-        let sizes = self.state.get().head.sizes();
+        let sizes = self.state.get().meta.sizes();
         let live_bytes = sizes.values().map(|size| size.live_bytes).fold(0, u64::saturating_add);
         let voters = self.context.identity.shape.servers() as u64;
         let cheap_bytes = (live_bytes / voters / CHEAP_LIVE_DIVISOR)

@@ -3,12 +3,12 @@
 
 use std::collections::VecDeque;
 
-use raft::eraftpb::{self, HardState};
+use raft::eraftpb;
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use shardwright_core::model::membership::Membership;
 use shardwright_env::Moment;
 use shardwright_store::archive::ArchiveFile;
-use shardwright_store::{Ballot, Base, Entry, Recovered};
+use shardwright_store::{Base, Entry, HardState, Recovered};
 
 use super::wire;
 
@@ -91,8 +91,8 @@ impl Log {
         membership: &Membership,
         now: Moment,
     ) -> Log {
-        let Ballot { term, vote, commit } = recovered.ballot;
-        let hard_state = HardState { term, vote, commit, ..HardState::default() };
+        let HardState { term, vote, commit } = recovered.hard_state;
+        let hard_state = eraftpb::HardState { term, vote, commit, ..eraftpb::HardState::default() };
         let initial = RaftState::new(hard_state, wire::conf_state(membership));
         let mut log = Log {
             initial,

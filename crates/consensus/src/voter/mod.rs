@@ -39,12 +39,12 @@ use shardwright_core::model::ids::{Incarnation, ServerId};
 use shardwright_core::model::index::{self, IndexError};
 use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::membership::{RaftId, raft_id};
-use shardwright_core::model::meta::Head;
+use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::Record;
 use shardwright_core::model::rows::Value;
 use shardwright_core::policy::room::Room;
 use shardwright_core::recovery::restart;
-use shardwright_core::state::query::{Question, Reach};
+use shardwright_core::state::query::{Query, Reach};
 use shardwright_core::state::read::State;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{
@@ -117,7 +117,7 @@ impl Voter {
     }
 
     /// Waits until `find` finds something in what this server has applied.
-    pub async fn wait<T>(&self, find: impl FnMut(&Head) -> Option<T>) -> T {
+    pub async fn wait<T>(&self, find: impl FnMut(&ClusterMeta) -> Option<T>) -> T {
         self.shared.wait(find).await
     }
 
@@ -130,22 +130,22 @@ impl Voter {
     }
 
     /// Answers a question from a state that is current.
-    pub async fn ask<Q: Question>(&self, question: Q) -> Result<Q::Found, Error> {
+    pub async fn ask<Q: Query>(&self, query: Q) -> Result<Q::Found, Error> {
         let state = self.state_for(Q::REACH).await;
-        Ok(self.query(Q::REACH, state, move |state| question.answer(state)).await??)
+        Ok(self.query(Q::REACH, state, move |state| query.answer(state)).await??)
     }
 
     /// What a name stands for in what this server has applied, and how far that is; unless
     /// finding out would take the disk.
     pub fn guess(&self, name: &Name) -> Option<(u64, Value)> {
         let state = self.state();
-        Some((state.head.applied, state.cached().value(name).ok()?.ok()?))
+        Some((state.meta.applied, state.cached().value(name).ok()?.ok()?))
     }
 
     /// What it stands for in a state that is current, unless that is the one it was guessed from.
     pub async fn check_guess(&self, name: &Name, applied: u64) -> Result<Option<Value>, Error> {
         let state = self.state_for(Reach::Row).await;
-        if state.head.applied == applied {
+        if state.meta.applied == applied {
             return Ok(None);
         }
         let name = name.clone();
@@ -184,7 +184,11 @@ impl Voter {
     }
 
     /// Sends a record to one leader after another, until `outcome` finds its effect.
-    pub async fn propose<T>(&self, record: &Record, outcome: impl FnMut(&Head) -> Option<T>) -> T {
+    pub async fn propose<T>(
+        &self,
+        record: &Record,
+        outcome: impl FnMut(&ClusterMeta) -> Option<T>,
+    ) -> T {
         tokio::select! {
             biased;
             outcome = self.wait(outcome) => outcome,
@@ -259,7 +263,7 @@ impl Voter {
 
     /// The last Raft entry that a restart would not need.
     pub fn checkpointed(&self) -> u64 {
-        self.shared.checkpoint.peek(|head| head.applied)
+        self.shared.checkpoint.peek(|meta| meta.applied)
     }
 }
 
@@ -286,13 +290,13 @@ impl Voter {
         // A server that cannot see their effect keeps asking, which must not use that room up.
         let is_needed_to_start = || {
             matches!(record, Record::OpenSession { .. } | Record::Retract { .. })
-                && record.effect(&self.state().head).is_none()
+                && record.effect(&self.state().meta).is_none()
         };
         if self.disk_budget().room() == Room::None && !is_needed_to_start() {
             return;
         }
-        // Nobody waits for marks, and they are most of an idle cluster's records.
-        let waiter = (!matches!(record, Record::Marks(..))).then_some(proposer);
+        // Nobody waits for watermarks, and they are most of an idle cluster's records.
+        let waiter = (!matches!(record, Record::Watermarks(..))).then_some(proposer);
         let writes = if let Record::Batch(batch) = &record { batch.writes.len() } else { 0 };
         self.shared.offer(Event::Propose(Proposal {
             data: Bytes::from(record.encode()),

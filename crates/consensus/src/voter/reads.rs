@@ -52,7 +52,7 @@ impl Reads {
         tokio::select! {
             biased;
             reply = reply => if let Reply::ReadIndex(commit) = reply {
-                if self.shared.state().head.applied < commit.index {
+                if self.shared.state().meta.applied < commit.index {
                     self.shared.learn_commit(commit);
                 }
                 return Some(commit.index);
@@ -88,7 +88,7 @@ impl Reads {
 }
 
 async fn answer(shared: Arc<Shared>, index: u64, reads: Vec<oneshot::Sender<State>>) {
-    let applied = shared.state.wait(|state| (state.head.applied >= index).then(|| state.clone()));
+    let applied = shared.state.wait(|state| (state.meta.applied >= index).then(|| state.clone()));
     // A server that is far behind must not pile these up. Readers who are still there ask again.
     let limit = shared.context.settings.request_timeout();
     if let Some(state) = shared.context.env.timeout(limit, applied).await {

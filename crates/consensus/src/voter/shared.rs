@@ -9,7 +9,7 @@ use shardwright_api::SnapshotProgress;
 use shardwright_core::model::catalog::Catalog;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::index::Index;
-use shardwright_core::model::meta::Head;
+use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::state::read::State;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::Commit;
@@ -41,7 +41,7 @@ pub(super) struct Shared {
     /// From the applier: the state after the last entry that it has applied.
     pub(super) state: Arc<Watch<State>>,
     /// From the applier: the state that a restart would begin from.
-    pub(super) checkpoint: Watch<Arc<Head>>,
+    pub(super) checkpoint: Watch<Arc<ClusterMeta>>,
     /// From the applier: the latest changes to the other sets' pack tables.
     pub(super) change_log: Mutex<ChangeLog>,
     /// From the applier or the driver: a later incarnation has taken over this server's id.
@@ -71,8 +71,8 @@ impl Shared {
         let VoterStorage { log, archived, index, state, limits, .. } = storage;
         let (events, inbox) = mpsc::channel(EVENT_QUEUE);
         let change_log =
-            ChangeLog::new(state.head.applied, context.settings.change_log_rows as usize);
-        let checkpoint = Watch::new(state.head.clone());
+            ChangeLog::new(state.meta.applied, context.settings.change_log_rows as usize);
+        let checkpoint = Watch::new(state.meta.clone());
         let state = Arc::new(Watch::new(state.clone()));
         let disk_budget = DiskBudget::new(context.clone(), index.clone(), state.clone(), *limits);
         disk_budget.set_archive_bytes(archived.iter().map(|file| file.bytes).sum());
@@ -101,12 +101,12 @@ impl Shared {
     }
 
     pub(super) fn peek_catalog<T>(&self, look: impl FnOnce(&Catalog) -> T) -> T {
-        self.state.peek(|state| look(&state.head.catalog))
+        self.state.peek(|state| look(&state.meta.catalog))
     }
 
     /// Waits until `find` finds something in what this server has applied.
-    pub(super) async fn wait<T>(&self, mut find: impl FnMut(&Head) -> Option<T>) -> T {
-        self.state.wait(|state| find(&state.head)).await
+    pub(super) async fn wait<T>(&self, mut find: impl FnMut(&ClusterMeta) -> Option<T>) -> T {
+        self.state.wait(|state| find(&state.meta)).await
     }
 
     /// Waits for a leader. Returns it, and a future that completes when it is one no more.
@@ -135,7 +135,7 @@ impl Shared {
 
     /// The latest offer of a snapshot, unless this voter has got that far without one.
     pub(super) fn unmet_offer(&self) -> Option<Message> {
-        let applied = self.state.peek(|state| state.head.applied);
+        let applied = self.state.peek(|state| state.meta.applied);
         self.offered.get().filter(|offer| offer.index > applied)
     }
 }

@@ -35,7 +35,7 @@ impl VoterStorage {
         let index = context.index_dir.open()?;
         let mut machine = Machine::open(index.clone(), context.identity.shape)?;
         let (state, _) = machine.publish();
-        let applied = Base { index: state.head.applied, term: state.head.term };
+        let applied = Base { index: state.meta.applied, term: state.meta.term };
         let Some(offset) = applied.index.checked_sub(recovered.base.index) else {
             return Err(Stop::Restart("the index is older than the start of the Raft log".into()));
         };
@@ -43,16 +43,16 @@ impl VoterStorage {
             Some(at) => recovered.entries.get(at as usize).map(|entry| entry.term),
             None => Some(recovered.base.term),
         };
-        let ballot = &mut recovered.ballot;
-        ballot.commit = ballot.commit.max(applied.index);
+        let hard_state = &mut recovered.hard_state;
+        hard_state.commit = hard_state.commit.max(applied.index);
         let mut owed = Vec::new();
         if logged_term != Some(applied.term) {
             // The last run ended with a snapshot or a checkpoint ahead of the log, or the log is a new
             // incarnation's. The reset goes to disk with the next write.
-            if ballot.term < applied.term {
-                (ballot.term, ballot.vote) = (applied.term, 0);
+            if hard_state.term < applied.term {
+                (hard_state.term, hard_state.vote) = (applied.term, 0);
             }
-            owed = vec![LogWrite::Reset(applied), LogWrite::Ballot(*ballot)];
+            owed = vec![LogWrite::Reset(applied), LogWrite::HardState(*hard_state)];
             (recovered.base, recovered.entries) = (applied, Vec::new());
         }
         let archived = archive::open(&*context.disk, context.identity.owner(), recovered.base)?;

@@ -23,7 +23,7 @@ pub const REFUSING_DEAD_PER_MILLE: u64 = 5;
 
 /// A live pack with dead bytes in it.
 #[derive(Clone, Copy, Debug)]
-pub struct Sparse {
+pub struct SparsePack {
     /// The pack.
     pub id: PackId,
     /// Its row in the pack table.
@@ -32,7 +32,7 @@ pub struct Sparse {
     pub floor: Level,
 }
 
-impl Sparse {
+impl SparsePack {
     /// Whether its live values would take less room if written now, with `absent` servers away.
     ///
     /// A share is 1/(K−L) of its pack, and a new pack's level is at least `absent`. With 12 of 25
@@ -49,7 +49,7 @@ pub fn would_swell(shape: Shape, floor: Level, absent: Level) -> bool {
 }
 
 /// The highest level at which the live values of these packs take less room than the packs do now.
-pub fn highest_level_that_frees(shape: Shape, packs: &[Sparse]) -> Level {
+pub fn highest_level_that_frees(shape: Shape, packs: &[SparsePack]) -> Level {
     let live_bytes: u64 = packs.iter().map(|sparse| u64::from(sparse.pack.live_bytes)).sum();
     // In fractions of a byte, so that rounding cannot hide what a small pack frees.
     let share = |bytes: u64, level| share_bytes(shape, bytes << 16, level);
@@ -92,14 +92,14 @@ pub fn allowance_per_mille(shape: Shape, absent: Level, is_tight: bool) -> u64 {
 /// The emptiest of one server's sparse packs.
 pub struct Emptiest {
     /// Emptiest first.
-    pub packs: Vec<Sparse>,
+    pub packs: Vec<SparsePack>,
     /// In these, and in all its fuller ones.
     pub dead_bytes: u64,
 }
 
 impl Emptiest {
     /// Takes out the packs that pass a test, and their dead bytes.
-    pub fn extract(&mut self, passes: impl Fn(&Sparse) -> bool) -> Vec<Sparse> {
+    pub fn extract(&mut self, passes: impl Fn(&SparsePack) -> bool) -> Vec<SparsePack> {
         let extracted: Vec<_> = self.packs.extract_if(.., |sparse| passes(sparse)).collect();
         self.dead_bytes = self.dead_bytes.saturating_sub(dead_bytes(&extracted));
         extracted
@@ -109,12 +109,12 @@ impl Emptiest {
     ///
     /// Nothing is chosen until the dead bytes pass the allowance and `slack_bytes`. Then enough is
     /// chosen to bring them well under it, so that the survivors fill large packs.
-    pub fn victims(&self, allowed_bytes: u64, slack_bytes: u64) -> Vec<Sparse> {
+    pub fn victims(&self, allowed_bytes: u64, slack_bytes: u64) -> Vec<SparsePack> {
         let mut dead_bytes = self.dead_bytes;
         if dead_bytes <= allowed_bytes.saturating_add(slack_bytes) {
             return Vec::new();
         }
-        let needed = |sparse: &&Sparse| {
+        let needed = |sparse: &&SparsePack| {
             let over = dead_bytes > allowed_bytes * 3 / 4;
             dead_bytes = dead_bytes.saturating_sub(sparse.pack.dead_bytes());
             over
@@ -124,7 +124,7 @@ impl Emptiest {
 }
 
 /// The dead bytes in some packs.
-pub fn dead_bytes<'a>(packs: impl IntoIterator<Item = &'a Sparse>) -> u64 {
+pub fn dead_bytes<'a>(packs: impl IntoIterator<Item = &'a SparsePack>) -> u64 {
     packs.into_iter().map(|sparse| sparse.pack.dead_bytes()).sum()
 }
 
@@ -144,7 +144,12 @@ pub struct Scan {
 impl Scan {
     /// Moves on after a round that has `passed` over some packs of a page and `taken` others.
     /// `page_end` is the page's last pack, if more may follow it.
-    pub fn advance(&mut self, page_end: Option<Sparse>, passed: &[Sparse], taken: &[Sparse]) {
+    pub fn advance(
+        &mut self,
+        page_end: Option<SparsePack>,
+        passed: &[SparsePack],
+        taken: &[SparsePack],
+    ) {
         let hides_others = page_end.is_some() && passed.len() >= ROUND_PACKS / 2;
         let goes_on = hides_others || self.is_under_way();
         let Some(last) = taken.last().or(page_end.as_ref()).filter(|_| goes_on) else {
@@ -167,9 +172,9 @@ impl Scan {
 mod tests {
     use super::*;
 
-    fn percent_live(live_bytes: u32) -> Sparse {
+    fn percent_live(live_bytes: u32) -> SparsePack {
         let pack = Pack::example(0, 100, live_bytes);
-        Sparse { id: PackId::from_bytes([0; 20]), pack, floor: 0 }
+        SparsePack { id: PackId::from_bytes([0; 20]), pack, floor: 0 }
     }
 
     #[test]
@@ -185,7 +190,7 @@ mod tests {
     fn no_pack_is_rewritten_into_larger_shares() {
         let fullest_moved = |floor, absent| {
             let is_moved = |&live: &u32| {
-                Sparse { floor, ..percent_live(live) }
+                SparsePack { floor, ..percent_live(live) }
                     .is_worth_moving(Shape::new(25).unwrap(), absent)
             };
             (1..100).rfind(is_moved)

@@ -20,14 +20,14 @@ use shardwright_api::{Lifetime, Pending};
 use crate::model::catalog::Catalog;
 use crate::model::index::{Result, View};
 use crate::model::record::RECORD_EXTENTS;
-use crate::model::schedule::{self, Duty, JOINED_RUNS, Run, Schedule};
+use crate::model::schedule::{self, ExpiryRule, JOINED_RUNS, Run, Schedule};
 
-use crate::model::record::{Expiry, Reading, Unschedule};
+use crate::model::record::{Expiry, ScannedRange, Unschedule};
 use crate::model::rows::{self, ByKey, Value};
-use crate::model::schedule::Mortal;
+use crate::model::schedule::ExpiryTarget;
 
 /// A step begins no further reading after this many, or after this many rows.
-const STEP_READINGS: usize = 32;
+const STEP_RANGES: usize = 32;
 const STEP_ROWS: u64 = 32 << 10;
 /// A record is full at any of these, so that it is quick to send and to apply.
 const RECORD_KEYS: usize = 2048;
@@ -35,23 +35,23 @@ const RECORD_BYTES: usize = 128 << 10;
 /// If keys are in no order of age, something in every run is always about to end. So a run is read
 /// at most this often in a lifetime, and an object may stay for that much longer.
 const READS_PER_LIFETIME: u64 = 10;
-const LEAST_REST_MS: u64 = 500;
+const MIN_RESCAN_MS: u64 = 500;
 
-impl Duty {
+impl ExpiryRule {
     fn table(&self) -> ByKey {
-        match self.mortal {
-            Mortal::Object => ByKey::Objects,
-            Mortal::Upload => ByKey::Uploads,
+        match self.target {
+            ExpiryTarget::Object => ByKey::Objects,
+            ExpiryTarget::Upload => ByKey::Uploads,
         }
     }
 
     fn life_in(&self, row: &[u8]) -> Result<Life> {
-        let (start_ms, number, extents) = match self.mortal {
-            Mortal::Object => {
+        let (start_ms, number, extents) = match self.target {
+            ExpiryTarget::Object => {
                 let Value { info, extents, .. } = rows::decode(row)?;
                 (info.modified_ms, info.position, extents.len())
             }
-            Mortal::Upload => {
+            ExpiryTarget::Upload => {
                 let Pending { begun_ms, upload, .. } = rows::decode(row)?;
                 (begun_ms, upload, 0)
             }
@@ -61,12 +61,12 @@ impl Duty {
 
     /// When to read a run again that is read now, if the first of the objects left in it ends then.
     fn due_ms(&self, now_ms: u64, first_end_ms: u64) -> u64 {
-        let rest_ms = match self.lifetime {
-            Lifetime::Seconds(_) => LEAST_REST_MS.max(self.lifetime.end_ms(0) / READS_PER_LIFETIME),
+        let min_wait_ms = match self.lifetime {
+            Lifetime::Seconds(_) => MIN_RESCAN_MS.max(self.lifetime.end_ms(0) / READS_PER_LIFETIME),
             // These end together, at a midnight.
-            Lifetime::Days(_) | Lifetime::Until(_) => LEAST_REST_MS,
+            Lifetime::Days(_) | Lifetime::Until(_) => MIN_RESCAN_MS,
         };
-        first_end_ms.min(self.lifetime.end_ms(now_ms)).max(now_ms.saturating_add(rest_ms))
+        first_end_ms.min(self.lifetime.end_ms(now_ms)).max(now_ms.saturating_add(min_wait_ms))
     }
 }
 
@@ -81,7 +81,7 @@ struct Life {
 
 /// The search for what one duty ends.
 pub struct Search {
-    duty: Duty,
+    rule: ExpiryRule,
     schedule: Schedule,
     /// No run comes before this by time. Without it, every step would pass over the tombstones of
     /// all the rows that earlier steps have removed.
@@ -93,10 +93,10 @@ pub struct Search {
 
 impl Search {
     /// One that carries on from the schedule in the index.
-    pub fn new(duty: Duty) -> Search {
-        let idle_until_ms = if let Lifetime::Until(end_ms) = duty.lifetime { end_ms } else { 0 };
-        let schedule = Schedule::of(&duty);
-        Search { duty, schedule, cursor: Run::default(), idle_until_ms, read_rows: 0 }
+    pub fn new(rule: ExpiryRule) -> Search {
+        let idle_until_ms = if let Lifetime::Until(end_ms) = rule.lifetime { end_ms } else { 0 };
+        let schedule = Schedule::of(&rule);
+        Search { rule, schedule, cursor: Run::default(), idle_until_ms, read_rows: 0 }
     }
 
     /// Whether a step may have something to do.
@@ -133,31 +133,31 @@ impl Search {
                 next.take_if(|rest| rest.due_ms > now_ms);
             }
         }
-        let Found { keys, mut readings, rows, .. } = found;
+        let Found { keys, mut scanned, rows, .. } = found;
         self.read_rows += rows;
         // The time of a single run is kept here alone, so that an idle rule makes no records.
-        if let [whole] = &readings[..]
+        if let [whole] = &scanned[..]
             && whole.is_whole()
         {
             self.idle_until_ms = whole.due_ms;
-            readings.retain(|_| has_rows);
+            scanned.retain(|_| has_rows);
         }
-        let is_news = !keys.is_empty() || !readings.is_empty();
-        let duty = self.duty.clone();
-        Ok(is_news.then_some(Expiry { nonce, time_ms: now_ms, duty, keys, readings }))
+        let is_news = !keys.is_empty() || !scanned.is_empty();
+        let rule = self.rule.clone();
+        Ok(is_news.then_some(Expiry { nonce, time_ms: now_ms, rule, keys, scanned }))
     }
 
     /// The runs that have been due for longest. If there are none, the search goes idle.
     fn due_runs(&mut self, view: &dyn View, now_ms: u64) -> Result<Vec<Run>> {
         let list = |first: &Run| -> Result<Vec<Run>> {
-            self.schedule.in_time_order(view, first).take(STEP_READINGS).collect()
+            self.schedule.in_time_order(view, first).take(STEP_RANGES).collect()
         };
         let now = Run { due_ms: now_ms, start: Vec::new() };
         let mut runs = list(&self.cursor)?;
         let first = runs.first().cloned().unwrap_or(Run { due_ms: u64::MAX, start: Vec::new() });
         runs.retain(|run| run.due_ms <= now_ms);
         // A time that no reading could give now was given by a clock that was ahead.
-        if let Some(due_ms) = self.duty.due_ms(now_ms, u64::MAX).checked_add(1)
+        if let Some(due_ms) = self.rule.due_ms(now_ms, u64::MAX).checked_add(1)
             && runs.is_empty()
         {
             runs = list(&Run { due_ms, start: Vec::new() })?;
@@ -179,14 +179,14 @@ impl Search {
         run_keys: usize,
         found: &mut Found,
     ) -> Result<Option<Run>> {
-        let duty = &self.duty;
+        let rule = &self.rule;
         let later = self.schedule.in_key_order(view, &[&run.start[..], &[0]].concat(), None);
         let later: Vec<_> = later.take(JOINED_RUNS).collect::<Result<_>>()?;
-        let read_already = found.readings.iter().map(|read| &read.start);
+        let read_already = found.scanned.iter().map(|read| &read.start);
         let limits = read_already.chain(later.get(JOINED_RUNS - 1).map(|last| &last.start));
         let mut stop = limits.filter(|&limit| *limit > run.start).min().cloned();
 
-        let stem = duty.table().start(&duty.bucket, &duty.prefix);
+        let stem = rule.table().start(&rule.bucket, &rule.prefix);
         let row_at = |start: &Vec<u8>| [&stem[..], start].concat();
         let end = stop.as_ref().map_or_else(|| rows::after_all(&stem), row_at);
         let mut first_end_ms = u64::MAX;
@@ -197,9 +197,9 @@ impl Search {
                 break;
             }
             found.rows += 1;
-            let life = duty.life_in(&row)?;
+            let life = rule.life_in(&row)?;
             if life.end_ms <= now_ms {
-                found.push(duty.table().key_in(&duty.bucket, &key)?, &life);
+                found.push(rule.table().key_in(&rule.bucket, &key)?, &life);
             } else {
                 first_end_ms = first_end_ms.min(life.end_ms);
             }
@@ -208,8 +208,8 @@ impl Search {
             let around = later.iter().rfind(|later| later.start <= start).unwrap_or(&run);
             Run { due_ms: around.due_ms, start }
         });
-        let due_ms = duty.due_ms(now_ms, first_end_ms);
-        found.readings.push(Reading { start: run.start, stop, due_ms });
+        let due_ms = rule.due_ms(now_ms, first_end_ms);
+        found.scanned.push(ScannedRange { start: run.start, stop, due_ms });
         Ok(rest)
     }
 }
@@ -219,7 +219,7 @@ struct Found {
     keys: Vec<(String, u64)>,
     bytes: usize,
     extents: usize,
-    readings: Vec<Reading>,
+    scanned: Vec<ScannedRange>,
     rows: u64,
 }
 
@@ -238,20 +238,20 @@ impl Found {
 
     fn may_read(&self, start: &[u8]) -> bool {
         !self.is_full()
-            && self.readings.len() < STEP_READINGS
+            && self.scanned.len() < STEP_RANGES
             && self.rows < STEP_ROWS
-            && !self.readings.iter().any(|read| read.covers(start))
+            && !self.scanned.iter().any(|read| read.covers(start))
     }
 }
 
 /// The search for the schedules of duties that are no longer in force.
 #[derive(Default)]
-pub struct Leftovers {
+pub struct ScheduleCleanup {
     /// The row that it has come to.
     from: Vec<u8>,
 }
 
-impl Leftovers {
+impl ScheduleCleanup {
     /// The record that removes the next of their runs, or `None` once all are gone. It reads one row
     /// of each other schedule.
     pub fn step(
@@ -260,11 +260,11 @@ impl Leftovers {
         catalog: &Catalog,
         nonce: u64,
     ) -> Result<Option<Unschedule>> {
-        while let Some((duty, from)) = schedule::first_from(view, &self.from)? {
-            let schedule = Schedule::of(&duty);
-            if !duty.is_in_force(catalog) {
+        while let Some((rule, from)) = schedule::first_from(view, &self.from)? {
+            let schedule = Schedule::of(&rule);
+            if !rule.is_in_force(catalog) {
                 self.from = schedule.by_key(&from);
-                return Ok(Some(Unschedule { nonce, duty, from }));
+                return Ok(Some(Unschedule { nonce, rule, from }));
             }
             self.from = rows::after_all(&schedule.by_key(&[]));
         }

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use shardwright_api::Name;
 
 use crate::model::catalog::Catalog;
-use crate::model::contents::{MAX_ENTRIES, Survivor};
+use crate::model::contents::{LiveExtent, MAX_ENTRIES};
 use crate::model::ids::PackId;
 use crate::model::rows::Pack;
 
@@ -66,7 +66,7 @@ pub fn least_volume_bytes(volume_bytes: u64) -> u64 {
     volume_bytes * 2 / 5
 }
 
-fn fill_volume(values: &[Survivor], volume_bytes: u64) -> bool {
+fn fill_volume(values: &[LiveExtent], volume_bytes: u64) -> bool {
     let lens = values.iter().take(MAX_ENTRIES).map(|value| u64::from(value.extent.len));
     is_volume(values.len(), lens.sum(), volume_bytes)
 }
@@ -74,16 +74,16 @@ fn fill_volume(values: &[Survivor], volume_bytes: u64) -> bool {
 /// The packs to merge some values into. Those that expire by `soon_ms` are left out, and so are
 /// those that would be rewritten for too little gain.
 pub fn merge(
-    mut values: Vec<Survivor>,
+    mut values: Vec<LiveExtent>,
     catalog: &Catalog,
     soon_ms: u64,
     volume_bytes: u64,
-) -> Vec<Vec<Survivor>> {
+) -> Vec<Vec<LiveExtent>> {
     values.retain(|value| expiry_ms(value, catalog).is_none_or(|end_ms| end_ms > soon_ms));
     let mut packs = arrange(values, catalog, volume_bytes);
     for leftover in packs.iter_mut().filter(|values| !fill_volume(values, volume_bytes)) {
         let mut sources = BTreeMap::<PackId, u64>::new();
-        for Survivor { extent, .. } in &*leftover {
+        for LiveExtent { extent, .. } in &*leftover {
             *sources.entry(extent.pack).or_default() += u64::from(extent.len);
         }
         let most_bytes = largest_to_join(sources.values().copied().collect(), volume_bytes);
@@ -95,7 +95,11 @@ pub fn merge(
 
 /// Divides values among packs of up to `volume_bytes`. Values of unlike lifetimes never share one,
 /// so that a volume expires as a whole. Buckets share one only if they are too small to have their own.
-pub fn arrange(values: Vec<Survivor>, catalog: &Catalog, volume_bytes: u64) -> Vec<Vec<Survivor>> {
+pub fn arrange(
+    values: Vec<LiveExtent>,
+    catalog: &Catalog,
+    volume_bytes: u64,
+) -> Vec<Vec<LiveExtent>> {
     let mut lifetimes = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
     for value in values {
         let lifetime_ms =
@@ -115,7 +119,7 @@ pub fn arrange(values: Vec<Survivor>, catalog: &Catalog, volume_bytes: u64) -> V
 
 /// Cuts values, in their order, into packs of up to `volume_bytes`. If the last would be a
 /// leftover, it takes values from the one before until it is not.
-pub fn cut(mut values: Vec<Survivor>, volume_bytes: u64) -> Vec<Vec<Survivor>> {
+pub fn cut(mut values: Vec<LiveExtent>, volume_bytes: u64) -> Vec<Vec<LiveExtent>> {
     let mut packs = Vec::new();
     while !values.is_empty() {
         let lens = values.iter().take(MAX_ENTRIES).map(|value| value.extent.len.into());
@@ -147,7 +151,7 @@ impl Group {
     }
 }
 
-fn expiry_ms(value: &Survivor, catalog: &Catalog) -> Option<u64> {
+fn expiry_ms(value: &LiveExtent, catalog: &Catalog) -> Option<u64> {
     let Name::Key(key) = &value.name else { return None };
     Some(catalog.configs.get(&key.bucket)?.expiry(&key.key, value.modified_ms)?.0)
 }
@@ -187,7 +191,7 @@ mod tests {
 
     use super::*;
     use crate::model::ids::SetId;
-    use crate::model::meta::Head;
+    use crate::model::meta::ClusterMeta;
 
     const VOLUME_BYTES: u64 = 640;
 
@@ -206,8 +210,8 @@ mod tests {
     }
 
     /// Values of ten bytes, each in a pack of its own, in these buckets by turns.
-    fn values(buckets: &[&str], count: u32) -> Vec<Survivor> {
-        let value = |(bucket, number): (&&str, u32)| Survivor {
+    fn values(buckets: &[&str], count: u32) -> Vec<LiveExtent> {
+        let value = |(bucket, number): (&&str, u32)| LiveExtent {
             name: Name::Key(Key { bucket: bucket.to_string(), key: number.to_string() }),
             extent: Pack::example(0, 10, 10).extent(SetId::FIRST, id(number)),
             modified_ms: 0,
@@ -216,14 +220,15 @@ mod tests {
     }
 
     /// The values of the bucket `brief` expire after 100 s.
-    fn merged(values: Vec<Survivor>, soon_ms: u64) -> Vec<String> {
-        let mut catalog = Arc::unwrap_or_clone(Head::genesis(Shape::new(1).unwrap()).catalog);
+    fn merged(values: Vec<LiveExtent>, soon_ms: u64) -> Vec<String> {
+        let mut catalog =
+            Arc::unwrap_or_clone(ClusterMeta::genesis(Shape::new(1).unwrap()).catalog);
         let objects = Some(Lifetime::Seconds(100));
         let rule = LifecycleRule { objects, is_enabled: true, ..LifecycleRule::default() };
         let mut config = BucketConfig::default();
         config.set(BucketSetting::Lifecycle(vec![rule]));
         catalog.configs.insert("brief".into(), config.into());
-        let describe = |values: Vec<Survivor>| {
+        let describe = |values: Vec<LiveExtent>| {
             let mut groups: Vec<_> = values.iter().map(|value| Group::of(&value.name)).collect();
             groups.dedup();
             let name = |group| if let Group::Bucket(name) = group { name } else { unreachable!() };

@@ -29,7 +29,7 @@ pub type Entry = (Name, u32);
 
 /// A live extent, and the value that it belongs to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Survivor {
+pub struct LiveExtent {
     /// The value.
     pub name: Name,
     /// The extent.
@@ -38,7 +38,7 @@ pub struct Survivor {
     pub modified_ms: u64,
 }
 
-impl Survivor {
+impl LiveExtent {
     /// Whether its extent could be a value's. One that a peer sent may not.
     pub fn is_sound(&self, shape: Shape) -> bool {
         self.extent.is_sound(shape) && self.extent.len <= MAX_PACK_BYTES
@@ -47,9 +47,9 @@ impl Survivor {
 
 /// What was found of a pack's live values.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Survivors {
+pub struct LiveExtents {
     /// In the order of their offsets.
-    pub found: Vec<Survivor>,
+    pub found: Vec<LiveExtent>,
     /// The pack's live bytes that these do not account for.
     pub missing_bytes: u64,
 }

@@ -110,7 +110,7 @@ pub trait Index: Send + Sync {
 
 /// One table of a checkpoint. Its bytes never change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Listed {
+pub struct TableInfo {
     /// The sorted run that it is part of. Rows in a higher run hide those in a lower one.
     pub run: u32,
     /// Its number at its source.
@@ -129,7 +129,7 @@ pub trait Exported: Send + Sync {
     fn view(&self) -> Arc<dyn View>;
 
     /// Its tables, by run and then by key.
-    fn tables(&self) -> &[Listed];
+    fn tables(&self) -> &[TableInfo];
 
     /// Some bytes of the table at this place in that list. They are not verified.
     fn read(&self, table: usize, offset: u64, len: usize) -> Result<Vec<u8>>;
@@ -145,10 +145,10 @@ pub trait Staged: Send + Sync {
 
     /// Aims at the checkpoint that has these tables, and removes the copies of any others. Returns
     /// the places in the list of those that it lacks.
-    fn plan(&self, source: ServerId, tables: &[Listed]) -> Vec<usize>;
+    fn plan(&self, source: ServerId, tables: &[TableInfo]) -> Vec<usize>;
 
     /// Begins the copy of one of those.
-    fn receive(&self, source: ServerId, table: &Listed) -> Result<Box<dyn Arriving>>;
+    fn receive(&self, source: ServerId, table: &TableInfo) -> Result<Box<dyn IncomingTable>>;
 
     /// The rows of the checkpoint, once all its tables are here.
     fn view(&self) -> Result<Arc<dyn View>>;
@@ -163,7 +163,7 @@ pub trait Staged: Send + Sync {
 pub type RowCheck = fn(&[u8], Option<&[u8]>) -> bool;
 
 /// A table that is being copied. Dropping it, or any failure, leaves no trace of it.
-pub trait Arriving: Send {
+pub trait IncomingTable: Send {
     /// Adds its next bytes.
     fn append(&mut self, bytes: &[u8]) -> Result<()>;
 

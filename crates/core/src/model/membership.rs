@@ -53,12 +53,12 @@ impl Membership {
         if !self.outgoing.is_empty() {
             return Some(Step::Finish);
         }
-        let seated = |ids: &[RaftId], id: RaftId| {
+        let id_of_server = |ids: &[RaftId], id: RaftId| {
             ids.iter().copied().find(|&other| server_of(other) == server_of(id))
         };
         let mut swaps = Vec::new();
         for &id in newest {
-            match (seated(&self.voters, id), seated(&self.learners, id)) {
+            match (id_of_server(&self.voters, id), id_of_server(&self.learners, id)) {
                 (_, Some(learner)) if learner < id => return Some(Step::RemoveLearner(learner)),
                 (Some(voter), None) if voter < id => return Some(Step::AddLearner(id)),
                 (Some(voter), Some(learner)) if caught_up(learner) => swaps.push((voter, learner)),

@@ -17,13 +17,13 @@ use crate::model::lineage::Lineage;
 use crate::model::membership::{Membership, RaftId, raft_id};
 use crate::model::retained::Retained;
 use crate::model::rows;
-use crate::model::set::{Excerpt, Member, Set, Size};
+use crate::model::set::{Member, Set, SetView, Size};
 
 const VERSION: u8 = 6;
 
 /// Everything replicated that does not grow with the data.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Head {
+pub struct ClusterMeta {
     /// The size of each set.
     pub shape: Shape,
     /// The last Raft entry applied.
@@ -64,12 +64,12 @@ pub struct Tokens {
     pub expiries_from_ms: u64,
 }
 
-impl Head {
+impl ClusterMeta {
     /// The state before the first Raft entry, the same on every server, however late it joins.
-    pub fn genesis(shape: Shape) -> Head {
+    pub fn genesis(shape: Shape) -> ClusterMeta {
         let phases = [(SetId::FIRST, Phase::Active)].into();
         let voters = SetId::FIRST.servers(shape).map(|server| raft_id(server, Incarnation::FIRST));
-        Head {
+        ClusterMeta {
             shape,
             applied: 0,
             term: 0,
@@ -89,9 +89,9 @@ impl Head {
                 history_bytes: 0,
                 idempotency_from: 1,
                 idempotency_keys: 0,
-                sweeps_from: 0,
-                swept_parts: 0,
-                sweeps_to: 0,
+                part_gc_from: 0,
+                part_gc_cursor: 0,
+                part_gc_to: 0,
             },
         }
     }
@@ -101,19 +101,19 @@ impl Head {
         rows::encode(&(VERSION, self))
     }
 
-    /// The reverse of [`Head::encode`].
-    pub fn decode(bytes: &[u8]) -> Result<Head> {
+    /// The reverse of [`ClusterMeta::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<ClusterMeta> {
         match bytes {
             [VERSION, rest @ ..] => rows::decode(rest),
             [found, ..] => Err(IndexError::Unsupported(format!("version {found}, not {VERSION}"))),
-            [] => Err(IndexError::Invalid("the head is empty".into())),
+            [] => Err(IndexError::Invalid("the cluster metadata is empty".into())),
         }
     }
 
     /// What the servers of a set need of this, if there is such a set.
-    pub fn excerpt(&self, set: SetId) -> Option<Excerpt> {
-        let &Head { shape, applied, changed_at, position, retained, .. } = self;
-        Some(Excerpt {
+    pub fn set_view(&self, set: SetId) -> Option<SetView> {
+        let &ClusterMeta { shape, applied, changed_at, position, retained, .. } = self;
+        Some(SetView {
             shape,
             applied,
             changed_at,
@@ -125,9 +125,9 @@ impl Head {
         })
     }
 
-    /// The excerpt of the first set, which is never removed.
-    pub fn voters_excerpt(&self) -> Excerpt {
-        self.excerpt(SetId::FIRST).expect("the first set stays")
+    /// The set view of the first set, which is never removed.
+    pub fn voters_set_view(&self) -> SetView {
+        self.set_view(SetId::FIRST).expect("the first set stays")
     }
 
     /// The generation that this state belongs to.
@@ -148,8 +148,9 @@ impl Head {
 
     /// The newest incarnation of each server that should vote.
     pub fn newest_voters(&self) -> Vec<RaftId> {
-        let seats = SetId::FIRST.servers(self.shape).zip(self.sets[&SetId::FIRST].members.iter());
-        seats.map(|(server, member)| raft_id(server, member.incarnation)).collect()
+        let incarnations =
+            SetId::FIRST.servers(self.shape).zip(self.sets[&SetId::FIRST].members.iter());
+        incarnations.map(|(server, member)| raft_id(server, member.incarnation)).collect()
     }
 
     /// How much each set holds.

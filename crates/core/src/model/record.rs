@@ -10,9 +10,9 @@ use shardwright_erasure::Level;
 use crate::model::ids::{BatchId, Incarnation, PackId, ServerId, SessionId, SetId};
 use crate::model::retained::Caps;
 use crate::model::rows::{MAX_PACK_BYTES, MAX_VOLUME_BYTES};
-use crate::model::schedule::Duty;
+use crate::model::schedule::ExpiryRule;
 use crate::model::session::Release;
-use crate::model::watermarks::Marks;
+use crate::model::watermarks::Watermarks;
 
 const VERSION: u8 = 6;
 
@@ -42,22 +42,22 @@ pub enum Record {
     /// Admits a server that has lost its disk, as the next incarnation.
     Rejoin(Rejoin),
     /// What one server vouches that it holds.
-    Marks(ServerId, Incarnation, Marks),
+    Watermarks(ServerId, Incarnation, Watermarks),
     /// Removes a bounded amount of what is trimmed, over its cap, or left of an upload.
-    Tidy(Caps),
+    Trim(Caps),
     /// Adds a set, whose servers are all in their first incarnation.
-    Enlist(SetId),
+    AddSet(SetId),
     /// Removes a set that is being drained, if it is empty.
-    Remove(SetId),
+    RemoveSet(SetId),
     /// The `host:port` at which one server says that it can be reached, and its machine's tenure.
-    Locate(ServerId, Incarnation, String, u64),
+    SetAddress(ServerId, Incarnation, String, u64),
     /// Removes objects or uploads that have outlived a lifecycle rule.
     Expire(Expiry),
     /// A leader's first record: a random number, which tells its entries from those of any other
     /// leader in a [`Lineage`](crate::model::lineage::Lineage).
     Lead(u64),
-    /// Like `Enlist`. If this is the cluster's second set, the first is drained from then on.
-    Relieve(SetId),
+    /// Like `AddSet`. If this is the cluster's second set, the first is drained from then on.
+    AddSetAndDrainFirst(SetId),
     /// Removes a bounded part of the expiry schedule of a rule that is no longer in force.
     Unschedule(Unschedule),
     /// Withdraws a server's acknowledgements of all packs that have not committed yet, because it
@@ -130,7 +130,7 @@ pub struct Cover {
     pub absent: Vec<u8>,
     /// A Raft index that was committed before the acknowledgements were asked for. A server that
     /// has rejoined or retracted since then no longer counts.
-    pub roster: u64,
+    pub as_of: u64,
 }
 
 /// One write.
@@ -211,16 +211,16 @@ pub struct Expiry {
     /// The finder's wall clock, in milliseconds since 1970.
     pub time_ms: u64,
     /// The rule that they were found by.
-    pub duty: Duty,
+    pub rule: ExpiryRule,
     /// Each key, and the position of the write that it held, or the id of its upload.
     pub keys: Vec<(String, u64)>,
     /// The ranges that were read to find them.
-    pub readings: Vec<Reading>,
+    pub scanned: Vec<ScannedRange>,
 }
 
 /// A range of a duty's keys that has been read, and becomes one run of its schedule.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reading {
+pub struct ScannedRange {
     /// Its first key, less the duty's prefix.
     pub start: Vec<u8>,
     /// The first after it, unless it reaches to the end.
@@ -229,7 +229,7 @@ pub struct Reading {
     pub due_ms: u64,
 }
 
-impl Reading {
+impl ScannedRange {
     pub(crate) fn covers(&self, key: &[u8]) -> bool {
         *self.start <= *key && self.stop.as_deref().is_none_or(|stop| key < stop)
     }
@@ -245,7 +245,7 @@ pub struct Unschedule {
     /// How the proposer will know that this has been applied.
     pub nonce: u64,
     /// Whose schedule it is.
-    pub duty: Duty,
+    pub rule: ExpiryRule,
     /// The start of the first run that is left.
     pub from: Vec<u8>,
 }

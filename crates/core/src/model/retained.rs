@@ -20,12 +20,12 @@ pub struct Retained {
     pub idempotency_from: Position,
     /// The number that are left.
     pub idempotency_keys: u64,
-    /// The first [`Sweep`](crate::model::rows::Sweep) that is not done.
-    pub sweeps_from: u64,
+    /// The first [`PartGc`](crate::model::rows::PartGc) that is not done.
+    pub part_gc_from: u64,
     /// It has dealt with the parts whose numbers are below this.
-    pub swept_parts: u32,
+    pub part_gc_cursor: u32,
     /// The number of the next one to be queued.
-    pub sweeps_to: u64,
+    pub part_gc_to: u64,
 }
 
 impl Retained {
@@ -38,23 +38,23 @@ impl Retained {
     pub(crate) fn is_sound(&self, position: Position) -> bool {
         let positions =
             [self.trimmed_before, self.appends_from, self.history_from, self.idempotency_from];
-        let counters = [self.history_bytes, self.idempotency_keys, self.sweeps_to];
+        let counters = [self.history_bytes, self.idempotency_keys, self.part_gc_to];
         positions.iter().all(|&first| first.saturating_sub(1) <= position)
             && counters.iter().all(|&counter| counter < COUNTER_LIMIT)
     }
 
     /// Whether there are parts that nobody wants, and that have not been freed yet.
-    pub fn has_sweeps(&self) -> bool {
-        self.sweeps_from < self.sweeps_to
+    pub fn has_part_gc(&self) -> bool {
+        self.part_gc_from < self.part_gc_to
     }
 
-    /// Whether a [`crate::model::record::Record::Tidy`] would have anything to do.
-    pub fn is_untidy(&self, caps: Caps) -> bool {
+    /// Whether a [`crate::model::record::Record::Trim`] would have anything to do.
+    pub fn needs_trim(&self, caps: Caps) -> bool {
         self.appends_from < self.trimmed_before
             || self.history_from < self.trimmed_before
             || self.history_bytes > caps.history_bytes
             || self.idempotency_keys > caps.idempotency_keys
-            || self.has_sweeps()
+            || self.has_part_gc()
     }
 }
 

@@ -12,11 +12,11 @@
 //! | `m` upload, number | a part's [`Value`], from its upload until its object's death |
 //! | `o` bucket, 0, key | an object's [`Value`] |
 //! | `p` set, pack | a live [`Pack`], and what it leaves [`Unlisted`]: the pack table |
-//! | `s` number | a [`Sweep`] |
+//! | `s` number | a [`PartGc`] |
 //! | `t` serial number | a [`TokenRecord`] |
 //! | `u` bucket, 0, key, 0, upload | a [`Pending`] upload |
 //! | `x` time of expiry, serial number | nothing: the tokens that expire, by time |
-//! | `z` | a version and the [`Head`], as of the last checkpoint |
+//! | `z` | a version and the [`ClusterMeta`], as of the last checkpoint |
 //!
 //! Numbers in keys are big-endian, so that rows sort by them. Values are postcard.
 
@@ -30,8 +30,8 @@ use shardwright_erasure::{Level, Shape};
 use crate::model::ids::{PackId, Serial, ServerId, SetId};
 use crate::model::index::{IndexError, Result};
 
-/// The key of the head. It sorts after every other.
-pub const HEAD: &[u8] = b"z";
+/// The key of the cluster metadata. It sorts after every other.
+pub const META: &[u8] = b"z";
 
 /// No pack of clients' writes is longer than this, whatever the settings of the gateway that made it.
 /// Nor, therefore, is any extent of a value.
@@ -63,7 +63,7 @@ pub struct Usage {
 
 /// An upload whose parts are to be freed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Sweep {
+pub struct PartGc {
     /// The upload, and those of its parts that stay.
     pub kept: Layout,
 }
@@ -244,7 +244,7 @@ pub(crate) fn number_in(key: &[u8]) -> Result<u16> {
     Ok(u16::from_be_bytes(tail(key)?))
 }
 
-pub(crate) fn sweep(number: u64) -> Vec<u8> {
+pub(crate) fn part_gc(number: u64) -> Vec<u8> {
     [b"s", &number.to_be_bytes()[..]].concat()
 }
 
@@ -341,14 +341,14 @@ pub enum Unlisted {
 
 /// All the rows that a pack table has in one range of ids.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Page {
+pub struct PackPage {
     /// The range.
     pub ids: Range<PackId>,
     /// Its rows, in order.
     pub rows: Vec<(PackId, Pack)>,
 }
 
-impl Page {
+impl PackPage {
     /// Whether its rows are in order, and within its range. One that a peer sent may not be.
     pub fn is_sound(&self) -> bool {
         let ids = self.rows.iter().map(|&(id, _)| id);

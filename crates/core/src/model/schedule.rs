@@ -19,53 +19,58 @@ pub(crate) const JOINED_RUNS: usize = 32;
 
 /// What one rule says of one bucket's objects, or of its uploads.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Duty {
+pub struct ExpiryRule {
     /// The bucket.
     pub bucket: String,
     /// What the keys start with.
     pub prefix: String,
     /// Objects or uploads.
-    pub mortal: Mortal,
+    pub target: ExpiryTarget,
     /// How long they last.
     pub lifetime: Lifetime,
 }
 
-impl Duty {
+impl ExpiryRule {
     /// All that are in force.
-    pub fn all(catalog: &Catalog) -> impl Iterator<Item = Duty> {
-        catalog.configs.iter().flat_map(|(bucket, config)| Duty::of(bucket, config))
+    pub fn all(catalog: &Catalog) -> impl Iterator<Item = ExpiryRule> {
+        catalog.configs.iter().flat_map(|(bucket, config)| ExpiryRule::of(bucket, config))
     }
 
-    fn of(bucket: &str, config: &BucketConfig) -> impl Iterator<Item = Duty> {
+    fn of(bucket: &str, config: &BucketConfig) -> impl Iterator<Item = ExpiryRule> {
         config.lifecycle.iter().filter(|rule| rule.is_enabled).flat_map(move |rule| {
-            [Mortal::Object, Mortal::Upload].into_iter().filter_map(move |mortal| {
-                let lifetime = mortal.lifetime(rule)?;
-                Some(Duty { bucket: bucket.into(), prefix: rule.prefix.clone(), mortal, lifetime })
+            [ExpiryTarget::Object, ExpiryTarget::Upload].into_iter().filter_map(move |target| {
+                let lifetime = target.lifetime(rule)?;
+                Some(ExpiryRule {
+                    bucket: bucket.into(),
+                    prefix: rule.prefix.clone(),
+                    target,
+                    lifetime,
+                })
             })
         })
     }
 
     pub(crate) fn is_in_force(&self, catalog: &Catalog) -> bool {
         let config = catalog.configs.get(&self.bucket);
-        config.is_some_and(|config| Duty::of(&self.bucket, config).any(|duty| duty == *self))
+        config.is_some_and(|config| ExpiryRule::of(&self.bucket, config).any(|rule| rule == *self))
     }
 }
 
 /// What can expire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Mortal {
+pub enum ExpiryTarget {
     /// An object. Its deletion takes a position.
     Object,
     /// An unfinished multipart upload.
     Upload,
 }
 
-impl Mortal {
+impl ExpiryTarget {
     /// How long a rule lets it last.
     pub fn lifetime(self, rule: &LifecycleRule) -> Option<Lifetime> {
         match self {
-            Mortal::Object => rule.objects,
-            Mortal::Upload => rule.uploads,
+            ExpiryTarget::Object => rule.objects,
+            ExpiryTarget::Upload => rule.uploads,
         }
     }
 }
@@ -85,8 +90,8 @@ pub(crate) struct Schedule {
 }
 
 impl Schedule {
-    pub(crate) fn of(duty: &Duty) -> Schedule {
-        Schedule { name: rows::encode(duty) }
+    pub(crate) fn of(rule: &ExpiryRule) -> Schedule {
+        Schedule { name: rows::encode(rule) }
     }
 
     /// The key of the row that holds a run's time.
@@ -133,10 +138,10 @@ impl Schedule {
 }
 
 /// The duty and the start of the first run, of any duty, whose row is at `from` or later.
-pub(crate) fn first_from(view: &dyn View, from: &[u8]) -> Result<Option<(Duty, Vec<u8>)>> {
+pub(crate) fn first_from(view: &dyn View, from: &[u8]) -> Result<Option<(ExpiryRule, Vec<u8>)>> {
     let decode = |(key, _): Row| {
-        let (duty, start) = postcard::take_from_bytes(&key[1..]).map_err(|_| invalid())?;
-        Ok((duty, start.into()))
+        let (rule, start) = postcard::take_from_bytes(&key[1..]).map_err(|_| invalid())?;
+        Ok((rule, start.into()))
     };
     let first = view.scan(from.max(&[BY_KEY]), &[BY_KEY + 1]).next();
     first.map(|row| decode(row?)).transpose()
@@ -145,7 +150,7 @@ pub(crate) fn first_from(view: &dyn View, from: &[u8]) -> Result<Option<(Duty, V
 /// Whether a row is one of the schedule's.
 pub(crate) fn is_well_formed(key: &[u8], row: &[u8]) -> bool {
     let Some((&table, name)) = key.split_first() else { return false };
-    let Ok((_, rest)) = postcard::take_from_bytes::<Duty>(name) else { return false };
+    let Ok((_, rest)) = postcard::take_from_bytes::<ExpiryRule>(name) else { return false };
     match table {
         BY_KEY => matches!(postcard::take_from_bytes::<u64>(row), Ok((_, []))),
         _ => table == BY_TIME && rest.len() >= size_of::<u64>() && row.is_empty(),

@@ -1,4 +1,4 @@
-//! One set's part of the replicated state, and the excerpt of the head that its servers act on.
+//! One set's part of the replicated state, and the set view of the cluster metadata that its servers act on.
 //!
 //! Every pack of a set is written under one of that set's sessions, wherever its gateway sits. So
 //! a holder can decide what to keep from its own set's part alone, and only the voters need the rest.
@@ -18,7 +18,7 @@ use crate::model::retained::Retained;
 use crate::model::lineage::{Epoch, Lineage};
 use crate::model::record::Cover;
 use crate::model::session::Session;
-use crate::model::watermarks::{Covers, Marks};
+use crate::model::watermarks::{Floors, Watermarks};
 
 /// One set of servers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,7 +28,7 @@ pub struct Set {
     /// The serial of its newest pack.
     pub last_serial: Serial,
     /// How far its packs may be pruned.
-    pub covers: Arc<Covers>,
+    pub floors: Arc<Floors>,
     /// The gateways that may add packs to it: its own, and *guests* from other sets.
     pub sessions: BTreeMap<SessionId, Arc<Session>>,
     /// How much it holds.
@@ -63,7 +63,7 @@ pub struct Member {
     /// Only the shares that it has acknowledged since then count towards a cover.
     pub since: u64,
     /// What it last vouched for.
-    pub marks: Marks,
+    pub watermarks: Watermarks,
 }
 
 impl Set {
@@ -73,7 +73,7 @@ impl Set {
         Set {
             members: Arc::new(vec![founder; shape.servers()]),
             last_serial: 0,
-            covers: Arc::default(),
+            floors: Arc::default(),
             sessions: BTreeMap::new(),
             size: Size::default(),
         }
@@ -82,14 +82,14 @@ impl Set {
     /// Whether it has the form that the state machine gives it by the Raft index `applied`. One that
     /// a peer sent must pass this before it is used.
     pub fn is_sound(&self, shape: Shape, applied: u64) -> bool {
-        let is_seated = |member: &Member| {
+        let is_current = |member: &Member| {
             member.since <= applied && (1..u32::MAX / 2).contains(&member.incarnation.0)
         };
         let counters = [applied, self.last_serial, self.size.packs, self.size.live_bytes];
         self.members.len() == shape.servers()
-            && self.members.iter().all(is_seated)
+            && self.members.iter().all(is_current)
             && counters.iter().all(|&counter| counter < COUNTER_LIMIT)
-            && self.covers.is_sound()
+            && self.floors.is_sound()
             && self.sessions.values().all(|session| session.is_sound())
     }
 
@@ -109,7 +109,7 @@ impl Set {
     /// For each place, the level for which a cover can still count on that server.
     fn still_acknowledged(&self, cover: &Cover) -> impl Iterator<Item = Option<Level>> {
         self.members.iter().zip(0..).map(|(member, place): (&Member, u8)| {
-            let stands = member.since <= cover.roster || Flaw::CountLostDisk.is_planted();
+            let stands = member.since <= cover.as_of || Flaw::CountLostDisk.is_planted();
             (stands && !cover.absent.contains(&place)).then_some(cover.level)
         })
     }
@@ -124,14 +124,14 @@ pub enum Holding {
     Known(Option<Level>),
 }
 
-/// What the servers of one set need of the head. It does not grow with the other sets' traffic.
+/// What the servers of one set need of the cluster metadata. It does not grow with the other sets' traffic.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Excerpt {
+pub struct SetView {
     /// The size of each set.
     pub shape: Shape,
     /// The last Raft entry applied.
     pub applied: u64,
-    /// See [`Head::changed_at`](crate::model::meta::Head::changed_at).
+    /// See [`ClusterMeta::changed_at`](crate::model::meta::ClusterMeta::changed_at).
     pub changed_at: u64,
     /// The epoch of the last entry applied.
     pub epoch: Epoch,
@@ -146,7 +146,7 @@ pub struct Excerpt {
     pub catalog: Arc<Catalog>,
 }
 
-impl Excerpt {
+impl SetView {
     /// The end of the history that this was taken from.
     pub fn lineage(&self) -> Lineage {
         Lineage::ending(self.applied, self.epoch)
@@ -167,11 +167,7 @@ impl Excerpt {
         let held: Vec<_> = self.set.still_acknowledged(old).zip(answers).map(latest).collect();
         let level = self.shape.cover(&held)?;
         let absent = held.iter().zip(0..).filter(|&(&held, _)| held < Some(level));
-        Some(Cover {
-            level,
-            absent: absent.map(|(_, place)| place).collect(),
-            roster: self.applied,
-        })
+        Some(Cover { level, absent: absent.map(|(_, place)| place).collect(), as_of: self.applied })
     }
 
     /// Whether a session of this set can add no more packs. One that is not open is closed, or

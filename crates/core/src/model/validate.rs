@@ -4,10 +4,10 @@ use serde::de::DeserializeOwned;
 use shardwright_api::{Etag, Op, Pending, Position, TokenRecord, UploadId};
 
 use crate::model::ids::SetId;
-use crate::model::rows::{self, Pack, Sweep, Unlisted, Usage, Value};
+use crate::model::rows::{self, Pack, PartGc, Unlisted, Usage, Value};
 use crate::model::schedule;
 
-/// Whether a row, other than the head, has the key and the value of one of the tables.
+/// Whether a row, other than the cluster metadata, has the key and the value of one of the tables.
 pub(crate) fn is_well_formed(key: &[u8], row: &[u8]) -> bool {
     fn exactly<T: DeserializeOwned>(row: &[u8]) -> Option<T> {
         let (value, rest) = postcard::take_from_bytes(row).ok()?;
@@ -33,7 +33,7 @@ pub(crate) fn is_well_formed(key: &[u8], row: &[u8]) -> bool {
             let adds_up = |pack: Pack| [pack.live_bytes, pack.value_bytes, pack.len].is_sorted();
             is_named && exactly::<(Pack, Unlisted)>(row).is_some_and(|(pack, _)| adds_up(pack))
         }
-        b's' => is_number && exactly::<Sweep>(row).is_some(),
+        b's' => is_number && exactly::<PartGc>(row).is_some(),
         b't' => is_number && exactly::<TokenRecord>(row).is_some(),
         b'x' => name.len() == 2 * size_of::<u64>() && row.is_empty(),
         b'u' => name.len() >= 2 + size_of::<UploadId>() && exactly::<Pending>(row).is_some(),

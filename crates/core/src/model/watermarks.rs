@@ -17,7 +17,7 @@ use crate::model::ids::Serial;
 /// Holding the floor vouches for every level: floors only fall, so the claim stays true however
 /// much the server prunes later.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Marks {
+pub struct Watermarks {
     /// The last pack that the claim is about.
     pub through: Serial,
     /// Where less is claimed.
@@ -33,7 +33,7 @@ pub struct Gap {
     pub level: Option<Level>,
 }
 
-impl Marks {
+impl Watermarks {
     /// The level vouched for at one pack.
     pub fn at(&self, shape: Shape, serial: Serial) -> Option<Level> {
         match self.gaps.iter().find(|gap| gap.serials.contains(&serial)) {
@@ -52,12 +52,12 @@ impl Marks {
 
 /// The lowest cover there has ever been, for each run of a set's packs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Covers {
+pub struct Floors {
     /// The last serial of each run, and its cover.
     pub(crate) steps: Vec<(Serial, Option<Level>)>,
 }
 
-impl Covers {
+impl Floors {
     /// The level that every server keeps of a pack whose record said `recorded`.
     pub fn floor(&self, serial: Serial, recorded: Level) -> Level {
         self.at(serial).map_or(recorded, |cover| cover.min(recorded))

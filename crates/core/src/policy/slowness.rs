@@ -2,8 +2,8 @@
 //!
 //! One slow server in 25 takes 4% of the requests, and so owns the slowest 1%. But most of its work
 //! is not for its own clients, and others can do that instead. A server that finds itself far
-//! behind the rest therefore says that it is *strained*, and is spared for a while. This is all
-//! economy: a strained server is treated no worse than one that is away.
+//! behind the rest therefore says that it is *slow*, and is spared for a while. This is all
+//! economy: a slow server is treated no worse than one that is away.
 
 use std::time::Duration;
 
@@ -17,25 +17,25 @@ const FACTOR: u32 = 3;
 const PERSISTENCE: Duration = Duration::from_millis(700);
 /// Being spared cures the lag, so it proves nothing. The server tries again after this long, and
 /// after twice as long each time that it soon falls behind again.
-const FIRST_REST: Duration = Duration::from_secs(4);
-const LONGEST_REST: Duration = Duration::from_secs(32);
+const FIRST_PERIOD: Duration = Duration::from_secs(4);
+const LONGEST_PERIOD: Duration = Duration::from_secs(32);
 
 /// How many servers may be spared at once. Each makes the others' shares larger.
-pub fn most_strained(shape: Shape) -> usize {
+pub fn max_slow_servers(shape: Shape) -> usize {
     usize::from(shape.faults()) / 4
 }
 
 /// One server's judgement of itself.
 #[derive(Debug, Default)]
-pub struct Strain {
+pub struct SlowDetector {
     /// Since when it has been far behind without a break.
     behind_since: Option<Duration>,
     until: Duration,
-    rest: Duration,
+    period: Duration,
 }
 
-impl Strain {
-    /// Whether to be strained now, given this server's lag, and each live peer's lag and strain.
+impl SlowDetector {
+    /// Whether to be slow now, given this server's lag, and each live peer's lag and slowness.
     pub fn judge(
         &mut self,
         shape: Shape,
@@ -47,16 +47,17 @@ impl Strain {
         lags.sort_unstable();
         let is_behind =
             lags.get(lags.len() / 2).is_some_and(|&median| lag > LEAST_LAG.max(median * FACTOR));
-        let go_first = peers.iter().filter(|&&(other, strained)| strained || other > lag).count();
+        let go_first = peers.iter().filter(|&&(other, slow)| slow || other > lag).count();
         let absent = shape.servers() - 1 - peers.len();
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
-        let is_relapse = now < self.until + self.rest;
+        let is_relapse = now < self.until + self.period;
         let lasts = self.behind_since.is_some_and(|since| is_relapse || now >= since + PERSISTENCE);
-        if lasts && go_first + absent / 2 < most_strained(shape) {
+        if lasts && go_first + absent / 2 < max_slow_servers(shape) {
             if now >= self.until {
-                self.rest = if is_relapse { LONGEST_REST.min(self.rest * 2) } else { FIRST_REST };
+                self.period =
+                    if is_relapse { LONGEST_PERIOD.min(self.period * 2) } else { FIRST_PERIOD };
             }
-            self.until = now + self.rest;
+            self.until = now + self.period;
         }
         now < self.until
     }
@@ -67,15 +68,15 @@ mod tests {
     use super::*;
 
     fn judge(
-        strain: &mut Strain,
+        detector: &mut SlowDetector,
         second: u64,
         lag_ms: u64,
         usual_ms: u64,
-        strained: usize,
+        slow: usize,
     ) -> bool {
         let peers: Vec<_> =
-            (0..24).map(|at| (Duration::from_millis(usual_ms), at < strained)).collect();
-        strain.judge(
+            (0..24).map(|at| (Duration::from_millis(usual_ms), at < slow)).collect();
+        detector.judge(
             Shape::new(25).unwrap(),
             Duration::from_secs(second),
             Duration::from_millis(lag_ms),
@@ -85,10 +86,10 @@ mod tests {
 
     #[test]
     fn only_a_few_that_are_far_behind_are_spared() {
-        let is_spared = |lag_ms, usual_ms, strained| {
-            let mut strain = Strain::default();
-            assert!(!judge(&mut strain, 1, lag_ms, usual_ms, strained), "it may be a burst");
-            judge(&mut strain, 2, lag_ms, usual_ms, strained)
+        let is_spared = |lag_ms, usual_ms, slow| {
+            let mut detector = SlowDetector::default();
+            assert!(!judge(&mut detector, 1, lag_ms, usual_ms, slow), "it may be a burst");
+            judge(&mut detector, 2, lag_ms, usual_ms, slow)
         };
         assert!(is_spared(100, 10, 2));
         assert!(!is_spared(100, 10, 3), "enough are spared already");
@@ -98,9 +99,9 @@ mod tests {
 
     #[test]
     fn a_relapse_doubles_the_rest() {
-        let mut strain = Strain::default();
+        let mut detector = SlowDetector::default();
         let story = [(9, 100), (10, 100), (13, 1), (14, 1), (15, 100), (22, 1), (23, 1)];
-        let verdicts = story.map(|(second, lag_ms)| judge(&mut strain, second, lag_ms, 1, 0));
+        let verdicts = story.map(|(second, lag_ms)| judge(&mut detector, second, lag_ms, 1, 0));
         assert_eq!(verdicts, [false, true, true, false, true, true, false]);
     }
 }

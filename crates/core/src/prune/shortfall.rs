@@ -13,8 +13,8 @@ use shardwright_erasure::Level;
 
 use crate::dense::DenseMap;
 use crate::model::ids::Serial;
-use crate::model::set::Excerpt;
-use crate::model::watermarks::{self, Gap, Marks};
+use crate::model::set::SetView;
+use crate::model::watermarks::{self, Gap, Watermarks};
 
 /// Marks are worked out from this many equal runs of serials, and shorter ones among the newest.
 const RUNS: u64 = 64;
@@ -24,7 +24,7 @@ const RETRY_EVERY: usize = 8;
 
 /// What the packs of one group have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Kind {
+pub(crate) struct GroupKey {
     pub(crate) held: Option<Level>,
     /// The floor when the pack was last reviewed. It may have fallen since.
     floor: Level,
@@ -35,10 +35,10 @@ pub(crate) struct Kind {
 
 /// A pack's place in the order of repair.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Turn {
+pub(crate) struct RepairRank {
     /// It grows with the number of further failures that the pack would survive.
     margin: usize,
-    pub(crate) kind: Kind,
+    pub(crate) group_key: GroupKey,
     pub(crate) serial: Serial,
 }
 
@@ -65,14 +65,14 @@ struct Group {
 #[derive(Default)]
 pub(crate) struct Shortfall {
     /// None is empty.
-    groups: BTreeMap<Kind, Group>,
+    groups: BTreeMap<GroupKey, Group>,
     /// The last retry that failed. The next ones go on from there.
-    cursor: Option<Turn>,
+    cursor: Option<RepairRank>,
     /// Which servers seemed alive then.
     serving: Vec<bool>,
 }
 
-impl Kind {
+impl GroupKey {
     /// The level to repair to, if that is more than is held.
     fn wanted(self, absent: Level) -> Option<Level> {
         Some(self.floor.min(absent)).filter(|&level| self.held < Some(level))
@@ -84,32 +84,35 @@ impl Shortfall {
     pub(crate) fn update(&mut self, serial: Serial, len: u32, held: Option<Level>, floor: Level) {
         let earlier = self.remove(serial, len);
         if held < Some(floor) {
-            let fresh = Kind { held, floor, has_failed: false, loss: None };
-            let unchanged = earlier.filter(|kind| kind.held == held);
-            self.insert(serial, len, unchanged.map_or(fresh, |kind| Kind { floor, ..kind }));
+            let fresh = GroupKey { held, floor, has_failed: false, loss: None };
+            let unchanged = earlier.filter(|group_key| group_key.held == held);
+            self.insert(
+                serial,
+                len,
+                unchanged.map_or(fresh, |group_key| GroupKey { floor, ..group_key }),
+            );
         }
     }
 
-    pub(crate) fn remove(&mut self, serial: Serial, len: u32) -> Option<Kind> {
-        let (kind, group) = self
-            .groups
-            .iter_mut()
-            .find_map(|(&kind, group)| group.serials.remove(serial).map(|()| (kind, group)))?;
+    pub(crate) fn remove(&mut self, serial: Serial, len: u32) -> Option<GroupKey> {
+        let (group_key, group) = self.groups.iter_mut().find_map(|(&group_key, group)| {
+            group.serials.remove(serial).map(|()| (group_key, group))
+        })?;
         group.packs -= 1;
         group.pack_bytes -= u64::from(len);
         if group.packs == 0 {
-            self.groups.remove(&kind);
+            self.groups.remove(&group_key);
         }
-        Some(kind)
+        Some(group_key)
     }
 
     /// Notes that a pack could not be rebuilt when its turn came.
-    pub(crate) fn postpone(&mut self, turn: Turn, len: u32, loss: Option<Loss>) {
-        if let Some(kind) = self.remove(turn.serial, len) {
-            self.insert(turn.serial, len, Kind { has_failed: true, loss, ..kind });
+    pub(crate) fn postpone(&mut self, rank: RepairRank, len: u32, loss: Option<Loss>) {
+        if let Some(group_key) = self.remove(rank.serial, len) {
+            self.insert(rank.serial, len, GroupKey { has_failed: true, loss, ..group_key });
         }
-        if turn.kind.has_failed {
-            self.cursor = Some(turn);
+        if rank.group_key.has_failed {
+            self.cursor = Some(rank);
         }
     }
 
@@ -118,7 +121,7 @@ impl Shortfall {
     }
 
     pub(crate) fn count(&self, loss: Loss) -> u64 {
-        let groups = self.groups.iter().filter(|(kind, _)| kind.loss == Some(loss));
+        let groups = self.groups.iter().filter(|(group_key, _)| group_key.loss == Some(loss));
         groups.map(|(_, group)| group.packs).sum()
     }
 
@@ -128,73 +131,101 @@ impl Shortfall {
 
     /// The packs up to a serial, with what is held of each, in no particular order.
     pub(crate) fn through(&self, last: Serial) -> impl Iterator<Item = (Serial, Option<Level>)> {
-        self.groups.iter().flat_map(move |(kind, group)| {
-            group.serials.range(..=last).map(|(serial, ())| (serial, kind.held))
+        self.groups.iter().flat_map(move |(group_key, group)| {
+            group.serials.range(..=last).map(|(serial, ())| (serial, group_key.held))
         })
     }
 
     pub(crate) fn backlog(&self, absent: Level) -> impl Iterator<Item = Backlog> {
-        self.groups.iter().filter_map(move |(kind, &Group { packs, pack_bytes, .. })| {
-            Some(Backlog { held: kind.held, level: kind.wanted(absent)?, packs, pack_bytes })
+        self.groups.iter().filter_map(move |(group_key, &Group { packs, pack_bytes, .. })| {
+            Some(Backlog {
+                held: group_key.held,
+                level: group_key.wanted(absent)?,
+                packs,
+                pack_bytes,
+            })
         })
     }
 
     /// What the server can vouch for, of the packs up to `through`.
-    pub(crate) fn marks(&self, through: Serial) -> Marks {
-        let Some(whole) = self.gap_within(1..=through) else { return Marks::around(through, &[]) };
+    pub(crate) fn watermarks(&self, through: Serial) -> Watermarks {
+        let Some(whole) = self.gap_within(1..=through) else {
+            return Watermarks::around(through, &[]);
+        };
         let (first, last) = whole.serials.into_inner();
         let equal = (first - 1..last).step_by((last - first + 1).div_ceil(RUNS) as usize);
         // New packs wait for stragglers all the time. These edges part them from an old backlog.
         let doubling = (0..Serial::BITS).map_while(|power| last.checked_sub(1 << power));
         let runs = watermarks::runs(equal.chain(doubling).chain([last]));
         let gaps: Vec<Gap> = runs.filter_map(|run| self.gap_within(run)).collect();
-        Marks::around(through, &gaps)
+        Watermarks::around(through, &gaps)
     }
 
     /// Up to `limit` of the packs up to `through`, in the order in which to repair them.
     pub(crate) fn most_urgent(
         &mut self,
-        excerpt: &Excerpt,
+        set_view: &SetView,
         absent: Level,
         serving: &[bool],
         through: Serial,
         limit: usize,
-    ) -> Vec<Turn> {
+    ) -> Vec<RepairRank> {
         if self.serving != serving {
             // What could not be rebuilt may have a chance now, so begin with the least protected.
             (self.serving, self.cursor) = (serving.to_vec(), None);
         }
-        let ranked = self.rank(excerpt, absent, through);
+        let ranked = self.rank(set_view, absent, through);
         let mut fresh = self.walk(&ranked, false, None);
-        let before_cursor = |turn: &Turn| Some(*turn) <= self.cursor;
+        let before_cursor = |rank: &RepairRank| Some(*rank) <= self.cursor;
         let wrapped = self.walk(&ranked, true, None).take_while(before_cursor);
         let mut retries = self.walk(&ranked, true, self.cursor).chain(wrapped);
-        let turns = (1..=limit).map_while(|place| match place % RETRY_EVERY {
+        let ranks = (1..=limit).map_while(|place| match place % RETRY_EVERY {
             0 => retries.next().or_else(|| fresh.next()),
             _ => fresh.next().or_else(|| retries.next()),
         });
-        turns.collect()
+        ranks.collect()
     }
 
     /// Cuts the groups into runs of equally safe packs, and sorts them. Each is given by its first
     /// turn and its last serial.
-    fn rank(&self, excerpt: &Excerpt, absent: Level, through: Serial) -> Vec<(Turn, Serial)> {
-        let kinds: Vec<Kind> =
-            self.groups.keys().copied().filter(|kind| kind.wanted(absent).is_some()).collect();
-        if kinds.is_empty() {
+    fn rank(
+        &self,
+        set_view: &SetView,
+        absent: Level,
+        through: Serial,
+    ) -> Vec<(RepairRank, Serial)> {
+        let group_keys: Vec<GroupKey> = self
+            .groups
+            .keys()
+            .copied()
+            .filter(|group_key| group_key.wanted(absent).is_some())
+            .collect();
+        if group_keys.is_empty() {
             return Vec::new();
         }
-        let members = excerpt.set.members.iter().zip(&self.serving);
-        let marks: Vec<&Marks> =
-            members.filter_map(|(member, &is_up)| is_up.then_some(&member.marks)).collect();
-        let edges = marks.iter().flat_map(|marks| marks.edges()).filter(|&edge| edge < through);
+        let members = set_view.set.members.iter().zip(&self.serving);
+        let watermarks: Vec<&Watermarks> =
+            members.filter_map(|(member, &is_up)| is_up.then_some(&member.watermarks)).collect();
+        let edges = watermarks
+            .iter()
+            .flat_map(|watermarks| watermarks.edges())
+            .filter(|&edge| edge < through);
         let mut ranked = Vec::new();
         for run in watermarks::runs(edges.chain([through])) {
             let (serial, last) = run.into_inner();
-            let vouched: Vec<_> = marks.iter().map(|marks| marks.at(excerpt.shape, last)).collect();
-            ranked.extend(kinds.iter().map(|&kind| {
-                let holders = vouched.iter().filter(|&&level| level >= Some(kind.floor)).count();
-                (Turn { margin: holders + usize::from(kind.floor), kind, serial }, last)
+            let vouched: Vec<_> =
+                watermarks.iter().map(|watermarks| watermarks.at(set_view.shape, last)).collect();
+            ranked.extend(group_keys.iter().map(|&group_key| {
+                let holders =
+                    vouched.iter().filter(|&&level| level >= Some(group_key.floor)).count();
+                (
+                    RepairRank {
+                        margin: holders + usize::from(group_key.floor),
+                        group_key,
+                        serial,
+                    },
+                    last,
+                )
             }));
         }
         ranked.sort_unstable();
@@ -204,35 +235,36 @@ impl Shortfall {
     /// The turns after a given one, among the packs that have failed or among the others.
     fn walk(
         &self,
-        ranked: &[(Turn, Serial)],
+        ranked: &[(RepairRank, Serial)],
         has_failed: bool,
-        after: Option<Turn>,
-    ) -> impl Iterator<Item = Turn> {
-        let is_ahead = move |&&(first, last): &&(Turn, Serial)| {
-            first.kind.has_failed == has_failed && Some(Turn { serial: last, ..first }) > after
+        after: Option<RepairRank>,
+    ) -> impl Iterator<Item = RepairRank> {
+        let is_ahead = move |&&(first, last): &&(RepairRank, Serial)| {
+            first.group_key.has_failed == has_failed
+                && Some(RepairRank { serial: last, ..first }) > after
         };
         ranked.iter().filter(is_ahead).flat_map(move |&(first, last)| {
             let from =
                 after.filter(|&after| after >= first).map_or(first.serial, |at| at.serial + 1);
-            let serials = self.groups[&first.kind].serials.range(from..=last);
-            serials.map(move |(serial, ())| Turn { serial, ..first })
+            let serials = self.groups[&first.group_key].serials.range(from..=last);
+            serials.map(move |(serial, ())| RepairRank { serial, ..first })
         })
     }
 
     /// The least gap that includes every short pack of a run.
     fn gap_within(&self, run: RangeInclusive<Serial>) -> Option<Gap> {
-        let ends = self.groups.iter().filter_map(|(kind, group)| {
+        let ends = self.groups.iter().filter_map(|(group_key, group)| {
             let (first, ()) = group.serials.range(run.clone()).next()?;
             let (last, ()) = group.serials.last_up_to(*run.end())?;
-            Some((first, last, kind.held))
+            Some((first, last, group_key.held))
         });
         let (first, last, level) =
             ends.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1), a.2.min(b.2)))?;
         Some(Gap { serials: first..=last, level })
     }
 
-    fn insert(&mut self, serial: Serial, len: u32, kind: Kind) {
-        let group = self.groups.entry(kind).or_default();
+    fn insert(&mut self, serial: Serial, len: u32, group_key: GroupKey) {
+        let group = self.groups.entry(group_key).or_default();
         assert!(group.serials.insert(serial, ()).is_none(), "a pack is counted once");
         group.packs += 1;
         group.pack_bytes += u64::from(len);

@@ -7,7 +7,7 @@ use shardwright_erasure::{Level, Shape};
 use super::floors::CROWDED_STEPS;
 use super::watermarks::CUTS;
 use crate::model::ids::Serial;
-use crate::model::watermarks::{Covers, Marks};
+use crate::model::watermarks::{Floors, Watermarks};
 
 const PACKS: Serial = 60;
 
@@ -22,56 +22,57 @@ fn a_summary_is_small_and_never_claims_too_much() {
     let (shape, mut random) = (Shape::new(5).unwrap(), StdRng::seed_from_u64(1));
     for _ in 0..500 {
         let short = any_short(&mut random, PACKS);
-        let marks = Marks::summarize(PACKS, &short);
-        assert!(marks.gaps.len() <= 2 * CUTS);
-        assert!(short.iter().all(|&(serial, held)| marks.at(shape, serial) <= held));
-        assert_eq!(marks.at(shape, PACKS + 1), None);
+        let watermarks = Watermarks::summarize(PACKS, &short);
+        assert!(watermarks.gaps.len() <= 2 * CUTS);
+        assert!(short.iter().all(|&(serial, held)| watermarks.at(shape, serial) <= held));
+        assert_eq!(watermarks.at(shape, PACKS + 1), None);
     }
 }
 
 #[test]
 fn new_packs_are_vouched_for_behind_an_old_backlog() {
     let short: Vec<_> = (1..=1000).chain([5000]).map(|serial| (serial, None)).collect();
-    let marks = Marks::summarize(5000, &short);
-    assert_eq!(marks.at(Shape::new(5).unwrap(), 3000), Some(2));
+    let watermarks = Watermarks::summarize(5000, &short);
+    assert_eq!(watermarks.at(Shape::new(5).unwrap(), 3000), Some(2));
 }
 
 #[test]
-fn covers_stay_small_while_a_server_misses_packs_and_repairs_none() {
-    let (shape, mut covers, mut short) = (Shape::new(5).unwrap(), Covers::default(), Vec::new());
-    let whole = |through| Marks::summarize(through, &[]);
+fn floors_stay_small_while_a_server_misses_packs_and_repairs_none() {
+    let (shape, mut floors, mut short) = (Shape::new(5).unwrap(), Floors::default(), Vec::new());
+    let whole = |through| Watermarks::summarize(through, &[]);
     for through in (1..=2000).map(|round| round * (round + 10)) {
         short.push((through - 5, None));
-        let (lagging, whole) = (Marks::summarize(through, &short), whole(through));
-        covers.lower(shape, &[&lagging, &whole, &whole, &whole, &whole]);
-        assert!(covers.steps.len() <= CROWDED_STEPS + 4 * CUTS);
-        assert_eq!(covers.floor(through - 5, 2), 1);
-        assert!(covers.floor(through, 2) <= 1, "new packs are still pruned as for an absence");
+        let (lagging, whole) = (Watermarks::summarize(through, &short), whole(through));
+        floors.lower(shape, &[&lagging, &whole, &whole, &whole, &whole]);
+        assert!(floors.steps.len() <= CROWDED_STEPS + 4 * CUTS);
+        assert_eq!(floors.floor(through - 5, 2), 1);
+        assert!(floors.floor(through, 2) <= 1, "new packs are still pruned as for an absence");
     }
-    covers.lower(shape, &[&whole(1 << 30); 5]);
-    assert_eq!(covers.steps, [(1 << 30, Some(0))]);
+    floors.lower(shape, &[&whole(1 << 30); 5]);
+    assert_eq!(floors.steps, [(1 << 30, Some(0))]);
 }
 
 #[test]
-fn covers_agree_with_a_twin_that_tracks_every_pack() {
+fn floors_agree_with_a_twin_that_tracks_every_pack() {
     let (shape, mut random) = (Shape::new(5).unwrap(), StdRng::seed_from_u64(2));
     for _ in 0..100 {
-        let mut marks = vec![Marks::default(); 5];
-        let (mut covers, mut floors) = (Covers::default(), vec![2; PACKS as usize + 1]);
+        let mut watermarks = vec![Watermarks::default(); 5];
+        let mut floors = Floors::default();
+        let mut expected = vec![2; PACKS as usize + 1];
         for _ in 0..30 {
             let through = random.random_range(0..=PACKS);
             let short = any_short(&mut random, through);
-            marks[random.random_range(0..5)] = Marks::summarize(through, &short);
-            let earlier = covers.clone();
-            covers.lower(shape, &marks.iter().collect::<Vec<_>>());
-            let changed = covers.changed_since(&earlier);
+            watermarks[random.random_range(0..5)] = Watermarks::summarize(through, &short);
+            let earlier = floors.clone();
+            floors.lower(shape, &watermarks.iter().collect::<Vec<_>>());
+            let changed = floors.changed_since(&earlier);
             for serial in 1..=PACKS {
-                let vouched: Vec<_> = marks.iter().map(|m| m.at(shape, serial)).collect();
-                let was = floors[serial as usize];
+                let vouched: Vec<_> = watermarks.iter().map(|m| m.at(shape, serial)).collect();
+                let was = expected[serial as usize];
                 let floor = shape.cover(&vouched).map_or(was, |cover| cover.min(was));
-                assert_eq!(covers.floor(serial, 2), floor);
+                assert_eq!(floors.floor(serial, 2), floor);
                 assert!(floor == was || changed.iter().any(|run| run.contains(&serial)));
-                floors[serial as usize] = floor;
+                expected[serial as usize] = floor;
             }
         }
     }

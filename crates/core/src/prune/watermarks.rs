@@ -3,22 +3,22 @@
 use shardwright_erasure::Level;
 
 use crate::model::ids::Serial;
-use crate::model::watermarks::{Gap, Marks};
+use crate::model::watermarks::{Gap, Watermarks};
 
 /// Marks are cut at this many of the widest spaces between short packs, and as often by count.
 pub(super) const CUTS: usize = 8;
 
-impl Marks {
+impl Watermarks {
     /// Sums up the packs of which a server holds less than the floor, given one by one and in order.
-    pub fn summarize(through: Serial, short: &[(Serial, Option<Level>)]) -> Marks {
+    pub fn summarize(through: Serial, short: &[(Serial, Option<Level>)]) -> Watermarks {
         let gap = |&(serial, level): &(Serial, _)| Gap { serials: serial..=serial, level };
-        Marks::around(through, &short.iter().map(gap).collect::<Vec<_>>())
+        Watermarks::around(through, &short.iter().map(gap).collect::<Vec<_>>())
     }
 
     /// Joins gaps, given in order, into a few that claim no more than is true. Cutting at wide
     /// spaces lets new packs be pruned while an old backlog waits; cutting by count lets the backlog
     /// be pruned as it is worked through.
-    pub(crate) fn around(through: Serial, short: &[Gap]) -> Marks {
+    pub(crate) fn around(through: Serial, short: &[Gap]) -> Watermarks {
         let is_before = |a: &Gap, b: &Gap| a.serials.end() < b.serials.start();
         assert!(short.is_sorted_by(is_before), "gaps are given in order");
         let space_before = |at: usize| short[at].serials.start() - short[at - 1].serials.end();
@@ -32,8 +32,8 @@ impl Marks {
             serials: *run[0].serials.start()..=*run[run.len() - 1].serials.end(),
             level: run.iter().map(|gap| gap.level).min().flatten(),
         });
-        let marks = Marks { through, gaps: gaps.collect() };
-        assert!(marks.gaps.len() <= 2 * CUTS, "marks stay small however many packs are short");
-        marks
+        let watermarks = Watermarks { through, gaps: gaps.collect() };
+        assert!(watermarks.gaps.len() <= 2 * CUTS, "marks stay small however many packs are short");
+        watermarks
     }
 }

@@ -19,7 +19,7 @@ use shardwright_api::Position;
 
 use crate::model::ids::{Generation, Incarnation, Owner, ServerId, SetId};
 use crate::model::membership::{Membership, raft_id};
-use crate::model::meta::Head;
+use crate::model::meta::ClusterMeta;
 use crate::model::set::Size;
 
 /// Each recovery skips more than this many values of each counter. At 50,000 writes a second, the
@@ -94,18 +94,18 @@ pub struct History {
 }
 
 impl History {
-    /// Describes the history that has led to a head.
-    pub fn of(head: &Head, written_ms: Option<u64>) -> History {
-        let incarnations = head.sets[&SetId::FIRST].members.iter().map(|member| member.incarnation);
+    /// Describes the history that has led to the cluster metadata.
+    pub fn of(meta: &ClusterMeta, written_ms: Option<u64>) -> History {
+        let incarnations = meta.sets[&SetId::FIRST].members.iter().map(|member| member.incarnation);
         History {
-            generation: head.generation(),
-            term: head.term,
-            index: head.applied,
-            position: head.position,
+            generation: meta.generation(),
+            term: meta.term,
+            index: meta.applied,
+            position: meta.position,
             written_ms,
-            membership: (*head.membership).clone(),
+            membership: (*meta.membership).clone(),
             last_incarnation: incarnations.max().unwrap_or_default(),
-            sizes: head.sizes().into_iter().collect(),
+            sizes: meta.sizes().into_iter().collect(),
         }
     }
 
@@ -198,14 +198,15 @@ mod tests {
 
     /// A sound disk of a set of five, whose log ends with this term and index.
     fn disk(server: u16, term: u64, index: u64) -> DiskReport {
-        let head = Head { term, applied: index, ..Head::genesis(Shape::new(5).unwrap()) };
+        let meta =
+            ClusterMeta { term, applied: index, ..ClusterMeta::genesis(Shape::new(5).unwrap()) };
         DiskReport {
             cluster: 1,
             server: ServerId(server),
             generation: Generation(0),
             vote: Ok(Incarnation::FIRST),
             has_diverged: false,
-            history: Some(History::of(&head, None)),
+            history: Some(History::of(&meta, None)),
             has_shares: true,
         }
     }

@@ -7,7 +7,7 @@ use shardwright_erasure::{Level, Shape};
 
 use crate::model::ids::Serial;
 use crate::model::set::Holding;
-use crate::model::watermarks::{self, Marks};
+use crate::model::watermarks::{self, Watermarks};
 
 /// Whether the servers that answered can rebuild a pack by themselves.
 pub fn can_rebuild(shape: Shape, holdings: &[Holding]) -> bool {
@@ -33,12 +33,17 @@ fn can_rebuild_assuming(shape: Shape, holdings: &[Holding], unknown: Option<Leve
     shape.rebuild_level(&holdings.iter().map(level).collect::<Vec<_>>()).is_some()
 }
 
-/// The runs of serials up to `last` for which fewer than K of these marks vouch. Every other pack
-/// can be rebuilt from the marks' servers, so a healthy set is checked without visiting any pack.
-pub fn doubtful_runs(shape: Shape, marks: &[Marks], last: Serial) -> Vec<RangeInclusive<Serial>> {
-    let edges = marks.iter().flat_map(Marks::edges).filter(|&edge| edge < last);
+/// The runs of serials up to `last` for which fewer than K of these watermarks vouch. Every other pack
+/// can be rebuilt from the watermarks' servers, so a healthy set is checked without visiting any pack.
+pub fn doubtful_runs(
+    shape: Shape,
+    watermarks: &[Watermarks],
+    last: Serial,
+) -> Vec<RangeInclusive<Serial>> {
+    let edges = watermarks.iter().flat_map(Watermarks::edges).filter(|&edge| edge < last);
     let is_doubtful = |run: &RangeInclusive<Serial>| {
-        let holders = marks.iter().filter(|marks| marks.at(shape, *run.end()).is_some());
+        let holders =
+            watermarks.iter().filter(|watermarks| watermarks.at(shape, *run.end()).is_some());
         holders.count() < shape.threshold()
     };
     watermarks::runs(edges.chain([last])).filter(is_doubtful).collect()
@@ -65,10 +70,13 @@ mod tests {
     fn only_runs_with_too_few_holders_are_doubtful() {
         let shape = Shape::new(3).unwrap();
         let lacking = |serials: &[Serial]| {
-            Marks::summarize(9, &serials.iter().map(|&serial| (serial, None)).collect::<Vec<_>>())
+            Watermarks::summarize(
+                9,
+                &serials.iter().map(|&serial| (serial, None)).collect::<Vec<_>>(),
+            )
         };
-        let marks = [lacking(&[2, 5]), lacking(&[5, 7]), lacking(&[])];
-        assert_eq!(doubtful_runs(shape, &marks, 9), [5..=5]);
-        assert_eq!(doubtful_runs(shape, &marks[1..], 10), [5..=5, 7..=7, 10..=10]);
+        let watermarks = [lacking(&[2, 5]), lacking(&[5, 7]), lacking(&[])];
+        assert_eq!(doubtful_runs(shape, &watermarks, 9), [5..=5]);
+        assert_eq!(doubtful_runs(shape, &watermarks[1..], 10), [5..=5, 7..=7, 10..=10]);
     }
 }

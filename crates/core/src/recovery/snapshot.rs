@@ -2,7 +2,7 @@
 //!
 //! A snapshot is the tables of one of a peer's checkpoints. Once installed it replaces the whole
 //! index, and a row that cannot be read stops the server at every later start. So the list of
-//! tables, each row and the head are checked first. The checks are of form: a peer is trusted not
+//! tables, each row and the cluster metadata are checked first. The checks are of form: a peer is trusted not
 //! to invent a state, as it is trusted not to invent entries of the log.
 
 use std::collections::BTreeSet;
@@ -13,9 +13,9 @@ use shardwright_api::Phase;
 use shardwright_erasure::Shape;
 
 use crate::model::ids::{COUNTER_LIMIT, SetId};
-use crate::model::index::Listed;
+use crate::model::index::TableInfo;
 use crate::model::membership::{Membership, RaftId};
-use crate::model::meta::Head;
+use crate::model::meta::ClusterMeta;
 use crate::model::seal::checksum;
 use crate::model::{rows, validate};
 
@@ -35,9 +35,9 @@ pub enum Refusal {
     /// No index could consist of these tables.
     #[error("its list of tables is malformed")]
     BadList,
-    /// The head is missing or cannot be decoded, or no log of this cluster could have led to it.
-    #[error("its head is malformed")]
-    BadHead,
+    /// The cluster metadata is missing or cannot be decoded, or no log of this cluster could have led to it.
+    #[error("its cluster metadata is malformed")]
+    BadMeta,
 }
 
 /// What every page of a list of tables says of the whole list.
@@ -52,7 +52,7 @@ pub struct Summary {
 
 impl Summary {
     /// Sums up the tables of the checkpoint after entry `applied`.
-    pub fn of(applied: u64, tables: &[Listed]) -> Summary {
+    pub fn of(applied: u64, tables: &[TableInfo]) -> Summary {
         let sum = checksum(&rows::encode(&(applied, tables)));
         Summary { applied, tables: tables.len() as u32, sum }
     }
@@ -63,12 +63,16 @@ impl Summary {
 pub struct Listing {
     summary: Option<Summary>,
     /// The tables so far. They can be believed only once the list is whole.
-    pub tables: Vec<Listed>,
+    pub tables: Vec<TableInfo>,
 }
 
 impl Listing {
     /// Takes the next page. Returns the Raft entry of the checkpoint if the list is now whole.
-    pub fn extend(&mut self, summary: Summary, page: Vec<Listed>) -> Result<Option<u64>, Refusal> {
+    pub fn extend(
+        &mut self,
+        summary: Summary,
+        page: Vec<TableInfo>,
+    ) -> Result<Option<u64>, Refusal> {
         if *self.summary.get_or_insert(summary) != summary
             || summary.tables > MAX_TABLES
             || page.is_empty()
@@ -83,7 +87,7 @@ impl Listing {
             return Err(Refusal::GarbledList);
         }
         let mut ids = BTreeSet::new();
-        let is_sound = |table: &Listed| {
+        let is_sound = |table: &TableInfo| {
             ids.insert(table.id)
                 && table.run < MAX_RUNS
                 && (table.contents_bytes.into()..MAX_TABLE_BYTES).contains(&table.bytes)
@@ -102,14 +106,14 @@ pub fn chunk_sum(table_id: u64, offset: u64, bytes: &[u8]) -> u32 {
 
 /// Whether a table may hold this row, or this tombstone. Of the heads, only the newest is ever read.
 pub fn is_sound_row(key: &[u8], row: Option<&[u8]>) -> bool {
-    key == rows::HEAD
+    key == rows::META
         || key.len() <= MAX_KEY_BYTES && row.is_none_or(|row| validate::is_well_formed(key, row))
 }
 
-/// Decodes the head of a snapshot that claims to be of the state after entry `applied`.
-pub fn check_head(shape: Shape, applied: u64, row: Option<&[u8]>) -> Result<Head, Refusal> {
-    let head = row.and_then(|row| Head::decode(row).ok());
-    head.filter(|head| head.applied == applied && is_possible(head, shape)).ok_or(Refusal::BadHead)
+/// Decodes the cluster metadata of a snapshot that claims to be of the state after entry `applied`.
+pub fn check_meta(shape: Shape, applied: u64, row: Option<&[u8]>) -> Result<ClusterMeta, Refusal> {
+    let meta = row.and_then(|row| ClusterMeta::decode(row).ok());
+    meta.filter(|meta| meta.applied == applied && is_possible(meta, shape)).ok_or(Refusal::BadMeta)
 }
 
 /// A leader's word that its log no longer reaches a voter.
@@ -129,10 +133,10 @@ impl Offer {
     /// The voter will acknowledge the state's last entry to this leader. That entry is committed, and
     /// may be beyond the leader's commit index, which does no harm. But if it is of a later term, the
     /// leader has been deposed and may have another entry there, which it would count as stored.
-    pub fn is_met_by(&self, head: &Head) -> bool {
-        let Membership { voters, outgoing, learners } = &*head.membership;
-        head.term <= self.term
-            && head.applied >= self.index
+    pub fn is_met_by(&self, meta: &ClusterMeta) -> bool {
+        let Membership { voters, outgoing, learners } = &*meta.membership;
+        meta.term <= self.term
+            && meta.applied >= self.index
             && [voters, outgoing, learners].iter().any(|ids| ids.contains(&self.to))
     }
 }
@@ -160,24 +164,24 @@ pub fn patience(held_bytes: u64, bytes_per_s: u64) -> Duration {
     Duration::from_secs(if held_bytes == 0 { 0 } else { seconds })
 }
 
-/// Whether a head has all that Raft and the server take for granted.
-fn is_possible(head: &Head, shape: Shape) -> bool {
+/// Whether the cluster metadata has all that Raft and the server take for granted.
+fn is_possible(meta: &ClusterMeta, shape: Shape) -> bool {
     let counters = 1..COUNTER_LIMIT;
-    let phases = &head.catalog.phases;
+    let phases = &meta.catalog.phases;
     let present = phases.iter().filter(|&(_, &phase)| phase != Phase::Removed);
-    counters.contains(&head.applied)
-        && counters.contains(&head.term)
-        && head.lineage.last_index() == head.applied
-        && head.shape == shape
-        && head.sets.contains_key(&SetId::FIRST)
-        && head.sets.keys().eq(present.map(|(set, _)| set))
-        && head.catalog.sets(Phase::Active).next().is_some()
-        && head.catalog.sets(Phase::Voting).next().is_none()
+    counters.contains(&meta.applied)
+        && counters.contains(&meta.term)
+        && meta.lineage.last_index() == meta.applied
+        && meta.shape == shape
+        && meta.sets.contains_key(&SetId::FIRST)
+        && meta.sets.keys().eq(present.map(|(set, _)| set))
+        && meta.catalog.sets(Phase::Active).next().is_some()
+        && meta.catalog.sets(Phase::Voting).next().is_none()
         && phases.keys().all(|set| set.exists_in(shape))
-        && head.sets.values().all(|set| set.is_sound(shape, head.applied))
-        && head.position.max(head.last_upload).max(head.tokens.last_serial) < COUNTER_LIMIT
-        && head.retained.is_sound(head.position)
-        && is_configuration(&head.membership)
+        && meta.sets.values().all(|set| set.is_sound(shape, meta.applied))
+        && meta.position.max(meta.last_upload).max(meta.tokens.last_serial) < COUNTER_LIMIT
+        && meta.retained.is_sound(meta.position)
+        && is_configuration(&meta.membership)
 }
 
 /// The Raft library panics on a configuration that its own changes could not have produced.
@@ -195,14 +199,14 @@ mod tests {
     use super::*;
     use crate::model::rows::ByPosition;
 
-    fn table(id: u64) -> Listed {
-        Listed { run: 0, id, bytes: 100, contents_bytes: 10, sum: 0 }
+    fn table(id: u64) -> TableInfo {
+        TableInfo { run: 0, id, bytes: 100, contents_bytes: 10, sum: 0 }
     }
 
     #[test]
     fn a_list_is_believed_only_when_its_pages_add_up() {
         let whole = [table(1), table(2), table(3)];
-        let after_one_page = |summary, page: &[Listed]| {
+        let after_one_page = |summary, page: &[TableInfo]| {
             let mut listing = Listing::default();
             assert_eq!(listing.extend(Summary::of(7, &whole), vec![table(1)]), Ok(None));
             listing.extend(summary, page.to_vec())
@@ -211,7 +215,7 @@ mod tests {
         assert_eq!(after_one_page(summary, &whole[1..]), Ok(Some(7)));
         assert_eq!(after_one_page(Summary::of(8, &whole), &whole[1..]), garbled);
         assert_eq!(after_one_page(summary, &[table(3), table(2)]), garbled);
-        assert_eq!(after_one_page(summary, &[table(2), Listed { run: 1, ..table(3) }]), garbled);
+        assert_eq!(after_one_page(summary, &[table(2), TableInfo { run: 1, ..table(3) }]), garbled);
         assert_eq!(after_one_page(summary, &whole), garbled);
         assert_eq!(after_one_page(summary, &[]), garbled);
     }
@@ -220,10 +224,10 @@ mod tests {
     fn a_list_that_no_index_could_have_is_refused() {
         let lists = [
             [table(1), table(1)],
-            [Listed { run: 1, ..table(1) }, table(2)],
-            [table(1), Listed { run: u32::MAX, ..table(2) }],
-            [table(1), Listed { bytes: 9, ..table(2) }],
-            [table(1), Listed { bytes: u64::MAX, ..table(2) }],
+            [TableInfo { run: 1, ..table(1) }, table(2)],
+            [table(1), TableInfo { run: u32::MAX, ..table(2) }],
+            [table(1), TableInfo { bytes: 9, ..table(2) }],
+            [table(1), TableInfo { bytes: u64::MAX, ..table(2) }],
         ];
         for list in lists {
             let outcome = Listing::default().extend(Summary::of(7, &list), list.into());
@@ -240,12 +244,13 @@ mod tests {
 
     #[test]
     fn a_state_meets_an_offer_unless_it_is_too_old_or_of_a_later_leader() {
-        let head = Head { applied: 7, term: 2, ..Head::genesis(Shape::new(3).unwrap()) };
-        let offer = Offer { to: head.membership.voters[0], term: 2, index: 7 };
-        assert!(offer.is_met_by(&head) && Offer { term: 3, index: 1, ..offer }.is_met_by(&head));
-        assert!(!Offer { index: 8, ..offer }.is_met_by(&head));
-        assert!(!Offer { term: 1, ..offer }.is_met_by(&head));
-        assert!(!Offer { to: u64::MAX, ..offer }.is_met_by(&head));
+        let meta =
+            ClusterMeta { applied: 7, term: 2, ..ClusterMeta::genesis(Shape::new(3).unwrap()) };
+        let offer = Offer { to: meta.membership.voters[0], term: 2, index: 7 };
+        assert!(offer.is_met_by(&meta) && Offer { term: 3, index: 1, ..offer }.is_met_by(&meta));
+        assert!(!Offer { index: 8, ..offer }.is_met_by(&meta));
+        assert!(!Offer { term: 1, ..offer }.is_met_by(&meta));
+        assert!(!Offer { to: u64::MAX, ..offer }.is_met_by(&meta));
     }
 
     #[test]

@@ -137,7 +137,7 @@ impl Startup {
 
     fn sponsored(&mut self, elapsed: Duration, effect: Option<Effect>) -> Action {
         match effect {
-            Some(Effect::Seated { incarnation, is_ours: true }) => {
+            Some(Effect::Rejoined { incarnation, is_ours: true }) => {
                 // If the new directory is lost too, the next request must not pass for this one.
                 self.rejoin.replaces = incarnation;
                 self.rejoin.nonce = self.rejoin.nonce.wrapping_add(1);
@@ -147,10 +147,10 @@ impl Startup {
                 self.admitted = Some(incarnation);
                 return Action::Load;
             }
-            Some(Effect::Seated { incarnation, .. }) => {
+            Some(Effect::Rejoined { incarnation, .. }) => {
                 self.rejoin.replaces = self.rejoin.replaces.max(incarnation);
             }
-            Some(Effect::Overtaken) => return Action::Leave,
+            Some(Effect::Superseded) => return Action::Leave,
             _ => {}
         }
         self.until_reload = self.until_reload.saturating_sub(elapsed);
@@ -161,8 +161,8 @@ impl Startup {
 /// Whether a voter whose seat has passed to a later incarnation should stop, and rejoin.
 ///
 /// Its disk is sound, and Raft may still count it as a voter: the rejoin record may be one that it
-/// asked for before the disk was found. So it goes on voting until `seated_peers`, the other voters
+/// asked for before the disk was found. So it goes on voting until `current_peers`, the other voters
 /// that are running and have their seats, are a majority without it.
-pub fn should_retire(shape: Shape, seated_peers: usize) -> bool {
-    seated_peers >= shape.threshold() || Flaw::DeposeFoundDisk.is_planted()
+pub fn should_retire(shape: Shape, current_peers: usize) -> bool {
+    current_peers >= shape.threshold() || Flaw::DeposeFoundDisk.is_planted()
 }

@@ -49,7 +49,7 @@ impl State {
         past: &[u8],
         decode: fn(&[u8]) -> Result<T>,
     ) -> Answer<Page<T>> {
-        if !self.head.catalog.buckets.contains_key(bucket) {
+        if !self.meta.catalog.buckets.contains_key(bucket) {
             return Ok(Err(Refusal::NoSuchBucket));
         }
         let first = table.start(bucket, prefix);

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use shardwright_api::{Name, UploadId};
 
-use crate::model::contents::{Entry, MAX_ENTRIES, PAGE_PACKS, Survivor, Survivors};
+use crate::model::contents::{Entry, LiveExtent, LiveExtents, MAX_ENTRIES, PAGE_PACKS};
 use crate::model::ids::{PackId, SetId};
 use crate::model::index::{Result, Row};
 use crate::model::rows::{self, ByPosition, Extent, Pack, Unlisted, Value};
@@ -17,20 +17,24 @@ use crate::state::read::State;
 const SEARCH_EXTENTS: usize = 4096;
 
 impl State {
-    /// The [`State::survivors`] of each of some packs, or of as many as fit in one answer.
-    pub fn survivors_in(
+    /// The [`State::live_extents`] of each of some packs, or of as many as fit in one answer.
+    pub fn live_extents_in(
         &self,
         set: SetId,
         tables: &[(PackId, Vec<Entry>)],
-    ) -> Result<Vec<Survivors>> {
-        tables.iter().take(PAGE_PACKS).map(|(id, table)| self.survivors(set, *id, table)).collect()
+    ) -> Result<Vec<LiveExtents>> {
+        tables
+            .iter()
+            .take(PAGE_PACKS)
+            .map(|(id, table)| self.live_extents(set, *id, table))
+            .collect()
     }
 
     /// The live values of a pack, given its table of contents. It reads one row for each value that
     /// the pack ever had.
-    pub fn survivors(&self, set: SetId, id: PackId, entries: &[Entry]) -> Result<Survivors> {
+    pub fn live_extents(&self, set: SetId, id: PackId, entries: &[Entry]) -> Result<LiveExtents> {
         let Some(row) = self.view.get(&rows::pack(set, id))? else {
-            return Ok(Survivors::default());
+            return Ok(LiveExtents::default());
         };
         let (pack, unlisted): (Pack, Unlisted) = rows::decode(&row)?;
         let is_inside = |extent: &Extent| (extent.set, extent.pack) == (set, id);
@@ -54,23 +58,23 @@ impl State {
                 }
             }
         }
-        let in_order = |mut found: Vec<Survivor>| {
-            found.sort_by_key(|survivor| survivor.extent.offset);
-            found.dedup_by_key(|survivor| survivor.extent.offset);
-            let found_bytes = found.iter().map(|survivor| u64::from(survivor.extent.len)).sum();
+        let in_order = |mut found: Vec<LiveExtent>| {
+            found.sort_by_key(|live| live.extent.offset);
+            found.dedup_by_key(|live| live.extent.offset);
+            let found_bytes = found.iter().map(|live| u64::from(live.extent.len)).sum();
             let missing_bytes = u64::from(pack.live_bytes).saturating_sub(found_bytes);
-            Survivors { found, missing_bytes }
+            LiveExtents { found, missing_bytes }
         };
-        let mut survivors = in_order(found);
-        let retained = &self.head.retained;
-        if survivors.missing_bytes > 0 && retained.has_sweeps() {
-            // A deleted value that waits for a sweep has been given another name.
-            let newest = rows::part(UploadId::MAX - (retained.sweeps_to - 1), 0);
-            let end = rows::after_parts(UploadId::MAX - retained.sweeps_from);
-            survivors.found.extend(page(self.view.scan(&newest, &end), is_inside)?.0);
-            survivors = in_order(survivors.found);
+        let mut live_extents = in_order(found);
+        let retained = &self.meta.retained;
+        if live_extents.missing_bytes > 0 && retained.has_part_gc() {
+            // A deleted value that waits for part GC has been given another name.
+            let newest = rows::part(UploadId::MAX - (retained.part_gc_to - 1), 0);
+            let end = rows::after_parts(UploadId::MAX - retained.part_gc_from);
+            live_extents.found.extend(page(self.view.scan(&newest, &end), is_inside)?.0);
+            live_extents = in_order(live_extents.found);
         }
-        Ok(survivors)
+        Ok(live_extents)
     }
 
     /// One page of a search of all values for the extents in some packs, from the row `from` on.
@@ -82,16 +86,16 @@ impl State {
     }
 
     /// Whether each of these extents still belongs to its value.
-    pub fn in_place(&self, survivors: &[Survivor]) -> Result<Vec<bool>> {
-        let is_in_place = |Survivor { name, extent, .. }: &Survivor| {
+    pub fn in_place(&self, live_extents: &[LiveExtent]) -> Result<Vec<bool>> {
+        let is_in_place = |LiveExtent { name, extent, .. }: &LiveExtent| {
             Ok(self.get(&rows::value(name))?.is_some_and(|value| value.extents.contains(extent)))
         };
-        survivors.iter().map(is_in_place).collect()
+        live_extents.iter().map(is_in_place).collect()
     }
 }
 
 /// What one page of a search has found, and the row at which the next begins.
-type Page = (Vec<Survivor>, Option<Vec<u8>>);
+type Page = (Vec<LiveExtent>, Option<Vec<u8>>);
 
 fn page(
     values: impl Iterator<Item = Result<Row>>,
@@ -116,9 +120,9 @@ fn matching(
     name: &Name,
     value: &Value,
     is_wanted: impl Fn(&Extent) -> bool,
-) -> impl Iterator<Item = Survivor> {
+) -> impl Iterator<Item = LiveExtent> {
     let extents = value.extents.iter().filter(move |extent| is_wanted(extent));
-    extents.map(|&extent| Survivor {
+    extents.map(|&extent| LiveExtent {
         name: name.clone(),
         extent,
         modified_ms: value.info.modified_ms,

@@ -11,7 +11,7 @@ use shardwright_api::Command;
 use crate::model::index::{IndexError, Result, Row, View};
 use crate::model::record::{Action, Record};
 use crate::model::rows::{self, ByKey};
-use crate::model::schedule::Mortal;
+use crate::model::schedule::ExpiryTarget;
 use crate::state::read::State;
 
 /// Of a value in many packs, only the first few have their rows read ahead. The rest lie beside them.
@@ -32,8 +32,8 @@ impl Record {
             Record::Batch(batch) => {
                 batch.writes.iter().filter_map(|write| lookup(&write.action)).collect()
             }
-            Record::Expire(expiry) if expiry.duty.mortal == Mortal::Object => {
-                let row = |key| Lookup::Value(ByKey::Objects.start(&expiry.duty.bucket, key));
+            Record::Expire(expiry) if expiry.rule.target == ExpiryTarget::Object => {
+                let row = |key| Lookup::Value(ByKey::Objects.start(&expiry.rule.bucket, key));
                 expiry.keys.iter().map(|(key, _)| row(key)).collect()
             }
             _ => Vec::new(),
@@ -57,7 +57,7 @@ fn lookup(action: &Action) -> Option<Lookup> {
 impl State {
     /// The same state, in which a read that would need the disk fails with [`IndexError::Uncached`].
     pub fn cached(&self) -> State {
-        State { head: self.head.clone(), view: Arc::new(Cached(self.view.clone())) }
+        State { meta: self.meta.clone(), view: Arc::new(Cached(self.view.clone())) }
     }
 
     /// Reads what applying a write will read, and so leaves it in the caches.

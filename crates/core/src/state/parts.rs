@@ -14,7 +14,7 @@ impl State {
     /// One page of a pending upload's parts.
     pub fn parts(&self, request: &PartsRequest) -> Answer<PartListing> {
         let &PartsRequest { ref key, upload, after, limit } = request;
-        if !self.head.catalog.buckets.contains_key(&key.bucket) {
+        if !self.meta.catalog.buckets.contains_key(&key.bucket) {
             return Ok(Err(Refusal::NoSuchBucket));
         }
         let Some(pending) = self.view.get(&rows::upload(key, upload))? else {

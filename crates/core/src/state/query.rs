@@ -11,7 +11,7 @@ use shardwright_api::{
     PartListing, PartsRequest, TokenRecord, TokenSerial, UploadId, UploadListing, UploadsRequest,
 };
 
-use crate::model::contents::{Entry, Survivor, Survivors};
+use crate::model::contents::{Entry, LiveExtent, LiveExtents};
 use crate::model::ids::{PackId, SetId};
 use crate::model::index::Result;
 use crate::model::rows::{self, Value};
@@ -19,7 +19,7 @@ use crate::state::lost_values::Suspects;
 use crate::state::read::{Answer, State};
 
 /// Something to ask of the replicated state.
-pub trait Question: Into<AnyQuestion> + Send + 'static {
+pub trait Query: Into<AnyQuery> + Send + 'static {
     /// What is found.
     type Found: Serialize + DeserializeOwned + Send + 'static;
     /// How much of the index it reads.
@@ -40,7 +40,7 @@ pub enum Reach {
 /// The live values in some packs of a set, given their tables of contents.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "said above")]
-pub struct SurvivorsIn {
+pub struct LiveExtentsIn {
     pub set: SetId,
     pub tables: Vec<(PackId, Vec<Entry>)>,
 }
@@ -63,7 +63,7 @@ pub struct ValuesIn {
 
 /// Whether each of these extents still belongs to its value.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct InPlace(pub Vec<Survivor>);
+pub struct InPlace(pub Vec<LiveExtent>);
 
 /// These parts of an upload, or as many of the first as fit in one answer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,34 +81,34 @@ pub struct AllUsage;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TokensAfter(pub TokenSerial);
 
-macro_rules! questions {
-    ($($question:ident -> $found:ty, $reach:ident: $answer:expr;)*) => {
+macro_rules! queries {
+    ($($query:ident -> $found:ty, $reach:ident: $answer:expr;)*) => {
         /// Any question, on the wire.
         #[derive(Clone, Debug, Serialize, Deserialize)]
         #[allow(missing_docs, reason = "each is the type of the same name")]
-        pub enum AnyQuestion { $($question($question),)* }
+        pub enum AnyQuery { $($query($query),)* }
 
-        impl AnyQuestion {
+        impl AnyQuery {
             /// How much of the index it reads.
             pub fn reach(&self) -> Reach {
-                match self { $(Self::$question(_) => Reach::$reach,)* }
+                match self { $(Self::$query(_) => Reach::$reach,)* }
             }
 
             /// Its answer or refusal, in postcard.
             pub fn answer(&self, state: &State) -> Result<Vec<u8>> {
                 match self {
-                    $(Self::$question(question) => Ok(rows::encode(&question.answer(state)?)),)*
+                    $(Self::$query(query) => Ok(rows::encode(&query.answer(state)?)),)*
                 }
             }
         }
 
-        $(impl From<$question> for AnyQuestion {
-            fn from(question: $question) -> AnyQuestion {
-                AnyQuestion::$question(question)
+        $(impl From<$query> for AnyQuery {
+            fn from(query: $query) -> AnyQuery {
+                AnyQuery::$query(query)
             }
         }
 
-        impl Question for $question {
+        impl Query for $query {
             type Found = $found;
             const REACH: Reach = Reach::$reach;
 
@@ -120,13 +120,13 @@ macro_rules! questions {
     };
 }
 
-questions! {
+queries! {
     Name -> Value, Row: State::value;
     ListRequest -> Listing, Page: State::list;
     LogRequest -> Vec<Line>, Page: |state, request| state.log(*request);
     InPlace -> Vec<bool>, Page: |state, asked| state.in_place(&asked.0).map(Ok);
-    SurvivorsIn -> Vec<Survivors>, Page: |state, asked| state.survivors_in(asked.set, &asked.tables).map(Ok);
-    SearchFor -> (Vec<Survivor>, Option<Vec<u8>>), Page: |state, asked| state.search(&asked.packs, &asked.from).map(Ok);
+    LiveExtentsIn -> Vec<LiveExtents>, Page: |state, asked| state.live_extents_in(asked.set, &asked.tables).map(Ok);
+    SearchFor -> (Vec<LiveExtent>, Option<Vec<u8>>), Page: |state, asked| state.search(&asked.packs, &asked.from).map(Ok);
     UploadsRequest -> UploadListing, Page: State::uploads;
     PartsRequest -> PartListing, Page: State::parts;
     ObjectPartsRequest -> ObjectParts, Page: State::object_parts;

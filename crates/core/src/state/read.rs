@@ -10,8 +10,8 @@ use shardwright_api::{
 
 use crate::model::ids::{PackId, SetId};
 use crate::model::index::{IndexError, Result, Row, View};
-use crate::model::meta::Head;
-use crate::model::rows::{self, ByPosition, Pack, Page, Usage, Value};
+use crate::model::meta::ClusterMeta;
+use crate::model::rows::{self, ByPosition, Pack, PackPage, Usage, Value};
 
 /// An answer or a refusal, unless the index itself fails.
 pub type Answer<T> = Result<std::result::Result<T, Refusal>>;
@@ -20,7 +20,7 @@ pub type Answer<T> = Result<std::result::Result<T, Refusal>>;
 #[derive(Clone)]
 pub struct State {
     /// The part in memory.
-    pub head: Arc<Head>,
+    pub meta: Arc<ClusterMeta>,
     pub(crate) view: Arc<dyn View>,
 }
 
@@ -33,7 +33,7 @@ impl State {
     /// The value that a name stands for.
     pub fn value(&self, name: &Name) -> Answer<Value> {
         match name {
-            Name::Key(key) if !self.head.catalog.buckets.contains_key(&key.bucket) => {
+            Name::Key(key) if !self.meta.catalog.buckets.contains_key(&key.bucket) => {
                 Ok(Err(Refusal::NoSuchBucket))
             }
             Name::Key(key) => Ok(self.get(&rows::object(key))?.ok_or(Refusal::NoSuchKey)),
@@ -43,11 +43,11 @@ impl State {
     }
 
     fn value_at(&self, position: Position) -> Answer<Value> {
-        if position == 0 || position > self.head.position {
+        if position == 0 || position > self.meta.position {
             return Ok(Err(Refusal::NoSuchPosition));
         }
-        let is_lost = self.head.catalog.recovery_that_lost(position).is_some();
-        if is_lost || position < self.head.retained.trimmed_before {
+        let is_lost = self.meta.catalog.recovery_that_lost(position).is_some();
+        if is_lost || position < self.meta.retained.trimmed_before {
             return Ok(Err(Refusal::Gone));
         }
         if let Some(appended) = self.get(&ByPosition::Appends.key(position))? {
@@ -67,11 +67,11 @@ impl State {
     /// One page of the log.
     pub fn log(&self, LogRequest { from, limit, appends_only }: LogRequest) -> Answer<Vec<Line>> {
         let (table, oldest) = match appends_only {
-            true => (ByPosition::Appends, self.head.retained.trimmed_before),
-            false => (ByPosition::History, self.head.retained.oldest()),
+            true => (ByPosition::Appends, self.meta.retained.trimmed_before),
+            false => (ByPosition::History, self.meta.retained.oldest()),
         };
         // A reader that is past the first lost position has seen lines that are no longer in the log.
-        let resume_at = |from| match self.head.catalog.recovery_that_lost(from) {
+        let resume_at = |from| match self.meta.catalog.recovery_that_lost(from) {
             Some(recovery) if from > recovery.lost_from => recovery.position,
             _ => from,
         };
@@ -85,7 +85,7 @@ impl State {
             && let Some((key, row)) = scan.next().transpose()?
         {
             let ops = if appends_only { vec![appended(&row)?] } else { rows::decode(&row)? };
-            let end = Some(rows::position_in(&key)?).filter(|&last| last <= self.head.position);
+            let end = Some(rows::position_in(&key)?).filter(|&last| last <= self.meta.position);
             let first = end.and_then(|last| (last + 1).checked_sub(ops.len() as u64));
             let first =
                 first.ok_or_else(|| IndexError::Invalid("a line has no position".into()))?;
@@ -104,7 +104,7 @@ impl State {
                 row.as_deref().map(rows::decode).transpose()?.unwrap_or_default();
             Ok(BucketUsage { name: name.clone(), objects, bytes })
         };
-        self.head.catalog.buckets.keys().map(of_bucket).collect()
+        self.meta.catalog.buckets.keys().map(of_bucket).collect()
     }
 
     /// One page of the tokens, oldest first.
@@ -120,7 +120,7 @@ impl State {
     }
 
     /// The first `limit` of its rows in a range of ids. There may be millions of packs.
-    pub fn pack_page(&self, set: SetId, mut ids: Range<PackId>, limit: usize) -> Result<Page> {
+    pub fn pack_page(&self, set: SetId, mut ids: Range<PackId>, limit: usize) -> Result<PackPage> {
         let decode = |(key, row): Row| Ok((rows::pack_in(&key)?, rows::decode(&row)?));
         let scan = self.view.scan(&rows::pack(set, ids.start), &rows::pack(set, ids.end));
         let mut found = scan.map(|row| decode(row?));
@@ -128,13 +128,13 @@ impl State {
         if let Some((next, _)) = found.next().transpose()? {
             ids.end = next;
         }
-        Ok(Page { ids, rows })
+        Ok(PackPage { ids, rows })
     }
 
-    /// Every row, ending with the head's. It is for comparing small states.
+    /// Every row, ending with the cluster metadata's. It is for comparing small states.
     pub fn all_rows(&self) -> Result<Vec<Row>> {
-        let head = (rows::HEAD.into(), self.head.encode().into());
-        self.view.scan(&[], rows::HEAD).chain([Ok(head)]).collect()
+        let meta = (rows::META.into(), self.meta.encode().into());
+        self.view.scan(&[], rows::META).chain([Ok(meta)]).collect()
     }
 
     pub(crate) fn get(&self, key: &[u8]) -> Result<Option<Value>> {

@@ -35,7 +35,7 @@ pub struct Disk {
 }
 
 /// The replicated state that a disk's committed entries give.
-pub struct Seats {
+pub struct Incarnations {
     pub membership: Membership,
     /// The latest incarnation of each server.
     pub newest: Vec<RaftId>,
@@ -104,7 +104,7 @@ impl Disk {
     }
 
     /// As in the Raft library, a change of membership takes effect once it is committed.
-    pub fn seats(&self, servers: usize) -> Seats {
+    pub fn incarnations(&self, servers: usize) -> Incarnations {
         let mut newest: Vec<_> = (0..servers).map(first_id).collect();
         let mut membership = Membership { voters: newest.clone(), ..Membership::default() };
         let mut admitted_by = vec![None; servers];
@@ -128,6 +128,6 @@ impl Disk {
                 Payload::Finish => membership.outgoing.clear(),
             }
         }
-        Seats { membership, newest, admitted_by }
+        Incarnations { membership, newest, admitted_by }
     }
 }

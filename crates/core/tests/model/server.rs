@@ -139,7 +139,7 @@ impl Server {
     }
 
     pub fn membership(&self) -> Membership {
-        self.disk.seats(self.servers).membership
+        self.disk.incarnations(self.servers).membership
     }
 
     fn is_voter(&self) -> bool {
@@ -148,10 +148,11 @@ impl Server {
     }
 
     pub fn is_superseded(&self) -> bool {
-        self.has_seen_successor || self.disk.seats(self.servers).newest[self.me()] > self.disk.id
+        self.has_seen_successor
+            || self.disk.incarnations(self.servers).newest[self.me()] > self.disk.id
     }
 
-    pub fn is_seated(&self) -> bool {
+    pub fn is_current(&self) -> bool {
         !self.is_superseded() && self.membership().is_settled_voter(self.disk.id)
     }
 
@@ -422,11 +423,11 @@ impl Server {
         };
         let commit = (self.disk.commit + 1..=self.disk.log.len()).rfind(is_committed);
         self.disk.commit = commit.unwrap_or(self.disk.commit);
-        self.move_seats();
+        self.change_membership();
     }
 
     /// Proposes the next change of membership, if the last one and an entry of this term are committed.
-    fn move_seats(&mut self) {
+    fn change_membership(&mut self) {
         let Role::Leader(Leader { matched, .. }) = &self.role else { return };
         let is_change =
             |entry: &Entry| !matches!(entry.payload, Payload::Write | Payload::Rejoin(_));
@@ -435,9 +436,9 @@ impl Server {
         {
             return;
         }
-        let seats = self.disk.seats(self.servers);
+        let incarnations = self.disk.incarnations(self.servers);
         let caught_up = |id| matched.get(&id).is_some_and(|&known| known >= self.disk.commit);
-        let payload = match seats.membership.next_step(&seats.newest, caught_up) {
+        let payload = match incarnations.membership.next_step(&incarnations.newest, caught_up) {
             Some(membership::Step::AddLearner(id)) => Payload::AddLearner(id),
             Some(membership::Step::RemoveLearner(id)) => Payload::RemoveLearner(id),
             Some(membership::Step::Swap(pairs)) => Payload::Swap(pairs[0].0, pairs[0].1),

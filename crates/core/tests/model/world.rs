@@ -183,8 +183,8 @@ impl World {
             && let Some(leader) = server.leader().and_then(|leader| self.running(leader))
             && self.winners.last_key_value() == Some((&server.disk.term, &leader.run))
             && leader.disk.log == server.disk.log
-            && server.is_seated()
-            && leader.is_seated()
+            && server.is_current()
+            && leader.is_current()
             && leader.membership() == server.membership()
         {
             let damage = &mut self.machine_mut(me).damage;
@@ -210,8 +210,11 @@ impl World {
             *delay = delay.saturating_sub(elapsed);
             let is_due = delay.is_zero();
             let peers = self.servers().filter(|&peer| peer != me && is_heard(peer));
-            let seated = peers.filter(|&peer| self.running(peer).is_some_and(Server::is_seated));
-            if is_due && should_retire(Shape::new(self.machines.len()).unwrap(), seated.count()) {
+            let id_of_server =
+                peers.filter(|&peer| self.running(peer).is_some_and(Server::is_current));
+            if is_due
+                && should_retire(Shape::new(self.machines.len()).unwrap(), id_of_server.count())
+            {
                 self.reboot(me, true);
             }
         }
@@ -276,10 +279,10 @@ impl World {
         let record = Payload::Rejoin(rejoin);
         match server.disk.log.iter().position(|entry| entry.payload == record) {
             Some(at) if at < server.disk.commit => {
-                let seats = server.disk.seats(server.servers);
-                let admitted_by = seats.admitted_by[usize::from(rejoin.server.0)]?;
+                let incarnations = server.disk.incarnations(server.servers);
+                let admitted_by = incarnations.admitted_by[usize::from(rejoin.server.0)]?;
                 let incarnation = Incarnation(admitted_by.replaces.0 + 1);
-                return Some(Effect::Seated {
+                return Some(Effect::Rejoined {
                     incarnation,
                     is_ours: admitted_by.nonce == rejoin.nonce,
                 });

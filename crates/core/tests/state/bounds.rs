@@ -12,15 +12,15 @@ use crate::uploads::{begin, complete, part};
 const ROOMY: Caps = Caps { history_bytes: u64::MAX, idempotency_keys: u64::MAX };
 
 #[test]
-fn tidying_reads_only_the_history_that_it_removes_and_a_few_megabytes_at_a_time() {
+fn trimming_reads_only_the_history_that_it_removes_and_a_few_megabytes_at_a_time() {
     let (mut story, long) = (Story::new(), "k".repeat(1000));
     for _ in 0..200 {
         story.write((0..100).map(|_| delete(&long)));
     }
-    let all_bytes = story.state.head.retained.history_bytes;
+    let all_bytes = story.state.meta.retained.history_bytes;
     let mut scanned_bytes = |history_bytes| {
         SCANNED_BYTES.set(0);
-        story.apply(Record::Tidy(Caps { history_bytes, ..ROOMY }));
+        story.apply(Record::Trim(Caps { history_bytes, ..ROOMY }));
         SCANNED_BYTES.get()
     };
     assert_eq!(scanned_bytes(all_bytes), 0);
@@ -33,11 +33,11 @@ fn large_appends_are_trimmed_a_few_to_a_record() {
     let mut story = Story::new();
     (0..20).for_each(|_| story.write_large(append(0, None), 1000));
     story.write([Command::Trim { before: u64::MAX }]);
-    while story.state.head.retained.is_untidy(ROOMY) {
-        story.apply(Record::Tidy(ROOMY));
+    while story.state.meta.retained.needs_trim(ROOMY) {
+        story.apply(Record::Trim(ROOMY));
         assert!(story.changes.len() <= 2000, "one record freed {} packs", story.changes.len());
     }
-    assert_eq!(story.state.head.live_bytes(), 0);
+    assert_eq!(story.state.meta.live_bytes(), 0);
 }
 
 #[test]
@@ -49,12 +49,12 @@ fn large_objects_that_go_in_one_record_are_freed_a_few_to_a_record() {
         assert!(results.into_iter().eq((22..42).map(Ok)), "all take effect at once");
         loop {
             assert!(story.changes.len() <= 5001, "one record freed {} packs", story.changes.len());
-            if !story.state.head.retained.is_untidy(ROOMY) {
+            if !story.state.meta.retained.needs_trim(ROOMY) {
                 break;
             }
-            story.apply(Record::Tidy(ROOMY));
+            story.apply(Record::Trim(ROOMY));
         }
-        assert_eq!(story.state.head.live_bytes(), left_bytes.into());
+        assert_eq!(story.state.meta.live_bytes(), left_bytes.into());
         assert_eq!(story.live_packs().len(), usize::from(left_bytes > 0));
     }
 }
@@ -69,16 +69,16 @@ fn the_catalog_holds_ten_thousand_buckets_and_no_more() {
 }
 
 #[test]
-fn tidying_keeps_up_with_a_thousand_gateways() {
+fn trimming_keeps_up_with_a_thousand_gateways() {
     let mut story = Story::new();
     for number in 0..5000 {
         let batch = story.batch(1, [delete("k")]);
-        let index = story.state.head.applied + 1 + number;
+        let index = story.state.meta.applied + 1 + number;
         story.machine.apply(index, 1, Payload::Record(Record::Batch(batch))).unwrap();
     }
     story.state = story.machine.publish().0;
-    story.apply(Record::Tidy(Caps { history_bytes: 0, ..ROOMY }));
-    assert_eq!(story.state.head.retained.history_bytes, 0, "a tenth of a second's records");
+    story.apply(Record::Trim(Caps { history_bytes: 0, ..ROOMY }));
+    assert_eq!(story.state.meta.retained.history_bytes, 0, "a tenth of a second's records");
 }
 
 #[test]

@@ -20,9 +20,9 @@ fn pack(story: &mut Story, commands: impl IntoIterator<Item = Command>) -> (Pack
     (PackId { batch: batch.id, number: 0 }, contents::decode(&table))
 }
 
-fn survivors(story: &Story, id: PackId, table: &[Entry]) -> (Vec<Name>, u64) {
-    let survivors = story.state.survivors(story.set, id, table).unwrap();
-    (survivors.found.into_iter().map(|it| it.name).collect(), survivors.missing_bytes)
+fn live_extents(story: &Story, id: PackId, table: &[Entry]) -> (Vec<Name>, u64) {
+    let live_extents = story.state.live_extents(story.set, id, table).unwrap();
+    (live_extents.found.into_iter().map(|it| it.name).collect(), live_extents.missing_bytes)
 }
 
 #[test]
@@ -33,27 +33,27 @@ fn a_table_leads_to_every_kind_of_value_and_to_none_that_has_died() {
     let (id, table) = pack(&mut story, writes);
     story.write([put("a"), delete("b"), append(2, None)]);
     let live = vec![Name::Position(4), Name::Part { upload: 1, number: 7 }, named("twice")];
-    assert_eq!(survivors(&story, id, &table), (live, 0));
+    assert_eq!(live_extents(&story, id, &table), (live, 0));
 }
 
 #[test]
 fn a_value_that_has_its_packs_to_itself_needs_no_table() {
     let mut story = Story::new();
     let (id, table) = pack(&mut story, [put("lone"), delete("other")]);
-    assert_eq!((survivors(&story, id, &[]), table), ((vec![named("lone")], 0), Vec::new()));
+    assert_eq!((live_extents(&story, id, &[]), table), ((vec![named("lone")], 0), Vec::new()));
     story.write_large(put("large"), 3);
     for &id in &story.live_packs()[1..] {
-        assert_eq!(survivors(&story, id, &[]), (vec![named("large")], 0));
+        assert_eq!(live_extents(&story, id, &[]), (vec![named("large")], 0));
     }
 }
 
 #[test]
-fn large_values_that_wait_for_a_sweep_are_still_found() {
+fn large_values_that_wait_for_part_gc_are_still_found() {
     let (mut story, names) = (Story::new(), ["a", "b"]);
     names.into_iter().for_each(|name| story.write_large(put(name), 4096));
     story.write(names.map(delete));
     let last = *story.live_packs().last().expect("one record does not free so many");
-    let (found, missing_bytes) = survivors(&story, last, &[]);
+    let (found, missing_bytes) = live_extents(&story, last, &[]);
     assert!(matches!((&found[..], missing_bytes), ([Name::Part { .. }], 0)), "{found:?}");
 }
 
@@ -64,9 +64,9 @@ fn a_wrong_table_is_noticed_and_a_search_finds_what_it_hides() {
     let (id, table) = pack(&mut story, [put("a"), put("z")]);
     let (one, both) = (u64::from(VALUE_BYTES), 2 * u64::from(VALUE_BYTES));
     let repeated = [table[0].clone(), table[0].clone(), (named("m1"), 0)];
-    assert_eq!(survivors(&story, id, &repeated), (vec![named("a")], one));
-    assert_eq!(survivors(&story, id, &[(named("z"), 0)]), (Vec::new(), both));
-    assert_eq!(survivors(&story, id, &contents::decode(&[9, 255, 3])), (Vec::new(), both));
+    assert_eq!(live_extents(&story, id, &repeated), (vec![named("a")], one));
+    assert_eq!(live_extents(&story, id, &[(named("z"), 0)]), (Vec::new(), both));
+    assert_eq!(live_extents(&story, id, &contents::decode(&[9, 255, 3])), (Vec::new(), both));
 
     let (first, next) = story.state.search(&[id].into(), b"").unwrap();
     let (second, end) = story.state.search(&[id].into(), &next.unwrap()).unwrap();

@@ -7,12 +7,12 @@ use shardwright_api::{
 use shardwright_core::model::ids::{
     BatchId, Incarnation, Owner, PackId, ServerId, SessionId, SetId,
 };
-use shardwright_core::model::record::{Expiry, Reading, Record, Rejoin, Unschedule};
+use shardwright_core::model::record::{Expiry, Record, Rejoin, ScannedRange, Unschedule};
 use shardwright_core::model::retained::Caps;
-use shardwright_core::model::schedule::Duty;
+use shardwright_core::model::schedule::ExpiryRule;
 use shardwright_core::model::seal::{BLOCK_BYTES, Label, Sealed, checksum};
 use shardwright_core::model::session::Release;
-use shardwright_core::model::watermarks::Marks;
+use shardwright_core::model::watermarks::Watermarks;
 
 use crate::story::{Story, append, delete, put};
 use crate::uploads::{begin, complete, part};
@@ -26,7 +26,7 @@ fn records_and_rows_are_encoded_as_they_always_were() {
     let mut story = Story::new();
     let uploads = Some(Lifetime::Days(1));
     story.rule(LifecycleRule { is_enabled: true, uploads, ..LifecycleRule::default() });
-    let duty = Duty::all(&story.state.head.catalog).next().unwrap();
+    let rule = ExpiryRule::all(&story.state.meta.catalog).next().unwrap();
     let writes = [put("k"), delete("j"), append(1, Some("x")), Command::Trim { before: 2 }];
     let records = [
         Record::Batch(story.batch(1, writes)),
@@ -34,19 +34,19 @@ fn records_and_rows_are_encoded_as_they_always_were() {
         Record::CloseSession(SetId::FIRST, SessionId(4)),
         Record::Release(SetId::FIRST, SessionId(1), Release { below: 3, except: vec![2] }),
         Record::Rejoin(Rejoin { server: ServerId(1), nonce: 2, replaces: Incarnation(1) }),
-        Record::Marks(ServerId(2), Incarnation(1), Marks::summarize(9, &[(4, Some(1))])),
-        Record::Tidy(Caps { history_bytes: 500, idempotency_keys: 6 }),
-        Record::Enlist(SetId(2)),
-        Record::Remove(SetId(1)),
-        Record::Locate(ServerId(10), Incarnation(1), "a:1".into(), 0),
+        Record::Watermarks(ServerId(2), Incarnation(1), Watermarks::summarize(9, &[(4, Some(1))])),
+        Record::Trim(Caps { history_bytes: 500, idempotency_keys: 6 }),
+        Record::AddSet(SetId(2)),
+        Record::RemoveSet(SetId(1)),
+        Record::SetAddress(ServerId(10), Incarnation(1), "a:1".into(), 0),
         Record::Expire(Expiry {
             nonce: 1,
             time_ms: 2,
-            duty: duty.clone(),
+            rule: rule.clone(),
             keys: vec![("k".into(), 3)],
-            readings: vec![Reading { start: vec![], stop: Some(vec![4]), due_ms: 5 }],
+            scanned: vec![ScannedRange { start: vec![], stop: Some(vec![4]), due_ms: 5 }],
         }),
-        Record::Unschedule(Unschedule { nonce: 1, duty, from: vec![2] }),
+        Record::Unschedule(Unschedule { nonce: 1, rule, from: vec![2] }),
         Record::Batch(
             story.batch(1, [begin("k"), begin("j"), part(1, 1), part(1, 2), complete(1, &[2])]),
         ),

@@ -56,11 +56,11 @@ fn of_two_admins_who_revoke_each_other_one_stays() {
     ] {
         assert_eq!(change(&mut story, step.clone()), outcome, "{step:?}");
     }
-    story.apply(Record::Enlist(SetId(1)));
-    let keyring = &story.state.head.excerpt(SetId(1)).unwrap().catalog.keyring;
+    story.apply(Record::AddSet(SetId(1)));
+    let keyring = &story.state.meta.set_view(SetId(1)).unwrap().catalog.keyring;
     assert!(keyring.credentials.keys().eq(["b", "of a bucket"]));
     assert_eq!((keyring.revision, keyring.retired.len()), (7, 1));
-    assert!(!format!("{:?}", story.state.head).contains("hush"));
+    assert!(!format!("{:?}", story.state.meta).contains("hush"));
 }
 
 fn create(bucket: &str, is_public: bool) -> Box<Command> {
@@ -72,14 +72,14 @@ fn nothing_that_is_ordered_after_its_authors_revocation_takes_effect() {
     let admin = || Grant::everywhere(Right::Admin);
     for author in [Author::FoundingKey("founder".into()), holder("a")] {
         let mut story = Story::new();
-        story.apply(Record::Enlist(SetId(1)));
+        story.apply(Record::AddSet(SetId(1)));
         change(&mut story, issue("a", admin())).unwrap();
         let by = |change| Action::Change(author.clone(), change);
         let administer = |command| Action::Administer(author.clone(), command);
         assert_eq!(act(&mut story, by(issue("b", admin()))), Ok(()));
         change(&mut story, revoke(author.id())).unwrap();
 
-        let before = story.state.head.clone();
+        let before = story.state.meta.clone();
         story.machine.take_audit_events();
         for action in [
             by(issue("successor", admin())),
@@ -92,8 +92,8 @@ fn nothing_that_is_ordered_after_its_authors_revocation_takes_effect() {
         ] {
             assert_eq!(act(&mut story, action.clone()), Err(Refusal::Revoked), "{action:?}");
         }
-        assert_eq!(story.state.head.catalog, before.catalog);
-        assert_eq!(story.state.head.position, before.position);
+        assert_eq!(story.state.meta.catalog, before.catalog);
+        assert_eq!(story.state.meta.position, before.position);
         assert_eq!(story.machine.take_audit_events(), []);
     }
 }
@@ -122,7 +122,7 @@ fn a_bucket_gets_its_acl_when_it_is_created_and_not_when_it_is_created_again() {
     ] {
         assert_eq!(story.write([*create(bucket, is_public)]), [outcome]);
     }
-    let configs = &story.state.head.catalog.configs;
+    let configs = &story.state.meta.catalog.configs;
     assert!(configs["open"].is_public && !configs.contains_key("b"));
 }
 
@@ -137,7 +137,7 @@ fn the_audit_trail_has_one_short_line_for_each_change_and_no_secret() {
 
     let [issued, configured] = &story.machine.take_audit_events()[..] else { panic!("not two") };
     assert_eq!(issued.description, "issue the key k with the right Read over all buckets");
-    assert_eq!((configured.index, configured.author.id()), (story.state.head.applied, "operator"));
+    assert_eq!((configured.index, configured.author.id()), (story.state.meta.applied, "operator"));
     let start = r#"set the CORS rules of b to allow these origins (2): ["a\nforged", "é"#;
     assert!(configured.description.starts_with(start) && configured.description.len() < 1000);
 }
@@ -145,7 +145,7 @@ fn the_audit_trail_has_one_short_line_for_each_change_and_no_secret() {
 #[test]
 fn a_request_that_changes_nothing_is_not_audited_and_leaves_the_catalog_alone() {
     let mut story = Story::new();
-    story.apply(Record::Enlist(SetId(1)));
+    story.apply(Record::AddSet(SetId(1)));
     let by = |change| Action::Change(Author::FoundingKey("f".into()), change);
     for action in [
         by(Change::Configure { bucket: "b".into(), setting: BucketSetting::Public(true) }),
@@ -158,10 +158,10 @@ fn a_request_that_changes_nothing_is_not_audited_and_leaves_the_catalog_alone() 
     ] {
         act(&mut story, action.clone()).unwrap();
         assert_eq!(story.machine.take_audit_events().len(), 1, "{action:?}");
-        let catalog = story.state.head.catalog.clone();
+        let catalog = story.state.meta.catalog.clone();
         let _succeeds_or_is_refused = act(&mut story, action.clone());
         assert_eq!(story.machine.take_audit_events(), [], "{action:?}");
-        assert_eq!(story.state.head.catalog, catalog, "{action:?}");
+        assert_eq!(story.state.meta.catalog, catalog, "{action:?}");
     }
 }
 

@@ -6,7 +6,7 @@ use shardwright_api::{
 };
 use shardwright_core::maintenance::expiry::Search;
 use shardwright_core::model::record::{Expiry, Record};
-use shardwright_core::model::schedule::{Duty, Mortal};
+use shardwright_core::model::schedule::{ExpiryRule, ExpiryTarget};
 
 use crate::sets::change;
 use crate::story::{Story, VALUE_BYTES, key, put};
@@ -27,7 +27,7 @@ impl Story {
     /// Replaces the bucket's rules with one. Returns the search for it.
     pub fn rule(&mut self, rule: LifecycleRule) -> Option<Search> {
         self.configure("b", BucketSetting::Lifecycle(vec![rule])).unwrap();
-        Duty::all(&self.state.head.catalog).next().map(Search::new)
+        ExpiryRule::all(&self.state.meta.catalog).next().map(Search::new)
     }
 
     pub fn write_at(&mut self, time_ms: u64, commands: impl IntoIterator<Item = Command>) {
@@ -50,7 +50,7 @@ impl Story {
     }
 
     pub fn objects(&self) -> u64 {
-        self.state.head.live_bytes() / u64::from(VALUE_BYTES)
+        self.state.meta.live_bytes() / u64::from(VALUE_BYTES)
     }
 }
 
@@ -138,7 +138,7 @@ fn an_old_upload_is_aborted_and_takes_no_position() {
     story.write_at(0, [step(Step::Begin { headers: Vec::new() }), put("k")]);
     story.write_at(1, [step(Step::Begin { headers: Vec::new() })]);
     let expiry = search.step(story.state.view(), MINUTE_MS, RUN_KEYS, 1).unwrap().unwrap();
-    assert_eq!((expiry.duty.mortal, expiry.keys.len()), (Mortal::Upload, 1));
+    assert_eq!((expiry.rule.target, expiry.keys.len()), (ExpiryTarget::Upload, 1));
     story.apply(Record::Expire(expiry));
     let aborts = story.write([1, 2].map(|upload| step(Step::Abort { upload })));
     assert_eq!(aborts, [Err(Refusal::NoSuchUpload), Ok(2)]);
@@ -200,7 +200,7 @@ fn configuration_is_bounded_and_goes_with_its_bucket() {
     assert!((16_000..16_384).rev().any(fills));
     let public = Command::CreateBucket { bucket: "public".into(), is_public: true };
     assert_eq!(story.write([public]), [Err(Refusal::TooMuchConfig)]);
-    assert!(!story.state.head.catalog.buckets.contains_key("public"));
+    assert!(!story.state.meta.catalog.buckets.contains_key("public"));
     assert_eq!(story.configure("b", BucketSetting::Policy(None)), Ok(()));
 
     let bucket = String::from("0");
@@ -208,6 +208,6 @@ fn configuration_is_bounded_and_goes_with_its_bucket() {
         Command::DeleteBucket { bucket: bucket.clone() },
         Command::CreateBucket { bucket, is_public: false },
     ]);
-    assert!(!story.state.head.catalog.configs.contains_key("0"));
+    assert!(!story.state.meta.catalog.configs.contains_key("0"));
     assert_eq!(story.configure("16", policy(63)), Ok(()));
 }

@@ -51,20 +51,20 @@ fn trimming_frees_appends_and_spares_objects() {
     story.write([append(1, None), put("a"), append(2, None), append(3, None)]);
     story.write([Command::Trim { before: 5 }]);
     assert_eq!(positions(&story, 4, false), Err(Refusal::Trimmed { oldest: 5 }));
-    assert!(story.state.head.retained.is_untidy(ROOMY));
+    assert!(story.state.meta.retained.needs_trim(ROOMY));
 
-    story.apply(Record::Tidy(ROOMY));
-    assert!(!story.state.head.retained.is_untidy(ROOMY));
+    story.apply(Record::Trim(ROOMY));
+    assert!(!story.state.meta.retained.needs_trim(ROOMY));
     assert_eq!(positions(&story, 5, false), Ok(vec![5, 6]));
     assert_eq!([4, 5].map(|at| refusal_at(&story, at)), [Some(Refusal::Gone), None]);
-    assert_eq!(story.state.head.live_bytes(), 2 * u64::from(VALUE_BYTES));
+    assert_eq!(story.state.meta.live_bytes(), 2 * u64::from(VALUE_BYTES));
 }
 
 #[test]
 fn the_caps_forget_history_and_old_idempotency_keys_but_no_append() {
     let mut story = Story::new();
     story.write([append(1, Some("old")), put("a"), append(1, Some("new"))]);
-    story.apply(Record::Tidy(Caps { history_bytes: 0, idempotency_keys: 1 }));
+    story.apply(Record::Trim(Caps { history_bytes: 0, idempotency_keys: 1 }));
     assert_eq!(positions(&story, 1, false), Err(Refusal::Trimmed { oldest: 5 }));
     assert_eq!(positions(&story, 1, true), Ok(vec![2, 4]));
     assert_eq!(story.write([append(1, Some("new")), append(1, Some("old"))]), [Ok(4), Ok(5)]);

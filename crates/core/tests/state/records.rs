@@ -73,31 +73,31 @@ fn a_retried_batch_gets_its_first_answer_and_then_none() {
         Release { below: 99, except: Vec::new() },
     ));
     assert_eq!(story.outcome(&batch), None);
-    assert_eq!((story.state.head.position, story.live_packs()), (3, Vec::new()));
+    assert_eq!((story.state.meta.position, story.live_packs()), (3, Vec::new()));
 }
 
 #[test]
 fn a_fenced_gateway_commits_nothing() {
     let mut story = Story::new();
     let batch = story.batch(1, [put("k")]);
-    assert!(!story.excerpt().is_decided(batch.id));
+    assert!(!story.set_view().is_decided(batch.id));
     story.apply(Record::CloseSession(SetId::FIRST, story.session));
-    assert!(story.excerpt().is_decided(batch.id));
+    assert!(story.set_view().is_decided(batch.id));
     assert_eq!(story.outcome(&batch), None);
     assert_eq!(story.live_packs(), []);
 
-    let later = BatchId { session: SessionId(story.state.head.applied + 1), sequence: 0 };
-    assert!(!story.excerpt().is_decided(later), "a lagging holder must keep that one");
+    let later = BatchId { session: SessionId(story.state.meta.applied + 1), sequence: 0 };
+    assert!(!story.set_view().is_decided(later), "a lagging holder must keep that one");
 }
 
 #[test]
 fn a_late_record_closes_no_newer_session_and_unseats_no_newer_incarnation() {
     let mut story = Story::new();
     story.apply(Record::OpenSession { set: SetId::FIRST, server: ServerId(0), nonce: 8, seen: 0 });
-    assert_eq!(story.excerpt().set.session_of(ServerId(0)).unwrap().0, story.session);
+    assert_eq!(story.set_view().set.session_of(ServerId(0)).unwrap().0, story.session);
     story.apply(rejoin(3, 1));
     story.apply(rejoin(3, 1));
-    assert_eq!(story.state.head.member(ServerId(3)).unwrap().incarnation, Incarnation(2));
+    assert_eq!(story.state.meta.member(ServerId(3)).unwrap().incarnation, Incarnation(2));
 }
 
 #[test]
@@ -117,25 +117,25 @@ fn retract(server: u16, seen: u64) -> Record {
 fn a_retraction_voids_older_covers_once_and_their_batches_may_be_proposed_again() {
     let mut story = Story::new();
     let mut batch = story.batch(0, [put("a")]);
-    let record = retract(3, story.state.head.applied);
-    assert_eq!(record.effect(&story.state.head), None);
+    let record = retract(3, story.state.meta.applied);
+    assert_eq!(record.effect(&story.state.meta), None);
     story.apply(record.clone());
-    assert_eq!(record.effect(&story.state.head), Some(Effect::Retracted));
+    assert_eq!(record.effect(&story.state.meta), Some(Effect::Retracted));
     assert_eq!(story.outcome(&batch), Some(Outcome::Uncovered));
-    assert!(!story.excerpt().is_decided(batch.id), "the holders must keep its shares");
+    assert!(!story.set_view().is_decided(batch.id), "the holders must keep its shares");
 
-    let (excerpt, old) = (story.excerpt(), batch.packs[0].cover.clone());
-    let mut answers = vec![Holding::Unknown; excerpt.shape.servers()];
-    assert_eq!(excerpt.renew(&old, &answers), None);
+    let (set_view, old) = (story.set_view(), batch.packs[0].cover.clone());
+    let mut answers = vec![Holding::Unknown; set_view.shape.servers()];
+    assert_eq!(set_view.renew(&old, &answers), None);
     answers[3] = Holding::Known(None);
-    assert_eq!(excerpt.renew(&old, &answers), None);
+    assert_eq!(set_view.renew(&old, &answers), None);
     answers[3] = Holding::Known(Some(0));
-    batch.packs[0].cover = excerpt.renew(&old, &answers).unwrap();
+    batch.packs[0].cover = set_view.renew(&old, &answers).unwrap();
     story.apply(record);
     assert!(matches!(story.outcome(&batch), Some(Outcome::Applied(_))));
 
     // A batch that has been applied keeps its outcome, whatever becomes of its covers.
-    story.apply(retract(3, story.state.head.applied));
+    story.apply(retract(3, story.state.meta.applied));
     assert!(matches!(story.outcome(&batch), Some(Outcome::Applied(_))));
 }
 
@@ -151,13 +151,13 @@ fn a_batch_whose_values_overlap_does_nothing() {
 fn a_pack_dies_with_its_last_value() {
     let mut story = Story::new();
     story.write([put("a"), put("b"), put_if("c", 0, Condition::Present)]);
-    assert_eq!(story.state.head.live_bytes(), 2 * u64::from(VALUE_BYTES));
+    assert_eq!(story.state.meta.live_bytes(), 2 * u64::from(VALUE_BYTES));
     let first = story.live_packs()[0];
     story.write([put("a")]);
     assert!(story.live_packs().contains(&first));
     story.write([delete("b")]);
     assert!(!story.live_packs().contains(&first));
-    assert_eq!(story.state.head.live_bytes(), u64::from(VALUE_BYTES));
+    assert_eq!(story.state.meta.live_bytes(), u64::from(VALUE_BYTES));
 }
 
 #[test]
@@ -182,7 +182,7 @@ fn a_move_frees_the_old_pack_and_never_undoes_an_overwrite() {
     assert_eq!(place(Name::Position(5)), Some((5, true)));
     assert!(!story.live_packs().contains(&sparse));
     assert_eq!(
-        (story.state.head.position, story.state.head.live_bytes()),
+        (story.state.meta.position, story.state.meta.live_bytes()),
         (7, 3 * u64::from(VALUE_BYTES))
     );
 }
@@ -192,25 +192,25 @@ fn an_idempotency_key_appends_one_value_once() {
     let mut story = Story::new();
     assert_eq!(story.write([append(1, Some("x")), append(1, Some("x"))]), [Ok(2), Ok(2)]);
     assert_eq!(story.write([append(2, Some("x"))]), [Err(Refusal::IdempotencyMismatch)]);
-    assert_eq!(story.state.head.live_bytes(), u64::from(VALUE_BYTES));
+    assert_eq!(story.state.meta.live_bytes(), u64::from(VALUE_BYTES));
 }
 
 #[test]
 fn sessions_and_their_outcomes_do_not_pile_up() {
     let mut story = Story::new();
-    let head_bytes = |story: &Story| story.state.head.encode().len();
-    let before = head_bytes(&story);
+    let meta_bytes = |story: &Story| story.state.meta.encode().len();
+    let before = meta_bytes(&story);
     for nonce in 100..300 {
         story.apply(Record::OpenSession {
             set: SetId::FIRST,
             server: ServerId(1),
             nonce,
-            seen: story.state.head.applied,
+            seen: story.state.meta.applied,
         });
         let mut batch = story.batch(1, [put("k")]);
         batch.release.below = batch.id.sequence;
         assert!(matches!(story.outcome(&batch), Some(Outcome::Applied(_))));
     }
-    assert_eq!(story.excerpt().set.sessions.len(), 2);
-    assert!(head_bytes(&story) < before + 40);
+    assert_eq!(story.set_view().set.sessions.len(), 2);
+    assert!(meta_bytes(&story) < before + 40);
 }

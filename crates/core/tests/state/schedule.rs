@@ -1,9 +1,9 @@
 //! Expiry's schedule in the index: what a new leader reads, and what becomes of the rows.
 
 use shardwright_api::BucketSetting;
-use shardwright_core::maintenance::expiry::{Leftovers, Search};
+use shardwright_core::maintenance::expiry::{ScheduleCleanup, Search};
 use shardwright_core::model::record::Record;
-use shardwright_core::model::schedule::Duty;
+use shardwright_core::model::schedule::ExpiryRule;
 
 use crate::lifecycle::{MINUTE_MS, rule};
 use crate::story::{Story, delete, put};
@@ -21,7 +21,7 @@ impl Story {
     }
 
     fn new_search(&self) -> Search {
-        Search::new(Duty::all(&self.state.head.catalog).next().unwrap())
+        Search::new(ExpiryRule::all(&self.state.meta.catalog).next().unwrap())
     }
 
     /// Does all that is due, as a leader that has just been elected. Returns how many keys it read.
@@ -71,9 +71,9 @@ fn the_schedule_shrinks_with_the_keys_and_a_small_one_makes_no_records() {
     story.lead_at(MINUTE_MS);
     assert!(story.runs() <= 9, "{} runs are left", story.runs());
     story.lead_at(2 * MINUTE_MS);
-    let applied = story.state.head.applied;
+    let applied = story.state.meta.applied;
     story.lead_at(3 * MINUTE_MS);
-    assert_eq!((story.runs(), story.state.head.applied), (0, applied));
+    assert_eq!((story.runs(), story.state.meta.applied), (0, applied));
 }
 
 #[test]
@@ -89,14 +89,14 @@ fn a_clock_that_was_far_ahead_puts_nothing_off() {
 fn a_schedule_goes_with_its_rule_and_is_sound_if_that_returns_halfway() {
     let mut story = Story::scheduled(6000);
     assert_eq!(
-        Leftovers::default().step(story.state.view(), &story.state.head.catalog, 1).unwrap(),
+        ScheduleCleanup::default().step(story.state.view(), &story.state.meta.catalog, 1).unwrap(),
         None
     );
     let late =
         story.new_search().step(story.state.view(), MINUTE_MS, RUN_KEYS, 1).unwrap().unwrap();
     story.configure("b", BucketSetting::Lifecycle(Vec::new())).unwrap();
-    let first = Leftovers::default()
-        .step(story.state.view(), &story.state.head.catalog, 1)
+    let first = ScheduleCleanup::default()
+        .step(story.state.view(), &story.state.meta.catalog, 1)
         .unwrap()
         .unwrap();
     story.apply(Record::Unschedule(first.clone()));
@@ -108,9 +108,9 @@ fn a_schedule_goes_with_its_rule_and_is_sound_if_that_returns_halfway() {
     assert_eq!((story.lead_at(2), story.runs()), (4096, 1500));
 
     story.rule(rule("0"));
-    let mut leftovers = Leftovers::default();
+    let mut leftovers = ScheduleCleanup::default();
     while let Some(record) =
-        leftovers.step(story.state.view(), &story.state.head.catalog, 1).unwrap()
+        leftovers.step(story.state.view(), &story.state.meta.catalog, 1).unwrap()
     {
         story.apply(Record::Unschedule(record));
     }

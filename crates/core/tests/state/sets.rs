@@ -13,9 +13,9 @@ const SECOND: SetId = SetId(1);
 /// Server 0 is writing to the second set, as a guest.
 fn guest() -> Story {
     let mut story = Story::new();
-    story.apply(Record::Enlist(SECOND));
+    story.apply(Record::AddSet(SECOND));
     story.apply(Record::OpenSession { set: SECOND, server: ServerId(0), nonce: 8, seen: 0 });
-    (story.set, story.session) = (SECOND, SessionId(story.state.head.applied));
+    (story.set, story.session) = (SECOND, SessionId(story.state.meta.applied));
     story
 }
 
@@ -34,13 +34,13 @@ pub fn act(story: &mut Story, action: Action) -> Result<(), Refusal> {
 fn a_guests_pack_is_undecided_for_the_set_that_holds_it_until_the_guest_is_fenced_by_its_own() {
     let mut story = guest();
     let batch = story.batch(1, [put("k")]);
-    assert!(!story.excerpt().is_decided(batch.id));
+    assert!(!story.set_view().is_decided(batch.id));
     story.apply(Record::CloseSession(SetId::FIRST, SessionId(1)));
-    assert!(story.excerpt().is_decided(batch.id));
+    assert!(story.set_view().is_decided(batch.id));
     assert_eq!((story.outcome(&batch), story.live_packs()), (None, Vec::new()));
 
     story.apply(Record::OpenSession { set: SECOND, server: ServerId(0), nonce: 9, seen: 99 });
-    assert!(story.excerpt().set.sessions.is_empty(), "nobody would ever fence that one");
+    assert!(story.set_view().set.sessions.is_empty(), "nobody would ever fence that one");
 }
 
 #[test]
@@ -49,15 +49,15 @@ fn a_session_adds_packs_to_its_own_set_only() {
     let mut batch = story.batch(1, [put("k")]);
     batch.set = SetId::FIRST;
     assert_eq!(story.outcome(&batch), None);
-    assert_eq!(story.state.head.live_bytes(), 0);
+    assert_eq!(story.state.meta.live_bytes(), 0);
 }
 
 #[test]
 fn a_set_is_removed_only_when_draining_and_empty_and_then_for_good() {
     let mut story = guest();
     let remove = |story: &mut Story| {
-        story.apply(Record::Remove(SECOND));
-        story.state.head.catalog.phases[&SECOND]
+        story.apply(Record::RemoveSet(SECOND));
+        story.state.meta.catalog.phases[&SECOND]
     };
     assert_eq!(remove(&mut story), Phase::Active);
     assert_eq!(story.write([put("k")]), [Ok(2)]);
@@ -68,8 +68,8 @@ fn a_set_is_removed_only_when_draining_and_empty_and_then_for_good() {
 
     let late = story.batch(1, [put("late")]);
     assert_eq!(remove(&mut story), Phase::Removed);
-    story.apply(Record::Enlist(SECOND));
-    assert_eq!((story.outcome(&late), story.state.head.excerpt(SECOND)), (None, None));
+    story.apply(Record::AddSet(SECOND));
+    assert_eq!((story.outcome(&late), story.state.meta.set_view(SECOND)), (None, None));
 
     (story.set, story.session) = (SetId::FIRST, SessionId(1));
     assert_eq!(change(&mut story, Change::Drain { set: 1 }), Ok(()), "a drain may be repeated");
@@ -81,8 +81,8 @@ fn a_set_is_removed_only_when_draining_and_empty_and_then_for_good() {
 fn the_first_set_can_be_drained_but_stays_and_some_set_always_takes_values() {
     let mut story = guest();
     assert_eq!(change(&mut story, Change::Drain { set: 0 }), Ok(()));
-    story.apply(Record::Remove(SetId::FIRST));
-    assert!(story.state.head.catalog.is(SetId::FIRST, Phase::Draining));
+    story.apply(Record::RemoveSet(SetId::FIRST));
+    assert!(story.state.meta.catalog.is(SetId::FIRST, Phase::Draining));
     assert_eq!(change(&mut story, Change::Drain { set: 1 }), Err(Refusal::LastSet));
     assert_eq!(change(&mut story, Change::Keep { set: 0 }), Ok(()));
     assert_eq!(change(&mut story, Change::Drain { set: 1 }), Ok(()));
@@ -91,12 +91,12 @@ fn the_first_set_can_be_drained_but_stays_and_some_set_always_takes_values() {
 
 #[test]
 fn only_the_second_set_relieves_the_first() {
-    let first = |story: &Story| story.state.head.catalog.phases[&SetId::FIRST];
+    let first = |story: &Story| story.state.meta.catalog.phases[&SetId::FIRST];
     let (mut newborn, mut grown) = (Story::new(), guest());
-    newborn.apply(Record::Relieve(SetId::FIRST));
+    newborn.apply(Record::AddSetAndDrainFirst(SetId::FIRST));
     assert_eq!(first(&newborn), Phase::Active);
-    newborn.apply(Record::Relieve(SECOND));
-    grown.apply(Record::Relieve(SetId(2)));
+    newborn.apply(Record::AddSetAndDrainFirst(SECOND));
+    grown.apply(Record::AddSetAndDrainFirst(SetId(2)));
     assert_eq!([first(&newborn), first(&grown)], [Phase::Draining, Phase::Active]);
 }
 
@@ -104,32 +104,32 @@ fn only_the_second_set_relieves_the_first() {
 fn a_voter_that_has_not_seen_a_session_open_does_not_call_it_closed() {
     let (stale, mut story) = (Story::new(), guest());
     let record = Record::Batch(story.batch(1, [put("k")]));
-    assert_eq!([&stale, &story].map(|at| record.effect(&at.state.head)), [None, None]);
+    assert_eq!([&stale, &story].map(|at| record.effect(&at.state.meta)), [None, None]);
     story.apply(record.clone());
-    assert!(matches!(record.effect(&story.state.head), Some(Effect::Decided(_))));
+    assert!(matches!(record.effect(&story.state.meta), Some(Effect::Decided(_))));
     story.apply(Record::CloseSession(SECOND, story.session));
-    assert_eq!(record.effect(&story.state.head), Some(Effect::Fenced));
+    assert_eq!(record.effect(&story.state.meta), Some(Effect::Fenced));
 }
 
 #[test]
 fn only_the_present_holder_of_a_seat_says_where_it_is() {
     let mut story = Story::new();
-    let mut locate = |incarnation, at: &str| {
-        story.apply(Record::Locate(ServerId(1), Incarnation(incarnation), at.into(), 0));
-        let address = &story.state.head.catalog.addresses[&ServerId(1)];
+    let mut set_address = |incarnation, at: &str| {
+        story.apply(Record::SetAddress(ServerId(1), Incarnation(incarnation), at.into(), 0));
+        let address = &story.state.meta.catalog.addresses[&ServerId(1)];
         (address.at.clone(), address.has_moved)
     };
-    assert_eq!(locate(1, "a:1"), ("a:1".into(), false));
-    assert_eq!(locate(2, "b:1"), ("a:1".into(), false));
-    assert_eq!(locate(1, "c:1"), ("c:1".into(), true));
+    assert_eq!(set_address(1, "a:1"), ("a:1".into(), false));
+    assert_eq!(set_address(2, "b:1"), ("a:1".into(), false));
+    assert_eq!(set_address(1, "c:1"), ("c:1".into(), true));
 }
 
 #[test]
 fn a_replaced_machine_cannot_take_its_address_back() {
     let mut story = Story::new();
     for (at, tenure) in [("old:1", 0), ("new:1", 7), ("old:1", 0)] {
-        story.apply(Record::Locate(ServerId(1), Incarnation(1), at.into(), tenure));
+        story.apply(Record::SetAddress(ServerId(1), Incarnation(1), at.into(), tenure));
     }
-    let address = &story.state.head.catalog.addresses[&ServerId(1)];
+    let address = &story.state.meta.catalog.addresses[&ServerId(1)];
     assert_eq!((&*address.at, address.tenure), ("new:1", 7));
 }

@@ -12,7 +12,7 @@ use shardwright_core::model::index::{Change, Exported, Index, Result, Row, Stage
 use shardwright_core::model::record::{Action, Batch, Cover, NewPack, Record, Slice, Write};
 use shardwright_core::model::rows::Extent;
 use shardwright_core::model::session::{Outcome, Release};
-use shardwright_core::model::set::Excerpt;
+use shardwright_core::model::set::SetView;
 use shardwright_core::state::machine::{Machine, PackChanges, Payload};
 use shardwright_core::state::read::State;
 use shardwright_erasure::{Level, Shape};
@@ -135,7 +135,7 @@ impl Story {
 
     pub fn apply(&mut self, record: Record) {
         let record = Record::decode(&record.encode()).unwrap();
-        self.machine.apply(self.state.head.applied + 1, 1, Payload::Record(record)).unwrap();
+        self.machine.apply(self.state.meta.applied + 1, 1, Payload::Record(record)).unwrap();
         (self.state, self.changes) = self.machine.publish();
     }
 
@@ -153,7 +153,7 @@ impl Story {
             }
         };
         let writes = commands.into_iter().map(&mut write).collect();
-        let cover = Cover { level, absent: Vec::new(), roster: self.state.head.applied };
+        let cover = Cover { level, absent: Vec::new(), as_of: self.state.meta.applied };
         let pack = (len > 0).then_some(NewPack { len, checksum: 0, cover, is_volume: false });
         self.sequence += 1;
         let id = BatchId { session: self.session, sequence: self.sequence };
@@ -179,7 +179,7 @@ impl Story {
     pub fn outcome(&mut self, batch: &Batch) -> Option<Outcome> {
         let record = Record::Batch(batch.clone());
         self.apply(record.clone());
-        match record.effect(&self.state.head)? {
+        match record.effect(&self.state.meta)? {
             Effect::Decided(outcome) => Some(outcome),
             _ => None,
         }
@@ -194,8 +194,8 @@ impl Story {
         results.to_vec()
     }
 
-    pub fn excerpt(&self) -> Excerpt {
-        self.state.head.excerpt(self.set).unwrap()
+    pub fn set_view(&self) -> SetView {
+        self.state.meta.set_view(self.set).unwrap()
     }
 
     /// Every live extent and its value's name, in the order in which they were written.

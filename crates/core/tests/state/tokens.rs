@@ -24,7 +24,7 @@ fn new_token(created_ms: u64, expires_ms: Option<u64>) -> Change {
 
 fn issue(story: &mut Story, created_ms: u64, expires_ms: Option<u64>) -> u64 {
     change(story, new_token(created_ms, expires_ms)).unwrap();
-    story.state.head.tokens.last_serial
+    story.state.meta.tokens.last_serial
 }
 
 fn listed(story: &Story) -> Vec<u64> {
@@ -35,9 +35,9 @@ fn listed(story: &Story) -> Vec<u64> {
 fn issuing_tokens_and_forgetting_expired_ones_leaves_the_catalog_alone() {
     let mut story = Story::new();
     let lasting = issue(&mut story, 0, None);
-    let catalog = story.state.head.catalog.clone();
+    let catalog = story.state.meta.catalog.clone();
     let serials = Vec::from_iter((1..100).map(|now| issue(&mut story, now, Some(now + 1))));
-    assert_eq!(story.state.head.catalog, catalog);
+    assert_eq!(story.state.meta.catalog, catalog);
     assert_eq!(listed(&story), [lasting, serials[97], serials[98]]);
 }
 
@@ -57,7 +57,7 @@ fn whatever_is_issued_revoked_or_expires_the_ranges_are_exact_and_fewer_than_the
             }
 
             let (ranges, listed) =
-                (&story.state.head.catalog.keyring.revoked_tokens, listed(&story));
+                (&story.state.meta.catalog.keyring.revoked_tokens, listed(&story));
             for (serial, expires_ms) in &expiries {
                 if revoked.contains(serial) {
                     assert!(ranges.contains(*serial) && !listed.contains(serial));
@@ -66,7 +66,7 @@ fn whatever_is_issued_revoked_or_expires_the_ranges_are_exact_and_fewer_than_the
                 }
             }
             assert!(!ranges.contains(expiries.len() as u64 + 1));
-            assert_eq!(story.state.head.tokens.count, listed.len() as u64);
+            assert_eq!(story.state.meta.tokens.count, listed.len() as u64);
             assert!(ranges.ranges() <= listed.len() + 1, "{ranges:?} for {listed:?}");
             assert_eq!(postcard::from_bytes(&rows::encode(ranges)).as_ref(), Ok(ranges));
         }
@@ -76,7 +76,7 @@ fn whatever_is_issued_revoked_or_expires_the_ranges_are_exact_and_fewer_than_the
 #[test]
 fn the_signing_key_is_replaced_only_once_every_token_is_revoked() {
     let mut story = Story::new();
-    let key = |story: &Story| story.state.head.catalog.keyring.token_key.clone().unwrap().0;
+    let key = |story: &Story| story.state.meta.catalog.keyring.token_key.clone().unwrap().0;
     for serial in [issue(&mut story, 1, None), issue(&mut story, 2, None)] {
         assert_eq!(key(&story), "key 1");
         change(&mut story, Change::RevokeToken(serial)).unwrap();
@@ -93,7 +93,7 @@ fn a_token_that_a_fast_clock_had_forgotten_can_still_be_revoked() {
     let other = issue(&mut story, 1000, None);
     assert_eq!(listed(&story), [other]);
     change(&mut story, Change::RevokeToken(forgotten)).unwrap();
-    assert!(story.state.head.catalog.keyring.revoked_tokens.contains(forgotten));
+    assert!(story.state.meta.catalog.keyring.revoked_tokens.contains(forgotten));
 }
 
 #[test]
@@ -102,11 +102,17 @@ fn a_recovery_revokes_the_tokens_of_the_lost_history() {
     let kept = issue(&mut story, 1, None);
     let (generation, incarnation) = (Generation(1), Incarnation(2));
     let source = ServerId(0);
-    story.machine.refound(&Plan { cluster: 1, generation, incarnation, source, source_index: 3 });
-    let head = story.machine.publish().0.head;
-    let revoked = &head.catalog.keyring.revoked_tokens;
+    story.machine.begin_generation(&Plan {
+        cluster: 1,
+        generation,
+        incarnation,
+        source,
+        source_index: 3,
+    });
+    let meta = story.machine.publish().0.meta;
+    let revoked = &meta.catalog.keyring.revoked_tokens;
     assert!(revoked.contains(kept + 1) && revoked.contains(kept + 1_000_000_000));
-    assert!(!revoked.contains(kept) && !revoked.contains(head.tokens.last_serial + 1));
+    assert!(!revoked.contains(kept) && !revoked.contains(meta.tokens.last_serial + 1));
 }
 
 #[test]

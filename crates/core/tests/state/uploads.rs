@@ -48,12 +48,12 @@ impl Story {
         upload
     }
 
-    /// How many values and parts are left after all tidying.
-    fn tidied(&mut self) -> u64 {
-        while self.state.head.retained.is_untidy(ROOMY) {
-            self.apply(Record::Tidy(ROOMY));
+    /// How many values and parts are left after all trimming.
+    fn trimmed(&mut self) -> u64 {
+        while self.state.meta.retained.needs_trim(ROOMY) {
+            self.apply(Record::Trim(ROOMY));
         }
-        self.state.head.live_bytes() / PART_BYTES
+        self.state.meta.live_bytes() / PART_BYTES
     }
 
     fn tables(&self) -> String {
@@ -78,7 +78,7 @@ fn only_completing_takes_a_position_and_it_is_one_put() {
     let object =
         story.state.object_parts(&ObjectPartsRequest { key: key("k"), after: 2, limit: 9 });
     assert_eq!(object.unwrap().unwrap().parts, [(200..300, Attributes::default())]);
-    assert_eq!(story.tidied(), 3);
+    assert_eq!(story.trimmed(), 3);
 }
 
 #[test]
@@ -86,27 +86,27 @@ fn parts_are_freed_however_they_come_to_be_unwanted() {
     let mut story = Story::new();
     let upload = story.upload([1, 2, 3]);
     story.one(part(upload, 2)).unwrap();
-    assert_eq!(story.tidied(), 3, "replaced");
+    assert_eq!(story.trimmed(), 3, "replaced");
     story.one(complete_if(upload, &[1, 3], 1, Condition::Always)).unwrap();
-    assert_eq!(story.tidied(), 2, "left out");
+    assert_eq!(story.trimmed(), 2, "left out");
     assert_eq!(story.one(part(upload, 1)), Err(Refusal::NoSuchUpload));
-    assert_eq!(story.tidied(), 2, "too late");
+    assert_eq!(story.trimmed(), 2, "too late");
     story.one(put("k")).unwrap();
-    assert_eq!(story.tidied(), 1, "overwritten");
+    assert_eq!(story.trimmed(), 1, "overwritten");
 
     let upload = story.upload([1, 2]);
     story.write([complete(upload, &[2]), delete("k")]);
-    assert_eq!(story.tidied(), 0, "deleted before the rest was swept");
+    assert_eq!(story.trimmed(), 0, "deleted before the rest was swept");
     let upload = story.upload([0, u16::MAX]);
     story.one(step("k", Step::Abort { upload })).unwrap();
-    assert_eq!(story.tidied(), 0, "aborted");
+    assert_eq!(story.trimmed(), 0, "aborted");
 
     let upload = story.upload([1]);
     let bucket = || "b".to_owned();
     story.one(Command::DeleteBucket { bucket: bucket() }).unwrap();
     story.one(Command::CreateBucket { bucket: bucket(), is_public: false }).unwrap();
     assert_eq!(story.one(complete(upload, &[1])), Err(Refusal::NoSuchUpload));
-    assert_eq!((story.tidied(), story.tables()), (0, "hijz".into()), "gone with the bucket");
+    assert_eq!((story.trimmed(), story.tables()), (0, "hijz".into()), "gone with the bucket");
 }
 
 #[test]
@@ -118,9 +118,9 @@ fn a_refused_completion_leaves_the_upload_and_the_object_as_they_were() {
     let if_absent = complete_if(upload, &[1, 2], 1, Condition::Absent);
     assert_eq!(story.one(if_absent), Err(Refusal::ConditionFailed));
     assert_eq!(story.one(step("j", Step::Abort { upload })), Err(Refusal::NoSuchUpload));
-    assert_eq!(story.tidied(), 4);
+    assert_eq!(story.trimmed(), 4);
     assert_eq!(story.one(complete_if(upload, &[1, 2], 1, Condition::Present)), Ok(3));
-    assert_eq!(story.tidied(), 2);
+    assert_eq!(story.trimmed(), 2);
 }
 
 #[test]
@@ -130,7 +130,7 @@ fn a_repeated_completion_gets_its_first_position_even_after_an_overwrite() {
     let again = || complete_if(upload, &[1, 2], 0, Condition::Absent);
     assert_eq!(story.write([again(), again(), put("k"), again()]), [Ok(2), Ok(2), Ok(3), Ok(2)]);
     assert_eq!(story.one(complete(upload, &[1])), Err(Refusal::NoSuchUpload));
-    assert_eq!((story.state.head.position, story.tidied()), (3, 1));
+    assert_eq!((story.state.meta.position, story.trimmed()), (3, 1));
 }
 
 #[test]
@@ -144,12 +144,12 @@ fn no_record_frees_more_than_a_thousand_or_so_of_ten_thousand_parts() {
     story.one(delete("k")).unwrap();
     let mut left = 10_000;
     while left > 0 {
-        story.apply(Record::Tidy(ROOMY));
-        let freed = left - story.state.head.live_bytes() / PART_BYTES;
+        story.apply(Record::Trim(ROOMY));
+        let freed = left - story.state.meta.live_bytes() / PART_BYTES;
         assert!((1..=1024).contains(&freed), "{freed}");
         left -= freed;
     }
-    assert_eq!((story.tidied(), story.tables()), (0, "hijz".into()));
+    assert_eq!((story.trimmed(), story.tables()), (0, "hijz".into()));
 }
 
 #[test]
@@ -185,7 +185,7 @@ fn a_part_is_moved_before_or_after_completion_but_never_over_its_replacement() {
     let moved = parts.iter().zip(&moves).map(|(part, by)| part.extents[0].pack.batch == by.id);
     assert_eq!(moved.collect::<Vec<_>>(), [true, false, true]);
     assert!(!story.live_packs().contains(&sparse));
-    assert_eq!(story.tidied(), 3);
+    assert_eq!(story.trimmed(), 3);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::error::Error;
 use itertools::Itertools;
 use shardwright_core::model::ids::{Incarnation, ServerId};
 use shardwright_core::model::membership::{RaftId, raft_id, server_of};
-use shardwright_core::model::meta::Head;
+use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::recovery::Run;
 use shardwright_core::recovery::election::{Tally, VoteCheck};
 use shardwright_core::recovery::tail::LogEnd;
@@ -40,7 +40,7 @@ impl goldenscript::Runner for Candidate {
         command: &Command,
         _: &goldenscript::Context,
     ) -> Result<String, Box<dyn Error>> {
-        let voters = Head::genesis(Shape::new(5)?).membership;
+        let voters = ClusterMeta::genesis(Shape::new(5)?).membership;
         if let Command::Stand = command {
             *self = Candidate::default();
         }

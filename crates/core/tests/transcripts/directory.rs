@@ -26,7 +26,7 @@ pub enum Command {
     /// The sponsor says nothing for this many milliseconds.
     NoAnswer(u64),
     /// The sponsor says which incarnation has the seat.
-    Seated {
+    Rejoined {
         incarnation: u32,
         #[arg(key)]
         ours: bool,
@@ -37,7 +37,7 @@ pub enum Command {
     /// Its seat has passed on, and so many other voters have theirs.
     Superseded {
         #[arg(key)]
-        seated_peers: usize,
+        current_peers: usize,
     },
 }
 
@@ -67,19 +67,19 @@ impl goldenscript::Runner for Server {
                 self.0 = Some(startup);
                 return Ok(describe(action));
             }
-            Command::Superseded { seated_peers } => {
-                let retires = should_retire(Shape::new(5)?, seated_peers);
+            Command::Superseded { current_peers } => {
+                let retires = should_retire(Shape::new(5)?, current_peers);
                 return Ok(if retires { "stops, to rejoin" } else { "goes on voting" }.into());
             }
             Command::Loaded => (0, Event::Loaded),
             Command::Unusable => (0, Event::Unusable),
             Command::Waited => (0, Event::Waited),
             Command::Created => (0, Event::Created),
-            Command::Removed => (0, Event::Sponsored(Some(Effect::Overtaken))),
+            Command::Removed => (0, Event::Sponsored(Some(Effect::Superseded))),
             Command::NoAnswer(ms) => (ms, Event::Sponsored(None)),
-            Command::Seated { incarnation, ours } => {
+            Command::Rejoined { incarnation, ours } => {
                 let incarnation = Incarnation(incarnation);
-                (0, Event::Sponsored(Some(Effect::Seated { incarnation, is_ours: ours })))
+                (0, Event::Sponsored(Some(Effect::Rejoined { incarnation, is_ours: ours })))
             }
         };
         let startup = self.0.as_mut().ok_or("the server has not started")?;

@@ -19,7 +19,7 @@ use shardwright_core::model::membership::server_of;
 use shardwright_core::model::record::Rejoin;
 use shardwright_core::model::rows::Pack;
 use shardwright_core::policy::room::Purpose;
-use shardwright_core::state::query::{SearchFor, SurvivorsIn};
+use shardwright_core::state::query::{LiveExtentsIn, SearchFor};
 use shardwright_env::{Env, Frame, Inbox, Lane, MemoryDisk, Network, TokioRuntime};
 use shardwright_erasure::Shape;
 use shardwright_runtime::identity::Identity;
@@ -191,7 +191,7 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
             Request::Probe,
             Request::Relay(RelayRequest::Ask(vec![
                 Name::Position(1).into(),
-                SurvivorsIn {
+                LiveExtentsIn {
                     set: SetId::FIRST,
                     tables: vec![(*id, vec![(Name::Position(1), 0)])],
                 }

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use shardwright_core::model::ids::{Owner, ServerId};
-use shardwright_core::model::index::{Index, Listed, Row};
-use shardwright_core::model::meta::Head;
+use shardwright_core::model::index::{Index, Row, TableInfo};
+use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::state::read::State;
 
 use shardwright_core::recovery::snapshot::{self, Summary};
@@ -32,32 +32,32 @@ const LIES: [fn(&mut Vec<Row>); 14] = [
     |rows| rows[0].1.truncate(3),
     |rows| rows.iter_mut().filter(|row| row.0[0] == b'p').for_each(|row| row.1.clear()),
     |rows| rows.last_mut().unwrap().1.truncate(5),
-    |rows| change_head(rows, |head| head.applied += 1000),
-    |rows| change_head(rows, |head| head.term = 0),
-    |rows| change_head(rows, |head| head.lineage = Default::default()),
-    |rows| change_head(rows, |head| head.shape = Shape::new(25).unwrap()),
-    |rows| change_head(rows, |head| head.sets.clear()),
-    |rows| change_head(rows, |head| Arc::make_mut(&mut head.membership).voters.clear()),
+    |rows| change_meta(rows, |meta| meta.applied += 1000),
+    |rows| change_meta(rows, |meta| meta.term = 0),
+    |rows| change_meta(rows, |meta| meta.lineage = Default::default()),
+    |rows| change_meta(rows, |meta| meta.shape = Shape::new(25).unwrap()),
+    |rows| change_meta(rows, |meta| meta.sets.clear()),
+    |rows| change_meta(rows, |meta| Arc::make_mut(&mut meta.membership).voters.clear()),
     |rows| {
-        change_head(rows, |head| {
-            let membership = Arc::make_mut(&mut head.membership);
+        change_meta(rows, |meta| {
+            let membership = Arc::make_mut(&mut meta.membership);
             membership.learners = membership.voters.clone();
         })
     },
 ];
 
-fn change_head(rows: &mut [Row], change: fn(&mut Head)) {
+fn change_meta(rows: &mut [Row], change: fn(&mut ClusterMeta)) {
     let (_, row) = rows.last_mut().unwrap();
-    let mut head = Head::decode(row).unwrap();
-    change(&mut head);
-    *row = head.encode().into();
+    let mut meta = ClusterMeta::decode(row).unwrap();
+    change(&mut meta);
+    *row = meta.encode().into();
 }
 
 /// Each spoils the list of a snapshot that is sound otherwise, and has several tables in one run.
-const FALSE_LISTS: [fn(&mut Vec<Listed>); 5] = [
+const FALSE_LISTS: [fn(&mut Vec<TableInfo>); 5] = [
     |tables| tables.swap(0, 1),
     |tables| tables.insert(0, tables[0]),
-    |tables| tables.push(Listed { id: u64::MAX, ..tables[0] }),
+    |tables| tables.push(TableInfo { id: u64::MAX, ..tables[0] }),
     |tables| tables.clear(),
     // To the receiver, this is a table that has rotted.
     |tables| tables[0].sum ^= 1,
@@ -68,7 +68,7 @@ const FORGERIES: usize = LIES.len() + FALSE_LISTS.len();
 /// A checkpoint that no voter has.
 struct Forgery {
     applied: u64,
-    tables: Vec<Listed>,
+    tables: Vec<TableInfo>,
     /// The bytes of the tables, by their checksums.
     files: BTreeMap<u32, Vec<u8>>,
 }
@@ -94,7 +94,7 @@ impl Forgery {
             (0..tables.len()).map(|at| (tables[at].sum, read(at))).collect();
         files.insert(tables[0].sum ^ 1, read(0));
         number.checked_sub(LIES.len()).inspect(|&at| FALSE_LISTS[at](&mut tables));
-        Forgery { applied: state.head.applied, tables, files }
+        Forgery { applied: state.meta.applied, tables, files }
     }
 
     fn answer(&self, request: SnapshotRequest) -> Reply {
@@ -171,7 +171,7 @@ async fn catch_up(forge: Forge) -> usize {
             }
         }
         nodes.push(add_server(3));
-        while nodes[3].applied_head().is_none_or(|head| head.position < 100) {
+        while nodes[3].applied_meta().is_none_or(|meta| meta.position < 100) {
             assert_eq!(nodes[3].stopped().now_or_never(), None);
             tokio::time::sleep(Duration::from_millis(10)).await;
         }

@@ -11,16 +11,16 @@ use shardwright_api::{
 };
 use shardwright_core::model::ids::{BatchId, Owner, PackId, ServerId, SessionId, SetId};
 use shardwright_core::model::index::Index;
-use shardwright_core::model::meta::Head;
+use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::{
-    Action, Batch, Cover, Expiry, NewPack, Reading, Record, Rejoin, Slice, Write,
+    Action, Batch, Cover, Expiry, NewPack, Record, Rejoin, ScannedRange, Slice, Write,
 };
 use shardwright_core::model::retained::Caps;
 use shardwright_core::model::rows;
-use shardwright_core::model::schedule::{Duty, Mortal};
+use shardwright_core::model::schedule::{ExpiryRule, ExpiryTarget};
 use shardwright_core::model::session::Release;
 use shardwright_core::model::set::Size;
-use shardwright_core::model::watermarks::Marks;
+use shardwright_core::model::watermarks::Watermarks;
 use shardwright_core::recovery::snapshot;
 use shardwright_core::state::machine::{Machine, Payload};
 use shardwright_core::state::read::State;
@@ -37,7 +37,7 @@ fn key(number: u64) -> Key {
     Key { bucket: BUCKET.into(), key: format!("k/{number}") }
 }
 
-fn any_command(random: &mut StdRng, head: &Head) -> Command {
+fn any_command(random: &mut StdRng, meta: &ClusterMeta) -> Command {
     let (key, attributes) = (key(random.random_range(0..4)), Attributes::default());
     let condition = [
         Condition::Always,
@@ -51,18 +51,18 @@ fn any_command(random: &mut StdRng, head: &Head) -> Command {
         0 => Command::CreateBucket { bucket: BUCKET.into(), is_public: random.random() },
         1 => Command::DeleteBucket { bucket: BUCKET.into() },
         2 => Command::Delete { key, condition },
-        3 => Command::Trim { before: head.position / 2 },
+        3 => Command::Trim { before: meta.position / 2 },
         4 | 5 => Command::Append {
             attributes,
             idempotency_key: random.random_bool(0.5).then_some(key.key),
         },
-        10.. => any_step(random, head, condition),
+        10.. => any_step(random, meta, condition),
         _ => Command::Put { key, attributes, condition },
     }
 }
 
-fn any_step(random: &mut StdRng, head: &Head, condition: Condition) -> Command {
-    let upload = head.last_upload.saturating_sub(random.random_range(0..2));
+fn any_step(random: &mut StdRng, meta: &ClusterMeta, condition: Condition) -> Command {
+    let upload = meta.last_upload.saturating_sub(random.random_range(0..2));
     let (number, attributes) = (random.random_range(1..4), Attributes::default());
     let step = match random.random_range(0..12) {
         0 | 1 => Step::Begin { headers: Vec::new() },
@@ -111,18 +111,18 @@ fn any_key_change(random: &mut StdRng) -> Change {
     }))
 }
 
-fn any_batch(random: &mut StdRng, head: &Head, set: SetId, session: SessionId) -> Batch {
+fn any_batch(random: &mut StdRng, meta: &ClusterMeta, set: SetId, session: SessionId) -> Batch {
     let mut write = |number| {
         let slice =
             Slice { number: 0, offset: number * VALUE_BYTES, len: VALUE_BYTES, checksum: 0 };
         let action = if random.random_ratio(1, 5) {
             let batch = BatchId {
                 session,
-                sequence: head.applied.saturating_sub(random.random_range(0..9)),
+                sequence: meta.applied.saturating_sub(random.random_range(0..9)),
             };
             let name = match random.random_range(0..6) {
                 number @ 0..4 => Name::Key(key(number)),
-                _ => Name::Part { upload: head.last_upload, number: 1 },
+                _ => Name::Part { upload: meta.last_upload, number: 1 },
             };
             Action::Move { name, pack: PackId { batch, number: 0 }, offset: slice.offset }
         } else if random.random_ratio(1, 20) {
@@ -138,15 +138,15 @@ fn any_batch(random: &mut StdRng, head: &Head, set: SetId, session: SessionId) -
         } else if random.random_ratio(1, 20) {
             Action::Change(any_author(random), any_key_change(random))
         } else {
-            Action::Client(any_command(random, head))
+            Action::Client(any_command(random, meta))
         };
         Write { action, slices: vec![slice] }
     };
-    let cover = Cover { level: 1, absent: vec![2], roster: head.applied };
+    let cover = Cover { level: 1, absent: vec![2], as_of: meta.applied };
     Batch {
-        id: BatchId { session, sequence: head.applied },
+        id: BatchId { session, sequence: meta.applied },
         set,
-        release: Release { below: head.applied, except: vec![head.applied - 1] },
+        release: Release { below: meta.applied, except: vec![meta.applied - 1] },
         time_ms: 0,
         packs: vec![NewPack { len: 3 * VALUE_BYTES, checksum: 0, cover, is_volume: false }],
         writes: vec![write(0), write(1), write(2)],
@@ -154,46 +154,48 @@ fn any_batch(random: &mut StdRng, head: &Head, set: SetId, session: SessionId) -
 }
 
 /// It names each key with every recent number, so that some are right.
-fn any_expiry(random: &mut StdRng, head: &Head) -> Expiry {
-    let (mortal, last) = match random.random() {
-        true => (Mortal::Object, head.position),
-        false => (Mortal::Upload, head.last_upload),
+fn any_expiry(random: &mut StdRng, meta: &ClusterMeta) -> Expiry {
+    let (target, last) = match random.random() {
+        true => (ExpiryTarget::Object, meta.position),
+        false => (ExpiryTarget::Upload, meta.last_upload),
     };
     let keys = (0..16).map(|n| (key(n % 4).key, last.saturating_sub(n / 4))).collect();
-    let duty = Duty::all(&head.catalog).find(|duty| duty.mortal == mortal);
+    let rule = ExpiryRule::all(&meta.catalog).find(|rule| rule.target == target);
     let (bucket, lifetime) = (BUCKET.into(), Lifetime::Days(1));
-    let duty = duty.unwrap_or(Duty { bucket, prefix: String::new(), mortal, lifetime });
+    let rule = rule.unwrap_or(ExpiryRule { bucket, prefix: String::new(), target, lifetime });
     let mut place = || vec![0; random.random_range(0..4)];
-    let reading = |due_ms| Reading { start: place(), stop: Some(place()), due_ms };
-    let readings = (0..4).map(reading).collect();
-    Expiry { nonce: head.applied, time_ms: 1 << 40, duty, keys, readings }
+    let range = |due_ms| ScannedRange { start: place(), stop: Some(place()), due_ms };
+    let scanned = (0..4).map(range).collect();
+    Expiry { nonce: meta.applied, time_ms: 1 << 40, rule, keys, scanned }
 }
 
 /// A record that makes sense in this state.
-fn any_record(random: &mut StdRng, head: &Head) -> Record {
+fn any_record(random: &mut StdRng, meta: &ClusterMeta) -> Record {
     let (server, nonce) = (ServerId(random.random_range(0..7)), random.random());
-    let (own, set) = (server.set(head.shape), SetId(u16::from(random.random_ratio(1, 4))));
-    let (Some(member), Some(state)) = (head.member(server), head.sets.get(&set)) else {
-        return Record::Enlist(SetId(1));
+    let (own, set) = (server.set(meta.shape), SetId(u16::from(random.random_ratio(1, 4))));
+    let (Some(member), Some(state)) = (meta.member(server), meta.sets.get(&set)) else {
+        return Record::AddSet(SetId(1));
     };
     let Some((session, _)) = state.session_of(server) else {
-        let set = if head.sets[&own].session_of(server).is_some() { set } else { own };
-        return Record::OpenSession { set, server, nonce, seen: head.applied };
+        let set = if meta.sets[&own].session_of(server).is_some() { set } else { own };
+        return Record::OpenSession { set, server, nonce, seen: meta.applied };
     };
-    let (incarnation, through) = (member.incarnation, head.sets[&own].last_serial);
+    let (incarnation, through) = (member.incarnation, meta.sets[&own].last_serial);
     match random.random_range(0..20) {
-        19 => Record::Retract { server, incarnation, seen: head.applied },
-        18 => Record::Expire(any_expiry(random, head)),
+        19 => Record::Retract { server, incarnation, seen: meta.applied },
+        18 => Record::Expire(any_expiry(random, meta)),
         0 => Record::CloseSession(set, session),
-        1 => Record::Release(set, session, Release { below: head.applied, except: vec![1, 2] }),
-        8 => Record::Remove(set),
-        9 => Record::Locate(server, incarnation, nonce.to_string(), nonce % 3),
+        1 => Record::Release(set, session, Release { below: meta.applied, except: vec![1, 2] }),
+        8 => Record::RemoveSet(set),
+        9 => Record::SetAddress(server, incarnation, nonce.to_string(), nonce % 3),
         2 => Record::Rejoin(Rejoin { server, nonce, replaces: incarnation }),
-        3 | 4 => Record::Tidy(Caps { history_bytes: 1000, idempotency_keys: 2 }),
-        5..8 => {
-            Record::Marks(server, incarnation, Marks::summarize(through, &[(through, Some(0))]))
-        }
-        _ => Record::Batch(any_batch(random, head, set, session)),
+        3 | 4 => Record::Trim(Caps { history_bytes: 1000, idempotency_keys: 2 }),
+        5..8 => Record::Watermarks(
+            server,
+            incarnation,
+            Watermarks::summarize(through, &[(through, Some(0))]),
+        ),
+        _ => Record::Batch(any_batch(random, meta, set, session)),
     }
 }
 
@@ -203,11 +205,11 @@ fn live_through(random: &mut StdRng, index: &Arc<dyn Index>) -> (State, Vec<Reco
     let mut machine = Machine::open(index.clone(), Shape::new(5).unwrap()).unwrap();
     let ((mut state, _), mut records, mut mutants) = (machine.publish(), Vec::new(), 0);
     for _ in 0..400 {
-        let sound = any_record(random, &state.head).encode();
+        let sound = any_record(random, &state.meta).encode();
         let bytes = if random.random() { mutate(random, &sound) } else { sound.clone() };
         let Some(record) = Record::decode(&bytes) else { continue };
         mutants += u64::from(bytes != sound);
-        let applied = machine.apply(state.head.applied + 1, 1, Payload::Record(record.clone()));
+        let applied = machine.apply(state.meta.applied + 1, 1, Payload::Record(record.clone()));
         applied.unwrap_or_else(|error| panic!("{error}, after {record:?}"));
         (state, _) = machine.publish();
         records.push(record);
@@ -220,14 +222,14 @@ fn live_through(random: &mut StdRng, index: &Arc<dyn Index>) -> (State, Vec<Reco
 fn read_all(state: &State) -> bool {
     let (bucket, delimiter) = (BUCKET.into(), "3".into());
     let list = ListRequest { bucket, delimiter, limit: 10, ..ListRequest::default() };
-    let positions = (0..40).map(|back| Name::Position(state.head.position.saturating_sub(back)));
+    let positions = (0..40).map(|back| Name::Position(state.meta.position.saturating_sub(back)));
     let names = (0..4).map(|number| Name::Key(key(number))).chain(positions);
     let log =
-        |appends_only| LogRequest { from: state.head.retained.oldest(), limit: 1000, appends_only };
+        |appends_only| LogRequest { from: state.meta.retained.oldest(), limit: 1000, appends_only };
     let mut sound = vec![state.list(&list).is_ok(), state.packs(SetId(0)).is_ok()];
     sound.extend([true, false].map(|appends_only| state.log(log(appends_only)).is_ok()));
     sound.extend(names.map(|name| state.value(&name).is_ok()));
-    let parts = PartsRequest { key: key(0), upload: state.head.last_upload, after: 0, limit: 2 };
+    let parts = PartsRequest { key: key(0), upload: state.meta.last_upload, after: 0, limit: 2 };
     sound.extend([
         state.parts(&parts).is_ok(),
         state.tokens_after(0).is_ok(),
@@ -260,10 +262,10 @@ fn any_record_that_decodes_can_be_applied_and_leaves_a_sound_state() {
                 assert_eq!(lens.sum::<u32>(), pack.live_bytes, "seed {seed}, pack {id}");
             }
             let live_bytes = packs.iter().map(|(_, pack)| u64::from(pack.live_bytes)).sum();
-            let size = state.head.sizes().get(&id).copied().unwrap_or_default();
+            let size = state.meta.sizes().get(&id).copied().unwrap_or_default();
             assert_eq!(size, Size { packs: packs.len() as u64, live_bytes }, "seed {seed}");
         }
-        assert_eq!(Head::decode(&state.head.encode()).unwrap(), *state.head);
+        assert_eq!(ClusterMeta::decode(&state.meta.encode()).unwrap(), *state.meta);
         assert!(is_accepted(&state, &state.all_rows().unwrap()), "seed {seed}");
     }
     println!("{mutants} mutated records were applied");
@@ -277,7 +279,7 @@ fn the_state_does_not_depend_on_where_rounds_end_or_voters_restart() {
         let ([index, other], mut random) =
             ([empty_index(), empty_index()], StdRng::seed_from_u64(seed));
         let (state, records, _) = live_through(&mut random, &index);
-        let open = || Machine::open(other.clone(), state.head.shape).unwrap();
+        let open = || Machine::open(other.clone(), state.meta.shape).unwrap();
         let mut machine = open();
         for (record, entry) in records.into_iter().zip(1..) {
             machine.apply(entry, 1, Payload::Record(record)).unwrap();
@@ -305,7 +307,7 @@ fn a_mutated_row_is_read_or_called_damaged() {
         for _ in 0..200 {
             let (key, sound) = &rows[random.random_range(0..rows.len())];
             index.write(vec![(key.to_vec(), Some(mutate(&mut random, sound)))]);
-            let machine = Machine::open(index.clone(), state.head.shape);
+            let machine = Machine::open(index.clone(), state.meta.shape);
             damaged += u64::from(!machine.is_ok_and(|mut machine| read_all(&machine.publish().0)));
             index.write(vec![(key.to_vec(), Some(sound.to_vec()))]);
         }
@@ -316,10 +318,10 @@ fn a_mutated_row_is_read_or_called_damaged() {
 
 /// Whether a voter would take a table of these rows for a snapshot of `state`.
 fn is_accepted(state: &State, table: &[shardwright_core::model::index::Row]) -> bool {
-    let head = table.iter().find(|(key, _)| key == rows::HEAD).map(|(_, row)| &row[..]);
+    let meta = table.iter().find(|(key, _)| key == rows::META).map(|(_, row)| &row[..]);
     table.is_sorted_by(|a, b| a.0 < b.0)
         && table.iter().all(|(key, row)| snapshot::is_sound_row(key, Some(row)))
-        && snapshot::check_head(state.head.shape, state.head.applied, head).is_ok()
+        && snapshot::check_meta(state.meta.shape, state.meta.applied, meta).is_ok()
 }
 
 /// A snapshot is checked only for its form, so its rows may still contradict each other.
@@ -343,11 +345,11 @@ fn records_that_follow_a_mutated_snapshot_are_applied_or_give_an_error() {
             let index = empty_index();
             index
                 .write(rows.into_iter().map(|(key, row)| (key.into(), Some(row.into()))).collect());
-            let mut machine = Machine::open(index, state.head.shape).unwrap();
+            let mut machine = Machine::open(index, state.meta.shape).unwrap();
             for _ in 0..40 {
-                let head = machine.publish().0.head;
-                let record = Payload::Record(any_record(&mut random, &head));
-                if machine.apply(head.applied + 1, head.term, record).is_err() {
+                let meta = machine.publish().0.meta;
+                let record = Payload::Record(any_record(&mut random, &meta));
+                if machine.apply(meta.applied + 1, meta.term, record).is_err() {
                     errors += 1;
                     break;
                 }

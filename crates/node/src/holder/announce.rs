@@ -1,4 +1,4 @@
-//! Telling the other servers, through the log, what this one holds: its marks, and its retractions.
+//! Telling the other servers, through the log, what this one holds: its watermarks, and its retractions.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -7,8 +7,8 @@ use std::time::Duration;
 use shardwright_consensus::order::Order;
 use shardwright_core::model::effect::Effect;
 use shardwright_core::model::record::Record;
-use shardwright_core::model::watermarks::Marks;
-use shardwright_core::prune::planner::Ledger;
+use shardwright_core::model::watermarks::Watermarks;
+use shardwright_core::prune::planner::PrunePlanner;
 
 use super::{Holder, Shares};
 
@@ -16,10 +16,11 @@ const PINGS_PER_ANNOUNCEMENT: u32 = 2;
 const RETRACT_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Holder {
-    /// This server's marks, if the log has other ones.
-    pub(super) fn unannounced(&self, ledger: &Ledger<Shares>) -> Option<Marks> {
-        let (marks, me) = (ledger.marks(), ledger.excerpt().member(self.context.identity.me));
-        (me.incarnation != self.incarnation || me.marks != marks).then_some(marks)
+    /// This server's watermarks, if the log has other ones.
+    pub(super) fn unannounced(&self, planner: &PrunePlanner<Shares>) -> Option<Watermarks> {
+        let (watermarks, me) =
+            (planner.watermarks(), planner.set_view().member(self.context.identity.me));
+        (me.incarnation != self.incarnation || me.watermarks != watermarks).then_some(watermarks)
     }
 }
 
@@ -27,12 +28,12 @@ pub(super) async fn run(holder: Arc<Holder>, order: Order) {
     let has_caught_up = holder.caught_up.load(Ordering::Relaxed);
     assert!(has_caught_up, "a server vouches for nothing until it knows what it owes");
     loop {
-        let marks = holder.unannounced(&holder.ledger.lock());
-        if let Some(marks) = marks {
-            order.propose_once(Record::Marks(
+        let watermarks = holder.unannounced(&holder.planner.lock());
+        if let Some(watermarks) = watermarks {
+            order.propose_once(Record::Watermarks(
                 holder.context.identity.me,
                 holder.incarnation,
-                marks,
+                watermarks,
             ));
         }
         holder.env().tick(holder.context.settings.ping_interval() * PINGS_PER_ANNOUNCEMENT).await;
@@ -44,14 +45,14 @@ pub(super) async fn run(holder: Arc<Holder>, order: Order) {
 pub(super) async fn retract(holder: Arc<Holder>, order: Order) {
     let (server, incarnation) = (holder.context.identity.me, holder.incarnation);
     loop {
-        if holder.ledger.lock().begin_retraction() {
+        if holder.planner.lock().begin_retraction() {
             let record =
                 Record::Retract { server, incarnation, seen: order.current().await.applied };
             while order.propose(record.clone()).await != Effect::Retracted {
                 holder.env().sleep(RETRACT_INTERVAL).await;
             }
             holder.await_table(order.current().await.applied).await;
-            holder.ledger.lock().end_retraction();
+            holder.planner.lock().end_retraction();
         }
         holder.env().tick(RETRACT_INTERVAL).await;
     }

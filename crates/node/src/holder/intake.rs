@@ -192,9 +192,9 @@ impl Holder {
             );
             reply(if stored { Reply::Store(level) } else { Reply::Full });
         }
-        let mut ledger = self.ledger.lock();
-        deliveries.iter().for_each(|delivery| ledger.review(delivery.pack));
-        drop(ledger);
+        let mut planner = self.planner.lock();
+        deliveries.iter().for_each(|delivery| planner.review(delivery.pack));
+        drop(planner);
         if !deliveries.is_empty() {
             *self.intake.refused_at.lock() = (!stored).then(|| self.env().now());
         }
@@ -225,7 +225,7 @@ pub(super) async fn run(holder: Arc<Holder>) -> Result<(), Stop> {
     }
 }
 
-/// Nobody waits for these shares, so the time that they take says nothing about strain.
+/// Nobody waits for these shares, so the time that they take says nothing about slowness.
 pub(super) async fn run_volumes(holder: Arc<Holder>) -> Result<(), Stop> {
     let queue = &holder.intake.volumes;
     loop {

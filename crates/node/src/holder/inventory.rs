@@ -10,7 +10,7 @@ use shardwright_api::Loss;
 use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::{PackId, Serial};
 use shardwright_core::model::set::Holding;
-use shardwright_core::model::watermarks::Marks;
+use shardwright_core::model::watermarks::Watermarks;
 use shardwright_core::recovery::loss;
 use shardwright_erasure::Level;
 use shardwright_runtime::rpc::message::{MAX_LISTED_PACKS, Reply, Request};
@@ -24,10 +24,10 @@ impl Holder {
     }
 
     /// What this server can vouch for now. The marks in the log may date from before a loss.
-    pub(crate) fn marks(&self) -> Marks {
-        let mut ledger = self.ledger.lock();
-        self.note_damage(&mut ledger);
-        ledger.marks()
+    pub(crate) fn watermarks(&self) -> Watermarks {
+        let mut planner = self.planner.lock();
+        self.note_damage(&mut planner);
+        planner.watermarks()
     }
 
     /// Those of these packs that are live and cannot be rebuilt.
@@ -51,9 +51,9 @@ impl Holder {
         }
         // The others may have dropped a pack's shares because it has just died.
         self.await_table(order.current().await.applied).await;
-        let ledger = self.ledger.lock();
+        let planner = self.planner.lock();
         let judge = |(&id, of_pack): (&PackId, &Vec<Holding>)| {
-            Some((id, loss::judge(shape, ledger.pack(id)?.level, of_pack)?))
+            Some((id, loss::judge(shape, planner.pack(id)?.level, of_pack)?))
         };
         packs.iter().zip(&holdings).filter_map(judge).collect()
     }
@@ -65,16 +65,19 @@ impl Holder {
         order: &Order,
         from: Serial,
     ) -> (BTreeMap<PackId, Loss>, Option<Serial>) {
-        let excerpt = order.current().await;
-        self.await_table(excerpt.applied).await;
-        let take = |(_, reply)| if let Reply::Marks(marks) = reply { Some(marks) } else { None };
-        let replies: Vec<_> = self.context.peers.ask_own_set(|| Request::Marks).collect().await;
-        let marks: Vec<_> = replies.into_iter().filter_map(take).collect();
-        let runs = loss::doubtful_runs(excerpt.shape, &marks, excerpt.set.last_serial);
+        let set_view = order.current().await;
+        self.await_table(set_view.applied).await;
+        let take = |(_, reply)| {
+            if let Reply::Watermarks(watermarks) = reply { Some(watermarks) } else { None }
+        };
+        let replies: Vec<_> =
+            self.context.peers.ask_own_set(|| Request::Watermarks).collect().await;
+        let watermarks: Vec<_> = replies.into_iter().filter_map(take).collect();
+        let runs = loss::doubtful_runs(set_view.shape, &watermarks, set_view.set.last_serial);
         let mut doubtful: Vec<_> = {
-            let ledger = self.ledger.lock();
+            let planner = self.planner.lock();
             let packs = runs.into_iter().flat_map(|run| {
-                let later = ledger.packs_from(from.max(*run.start()));
+                let later = planner.packs_from(from.max(*run.start()));
                 later.take_while(move |(_, pack)| run.contains(&pack.serial))
             });
             packs.take(MAX_LISTED_PACKS + 1).collect()

@@ -73,9 +73,9 @@ impl LossSearch {
         {
             cursor = match at {
                 Cursor::Packs { set, from, found } => self.search_packs(set, from, found).await,
-                Cursor::Values(question) => {
-                    let packs = question.packs.clone();
-                    let (suspects, next) = self.order.ask(question).await?;
+                Cursor::Values(query) => {
+                    let packs = query.packs.clone();
+                    let (suspects, next) = self.order.ask(query).await?;
                     values = self.keep_lost(suspects).await?;
                     next.map(|from| Cursor::Values(ValuesIn { packs, from }))
                 }

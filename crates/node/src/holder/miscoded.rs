@@ -69,7 +69,7 @@ impl Holder {
 
     /// The right bytes for those layers of a pack that are held wrongly, if there are any.
     async fn corrections(&self, id: PackId) -> Option<Vec<(Level, Sealed)>> {
-        let (context, pack) = (&self.context, self.ledger.lock().pack(id)?);
+        let (context, pack) = (&self.context, self.planner.lock().pack(id)?);
         let level = self.shares.level(id)?;
         let mut helpers: Vec<_> =
             context.identity.peers().filter(|&peer| context.peers.is_serving(peer)).collect();

@@ -1,5 +1,5 @@
 //! Keeping shares: storing them for gateways, serving them to readers, and holding exactly the
-//! floor of every live pack. What to prune and repair is decided by the core's `Ledger`.
+//! floor of every live pack. What to prune and repair is decided by the core's `PrunePlanner`.
 
 mod announce;
 mod intake;
@@ -23,10 +23,10 @@ use shardwright_consensus::order::Order;
 use shardwright_consensus::pack_table::PackTableObserver;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::model::ids::{Incarnation, PackId};
-use shardwright_core::model::rows::Page;
-use shardwright_core::model::set::Excerpt;
+use shardwright_core::model::rows::PackPage;
+use shardwright_core::model::set::SetView;
 use shardwright_core::policy::room::{Limit, Purpose};
-use shardwright_core::prune::planner::{Backlog, Contradiction, Ledger, Shelf};
+use shardwright_core::prune::planner::{Backlog, Contradiction, LocalShares, PrunePlanner};
 use shardwright_env::{Env, Moment};
 use shardwright_erasure::Level;
 use shardwright_runtime::context::Context;
@@ -51,12 +51,12 @@ pub(crate) struct Holder {
     context: Arc<Context>,
     incarnation: Incarnation,
     shares: Arc<ShareStore>,
-    ledger: Mutex<Ledger<Shares>>,
+    planner: Mutex<PrunePlanner<Shares>>,
     intake: Intake,
     doubts: miscoded::Doubts,
     reads: Arc<Semaphore>,
     read_threads: Arc<Semaphore>,
-    /// Whether the ledger has been current at least once since the start.
+    /// Whether the planner has been current at least once since the start.
     caught_up: AtomicBool,
     compaction: Mutex<sparse::Compaction>,
     /// When the log last grew by a write or a pack.
@@ -68,7 +68,7 @@ pub(crate) struct Holder {
 
 struct Shares(Arc<ShareStore>);
 
-impl Shelf for Shares {
+impl LocalShares for Shares {
     fn level(&self, pack: PackId) -> Option<Level> {
         self.0.level(pack)
     }
@@ -81,29 +81,30 @@ impl Shelf for Shares {
         self.0.packs_from(first, limit)
     }
 
-    fn keep(&self, pack: PackId, level: Option<Level>) {
+    fn prune_to(&self, pack: PackId, level: Option<Level>) {
         self.0.keep(pack, level);
     }
 }
 
 impl Holder {
-    /// It stores and serves shares at once. Its ledger is empty until it is told of the pack table.
+    /// It stores and serves shares at once. Its planner is empty until it is told of the pack table.
     pub(crate) fn new(
         context: &Arc<Context>,
         incarnation: Incarnation,
         shares: ShareStore,
     ) -> Arc<Holder> {
         let (shares, step_packs) = (Arc::new(shares), context.settings.upkeep_packs as usize);
-        let mut ledger = Ledger::new(Shares(shares.clone()), context.identity.shape, step_packs);
-        shares.packs_set_aside().into_iter().for_each(|pack| ledger.review(pack));
+        let mut planner =
+            PrunePlanner::new(Shares(shares.clone()), context.identity.shape, step_packs);
+        shares.packs_set_aside().into_iter().for_each(|pack| planner.review(pack));
         if context.identity.is_voter() || !Flaw::TrustOldShares.is_planted() {
-            ledger.doubt_acknowledgements();
+            planner.doubt_acknowledgements();
         }
         Arc::new(Holder {
             context: context.clone(),
             incarnation,
             shares,
-            ledger: Mutex::new(ledger),
+            planner: Mutex::new(planner),
             intake: Intake::new(context),
             doubts: miscoded::Doubts::default(),
             reads: Arc::new(Semaphore::new(READS_IN_FLIGHT)),
@@ -132,16 +133,16 @@ impl Holder {
             // An old checkpoint lists packs that have since died and floors that have since
             // fallen. Repairing by it would be safe, but wasted.
             holder.await_table(order.current().await.applied).await;
-            holder.ledger.lock().caught_up();
+            holder.planner.lock().caught_up();
             holder.caught_up.store(true, Ordering::Relaxed);
             holder.env().spawn(repair::run(holder.clone(), order.clone()));
             announce::run(holder, order).await;
         });
     }
 
-    /// Waits until the ledger has the whole pack table of this Raft index, or of a later one.
+    /// Waits until the planner has the whole pack table of this Raft index, or of a later one.
     pub(crate) async fn await_table(&self, applied: u64) {
-        while self.ledger.lock().excerpt().applied < applied {
+        while self.planner.lock().set_view().applied < applied {
             self.env().sleep(LOADING_POLL).await;
         }
     }
@@ -192,9 +193,9 @@ impl Holder {
 
     pub(crate) fn report(&self) -> Report {
         let (repair_level, compaction) = (self.repair_level(), self.compaction.lock().progress);
-        // The store is looked at under this lock, so that a share which the ledger has just dropped
+        // The store is looked at under this lock, so that a share which the planner has just dropped
         // shows as space to reclaim.
-        let ledger = self.ledger.lock();
+        let planner = self.planner.lock();
         let usage = self.shares.usage();
         let is_measured = self.is_measured_with(usage.disk_bytes);
         let headroom = self.headroom();
@@ -203,7 +204,7 @@ impl Holder {
         let tightest = limits.min_by_key(|limit| limit.free_bytes());
         // Every server holds 1/K of what is due here, and N/K is about 2.
         let due_on_disk = 2 * compaction.due_bytes;
-        let recovering = !self.caught_up.load(Ordering::Relaxed) || ledger.is_recovering();
+        let recovering = !self.caught_up.load(Ordering::Relaxed) || planner.is_recovering();
         let mut status = NodeStatus {
             state: if recovering { NodeState::Recovering } else { NodeState::Up },
             incarnation: self.incarnation.0,
@@ -217,11 +218,11 @@ impl Holder {
             written_bytes: usage.written_bytes,
             damaged_shares: self.damaged_shares.load(Ordering::Relaxed),
             unreadable_files: usage.unreadable_files,
-            lost_packs: ledger.count_postponed(Loss::Gone),
-            unreachable_packs: ledger.count_postponed(Loss::Unreachable),
+            lost_packs: planner.count_postponed(Loss::Gone),
+            unreachable_packs: planner.count_postponed(Loss::Unreachable),
             ..NodeStatus::default()
         };
-        for Backlog { held, level, packs, pack_bytes } in ledger.backlog(repair_level) {
+        for Backlog { held, level, packs, pack_bytes } in planner.backlog(repair_level) {
             let mean_len = (pack_bytes / packs) as u32;
             status.repair_packs += packs;
             status.repair_bytes +=
@@ -235,9 +236,9 @@ impl Holder {
         let is_balanced = !recovering
             && usage.reclaim_bytes == 0
             && is_measured
-            && ledger.is_balanced()
-            && self.unannounced(&ledger).is_none();
-        let balanced_at = is_balanced.then(|| ledger.excerpt().changed_at);
+            && planner.is_balanced()
+            && self.unannounced(&planner).is_none();
+        let balanced_at = is_balanced.then(|| planner.set_view().changed_at);
         let settled_at =
             balanced_at.filter(|&at| compaction.census_at == Some(at) && compaction.due_bytes == 0);
         let has_refused = self.has_refused_within(intake::REFUSAL_MEMORY);
@@ -254,7 +255,7 @@ impl Holder {
 
     fn repair_level(&self) -> Level {
         let identity = self.context.identity;
-        self.context.peers.takers().repair_level(identity.me.place(identity.shape))
+        self.context.peers.set_health().repair_level(identity.me.place(identity.shape))
     }
 
     /// Whether background work can take what it needs without anyone noticing.
@@ -279,21 +280,26 @@ fn answer(context: &Context, responder: Responder, reply: Option<Reply>) {
 }
 
 impl PackTableObserver for Holder {
-    fn follow(&self, excerpt: Excerpt, changes: Changes) -> Result<(), Contradiction> {
-        self.absorb(&excerpt, &changes)?;
-        self.ledger.lock().follow(excerpt, std::iter::empty())
+    fn follow(&self, set_view: SetView, changes: Changes) -> Result<(), Contradiction> {
+        self.absorb(&set_view, &changes)?;
+        self.planner.lock().follow(set_view, std::iter::empty())
     }
 
-    fn absorb(&self, later: &Excerpt, changes: &Changes) -> Result<(), Contradiction> {
+    fn absorb(&self, later: &SetView, changes: &Changes) -> Result<(), Contradiction> {
         for step in changes.chunks(self.context.settings.upkeep_packs as usize) {
-            self.ledger.lock().absorb(later, step.iter().copied())?;
+            self.planner.lock().absorb(later, step.iter().copied())?;
         }
         self.note_shrunk(changes);
         Ok(())
     }
 
-    fn load(&self, later: &Excerpt, page: &Page, from: PackId) -> Result<PackId, Contradiction> {
-        let next = self.ledger.lock().load(later, page, from)?;
+    fn load(
+        &self,
+        later: &SetView,
+        page: &PackPage,
+        from: PackId,
+    ) -> Result<PackId, Contradiction> {
+        let next = self.planner.lock().load(later, page, from)?;
         let rows_before = |end| page.rows.partition_point(|&(id, _)| id < end) as u64;
         self.context.counters.loaded_packs.inc_by(rows_before(next) - rows_before(from));
         Ok(next)

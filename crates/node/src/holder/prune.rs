@@ -2,7 +2,7 @@
 //!
 //! 1. Every server [announces](super::announce) in the log what it holds.
 //! 2. The state machine lowers a pack's floor once enough servers hold it, and the holder is told.
-//! 3. [`run`] has the core's `Ledger` cut each share down to its pack's floor, and drop dead packs.
+//! 3. [`run`] has the core's `PrunePlanner` cut each share down to its pack's floor, and drop dead packs.
 //! 4. [`reclaim`] has the store give the freed blocks back to the file system.
 
 use std::sync::Arc;
@@ -13,14 +13,14 @@ use shardwright_api::Position;
 use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::Serial;
 use shardwright_core::policy::room::Room;
-use shardwright_core::prune::planner::Ledger;
+use shardwright_core::prune::planner::PrunePlanner;
 use shardwright_runtime::stop::Stop;
 use shardwright_store::StoreError;
 
 use super::{Holder, Shares, stranded};
 
 const TEND_INTERVAL: Duration = Duration::from_millis(250);
-/// Between the steps of a long task, so that the ledger is free for others most of the time.
+/// Between the steps of a long task, so that the planner is free for others most of the time.
 const STEP_PAUSE: Duration = Duration::from_millis(1);
 const RECLAIM_INTERVAL: Duration = Duration::from_millis(250);
 /// Under load the store hurries only once a quarter is waste. Beyond this part, which is what the
@@ -31,46 +31,46 @@ const STEADY_BYTES_PER_S: u64 = 16 << 20;
 const GRACE: Duration = Duration::from_secs(1);
 
 impl Holder {
-    /// Tells the ledger of the damage that the store has found since the last call.
-    pub(super) fn note_damage(&self, ledger: &mut Ledger<Shares>) {
+    /// Tells the planner of the damage that the store has found since the last call.
+    pub(super) fn note_damage(&self, planner: &mut PrunePlanner<Shares>) {
         for pack in self.shares.take_damaged() {
             tracing::debug!(%pack, "a share is damaged, and will be repaired");
             self.damaged_shares.fetch_add(1, Ordering::Relaxed);
-            ledger.damaged(pack);
+            planner.damaged(pack);
         }
     }
 
-    /// Tells the ledger of damage, has it prune and drop what is dead, and notes whether the log has
+    /// Tells the planner of damage, has it prune and drop what is dead, and notes whether the log has
     /// grown beyond the position and serial that were last `written`. Says whether more is to be done.
-    fn tend_ledger(&self, written: &mut (Position, Serial)) -> bool {
-        let mut ledger = self.ledger.lock();
-        self.note_damage(&mut ledger);
-        if self.caught_up.load(Ordering::Relaxed) && !ledger.is_recovering() {
+    fn step_planner(&self, written: &mut (Position, Serial)) -> bool {
+        let mut planner = self.planner.lock();
+        self.note_damage(&mut planner);
+        if self.caught_up.load(Ordering::Relaxed) && !planner.is_recovering() {
             self.shares.release_damaged();
         }
-        let latest = (ledger.excerpt().position, ledger.excerpt().set.last_serial);
+        let latest = (planner.set_view().position, planner.set_view().set.last_serial);
         if std::mem::replace(written, latest) != latest {
             *self.last_write.lock() = self.env().now();
         }
-        ledger.tend(self.env().now(), GRACE)
+        planner.step(self.env().now(), GRACE)
     }
 }
 
-/// Drops and prunes shares: by the ledger, or by a peer's pack table while a voter cannot catch up.
+/// Drops and prunes shares: by the planner, or by a peer's pack table while a voter cannot catch up.
 pub(super) async fn run(holder: Arc<Holder>, order: Order) {
     let ahead = async {
         if order.voter().is_some() {
             stranded::run(&holder, &order).await;
         }
     };
-    futures::future::join(follow_ledger(&holder), ahead).await;
+    futures::future::join(follow_planner(&holder), ahead).await;
 }
 
-async fn follow_ledger(holder: &Holder) {
+async fn follow_planner(holder: &Holder) {
     let (env, mut written) = (holder.env(), (0, 0));
     loop {
-        while holder.tend_ledger(&mut written) {
-            tracing::debug!("the ledger's upkeep takes a further step");
+        while holder.step_planner(&mut written) {
+            tracing::debug!("the planner's upkeep takes a further step");
             env.sleep(STEP_PAUSE).await;
         }
         env.tick(TEND_INTERVAL).await;

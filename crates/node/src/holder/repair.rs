@@ -17,7 +17,7 @@ use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::{PackId, Serial};
 use shardwright_core::model::rows::MAX_PACK_BYTES;
 use shardwright_core::policy::room::Purpose;
-use shardwright_core::prune::planner::Want;
+use shardwright_core::prune::planner::RepairTask;
 use shardwright_env::{Lane, Moment};
 use shardwright_erasure::{Code, Level};
 use shardwright_runtime::rpc::message::{MAX_LISTED_PACKS, Reply, Request};
@@ -27,7 +27,7 @@ use tokio::sync::oneshot;
 
 use super::Holder;
 
-/// The time between looks at the ledger. A pack is repaired only if it was committed by the last
+/// The time between looks at the planner. A pack is repaired only if it was committed by the last
 /// look, since a straggler's share is usually just about to arrive.
 const INTERVAL: Duration = Duration::from_millis(500);
 /// A share that was merely never sent is repaired only once its pack is this old, while clients write.
@@ -93,24 +93,24 @@ pub(super) async fn run(holder: Arc<Holder>, order: Order) {
 
 impl Holder {
     fn last_serial(&self) -> Serial {
-        self.ledger.lock().excerpt().set.last_serial
+        self.planner.lock().set_view().set.last_serial
     }
 
     /// Whether young packs can wait. They cannot if anything has failed, nor need they if nobody is writing.
     fn may_leave_young(&self) -> bool {
-        let is_anyone_down = self.context.peers.takers().absent(Purpose::Upkeep) > 0;
-        !self.is_quiet() && !is_anyone_down && !self.ledger.lock().is_recovering()
+        let is_anyone_down = self.context.peers.set_health().absent(Purpose::Upkeep) > 0;
+        !self.is_quiet() && !is_anyone_down && !self.planner.lock().is_recovering()
     }
 
-    /// A strained server puts off its repairs for the clients' sake. But strain may never end, so
+    /// A slow server puts off its repairs for the clients' sake. But slowness may never end, so
     /// it does not while they are quiet, nor while it counts as a failure.
     fn is_resting(&self) -> bool {
-        !self.context.peers.is_fit(self.context.identity.me)
+        !self.context.peers.is_healthy(self.context.identity.me)
             && !self.is_quiet()
-            && !self.ledger.lock().is_recovering()
+            && !self.planner.lock().is_recovering()
     }
 
-    fn most_urgent(&self, known: Serial) -> Vec<Want> {
+    fn most_urgent(&self, known: Serial) -> Vec<RepairTask> {
         if !self.headroom().admits(Purpose::Upkeep) || self.is_resting() {
             return Vec::new();
         }
@@ -121,23 +121,23 @@ impl Holder {
             .map(|server| self.context.peers.is_serving(server))
             .collect();
         let level = self.repair_level();
-        self.ledger.lock().most_urgent(level, &serving, known, ROUND_PACKS)
+        self.planner.lock().most_urgent(level, &serving, known, ROUND_PACKS)
     }
 
     /// Postpones the packs that have failed before and still cannot be rebuilt, and returns them.
-    async fn postpone_lost(&self, order: &Order, wants: &[Want]) -> BTreeSet<PackId> {
+    async fn postpone_lost(&self, order: &Order, wants: &[RepairTask]) -> BTreeSet<PackId> {
         let failed: Vec<_> = wants.iter().filter(|want| want.has_failed()).collect();
         let (started, mut postponed) = (self.env().now(), BTreeSet::new());
         for wants in failed.chunks(MAX_LISTED_PACKS) {
             let ids: Vec<_> = wants.iter().map(|want| want.id).collect();
             let time_left = ROUND_TIME.saturating_sub(self.env().since(started));
             let lost = self.env().timeout(time_left, self.find_lost(order, &ids)).await;
-            let mut ledger = self.ledger.lock();
+            let mut planner = self.planner.lock();
             for want in wants {
                 // Without an answer, as when there is no leader, the last verdict stands.
                 let loss = lost.as_ref().map_or(want.loss(), |lost| lost.get(&want.id).copied());
                 if loss.is_some() {
-                    ledger.postpone(want, loss);
+                    planner.postpone(want, loss);
                     postponed.insert(want.id);
                 }
             }
@@ -150,13 +150,14 @@ impl Holder {
     /// Floors fall by runs of packs, and only where all the servers that lack them have caught up. So a
     /// server that runs out of room stops, and later goes on from the same pack. If it counted the rest
     /// as failed, it would spend its room on scattered packs, and nobody could prune.
-    async fn repair_all(&self, wants: &[Want]) {
+    async fn repair_all(&self, wants: &[RepairTask]) {
         let (env, window) = (self.env(), self.context.settings.repair_window_bytes);
         // A helper reads a volume a few MiB at a time, so that is all that it has in flight.
         let weight =
-            |want: &Want| u64::from(want.pack.len.min(MAX_PACK_BYTES)) + PACK_OVERHEAD_BYTES;
-        let bytes =
-            |want: &Want| bytes_wanted(&self.context.code, want.pack.len, want.held, want.level);
+            |want: &RepairTask| u64::from(want.pack.len.min(MAX_PACK_BYTES)) + PACK_OVERHEAD_BYTES;
+        let bytes = |want: &RepairTask| {
+            bytes_wanted(&self.context.code, want.pack.len, want.held, want.level)
+        };
         let (started, mut wants) = (env.now(), wants.iter().peekable());
         let mut coming_bytes = 0;
         let (mut repairs, mut in_flight) = (FuturesUnordered::new(), 0);
@@ -175,19 +176,19 @@ impl Holder {
             in_flight -= weight(want);
             coming_bytes -= bytes(want);
             if done.is_none() && self.has_room_after(0, Purpose::Upkeep, bytes(want)) {
-                self.ledger.lock().postpone(want, None);
+                self.planner.lock().postpone(want, None);
             }
         }
     }
 
-    async fn repair(&self, want: Want) -> Option<()> {
-        let (context, Want { id, pack, held, level, .. }) = (&self.context, want);
+    async fn repair(&self, want: RepairTask) -> Option<()> {
+        let (context, RepairTask { id, pack, held, level, .. }) = (&self.context, want);
         assert!(held < Some(level) && level <= pack.level, "a repair adds layers, up to the floor");
-        if !self.ledger.lock().is_short(id) {
+        if !self.planner.lock().is_short(id) {
             return Some(());
         }
         let bytes = bytes_wanted(&context.code, pack.len, held, level);
-        let helper = context.peers.any(Peers::is_fit)?;
+        let helper = context.peers.any(Peers::is_healthy)?;
         let first_layer = held.map_or(0, |held| held + 1);
         let reply = context.peers.call(
             helper,

@@ -46,8 +46,8 @@ pub(super) async fn recheck(holder: Arc<Holder>) -> Result<(), Stop> {
             env.sleep((env.since(started) * RECHECK_PAUSE_FACTOR).min(MAX_RECHECK_PAUSE)).await;
         } else {
             tracing::debug!(packs = step.packs.len(), "shares have been found again");
-            let mut ledger = holder.ledger.lock();
-            step.packs.into_iter().for_each(|pack| ledger.review(pack));
+            let mut planner = holder.planner.lock();
+            step.packs.into_iter().for_each(|pack| planner.review(pack));
         }
         if step.ends_round {
             env.tick(RECHECK_INTERVAL).await;

@@ -47,13 +47,13 @@ impl Holder {
         tolerated_bytes: u64,
         limit: usize,
     ) -> Census {
-        let ledger = self.ledger.lock();
-        let changed_at = ledger.excerpt().changed_at;
+        let planner = self.planner.lock();
+        let changed_at = planner.set_view().changed_at;
         let dead_bytes =
-            ledger.candidates().dead_bytes(partitions).saturating_sub(scan.passed_bytes);
+            planner.candidates().dead_bytes(partitions).saturating_sub(scan.passed_bytes);
         let limit = if dead_bytes > tolerated_bytes { limit } else { 0 };
-        let packs: Vec<_> = ledger.emptiest(partitions, scan.from).take(limit).collect();
-        drop(ledger);
+        let packs: Vec<_> = planner.emptiest(partitions, scan.from).take(limit).collect();
+        drop(planner);
 
         let calm_after = Duration::from_millis(self.context.settings.compaction_idle_ms);
         let (shrunk, now) = (&mut self.compaction.lock().shrunk, self.env().now());
@@ -73,22 +73,22 @@ impl Holder {
         (now_s, age_s): (u32, u32),
         limit: usize,
     ) -> (Vec<(PackId, Pack, Level)>, bool) {
-        let ledger = self.ledger.lock();
-        let due = ledger.aged(partitions, now_s, age_s).take(limit).collect();
-        (due, ledger.candidates().has_younger(partitions, now_s, age_s))
+        let planner = self.planner.lock();
+        let due = planner.aged(partitions, now_s, age_s).take(limit).collect();
+        (due, planner.candidates().has_younger(partitions, now_s, age_s))
     }
 
     pub(crate) fn postpone_merging(&self, packs: &[(PackId, Pack)], now_s: u32) {
-        let mut ledger = self.ledger.lock();
-        packs.iter().for_each(|(_, pack)| ledger.postpone_merging(pack.serial, now_s));
+        let mut planner = self.planner.lock();
+        packs.iter().for_each(|(_, pack)| planner.postpone_merging(pack.serial, now_s));
     }
 
     pub(crate) fn packs_from(&self, first: Serial, limit: usize) -> Vec<(PackId, Pack)> {
-        self.ledger.lock().packs_from(first).take(limit).collect()
+        self.planner.lock().packs_from(first).take(limit).collect()
     }
 
     pub(crate) fn is_live(&self, id: PackId) -> bool {
-        self.ledger.lock().is_live(id)
+        self.planner.lock().is_live(id)
     }
 
     /// Keeps this server from calling itself settled while there is compacting to do.

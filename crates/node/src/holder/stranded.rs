@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::{PackId, ServerId};
-use shardwright_core::model::rows::Page;
-use shardwright_core::model::set::Excerpt;
+use shardwright_core::model::rows::PackPage;
+use shardwright_core::model::set::SetView;
 use shardwright_env::Lane;
 use shardwright_runtime::rpc::message::{RelayReply, RelayRequest, Reply, Request};
 use shardwright_runtime::rpc::peers::Peers;
@@ -56,7 +56,7 @@ async fn prune_page(holder: &Arc<Holder>, order: &Order, from: PackId) -> Option
     let shared = holder.clone();
     let prune = move || {
         loop {
-            from = shared.ledger.lock().prune_ahead(&later, &page, from).ok()?;
+            from = shared.planner.lock().prune_ahead(&later, &page, from).ok()?;
             if from == page.ids.end {
                 return Some(from);
             }
@@ -65,12 +65,16 @@ async fn prune_page(holder: &Arc<Holder>, order: &Order, from: PackId) -> Option
     holder.env().blocking(prune).await
 }
 
-async fn fetch_page(holder: &Holder, order: &Order, from: PackId) -> Option<(Box<Excerpt>, Page)> {
+async fn fetch_page(
+    holder: &Holder,
+    order: &Order,
+    from: PackId,
+) -> Option<(Box<SetView>, PackPage)> {
     let (context, shape) = (&holder.context, holder.context.identity.shape);
     let keeps_up =
         |peers: &Peers, peer: ServerId| peers.is_serving(peer) && !peers.is_lagging(peer);
     let peer = context.peers.any(keeps_up)?;
-    let followed = order.excerpt().lineage();
+    let followed = order.set_view().lineage();
     let request = Request::Relay(RelayRequest::PackTable { from, followed });
     let reply = context.peers.call(peer, Lane::Background, request);
     let reply = context.env.timeout(context.settings.request_timeout(), reply).await?;

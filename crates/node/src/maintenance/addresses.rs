@@ -38,8 +38,8 @@ pub(crate) async fn learn(
     let mut moves = saved.clone();
     let mut known = None;
     loop {
-        order.wait(|excerpt| Some(excerpt.catalog.changed_at) != known).await;
-        let catalog = order.excerpt().catalog;
+        order.wait(|set_view| Some(set_view.catalog.changed_at) != known).await;
+        let catalog = order.set_view().catalog;
         for (&peer, address) in &catalog.addresses {
             // A voter that is catching up passes through catalogs that are older than its note.
             if moves.get(&peer).is_some_and(|noted| noted.tenure > address.tenure) {
@@ -75,13 +75,13 @@ pub(crate) async fn announce(context: Arc<Context>, order: Order, incarnation: I
     let me = context.identity.me;
     let (at, tenure) = (&context.address, context.network.tenure());
     loop {
-        let catalog = order.excerpt().catalog;
+        let catalog = order.set_view().catalog;
         let is_known = catalog
             .addresses
             .get(&me)
             .is_some_and(|known| (&known.at, known.tenure) == (at, tenure));
         if !is_known {
-            order.propose_once(Record::Locate(me, incarnation, at.clone(), tenure));
+            order.propose_once(Record::SetAddress(me, incarnation, at.clone(), tenure));
         }
         context.env.tick(if is_known { INTERVAL } else { INTERVAL / 4 }).await;
     }

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use shardwright_api::Result;
 use shardwright_consensus::voter::Voter;
-use shardwright_core::maintenance::expiry::{Leftovers, Search};
+use shardwright_core::maintenance::expiry::{ScheduleCleanup, Search};
 use shardwright_core::model::catalog::Catalog;
-use shardwright_core::model::meta::Head;
+use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::Record;
-use shardwright_core::model::schedule::Duty;
+use shardwright_core::model::schedule::ExpiryRule;
 use shardwright_core::policy::room::Room;
 use shardwright_runtime::context::Context;
 
@@ -48,8 +48,8 @@ async fn lead(context: &Context, voter: &Voter) -> Result<()> {
             }
             let now_ms = env.wall_ms();
             let due = agenda.searches.extract_if(.., |_, search| search.is_due(now_ms));
-            for (duty, search) in Vec::from_iter(due) {
-                agenda.searches.insert(duty, expire_some(context, voter, search).await?);
+            for (rule, search) in Vec::from_iter(due) {
+                agenda.searches.insert(rule, expire_some(context, voter, search).await?);
             }
             if let Some(leftovers) = agenda.leftovers.take() {
                 agenda.leftovers = unschedule_some(context, voter, leftovers).await?;
@@ -79,10 +79,10 @@ async fn expire_some(context: &Context, voter: &Voter, mut search: Search) -> Re
 async fn unschedule_some(
     context: &Context,
     voter: &Voter,
-    mut leftovers: Leftovers,
-) -> Result<Option<Leftovers>> {
+    mut leftovers: ScheduleCleanup,
+) -> Result<Option<ScheduleCleanup>> {
     let (state, nonce) = (voter.state(), context.env.random());
-    let step = move || Ok((leftovers.step(state.view(), &state.head.catalog, nonce)?, leftovers));
+    let step = move || Ok((leftovers.step(state.view(), &state.meta.catalog, nonce)?, leftovers));
     let (Some(record), leftovers) = voter.read(step).await? else { return Ok(None) };
     tracing::debug!("removing the schedule of a rule that is gone");
     order(voter, Record::Unschedule(record), nonce).await;
@@ -90,15 +90,15 @@ async fn unschedule_some(
 }
 
 async fn order(voter: &Voter, record: Record, nonce: u64) {
-    voter.propose(&record, |head: &Head| (head.last_expiry == nonce).then_some(())).await;
+    voter.propose(&record, |meta: &ClusterMeta| (meta.last_expiry == nonce).then_some(())).await;
 }
 
 /// A search for each duty in a catalog. To forget one costs the reading of a single run at most.
 #[derive(Default)]
 struct Agenda {
     catalog: Arc<Catalog>,
-    searches: BTreeMap<Duty, Search>,
-    leftovers: Option<Leftovers>,
+    searches: BTreeMap<ExpiryRule, Search>,
+    leftovers: Option<ScheduleCleanup>,
     last_ms: u64,
 }
 
@@ -109,7 +109,7 @@ impl Agenda {
             *self = Agenda::default();
         }
         self.last_ms = now_ms;
-        self.follow(voter.state().head.catalog.clone());
+        self.follow(voter.state().meta.catalog.clone());
         self.leftovers.is_some() || self.searches.values().any(|search| search.is_due(now_ms))
     }
 
@@ -119,14 +119,14 @@ impl Agenda {
         if Arc::ptr_eq(&self.catalog, &catalog) {
             return;
         }
-        let keep = |duty: Duty| {
-            let [old, new] = [&self.catalog, &catalog].map(|one| one.configs.get(&duty.bucket));
+        let keep = |rule: ExpiryRule| {
+            let [old, new] = [&self.catalog, &catalog].map(|one| one.configs.get(&rule.bucket));
             let is_same = old.zip(new).is_some_and(|(old, new)| Arc::ptr_eq(old, new));
-            let kept = self.searches.remove(&duty).filter(|_| is_same);
-            (duty.clone(), kept.unwrap_or_else(|| Search::new(duty)))
+            let kept = self.searches.remove(&rule).filter(|_| is_same);
+            (rule.clone(), kept.unwrap_or_else(|| Search::new(rule)))
         };
-        self.searches = Duty::all(&catalog).map(keep).collect();
-        self.leftovers = Some(Leftovers::default());
+        self.searches = ExpiryRule::all(&catalog).map(keep).collect();
+        self.leftovers = Some(ScheduleCleanup::default());
         self.catalog = catalog;
     }
 }

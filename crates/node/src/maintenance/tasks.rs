@@ -8,7 +8,7 @@ use shardwright_api::Phase;
 use shardwright_consensus::order::Order;
 use shardwright_consensus::voter::{Limits, Voter};
 use shardwright_core::flaws::Flaw;
-use shardwright_core::model::meta::Head;
+use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::Record;
 use shardwright_core::model::retained::Caps;
 use shardwright_core::policy::room::Room;
@@ -42,7 +42,7 @@ pub(crate) async fn fence(context: Arc<Context>, order: Order) {
                     && up.iter().all(|&peer| peer > identity.me)
             }
         };
-        let set = order.excerpt().set;
+        let set = order.set_view().set;
         let sessions = set.sessions.iter().filter(|_| is_in_charge);
         let (guests, own): (Vec<_>, Vec<_>) =
             sessions.partition(|(_, open)| identity.is_foreign(open.server));
@@ -67,16 +67,16 @@ pub(crate) async fn tidy(context: Arc<Context>, voter: Arc<Voter>) {
             empty.clear();
             continue;
         }
-        let head = voter.state().head;
-        let drained = head
+        let meta = voter.state().meta;
+        let drained = meta
             .catalog
             .sets(Phase::Draining)
-            .filter(|&set| head.catalog.is_leaving(set))
-            .filter(|set| head.sets[set].size.packs == 0 || Flaw::RemoveUnemptied.is_planted());
+            .filter(|&set| meta.catalog.is_leaving(set))
+            .filter(|set| meta.sets[set].size.packs == 0 || Flaw::RemoveUnemptied.is_planted());
         for set in lasting(&mut empty, drained, REMOVE_AFTER) {
-            voter.propose_once(Record::Remove(set));
+            voter.propose_once(Record::RemoveSet(set));
         }
-        env.timeout(INTERVAL, tidy_to(&voter, voter.disk_budget().limits().caps)).await;
+        env.timeout(INTERVAL, trim_to(&voter, voter.disk_budget().limits().caps)).await;
     }
 }
 
@@ -90,21 +90,21 @@ pub(crate) async fn hold_history(context: Arc<Context>, voter: Arc<Voter>) {
         while voter.disk_budget().room() >= Room::Reserve {
             if voter.is_leader() {
                 // A follower would have measured too little if it was behind, as after a rejoin.
-                let held_bytes = *held.get_or_insert(voter.state().head.retained.history_bytes);
+                let held_bytes = *held.get_or_insert(voter.state().meta.retained.history_bytes);
                 let Limits { mut caps, least_history_bytes, .. } = voter.disk_budget().limits();
                 caps.history_bytes = caps.history_bytes.min(held_bytes.max(least_history_bytes));
-                env.timeout(INTERVAL, tidy_to(&voter, caps)).await;
+                env.timeout(INTERVAL, trim_to(&voter, caps)).await;
             }
             env.sleep(HOLD_INTERVAL).await;
         }
     }
 }
 
-async fn tidy_to(voter: &Voter, caps: Caps) {
-    let mut retained = voter.state().head.retained;
-    while retained.is_untidy(caps) {
-        let changed = |head: &Head| Some(head.retained).filter(|now| *now != retained);
-        retained = voter.propose(&Record::Tidy(caps), changed).await;
+async fn trim_to(voter: &Voter, caps: Caps) {
+    let mut retained = voter.state().meta.retained;
+    while retained.needs_trim(caps) {
+        let changed = |meta: &ClusterMeta| Some(meta.retained).filter(|now| *now != retained);
+        retained = voter.propose(&Record::Trim(caps), changed).await;
     }
 }
 

@@ -56,7 +56,7 @@ impl Reader {
     pub(super) fn home(&self, extent: &Extent) -> Option<ServerId> {
         let (context, home) = (&self.context, self.first_holder(extent));
         let pays = self.homes.pays() || extent.checksum.is_multiple_of(SAMPLE);
-        let is_handy = home != context.identity.me && context.peers.is_fit(home);
+        let is_handy = home != context.identity.me && context.peers.is_healthy(home);
         (pays && is_handy && self.is_scattered(extent)).then_some(home)
     }
 

@@ -131,7 +131,7 @@ impl<'a> Strip<'a> {
     /// once, they would arrive at K times the link's rate and overflow the switch's buffer. Returns
     /// `false` if some of their servers are not worth asking.
     async fn ask_for_wanted(&mut self) -> bool {
-        // Going round a strained server is cheap only if most of the K rows are wanted anyway.
+        // Going round a slow server is cheap only if most of the K rows are wanted anyway.
         let sparing = self.wanted.len() * 2 > self.threshold();
         let peers = &self.reader.context.peers;
         let take_place = |(row, range): Piece| {
@@ -227,7 +227,7 @@ impl<'a> Strip<'a> {
 
     fn is_worth_asking(&self, row: usize, sparing: bool) -> bool {
         let (peers, server) = (&self.reader.context.peers, self.server(row));
-        if sparing { peers.is_fit(server) } else { peers.is_serving(server) }
+        if sparing { peers.is_healthy(server) } else { peers.is_serving(server) }
     }
 
     fn server(&self, row: usize) -> ServerId {

@@ -203,7 +203,7 @@ impl Registration<'_> {
         let request = Request::Watch(WatchRequest { registration: self.id, sequence, action });
         let reply = context.peers.call(self.voter, Lane::Order, request);
         let Reply::Watch(reply) = context.env.timeout(limit, reply).await? else { return None };
-        let mut catalog = order.excerpt().catalog;
+        let mut catalog = order.set_view().catalog;
         if catalog.changed_at < reply.catalog_changed_at {
             catalog = order.current().await.catalog;
         }

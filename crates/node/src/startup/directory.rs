@@ -149,8 +149,8 @@ fn generation_of_voter(
     match read_identity(identity, disk) {
         Err(Stop::Restart(_)) => {
             let machine = index.open().and_then(|index| Machine::open(index, identity.shape));
-            let head = machine.ok().map(|mut machine| machine.publish().0.head);
-            Ok(head.filter(|head| head.applied > 0).map(|head| head.generation()))
+            let meta = machine.ok().map(|mut machine| machine.publish().0.meta);
+            Ok(meta.filter(|meta| meta.applied > 0).map(|meta| meta.generation()))
         }
         stored => Ok(Some(stored?.generation)),
     }

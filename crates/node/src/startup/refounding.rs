@@ -14,7 +14,7 @@ use shardwright_runtime::divergence::DIVERGED;
 use shardwright_runtime::identity::Identity;
 use shardwright_runtime::stop::Stop;
 use shardwright_runtime::surroundings::IndexDir;
-use shardwright_store::{Ballot, Base, LogWrite, RaftLog, ShareStore, archive};
+use shardwright_store::{Base, HardState, LogWrite, RaftLog, ShareStore, archive};
 
 use super::directory::{self, exists, read_identity, remove};
 use super::generation;
@@ -114,7 +114,7 @@ fn continue_history(
     Replayed { index, mut machine, history }: Replayed,
 ) -> Result<(), Stop> {
     // An earlier attempt has got as far as the checkpoint, and no leader has added to that.
-    let is_checkpointed = machine.publish().0.head.is_start_of(plan.generation);
+    let is_checkpointed = machine.publish().0.meta.is_start_of(plan.generation);
     let is_as_reported = history.index == plan.source_index && history.generation < plan.generation;
     if !is_checkpointed && !is_as_reported {
         return Err(Stop::Fatal(
@@ -124,18 +124,18 @@ fn continue_history(
     // From here on the directory cannot be started until its identity is that of the new generation.
     generation::enter(&**disk, identity.owner(), plan.generation)?;
     if !is_checkpointed {
-        machine.refound(plan);
+        machine.begin_generation(plan);
     }
     // An earlier attempt's checkpoint may be readable and not yet durable, so it is written again.
     machine.checkpoint();
     if !index.flush()? {
         return Err(Stop::Full);
     }
-    let head = machine.publish().0.head;
-    let base = Base { index: head.applied, term: head.term };
+    let meta = machine.publish().0.meta;
+    let base = Base { index: meta.applied, term: meta.term };
     archive::clear(&**disk, identity.owner())?;
     let mut log = RaftLog::create(disk.clone(), identity.owner(), plan.incarnation, base)?;
-    log.commit(&[LogWrite::Ballot(Ballot { term: base.term, vote: 0, commit: base.index })])?;
+    log.commit(&[LogWrite::HardState(HardState { term: base.term, vote: 0, commit: base.index })])?;
     remove(&**disk, MOVES)?;
     directory::seal(identity, plan.generation, plan.incarnation, &**disk)
 }
@@ -145,8 +145,8 @@ fn continue_history(
 fn replay(identity: Identity, disk: &dyn Disk, index: &dyn IndexDir) -> Result<Replayed, Stop> {
     let index = index.open()?;
     let mut machine = Machine::open(index.clone(), identity.shape)?;
-    let head = machine.publish().0.head;
-    let checkpoint = Base { index: head.applied, term: head.term };
+    let meta = machine.publish().0.meta;
+    let checkpoint = Base { index: meta.applied, term: meta.term };
     let log = unless_damaged(RaftLog::read(disk, identity.owner()).map_err(Stop::from))?;
     let log = log.map(|(_, log)| log).unwrap_or_default();
     let (mut continues, mut written_ms) = (log.base == checkpoint, None);
@@ -165,7 +165,7 @@ fn replay(identity: Identity, disk: &dyn Disk, index: &dyn IndexDir) -> Result<R
         }
         continues |= (entry.index, entry.term) == (checkpoint.index, checkpoint.term);
     }
-    let history = History::of(&machine.publish().0.head, written_ms.filter(|_| continues));
+    let history = History::of(&machine.publish().0.meta, written_ms.filter(|_| continues));
     Ok(Replayed { index, machine, history })
 }
 

@@ -56,7 +56,7 @@ impl Events {
         self.of_leader(server.order.leader());
         self.of_election(server.order.voter().map(|voter| voter.awaited()).unwrap_or_default());
         self.of_servers(&set_report, set_report.spare_failures(context.identity.shape));
-        self.of_sets(&server.order.excerpt().catalog.phases);
+        self.of_sets(&server.order.set_view().catalog.phases);
         self.of_voters(server.order.room().check_write(true).err());
         let me = &set_report.nodes[context.identity.me.place(context.identity.shape)];
         self.of_repair(now, me);
@@ -150,9 +150,9 @@ impl Events {
             (true, false) => info!(event = "disk_has_room", free_bytes, "there is room again"),
             _ => {}
         }
-        match (self.me.strained, me.strained) {
-            (false, true) => warn!(event = "strained", "this server is far slower than its peers"),
-            (true, false) => info!(event = "strain_ended", "this server takes its part again"),
+        match (self.me.slow, me.slow) {
+            (false, true) => warn!(event = "slow", "this server is far slower than its peers"),
+            (true, false) => info!(event = "slow_ended", "this server takes its part again"),
             _ => {}
         }
         if me.lost_packs > 0 && self.me.lost_packs == 0 {

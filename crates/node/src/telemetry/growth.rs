@@ -14,7 +14,7 @@ const MOST_READINGS: usize = 128;
 const LEAST_READINGS: usize = 5;
 
 pub(crate) struct Growth {
-    readings: VecDeque<(Moment, u64)>,
+    scanned: VecDeque<(Moment, u64)>,
     /// The time between readings. It doubles whenever they have become too many.
     interval: Duration,
     bytes_per_s: f64,
@@ -22,22 +22,22 @@ pub(crate) struct Growth {
 
 impl Default for Growth {
     fn default() -> Growth {
-        Growth { readings: VecDeque::new(), interval: Duration::from_secs(1), bytes_per_s: 0.0 }
+        Growth { scanned: VecDeque::new(), interval: Duration::from_secs(1), bytes_per_s: 0.0 }
     }
 }
 
 impl Growth {
     pub(crate) fn note(&mut self, now: Moment, bytes: u64) {
-        if self.readings.back().is_some_and(|&(at, _)| now.saturating_sub(at) < self.interval) {
+        if self.scanned.back().is_some_and(|&(at, _)| now.saturating_sub(at) < self.interval) {
             return;
         }
-        self.readings.retain(|&(at, _)| now.saturating_sub(at) <= SPAN);
-        if self.readings.len() == MOST_READINGS {
-            self.readings = self.readings.iter().copied().step_by(2).collect();
+        self.scanned.retain(|&(at, _)| now.saturating_sub(at) <= SPAN);
+        if self.scanned.len() == MOST_READINGS {
+            self.scanned = self.scanned.iter().copied().step_by(2).collect();
             self.interval *= 2;
         }
-        self.readings.push_back((now, bytes));
-        self.bytes_per_s = if self.readings.len() < LEAST_READINGS { 0.0 } else { self.slope() };
+        self.scanned.push_back((now, bytes));
+        self.bytes_per_s = if self.scanned.len() < LEAST_READINGS { 0.0 } else { self.slope() };
     }
 
     /// How long the size takes to grow by this much, if it grows.
@@ -47,11 +47,11 @@ impl Growth {
 
     /// By least squares.
     fn slope(&self) -> f64 {
-        let (first_at, first_bytes) = self.readings[0];
-        let points = self.readings.iter().map(|&(at, bytes)| {
+        let (first_at, first_bytes) = self.scanned[0];
+        let points = self.scanned.iter().map(|&(at, bytes)| {
             (at.saturating_sub(first_at).as_secs_f64(), bytes as f64 - first_bytes as f64)
         });
-        let mean_s = points.clone().map(|(s, _)| s).sum::<f64>() / self.readings.len() as f64;
+        let mean_s = points.clone().map(|(s, _)| s).sum::<f64>() / self.scanned.len() as f64;
         let covariance: f64 = points.clone().map(|(s, bytes)| (s - mean_s) * bytes).sum();
         covariance / points.map(|(s, _)| (s - mean_s).powi(2)).sum::<f64>()
     }
@@ -68,7 +68,7 @@ mod tests {
             let kept_bytes = 5000 * s.min(day_s) + 1000 * s.saturating_sub(day_s);
             let garbage_bytes = s % 3600 * 2000;
             growth.note(Duration::from_secs(s), kept_bytes + garbage_bytes);
-            assert!(growth.readings.len() <= MOST_READINGS);
+            assert!(growth.scanned.len() <= MOST_READINGS);
         }
         let seconds = growth.seconds_to_add(1_000_000).unwrap();
         assert!((950..1050).contains(&seconds), "{seconds}");

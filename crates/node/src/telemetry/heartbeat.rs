@@ -6,7 +6,7 @@ use std::time::Duration;
 use shardwright_api::{IndexSpace, NodeState, RoomFor};
 use shardwright_core::model::membership::raft_id;
 use shardwright_core::policy::room::Room;
-use shardwright_core::policy::slowness::Strain;
+use shardwright_core::policy::slowness::SlowDetector;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::lag::LagDetector;
 
@@ -16,7 +16,7 @@ use super::window::Window;
 use crate::server::Server;
 
 pub(crate) async fn run(server: Arc<Server>) {
-    let (context, mut strain) = (&server.context, Strain::default());
+    let (context, mut detector) = (&server.context, SlowDetector::default());
     let (mut window, mut events) = (Window::default(), Events::default());
     let mut behind = LagDetector::default();
     let mut growth = Growth::default();
@@ -25,7 +25,7 @@ pub(crate) async fn run(server: Arc<Server>) {
             context.cpu_pressure.note(context.env.now(), total_wait);
         }
         let mut report = server.holder.report();
-        let applied = server.order.excerpt().applied;
+        let applied = server.order.set_view().applied;
         report.progress = behind.advance(context.env.now(), applied);
         report.is_lagging =
             behind.judge(applied, &context.peers.of_serving_peers(|peer| peer.progress));
@@ -59,8 +59,8 @@ pub(crate) async fn run(server: Arc<Server>) {
         report.status.waits_for_room = context.room_waits.gravest();
         let lag = context.peers.round_trip().max(server.holder.disk_lag());
         report.lag_us = micros(lag);
-        report.status.strained =
-            strain.judge(context.identity.shape, context.env.now(), lag, &peers_lags(context));
+        report.status.slow =
+            detector.judge(context.identity.shape, context.env.now(), lag, &peers_lags(context));
         report.write_classes = server.gateway.admission().write_classes();
         *report.tally = window.advance(context.env.now(), context.meter.read());
         let index_room = report.index;
@@ -88,6 +88,6 @@ fn peers_lags(context: &Context) -> Vec<(Duration, bool)> {
     let reports = context.identity.peers().map(|peer| context.peers.report_of(peer));
     let serving = reports.filter(|(report, alive)| *alive && report.serving);
     serving
-        .map(|(report, _)| (Duration::from_micros(report.lag_us.into()), report.status.strained))
+        .map(|(report, _)| (Duration::from_micros(report.lag_us.into()), report.status.slow))
         .collect()
 }

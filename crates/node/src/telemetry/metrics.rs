@@ -104,7 +104,7 @@ impl Snapshot {
             let help = "The part of the last seconds in which a task waited for a processor.";
             self.gauges("cpu_pressure", help, [], [([], pressure)]);
         }
-        self.flag("strained", "Whether it is far slower than its peers.", me.strained);
+        self.flag("slow", "Whether it is far slower than its peers.", me.slow);
         self.flag("disk_full", "Whether it refuses new shares for lack of space.", me.full);
         self.flag("index_full", "Whether it is a voter with no room for more keys.", me.index_full);
         let is_waiting = context.room_waits.gravest().is_some();
@@ -143,9 +143,9 @@ impl Snapshot {
     }
 
     fn of_order(&mut self, server: &Server) {
-        let (excerpt, set) = (server.order.excerpt(), server.context.identity.set());
-        self.gauge("applied_index", "The last Raft entry that it knows.", excerpt.applied);
-        self.gauge("position", "The last position that it knows.", excerpt.position);
+        let (set_view, set) = (server.order.set_view(), server.context.identity.set());
+        self.gauge("applied_index", "The last Raft entry that it knows.", set_view.applied);
+        self.gauge("position", "The last position that it knows.", set_view.position);
         let is_refused = |adds_rows| server.order.room().check_write(adds_rows).is_err().into();
         self.gauges(
             "voters_refusing",
@@ -167,15 +167,15 @@ impl Snapshot {
         }
         let sizes = server.order.sizes();
         let shown = |(&set, &phase)| sizes.get(&set).map_or(phase, |it| it.shown_phase(set, phase));
-        let phases: Vec<Phase> = excerpt.catalog.phases.iter().map(shown).collect();
+        let phases: Vec<Phase> = set_view.catalog.phases.iter().map(shown).collect();
         let count = |phase| phases.iter().filter(|&&is| is == phase).count() as f64;
         let sets =
             [("active", Phase::Active), ("draining", Phase::Draining), ("voting", Phase::Voting)];
         let sets = sets.map(|(name, phase)| ([name], count(phase)));
         self.gauges("sets", "The cluster's sets.", ["phase"], sets);
-        let (label, size) = (set.0.to_string(), excerpt.set.size);
+        let (label, size) = (set.0.to_string(), set_view.set.size);
         let is_draining =
-            excerpt.catalog.phases.get_key_value(&set).map(shown) == Some(Phase::Draining);
+            set_view.catalog.phases.get_key_value(&set).map(shown) == Some(Phase::Draining);
         for (name, help, value) in [
             ("set_live_bytes", "The live values that its set holds.", size.live_bytes),
             ("set_packs", "The packs that those lie in.", size.packs),

@@ -13,15 +13,15 @@ pub(crate) fn status(context: &Context, server: Option<&Server>) -> Status {
     let (set_report, order) = (set_report::gather(context), server.map(|server| &server.order));
     let mut status = Status { problem: problem(context, order), ..Status::default() };
     if let Some(order) = order {
-        let excerpt = order.excerpt();
+        let set_view = order.set_view();
         status.leader = order.leader().map(|leader| leader.0);
         status.refusing = order.room().check_write(true).err().map(|error| error.to_string());
-        status.position = excerpt.position;
+        status.position = set_view.position;
         status.live_bytes =
             order.sizes().values().map(|size| size.live_bytes).fold(0, u64::saturating_add);
         status.settled = status.problem.is_none()
-            && !excerpt.retained.is_untidy(context.settings.caps())
-            && set_report.is_settled_at(excerpt.changed_at);
+            && !set_view.retained.needs_trim(context.settings.caps())
+            && set_report.is_settled_at(set_view.changed_at);
     }
     status.spare_failures = set_report.spare_failures(context.identity.shape);
     status.lost_packs = set_report.lost_packs();

@@ -23,8 +23,8 @@ pub(crate) async fn survey(server: &Server) -> Status {
     let (identity, env) = (context.identity, &context.env);
     // A subscriber hears of its own clients' writes a moment late, and would call that settled.
     let is_current = order.voter().is_some() || env.timeout(WAIT, order.current()).await.is_some();
-    let (mut status, excerpt, sizes) =
-        (status::status(context, Some(server)), order.excerpt(), order.sizes());
+    let (mut status, set_view, sizes) =
+        (status::status(context, Some(server)), order.set_view(), order.sizes());
     let report_of_set = async |(&set, &phase): (&SetId, &Phase)| match phase {
         Phase::Removed => None,
         _ if set == identity.set() => Some(set_report::gather(context)),
@@ -44,13 +44,13 @@ pub(crate) async fn survey(server: &Server) -> Status {
             )
         }
     };
-    let set_reports = join_all(excerpt.catalog.phases.iter().map(report_of_set));
+    let set_reports = join_all(set_view.catalog.phases.iter().map(report_of_set));
     let (set_reports, buckets) = join(set_reports, bucket_usage(server)).await;
     status.buckets = buckets;
     (status.sets, status.nodes) = (Vec::new(), Vec::new());
     status.settled &= is_current;
     let mut tally = Tally::default();
-    for ((&set, &phase), set_report) in excerpt.catalog.phases.iter().zip(set_reports) {
+    for ((&set, &phase), set_report) in set_view.catalog.phases.iter().zip(set_reports) {
         let size = sizes.get(&set).copied().unwrap_or_default();
         let phase = size.shown_phase(set, phase);
         let problem =
@@ -73,7 +73,7 @@ pub(crate) async fn survey(server: &Server) -> Status {
         });
         if let Some(set_report) = set_report {
             status.settled &=
-                phase != Phase::Draining && set_report.is_settled_at(excerpt.changed_at);
+                phase != Phase::Draining && set_report.is_settled_at(set_view.changed_at);
             status.spare_failures =
                 status.spare_failures.min(set_report.spare_failures(identity.shape));
             tally = tally.plus(*set_report.tally);

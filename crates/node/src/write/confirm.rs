@@ -82,20 +82,20 @@ impl Gateway {
     async fn confirm(&self, old: Vec<(PackId, Cover)>) -> Vec<Option<Cover>> {
         tracing::debug!("a server has retracted its acknowledgements, so covers are confirmed");
         // The state comes first: a server that loses a share after answering then retracts later.
-        let excerpt = self.order.current().await;
+        let set_view = self.order.current().await;
         let ids: Vec<_> = old.iter().map(|&(id, _)| id).collect();
-        let mut holdings = vec![vec![Holding::Unknown; excerpt.shape.servers()]; old.len()];
+        let mut holdings = vec![vec![Holding::Unknown; set_view.shape.servers()]; old.len()];
         let mut replies = self.context.peers.ask_own_set(|| Request::Levels(ids.clone()));
         loop {
             let renew =
-                |((_, cover), of_pack): (&(_, Cover), &Vec<_>)| excerpt.renew(cover, of_pack);
+                |((_, cover), of_pack): (&(_, Cover), &Vec<_>)| set_view.renew(cover, of_pack);
             let covers: Vec<_> = old.iter().zip(&holdings).map(renew).collect();
             if covers.iter().all(Option::is_some) {
                 return covers;
             }
             match replies.next().await {
                 Some((place, Reply::Levels(incarnation, levels)))
-                    if incarnation == excerpt.set.members[place].incarnation =>
+                    if incarnation == set_view.set.members[place].incarnation =>
                 {
                     for (of_pack, level) in holdings.iter_mut().zip(levels) {
                         of_pack[place] = Holding::Known(level);

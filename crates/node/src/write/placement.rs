@@ -50,15 +50,15 @@ impl Placement {
 impl Gateway {
     /// That of this server's own set.
     pub(crate) fn fitness(&self) -> Fitness {
-        let (identity, catalog) = (self.context.identity, self.order.excerpt().catalog);
+        let (identity, catalog) = (self.context.identity, self.order.set_view().catalog);
         let phase = catalog.phases.get(&identity.set()).copied().unwrap_or(Phase::Removed);
-        self.context.peers.takers().fitness(phase)
+        self.context.peers.set_health().fitness(phase)
     }
 
     /// The set for the next pack.
     pub(super) async fn place(&self, purpose: Purpose) -> SetId {
         loop {
-            let (own, catalog) = (self.context.identity.set(), self.order.excerpt().catalog);
+            let (own, catalog) = (self.context.identity.set(), self.order.set_view().catalog);
             let is_move_within = purpose == Purpose::Upkeep && !catalog.is(own, Phase::Draining);
             if catalog.phases.len() == 1 || is_move_within {
                 return own;
@@ -90,7 +90,7 @@ impl Gateway {
     /// Whether a pack that this server's own set had no room for is worth placing again. The set
     /// may have filled since the pack was placed, and then the others have not been asked.
     pub(super) async fn may_find_room(&self) -> bool {
-        let is_alone = self.order.excerpt().catalog.phases.len() == 1;
+        let is_alone = self.order.set_view().catalog.phases.len() == 1;
         !is_alone
             && (self.place(Purpose::Write).await != self.context.identity.set()
                 || self.fitness() != Fitness::Unable)
@@ -133,7 +133,7 @@ pub(super) async fn run(gateway: Arc<Gateway>) {
         (&gateway.placement, &gateway.context.env, gateway.context.identity.set());
     loop {
         placement.wanted.notified().await;
-        let ((searches, last), catalog) = (placement.found.get(), gateway.order.excerpt().catalog);
+        let ((searches, last), catalog) = (placement.found.get(), gateway.order.set_view().catalog);
         // Each change of set costs a session, so one that is still sound is kept.
         let mut found = gateway.fittest(last.iter().map(|&(_, set)| set).collect()).await;
         if found.is_none_or(|(fitness, _)| fitness != Fitness::Sound) {

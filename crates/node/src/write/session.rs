@@ -120,11 +120,11 @@ impl Sessions {
         let mut before = Release::default();
         loop {
             self.context.env.tick(INTERVAL).await;
-            let (excerpt, release) = (self.order.excerpt(), resident.release());
-            if excerpt.is_closed(resident.id) || resident.batches.lock().is_over {
+            let (set_view, release) = (self.order.set_view(), resident.release());
+            if set_view.is_closed(resident.id) || resident.batches.lock().is_over {
                 return;
             }
-            let replicated = excerpt.set.sessions.get(&resident.id);
+            let replicated = set_view.set.sessions.get(&resident.id);
             if replicated.is_some_and(|open| !open.released().includes(&before)) {
                 self.order.propose_once(Record::Release(
                     resident.set,

@@ -20,7 +20,7 @@ use shardwright_core::model::ids::PackId;
 use shardwright_core::model::record::{Action, Cover, NewPack};
 use shardwright_core::model::rows::{Extent, MAX_PACK_BYTES, MAX_VOLUME_BYTES};
 use shardwright_core::model::seal::{Sealed, checksum, seal_layers};
-use shardwright_core::model::set::Excerpt;
+use shardwright_core::model::set::SetView;
 use shardwright_core::policy::dispersal::Dispersal;
 use shardwright_core::policy::health::Recipients;
 use shardwright_core::policy::room::Purpose;
@@ -57,12 +57,12 @@ impl Gateway {
     /// are away just now. A single value may be larger.
     pub(crate) fn volume_bytes(&self, recipients: &Recipients) -> u64 {
         let (identity, settings) = (self.context.identity, &self.context.settings);
-        if self.order.excerpt().catalog.is(identity.set(), Phase::Draining) {
+        if self.order.set_view().catalog.is(identity.set(), Phase::Draining) {
             // A pack travels to another set in one frame. That set will merge it in its turn.
             return settings.volume_bytes.min(settings.joined_bytes());
         }
         let level = self.plan_volume(recipients).level().max(self.feared_level());
-        let share_bytes = self.context.peers.takers().largest_share_bytes(recipients).max(1);
+        let share_bytes = self.context.peers.set_health().largest_share_bytes(recipients).max(1);
         let fitting_bytes = self.parts(level) * share_bytes.min(settings.volume_share_bytes);
         settings.volume_bytes.min(fitting_bytes)
     }
@@ -117,9 +117,9 @@ impl Gateway {
         self.volumes.feared_level.load(Ordering::Relaxed)
     }
 
-    /// After a failure the strained servers may be needed, so they are not spared.
+    /// After a failure the slow servers may be needed, so they are not spared.
     fn plan_volume(&self, recipients: &Recipients) -> Dispersal {
-        self.context.peers.takers().dispersal_of_move(recipients, self.feared_level() == 0)
+        self.context.peers.set_health().dispersal_of_move(recipients, self.feared_level() == 0)
     }
 
     async fn commit_volume(
@@ -169,7 +169,7 @@ impl Gateway {
         recipients: &Recipients,
         top_level: Option<Level>,
     ) -> Result<NewPack> {
-        let (context, excerpt) = (&self.context, self.order.excerpt());
+        let (context, set_view) = (&self.context, self.order.set_view());
         let mut dispersal = self.plan_volume(recipients);
         tracing::debug!(bytes = bytes.len(), level = dispersal.level(), "dispersing a volume");
         let is_viable = |dispersal: &Dispersal| {
@@ -179,7 +179,7 @@ impl Gateway {
             let level = dispersal.level();
             let shipments = self.code_volume(pack, bytes, level, dispersal.sends()).await;
             let at_once = SENDING_BYTES.div_ceil(context.code.share_len(bytes.len(), level));
-            let ship = |shipment| self.ship(pack, shipment, recipients, &excerpt);
+            let ship = |shipment| self.ship(pack, shipment, recipients, &set_view);
             let mut replies = stream::iter(shipments).map(ship).buffer_unordered(at_once);
             while is_viable(&dispersal)
                 && let Some((place, held)) = replies.next().await
@@ -193,8 +193,8 @@ impl Gateway {
                 context.counters.covers[usize::from(level)].inc();
                 let feared_level = self.feared_level().saturating_sub(1);
                 self.volumes.feared_level.store(feared_level, Ordering::Relaxed);
-                let cover = Cover { level, absent, roster: excerpt.applied };
-                let stands = excerpt.set.is_covered(context.identity.shape, &cover);
+                let cover = Cover { level, absent, as_of: set_view.applied };
+                let stands = set_view.set.is_covered(context.identity.shape, &cover);
                 assert!(
                     stands,
                     "a cover passes the voters' rule, in the state that it was made in"
@@ -236,11 +236,11 @@ impl Gateway {
         pack: PackId,
         Shipment { place, first_layer, layers }: Shipment,
         recipients: &Recipients,
-        excerpt: &Excerpt,
+        set_view: &SetView,
     ) -> (usize, Option<Level>) {
         let (context, identity) = (&self.context, self.context.identity);
         let server = identity.set().server(identity.shape, place);
-        let to = excerpt.member(server).incarnation;
+        let to = set_view.member(server).incarnation;
         let purpose = recipients.purpose(place);
         let request = Request::Store { to, purpose, pack, first_layer, layers };
         let reply = context.peers.call(server, Lane::Background, request);

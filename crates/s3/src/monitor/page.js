@@ -92,7 +92,7 @@ function drawVerdict(status, sets) {
   const servers = present([
     `${inState(nodes, "up").toLocaleString("en")} of ${count(nodes.length, "server")} up`,
     ...["recovering", "down"].map(state => inState(nodes, state) && `${inState(nodes, state)} ${state}`),
-    ...["full", "strained"].map(flag => sum(running(nodes), flag) && `${sum(running(nodes), flag)} ${flag}`),
+    ...["full", "slow"].map(flag => sum(running(nodes), flag) && `${sum(running(nodes), flag)} ${flag}`),
   ]);
   const problem = status.problem ?? status.refusing ?? sets.find(set => set.problem)?.problem;
   $("verdict").className = problem ? "bad" : tone(spare, nodes);
@@ -156,7 +156,7 @@ function drawUpkeep(status, sets) {
 // ---- Sets and servers
 
 function isUnwell(node) {
-  return node.state !== "up" || node.full || node.index_full || node.waits_for_room || node.strained;
+  return node.state !== "up" || node.full || node.index_full || node.waits_for_room || node.slow;
 }
 
 function notes(node) {
@@ -166,7 +166,7 @@ function notes(node) {
     isRunning && node.full && "disk full",
     isRunning && node.index_full && "no room for keys",
     isRunning && node.waits_for_room && `waits for room: ${node.waits_for_room}`,
-    isRunning && node.strained && "strained",
+    isRunning && node.slow && "slow",
     node.incarnation > 1 && `incarnation ${node.incarnation}`,
     node.damaged_shares && `${count(node.damaged_shares, "damaged share")} found`,
     node.unreadable_files && count(node.unreadable_files, "unreadable file"),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use shardwright_api::{Key, Layout, Op, Position, UploadId};
 use shardwright_core::model::ids::PackId;
 use shardwright_core::model::index::Change;
-use shardwright_core::model::meta::Head;
+use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::rows::{self, Extent, Usage};
 
 use super::model::Contents;
@@ -81,29 +81,29 @@ impl Oracle {
         self.compare_checkpoint(index);
     }
 
-    /// The server has finished a piece of work, and this is the head that it has published.
+    /// The server has finished a piece of work, and this is the cluster metadata that it has published.
     ///
     /// Where values lie is learned only from a round that gets further than any before it. A server
     /// that lags may show a place that no other did, since a round shows only how each row ended.
-    /// One that stops instead of publishing still shows an old head, and so counts as lagging.
-    pub fn end_round(&mut self, head: Option<&Head>) {
+    /// One that stops instead of publishing still shows an old cluster metadata, and so counts as lagging.
+    pub fn end_round(&mut self, meta: Option<&ClusterMeta>) {
         let round = std::mem::take(&mut self.round);
-        let Some(head) = head.filter(|head| head.applied > self.frontier && !self.is_forked) else {
+        let Some(meta) = meta.filter(|meta| meta.applied > self.frontier && !self.is_forked) else {
             return;
         };
-        for position in self.published + 1..=head.position {
+        for position in self.published + 1..=meta.position {
             self.contents.apply(position, &self.order[position as usize - 1]);
         }
         round.iter().for_each(|(key, row)| self.learn(key, row.as_deref()));
-        (self.frontier, self.published) = (head.applied, head.position);
-        self.check_history(head);
+        (self.frontier, self.published) = (meta.applied, meta.position);
+        self.check_history(meta);
     }
 
     /// A row of history that no client has trimmed may go only if it does not fit under the cap.
-    fn check_history(&mut self, head: &Head) {
-        let from = head.retained.history_from;
+    fn check_history(&mut self, meta: &ClusterMeta) {
+        let from = meta.retained.history_from;
         if from > self.contents.trimmed_before.max(self.forgotten_before).max(1) {
-            let rows = self.history_rows.range(from - 1..=head.position);
+            let rows = self.history_rows.range(from - 1..=meta.position);
             let bytes: u64 = rows.map(|(_, bytes)| bytes).sum();
             let least_bytes = self.least_history_bytes;
             assert!(bytes > least_bytes, "forgotten: {bytes} bytes of history were too many");
@@ -159,7 +159,7 @@ impl Oracle {
             }
             let is_moved = self.parts.insert((upload, number), part.extents).is_some();
             if is_moved && upload > UploadId::MAX / 2 {
-                count("check: values moved while they waited for a sweep");
+                count("check: values moved while they waited for part GC");
             }
             self.assemble(upload);
         }
@@ -182,17 +182,18 @@ impl Oracle {
         }
     }
 
-    /// The rows of the checkpoint that has this head.
-    pub fn checkpoint(&self, head: &[u8]) -> Arc<Rows> {
-        let applied = Head::decode(head).expect("a head").applied;
+    /// The rows of the checkpoint that has this cluster metadata.
+    pub fn checkpoint(&self, meta: &[u8]) -> Arc<Rows> {
+        let applied = ClusterMeta::decode(meta).expect("the cluster metadata").applied;
         let rows = self.checkpoints.get(&applied).cloned();
         rows.unwrap_or_else(|| panic!("wrong row: nobody took a checkpoint at entry {applied}"))
     }
 
     /// Sees a server take a checkpoint.
     pub fn compare_checkpoint(&mut self, index: &Arc<Rows>) {
-        let Some(head) = index.0.get(rows::HEAD).filter(|_| !self.is_forked) else { return };
-        let Head { applied, position, .. } = Head::decode(head).expect("a head");
+        let Some(meta) = index.0.get(rows::META).filter(|_| !self.is_forked) else { return };
+        let ClusterMeta { applied, position, .. } =
+            ClusterMeta::decode(meta).expect("the cluster metadata");
         if !self.checkpoints.contains_key(&applied) {
             self.check_usage(index, position);
         }
@@ -242,11 +243,11 @@ mod tests {
     #[test]
     #[should_panic(expected = "forgotten")]
     fn history_that_fits_must_be_kept() {
-        let mut head = Head::genesis(Shape::new(1).unwrap());
-        (head.applied, head.position, head.retained.history_from) = (1, 1, 2);
+        let mut meta = ClusterMeta::genesis(Shape::new(1).unwrap());
+        (meta.applied, meta.position, meta.retained.history_from) = (1, 1, 2);
         let mut oracle = Oracle { least_history_bytes: 100, ..Oracle::default() };
         oracle.observe(&[history(1)]);
-        oracle.end_round(Some(&head));
+        oracle.end_round(Some(&meta));
     }
 
     #[test]
@@ -258,12 +259,12 @@ mod tests {
             layout: None,
             gateway: Default::default(),
         });
-        let mut head = Head::genesis(Shape::new(1).unwrap());
-        head.applied = 1;
+        let mut meta = ClusterMeta::genesis(Shape::new(1).unwrap());
+        meta.applied = 1;
         let mut oracle = Oracle::default();
         oracle.observe(&[(b"a".to_vec(), row.ok())]);
         oracle.observe_snapshot(&Arc::default());
-        oracle.end_round(Some(&head));
+        oracle.end_round(Some(&meta));
         assert!(oracle.extents.is_empty());
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use shardwright_api::{NodeState, Phase, Service, Status};
 use shardwright_core::model::ids::{PackId, ServerId, SetId};
-use shardwright_core::model::meta::Head;
+use shardwright_core::model::meta::ClusterMeta;
 use shardwright_erasure::Code;
 use shardwright_store::RaftLog;
 
@@ -69,20 +69,20 @@ fn index_is_sound(cluster: &Cluster, id: usize) -> Result<(), String> {
 
 /// Whether every drain is over and its servers have left, and each gateway has just its resident session.
 fn sets_are_in_order(cluster: &Cluster) -> Result<(), String> {
-    let (head, present) = (cluster.head().ok_or("no voter runs")?, cluster.present());
+    let (meta, present) = (cluster.meta().ok_or("no voter runs")?, cluster.present());
     if let Some(id) =
         cluster.ids().find(|&id| !present.contains(&id) && !cluster.server(id).retired)
     {
         return Err(format!("server {id} has not left with its set"));
     }
     for set in cluster.sets().into_iter().map(|set| SetId(set as u16)) {
-        let is_only_voting = set == SetId::FIRST && first_set_is_drained(cluster, &head);
-        if !head.catalog.is(set, Phase::Active) && !is_only_voting {
-            return Err(format!("set {set} is {:?}", head.catalog.phases.get(&set)));
+        let is_only_voting = set == SetId::FIRST && first_set_is_drained(cluster, &meta);
+        if !meta.catalog.is(set, Phase::Active) && !is_only_voting {
+            return Err(format!("set {set} is {:?}", meta.catalog.phases.get(&set)));
         }
-        let sessions = &head.sets[&set].sessions;
+        let sessions = &meta.sets[&set].sessions;
         if let Some((id, guest)) =
-            sessions.iter().find(|(_, open)| open.server.set(head.shape) != set)
+            sessions.iter().find(|(_, open)| open.server.set(meta.shape) != set)
         {
             return Err(format!("a guest is left in set {set}: session {id}, {guest:?}"));
         }
@@ -94,19 +94,19 @@ fn sets_are_in_order(cluster: &Cluster) -> Result<(), String> {
 }
 
 /// The first set stays to vote, so its drain ends when it is empty. Somebody must have asked for that.
-fn first_set_is_drained(cluster: &Cluster, head: &Head) -> bool {
+fn first_set_is_drained(cluster: &Cluster, meta: &ClusterMeta) -> bool {
     let is_wanted =
         cluster.stages.lock()[0] != Stage::Kept || !cluster.settings.first_set_holds_values;
-    let is_empty = head.sets[&SetId::FIRST].size.packs == 0;
-    is_wanted && is_empty && head.catalog.is(SetId::FIRST, Phase::Draining)
+    let is_empty = meta.sets[&SetId::FIRST].size.packs == 0;
+    is_wanted && is_empty && meta.catalog.is(SetId::FIRST, Phase::Draining)
 }
 
 /// Whether the catalog names the machine that has each seat now, which shuts out those before it.
 fn machines_are_known(cluster: &Cluster) -> Result<(), String> {
-    let head = cluster.head().ok_or("no voter runs")?;
+    let meta = cluster.meta().ok_or("no voter runs")?;
     cluster.present().into_iter().try_for_each(|id| {
         let (known, tenure) =
-            (head.catalog.addresses.get(&ServerId(id as u16)), cluster.server(id).tenure);
+            (meta.catalog.addresses.get(&ServerId(id as u16)), cluster.server(id).tenure);
         match known.is_some_and(|known| known.tenure == tenure) {
             true => Ok(()),
             false => {

@@ -179,7 +179,7 @@ async fn fill_with_other_files(cluster: &Arc<Cluster>) {
     // Beyond that the majority may leave it behind.
     if deletes * DELETE_BYTES > 4 * cluster.settings.log_tail_bytes() {
         cluster.sleep(PATIENCE).await;
-        let applied = |id| Some(cluster.process(id)?.1.applied_head()?.applied);
+        let applied = |id| Some(cluster.process(id)?.1.applied_meta()?.applied);
         let furthest = cluster.members(0).map(applied).max().flatten();
         let behind: Vec<_> = cluster.members(0).filter(|&id| applied(id) < furthest).collect();
         assert!(behind.len() <= cluster.shape.faults().into(), "wedged: {behind:?} are behind");
@@ -247,7 +247,7 @@ fn says_it_waits_for_a_snapshot(cluster: &Cluster, id: usize) -> bool {
 }
 
 fn history_bytes(cluster: &Cluster) -> u64 {
-    cluster.head().expect("a voter runs").retained.history_bytes
+    cluster.meta().expect("a voter runs").retained.history_bytes
 }
 
 /// A key that does not compress.

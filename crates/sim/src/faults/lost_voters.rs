@@ -10,7 +10,7 @@ use std::time::Duration;
 use shardwright_api::{Command, Condition, Key, LogRequest, Name, Position, Refusal};
 use shardwright_core::model::ids::Generation;
 use shardwright_core::model::lineage::Relation;
-use shardwright_core::model::meta::Head;
+use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::rows::Extent;
 use shardwright_core::recovery::disaster::{NoPlan, Plan};
 use shardwright_core::state::machine::Machine;
@@ -37,9 +37,9 @@ pub async fn lose_voters_and_recover(cluster: &Arc<Cluster>) {
         write(cluster, id).await;
     }
     let before = live_values(cluster);
-    let applied = cluster.head().expect("voters run").applied;
+    let applied = cluster.meta().expect("voters run").applied;
     let has_applied =
-        || cluster.process(survivor)?.1.applied_head().filter(|it| it.applied >= applied);
+        || cluster.process(survivor)?.1.applied_meta().filter(|it| it.applied >= applied);
     while has_applied().is_none() {
         cluster.sleep(Duration::from_millis(100)).await;
     }
@@ -200,8 +200,8 @@ async fn ask(cluster: &Arc<Cluster>, server: usize, request: Request) -> Answer 
     cluster.history.lock().last().expect("the request").answer.clone()
 }
 
-/// The head of the index in a directory, after checking every byte of it.
-fn checkpoint_in(cluster: &Cluster, id: usize, directory: &str) -> Arc<Head> {
+/// The cluster metadata of the index in a directory, after checking every byte of it.
+fn checkpoint_in(cluster: &Cluster, id: usize, directory: &str) -> Arc<ClusterMeta> {
     let disk = cluster.disk(id).copy();
     if directory != "index" {
         disk.move_entry("index", "successor");
@@ -213,5 +213,5 @@ fn checkpoint_in(cluster: &Cluster, id: usize, directory: &str) -> Arc<Head> {
         Machine::open(index, cluster.shape)
     });
     let lost = |error| panic!("overwritten history: server {id} has no `{directory}`: {error}");
-    machine.unwrap_or_else(lost).publish().0.head
+    machine.unwrap_or_else(lost).publish().0.meta
 }

@@ -105,9 +105,9 @@ async fn schedule(cluster: &Arc<Cluster>, client: &mut Client, lifetime: Duratio
     for number in 0..KEYS {
         client.insist(0, || put(cluster, &format!("{PREFIX}/{number}"))).await;
     }
-    let readings = counted(READINGS);
+    let scanned = counted(READINGS);
     make_rule_for(cluster.clone(), lifetime).await;
-    until(cluster, || counted(READINGS) > readings).await;
+    until(cluster, || counted(READINGS) > scanned).await;
     cluster.sleep(Duration::from_secs(2)).await;
     counted(READINGS)
 }
@@ -117,7 +117,7 @@ fn a_new_leader_carries_on_with_the_schedule_and_removes_it_with_its_rule() {
     let lifetime = Duration::from_secs(40);
     tell(move |cluster| async move {
         let (mut client, began) = (Client::new(&cluster), cluster.world.now());
-        let readings = schedule(&cluster, &mut client, lifetime).await;
+        let scanned = schedule(&cluster, &mut client, lifetime).await;
         for _ in 0..2 {
             until(&cluster, || cluster.leader().is_some()).await;
             let leader = cluster.leader().expect("as above");
@@ -128,7 +128,7 @@ fn a_new_leader_carries_on_with_the_schedule_and_removes_it_with_its_rule() {
         assert!(cluster.world.now() < began + lifetime, "the story took too long");
         // Keys that make a single run have no schedule.
         let has_schedule = cluster.settings.expiry_run_keys < KEYS;
-        assert_eq!(counted(READINGS) == readings, has_schedule, "only a single run is read again");
+        assert_eq!(counted(READINGS) == scanned, has_schedule, "only a single run is read again");
         until(&cluster, || cluster.oracle.lock().contents.live().next().is_none()).await;
 
         schedule(&cluster, &mut client, lifetime * 2).await;
@@ -153,7 +153,7 @@ fn a_cluster_stays_settled_while_keys_from_a_fast_clock_wait_to_expire() {
         make_rule(cluster.clone()).await;
         cluster.sleep(Duration::from_secs(30)).await;
 
-        let applied = || cluster.head().expect("a voter runs").applied;
+        let applied = || cluster.meta().expect("a voter runs").applied;
         let before = applied();
         for _ in 0..100 {
             for id in cluster.ids() {

@@ -53,6 +53,6 @@ fn a_voter_that_has_only_anothers_index_does_not_ask_to_rejoin() {
         cluster.start(2);
         cluster.sleep(Duration::from_secs(10)).await;
         assert!(counted("stop: fatal") > 0 && IndexFiles::of(&cluster.disk(2)) == wrong);
-        assert_eq!(cluster.head().unwrap().member(ServerId(2)).unwrap().incarnation.0, 1);
+        assert_eq!(cluster.meta().unwrap().member(ServerId(2)).unwrap().incarnation.0, 1);
     });
 }

@@ -165,8 +165,8 @@ fn a_subscriber_that_cannot_reach_the_first_of_its_set_keeps_its_session() {
         settle(&cluster).await;
         cluster.wires.cut(&both_ways(&[5], &[7, 8]));
         let session = || {
-            let head = cluster.head().expect("a voter runs");
-            let mut sessions = head.sets[&SetId(1)].sessions.iter();
+            let meta = cluster.meta().expect("a voter runs");
+            let mut sessions = meta.sets[&SetId(1)].sessions.iter();
             sessions.find(|(_, open)| open.server == ServerId(7)).map(|(&id, _)| id)
         };
         let first = session().expect("it has a session");

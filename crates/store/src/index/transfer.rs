@@ -19,7 +19,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::index::{
-    self, Arriving, Exported, IndexError, Listed, RowCheck, Staged, View,
+    self, Exported, IncomingTable, IndexError, RowCheck, Staged, TableInfo, View,
 };
 use shardwright_env::File;
 
@@ -47,7 +47,7 @@ pub struct Export {
     tree: Arc<Tree>,
     /// The oldest run first. Its tables are the least likely to be replaced while others are copied.
     tables: Vec<Arc<Table>>,
-    list: Vec<Listed>,
+    list: Vec<TableInfo>,
 }
 
 impl Export {
@@ -67,7 +67,7 @@ impl Exported for Export {
         view_of(self.tree.clone())
     }
 
-    fn tables(&self) -> &[Listed] {
+    fn tables(&self) -> &[TableInfo] {
         &self.list
     }
 
@@ -81,13 +81,13 @@ impl Exported for Export {
     }
 }
 
-fn listed(Label { id, contents }: Label, run: u32) -> Listed {
+fn listed(Label { id, contents }: Label, run: u32) -> TableInfo {
     let bytes = contents.offset + u64::from(contents.len) - HEADER_BYTES;
-    Listed { run, id, bytes, contents_bytes: contents.len, sum: contents.sum }
+    TableInfo { run, id, bytes, contents_bytes: contents.len, sum: contents.sum }
 }
 
 /// The label of a copy of `table` that has this id.
-fn label(table: &Listed, id: u64) -> Label {
+fn label(table: &TableInfo, id: u64) -> Label {
     let offset = HEADER_BYTES + table.bytes - u64::from(table.contents_bytes);
     Label { id, contents: Pointer { offset, len: table.contents_bytes, sum: table.sum } }
 }
@@ -97,10 +97,10 @@ fn view_of(tree: Arc<Tree>) -> Arc<dyn View> {
 }
 
 /// Whose table a copy is of. Its run is left at 0, since a table may sink without being rewritten.
-type Original = (ServerId, Listed);
+type Original = (ServerId, TableInfo);
 
-fn original(source: ServerId, table: &Listed) -> Original {
-    (source, Listed { run: 0, ..*table })
+fn original(source: ServerId, table: &TableInfo) -> Original {
+    (source, TableInfo { run: 0, ..*table })
 }
 
 /// The durable copies that no manifest names yet.
@@ -155,7 +155,7 @@ pub struct Replacement {
     /// Where its copies go when it is dropped, so that the next attempt finds them.
     spare: Arc<Copies>,
     copies: Arc<Copies>,
-    plan: Mutex<Option<(ServerId, Vec<Listed>)>>,
+    plan: Mutex<Option<(ServerId, Vec<TableInfo>)>>,
 }
 
 impl Replacement {
@@ -191,7 +191,7 @@ impl Staged for Replacement {
         Some((source, copies.keys().map(|(_, table)| table.bytes).sum()))
     }
 
-    fn plan(&self, source: ServerId, tables: &[Listed]) -> Vec<usize> {
+    fn plan(&self, source: ServerId, tables: &[TableInfo]) -> Vec<usize> {
         *self.plan.lock() = Some((source, tables.to_vec()));
         let wanted: BTreeSet<_> = tables.iter().map(|table| original(source, table)).collect();
         let mut copies = self.copies.0.lock();
@@ -203,7 +203,11 @@ impl Staged for Replacement {
         missing
     }
 
-    fn receive(&self, source: ServerId, table: &Listed) -> index::Result<Box<dyn Arriving>> {
+    fn receive(
+        &self,
+        source: ServerId,
+        table: &TableInfo,
+    ) -> index::Result<Box<dyn IncomingTable>> {
         let shelf = self.shared.shelf.clone();
         let id = shelf.new_id();
         let (file, header) = (shelf.directory.create_table(id)?, shelf.directory.table_header(id));
@@ -272,7 +276,7 @@ impl TableCopy {
     }
 }
 
-impl Arriving for TableCopy {
+impl IncomingTable for TableCopy {
     fn append(&mut self, bytes: &[u8]) -> index::Result<()> {
         let written = self.file.write_at(self.len, &[bytes]);
         written.map_err(|error| StoreError::io(&table_path(self.id), error))?;

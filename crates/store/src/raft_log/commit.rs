@@ -7,14 +7,14 @@ use serde::{Deserialize, Serialize};
 use shardwright_core::model::ids::Incarnation;
 
 use super::segment::Segment;
-use super::{Ballot, Base, Entry, LogWrite};
+use super::{Base, Entry, HardState, LogWrite};
 
 /// Everything about the log but its entries.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct State {
     pub incarnation: Incarnation,
     pub progress: u64,
-    pub ballot: Ballot,
+    pub hard_state: HardState,
     pub base: Base,
     pub last_index: u64,
     /// Older segments are dead. A crash may bring back any of those that were removed.
@@ -50,7 +50,7 @@ impl Commit {
     pub fn add(&mut self, write: &LogWrite) {
         match write {
             LogWrite::Entries(entries) => self.add_entries(entries),
-            LogWrite::Ballot(ballot) => self.state.ballot = *ballot,
+            LogWrite::HardState(hard_state) => self.state.hard_state = *hard_state,
             LogWrite::Compact(base) if base.index <= self.state.base.index => {}
             LogWrite::Compact(base) if base.index < self.state.last_index => {
                 self.entries.drain(..base.index.saturating_sub(self.kept_index()) as usize);

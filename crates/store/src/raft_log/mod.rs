@@ -49,7 +49,7 @@ pub struct Entry {
 
 /// Raft's hard state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ballot {
+pub struct HardState {
     /// The latest term seen.
     pub term: u64,
     /// Who got this voter's vote in that term, or 0.
@@ -70,8 +70,8 @@ pub struct Base {
 /// What a log held when it was opened. All of it is durable.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Recovered {
-    /// The last ballot.
-    pub ballot: Ballot,
+    /// The last hard state.
+    pub hard_state: HardState,
     /// Where the entries start.
     pub base: Base,
     /// The entries from `base.index + 1` on.
@@ -84,8 +84,8 @@ pub enum LogWrite {
     /// Consecutive entries, in place of any from the first one's index on. That index is above the
     /// base, and leaves no gap.
     Entries(Vec<Entry>),
-    /// A new ballot.
-    Ballot(Ballot),
+    /// A new hard state.
+    HardState(HardState),
     /// Forgets the entries up to a new base. An older base changes nothing.
     Compact(Base),
     /// Forgets all entries, because a snapshot was installed.

@@ -63,7 +63,8 @@ pub fn read(disk: &dyn Disk, owner: Owner) -> Result<Found> {
 
     let is_dead = |number: &u64| !(state.first_segment..=tip_number).contains(number);
     let dead = present.into_iter().filter(is_dead).collect();
-    let recovered = Recovered { ballot: state.ballot, base: state.base, entries: entries.into() };
+    let recovered =
+        Recovered { hard_state: state.hard_state, base: state.base, entries: entries.into() };
     Ok(Found { state, recovered, linked, tip, torn_bytes, dead })
 }
 

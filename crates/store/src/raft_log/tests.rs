@@ -32,7 +32,7 @@ impl Model {
     }
 
     fn random_write(&mut self, rng: &mut SmallRng) -> LogWrite {
-        let Recovered { ballot, base, entries } = &mut self.0;
+        let Recovered { hard_state, base, entries } = &mut self.0;
         let last = base.index + entries.len() as u64;
         let term = rng.random_range(0..1000);
         match rng.random_range(0..40) {
@@ -50,8 +50,8 @@ impl Model {
                 LogWrite::Compact(Base { index, term })
             }
             5..12 => {
-                *ballot = Ballot { term, vote: rng.random(), commit: last };
-                LogWrite::Ballot(*ballot)
+                *hard_state = HardState { term, vote: rng.random(), commit: last };
+                LogWrite::HardState(*hard_state)
             }
             choice => {
                 let first =
@@ -217,8 +217,8 @@ fn most_commits_are_two_writes_and_one_sync_and_compaction_frees_the_rest() {
     let disk = MemoryDisk::new(0);
     let mut log =
         RaftLog::create(disk.shared(), OWNER, Incarnation::FIRST, Base::default()).unwrap();
-    let ballot = Ballot { term: 4, vote: 2, commit: 0 };
-    log.commit(&[LogWrite::Ballot(ballot)]).unwrap();
+    let hard_state = HardState { term: 4, vote: 2, commit: 0 };
+    log.commit(&[LogWrite::HardState(hard_state)]).unwrap();
     let before = disk.operations();
     disk.fail_sync_after(2000 + 150);
     (1..=2000).for_each(|index| log.commit(&append(index, 10_000)).unwrap());
@@ -232,7 +232,7 @@ fn most_commits_are_two_writes_and_one_sync_and_compaction_frees_the_rest() {
     assert_eq!(disk.files().iter().map(|(_, len)| len).sum::<u64>(), log.disk_bytes());
     disk.crash();
     let base = Base { index: 2000, term: 1 };
-    assert_eq!(Model::of(&disk), Ok(Model(Recovered { ballot, base, entries: vec![] }, 2003)));
+    assert_eq!(Model::of(&disk), Ok(Model(Recovered { hard_state, base, entries: vec![] }, 2003)));
 }
 
 #[test]
@@ -280,8 +280,8 @@ fn the_format_is_pinned() {
         RaftLog::create(disk.shared(), OWNER, Incarnation::FIRST, Base { index: 5, term: 1 })
             .unwrap();
     log.limit_segment_bytes(40);
-    let ballot = LogWrite::Ballot(Ballot { term: 2, vote: 3, commit: 4 });
-    log.commit(&[ballot, LogWrite::Entries(vec![entry(6, 2)])]).unwrap();
+    let hard_state = LogWrite::HardState(HardState { term: 2, vote: 3, commit: 4 });
+    log.commit(&[hard_state, LogWrite::Entries(vec![entry(6, 2)])]).unwrap();
     log.commit(&append(7, 1)).unwrap();
 
     let frames = |number: u64, frames: &[(u8, &[u8])]| {

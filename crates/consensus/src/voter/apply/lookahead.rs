@@ -69,7 +69,7 @@ impl Lookahead {
         if !self.is_worthwhile.load(Ordering::Relaxed) {
             return;
         }
-        let applied = self.shared.state.peek(|state| state.head.applied);
+        let applied = self.shared.state.peek(|state| state.meta.applied);
         let mut queue = self.queue.lock();
         for entry in log.after(queue.last.max(applied)) {
             if queue.bytes >= QUEUE_BYTES {
@@ -107,7 +107,7 @@ impl Lookahead {
             while window.iter().map(|(_, bytes)| bytes).sum::<u64>() >= WINDOW_BYTES
                 && let Some((last, _)) = window.pop_front()
             {
-                self.shared.wait(|head| (head.applied >= last).then_some(())).await;
+                self.shared.wait(|meta| (meta.applied >= last).then_some(())).await;
             }
             let (entries, bytes) = self.take();
             let Some(&(last, _)) = entries.last() else {
@@ -115,7 +115,7 @@ impl Lookahead {
                 continue;
             };
             let state = self.shared.state();
-            window.retain(|&(last, _)| last > state.head.applied);
+            window.retain(|&(last, _)| last > state.meta.applied);
             window.push_back((last, bytes));
             let mut missing = env.blocking(move || uncached(&state, entries)).await.into_iter();
             while missing.len() > 0 {
@@ -133,7 +133,7 @@ impl Lookahead {
 /// The lookups of these entries for which the applier would have to go to the disk.
 fn uncached(state: &State, entries: Vec<(u64, Bytes)>) -> Vec<Lookup> {
     let cached = state.cached();
-    let unapplied = entries.iter().filter(|(index, _)| *index > state.head.applied);
+    let unapplied = entries.iter().filter(|(index, _)| *index > state.meta.applied);
     let records = unapplied.filter_map(|(_, data)| Record::decode(data));
     let lookups = records.flat_map(|record| record.lookups());
     lookups.filter(|lookup| cached.touch(lookup) == Err(IndexError::Uncached)).collect()

@@ -14,7 +14,7 @@ use shardwright_api::RoomFor;
 use shardwright_core::model::ids::{Incarnation, SetId};
 use shardwright_core::model::index::{IndexError, Staged};
 use shardwright_core::model::membership::{Membership, raft_id};
-use shardwright_core::model::meta::Head;
+use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::Record;
 use shardwright_core::state::audit;
 use shardwright_core::state::machine::{Machine, Payload};
@@ -67,7 +67,7 @@ struct Applier {
     dirty: Option<(u64, Moment)>,
     /// The last entry of the last checkpoint, which may not be durable yet.
     sealed: u64,
-    checkpoints: mpsc::Sender<Arc<Head>>,
+    checkpoints: mpsc::Sender<Arc<ClusterMeta>>,
 }
 
 /// The queue needs no bound of its own: its entries are in the log in memory, which has one.
@@ -80,8 +80,8 @@ pub(super) fn start(
     lookahead: &Arc<Lookahead>,
 ) -> mpsc::UnboundedSender<Apply> {
     let (applies, queue) = mpsc::unbounded_channel();
-    let (checkpoints, heads) = mpsc::channel(1);
-    let sealed = shared.state().head.applied;
+    let (checkpoints, metas) = mpsc::channel(1);
+    let sealed = shared.state().meta.applied;
     let applier = Applier {
         shared: shared.clone(),
         incarnation,
@@ -94,7 +94,7 @@ pub(super) fn start(
         checkpoints,
     };
     shared.context.spawn_vital(run(Box::new(applier), queue));
-    shared.context.spawn_vital(flush(shared.clone(), heads, lookahead.clone()));
+    shared.context.spawn_vital(flush(shared.clone(), metas, lookahead.clone()));
     shared.context.spawn_vital(compact(shared.clone(), applies.clone()));
     shared.context.spawn_vital(remove_replaced(shared.clone(), incarnation));
     applies
@@ -171,10 +171,10 @@ impl Applier {
         for ((set, id), pack) in changes {
             match set {
                 SetId::FIRST => ours.push((id, pack)),
-                _ => change_log.push(state.head.applied, set, id, pack),
+                _ => change_log.push(state.meta.applied, set, id, pack),
             }
         }
-        change_log.retain(|set| state.head.sets.contains_key(&set));
+        change_log.retain(|set| state.meta.sets.contains_key(&set));
         drop(change_log);
         self.table_loader.tell(&state, ours)?;
         self.publish(state)?;
@@ -205,21 +205,21 @@ impl Applier {
         self.machine =
             Machine::open(self.shared.index.clone(), self.shared.context.identity.shape)?;
         let (state, _) = self.machine.publish();
-        tracing::info!(index = state.head.applied, "installed a snapshot");
+        tracing::info!(index = state.meta.applied, "installed a snapshot");
         self.dirty = Some((0, self.shared.context.env.now()));
-        self.shared.change_log.lock().restart(state.head.applied);
+        self.shared.change_log.lock().restart(state.meta.applied);
         self.table_loader.restart();
         self.watches.drop_all();
         Ok(())
     }
 
     fn publish(&self, state: State) -> Result<(), Stop> {
-        let (context, excerpt) = (&self.shared.context, state.head.voters_excerpt());
+        let (context, set_view) = (&self.shared.context, state.meta.voters_set_view());
         let tenure = context.network.tenure();
-        if is_superseded(&excerpt, context.identity.me, self.incarnation, tenure)? {
+        if is_superseded(&set_view, context.identity.me, self.incarnation, tenure)? {
             self.shared.is_superseded.store(true, Ordering::Relaxed);
         }
-        let is_later = state.head.applied >= self.shared.state.peek(|last| last.head.applied);
+        let is_later = state.meta.applied >= self.shared.state.peek(|last| last.meta.applied);
         assert!(is_later, "the state that readers see never goes back");
         self.shared.state.set(state);
         Ok(())
@@ -227,9 +227,9 @@ impl Applier {
 
     fn checkpoint_if_due(&mut self) {
         let (context, Some((bytes, since))) = (&self.shared.context, self.dirty) else { return };
-        let head = self.shared.state().head;
+        let meta = self.shared.state().meta;
         // The log lets go of nothing after the last checkpoint, and takes no more once overdrawn.
-        let log_bytes = bytes + head.applied.saturating_sub(self.sealed) * ENTRY_OVERHEAD_BYTES;
+        let log_bytes = bytes + meta.applied.saturating_sub(self.sealed) * ENTRY_OVERHEAD_BYTES;
         let limits = self.shared.disk_budget.limits();
         let most_log_bytes = if self.shared.disk_budget.is_low_on_disk() {
             limits.checkpoint_log_bytes
@@ -238,12 +238,12 @@ impl Applier {
         };
         let due = bytes >= context.settings.checkpoint_bytes
             || log_bytes >= most_log_bytes
-            || head.membership != self.shared.checkpoint.get().membership
+            || meta.membership != self.shared.checkpoint.get().membership
             || context.env.since(since) >= CHECKPOINT_INTERVAL;
         if due && let Ok(slot) = self.checkpoints.try_reserve() {
             self.machine.checkpoint();
-            self.sealed = head.applied;
-            slot.send(head);
+            self.sealed = meta.applied;
+            slot.send(meta);
             self.dirty = None;
         }
     }
@@ -251,11 +251,11 @@ impl Applier {
 
 async fn flush(
     shared: Arc<Shared>,
-    mut sealed: mpsc::Receiver<Arc<Head>>,
+    mut sealed: mpsc::Receiver<Arc<ClusterMeta>>,
     lookahead: Arc<Lookahead>,
 ) -> Result<(), Stop> {
     let env = &shared.context.env;
-    while let Some(head) = sealed.recv().await {
+    while let Some(meta) = sealed.recv().await {
         while shared.disk_budget.is_low_on_disk() {
             let index = shared.index.clone();
             if !env.blocking(move || index.must_compact_first()).await? {
@@ -278,10 +278,10 @@ async fn flush(
             env.sleep(LOW_DISK_INTERVAL).await;
         }
         drop(wait);
-        assert!(head.applied >= shared.checkpoint.get().applied, "checkpoints never go back");
-        shared.checkpoint.set(head.clone());
+        assert!(meta.applied >= shared.checkpoint.get().applied, "checkpoints never go back");
+        shared.checkpoint.set(meta.clone());
         lookahead.review();
-        shared.tell(Event::Checkpointed(head.applied)).await;
+        shared.tell(Event::Checkpointed(meta.applied)).await;
     }
     Ok(())
 }
@@ -292,7 +292,7 @@ async fn compact(shared: Arc<Shared>, applies: mpsc::UnboundedSender<Apply>) -> 
         let flushed = shared.checkpoint.get().applied;
         let index = shared.index.clone();
         if !env.blocking(move || index.compact()).await? {
-            let next_flush = shared.checkpoint.wait(|head| (head.applied != flushed).then_some(()));
+            let next_flush = shared.checkpoint.wait(|meta| (meta.applied != flushed).then_some(()));
             let pause = if shared.disk_budget.is_low_on_disk() {
                 LOW_DISK_INTERVAL
             } else {
@@ -310,7 +310,7 @@ async fn compact(shared: Arc<Shared>, applies: mpsc::UnboundedSender<Apply>) -> 
 /// rejoin, and so all that the index of any earlier incarnation held.
 async fn remove_replaced(shared: Arc<Shared>, incarnation: Incarnation) -> Result<(), Stop> {
     let id = raft_id(shared.context.identity.me, incarnation);
-    shared.checkpoint.wait(|head| head.membership.voters.contains(&id).then_some(())).await;
+    shared.checkpoint.wait(|meta| meta.membership.voters.contains(&id).then_some(())).await;
     let index = shared.index.clone();
     Ok(shared.context.env.blocking(move || index.remove_replaced()).await?)
 }

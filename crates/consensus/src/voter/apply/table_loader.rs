@@ -1,6 +1,6 @@
-//! Keeping a voter's ledger in step with its index.
+//! Keeping a voter's planner in step with its index.
 //!
-//! As a rule the ledger is told what each round of applying has changed. After a start or a snapshot
+//! As a rule the planner is told what each round of applying has changed. After a start or a snapshot
 //! it needs the whole table, which may have tens of millions of rows. It then gets one page with each
 //! round, from that round's state, so the voter goes on applying and no old state is held.
 
@@ -36,17 +36,17 @@ impl PackTableLoader {
     }
 
     pub(super) fn tell(&mut self, state: &State, mut changes: Changes) -> Result<(), Stop> {
-        let excerpt = state.head.voters_excerpt();
+        let set_view = state.meta.voters_set_view();
         if self.is_loading() {
-            self.observer.absorb(&excerpt, &std::mem::take(&mut changes))?;
+            self.observer.absorb(&set_view, &std::mem::take(&mut changes))?;
             let page =
                 state.pack_page(SetId::FIRST, self.stale_from..PackId::END, self.page_rows)?;
-            self.stale_from = self.observer.load(&excerpt, &page, self.stale_from)?;
+            self.stale_from = self.observer.load(&set_view, &page, self.stale_from)?;
         }
         if self.is_loading() {
-            tracing::debug!("the ledger needs a further page of the index");
+            tracing::debug!("the planner needs a further page of the index");
             return Ok(());
         }
-        Ok(self.observer.follow(excerpt, changes)?)
+        Ok(self.observer.follow(set_view, changes)?)
     }
 }

@@ -71,13 +71,13 @@ impl Election {
         }
     }
 
-    /// Every request waits for the leader, so one that is strained or leaving hands over to the
+    /// Every request waits for the leader, so one that is slow or leaving hands over to the
     /// quickest voter.
     pub(super) fn hand_over_if_unfit(&mut self, raft: &mut RaftNode) {
         let peers = &self.context.peers;
-        let is_strained = peers.report_of(self.context.identity.me).0.status.strained;
+        let is_slow = peers.report_of(self.context.identity.me).0.status.slow;
         let is_leaving = peers.is_leaving();
-        let is_due = is_leaving || is_strained && self.hand_over_rest == 0;
+        let is_due = is_leaving || is_slow && self.hand_over_rest == 0;
         if !raft.is_leader() || raft.is_transferring_leadership() || !is_due {
             return;
         }
@@ -86,11 +86,11 @@ impl Election {
             peer.replication == Replication::Streaming
                 && peer.matched >= raft.committed()
                 && raft.has_vote(peer.id)
-                && peers.is_fit(server_of(peer.id))
+                && peers.is_healthy(server_of(peer.id))
         };
         let ready = raft.replicas().filter(is_ready).map(|peer| peer.id);
         if let Some(heir) = ready.min_by_key(|&id| (peers.report_of(server_of(id)).0.lag_us, id)) {
-            let why = if is_leaving { "stopping" } else { "strained" };
+            let why = if is_leaving { "stopping" } else { "slow" };
             tracing::info!(heir = %server_of(heir), "this server is {why}, and hands over the lead");
             self.hand_over_rest = raft.election_timeout() * HAND_OVER_TIMEOUTS;
             raft.transfer_leadership(heir);

@@ -72,7 +72,7 @@ impl Handoff {
 
     /// Whether the applier has been handed more than a checkpoint's worth that it has yet to apply.
     pub(super) fn is_applier_behind(&self, shared: &Shared, log: &Log) -> bool {
-        let applied = shared.state.peek(|state| state.head.applied);
+        let applied = shared.state.peek(|state| state.meta.applied);
         let waiting_bytes = log.bytes_after(applied).saturating_sub(log.bytes_after(self.handed));
         waiting_bytes > shared.context.settings.checkpoint_bytes
     }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use raft::eraftpb::{Entry, Message, MessageType};
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::membership::{RaftId, server_of};
-use shardwright_core::model::meta::Head;
+use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::Record;
 use shardwright_core::policy::room::Room;
 use shardwright_env::Moment;
@@ -268,7 +268,7 @@ impl Leading {
             && !self.probed.insert(message.from)
     }
 
-    pub(super) fn keep_house(&mut self, raft: &mut RaftNode, head: &Head) {
+    pub(super) fn keep_house(&mut self, raft: &mut RaftNode, meta: &ClusterMeta) {
         self.fed.clear();
         let recent_commit = std::mem::replace(&mut self.recent_commit, raft.committed());
         if !raft.is_leader() {
@@ -289,7 +289,7 @@ impl Leading {
                 && raft.replica(id).is_some_and(|peer| peer.matched >= recent_commit.max(1))
         };
 
-        if let Some(step) = raft.membership().next_step(&head.newest_voters(), caught_up) {
+        if let Some(step) = raft.membership().next_step(&meta.newest_voters(), caught_up) {
             tracing::info!(?step, "changing Raft's membership");
             raft.propose_membership(step);
         }

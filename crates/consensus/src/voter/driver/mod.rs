@@ -103,15 +103,15 @@ impl Driver {
         applies: mpsc::UnboundedSender<Apply>,
         lookahead: &Arc<Lookahead>,
     ) -> Driver {
-        let (context, head) = (&shared.context, shared.state().head);
+        let (context, meta) = (&shared.context, shared.state().meta);
         let election_ticks =
             (context.settings.election_timeout_ms / TICK.as_millis() as u64) as usize;
-        let persistence = Persistence::new(writes, recovered.ballot.commit);
-        let log = Log::new(recovered, archived, &head.membership, context.env.now());
+        let persistence = Persistence::new(writes, recovered.hard_state.commit);
+        let log = Log::new(recovered, archived, &meta.membership, context.env.now());
         let (identity, run) = (context.identity, context.peers.run());
 
         Driver {
-            raft: RaftNode::new(id, log, head.applied, election_ticks),
+            raft: RaftNode::new(id, log, meta.applied, election_ticks),
             election: Election::new(context.clone()),
             recovery: Recovery::new(
                 identity.shape,
@@ -121,16 +121,16 @@ impl Driver {
             ),
             answers: BTreeMap::new(),
             votes: Votes::new(run),
-            history: History::new(context.clone(), head.lineage.clone()),
+            history: History::new(context.clone(), meta.lineage.clone()),
             leading: Leading::new(context),
             confirmation: Confirmation::new(context),
             pacing: Pacing::default(),
             retention: Retention::default(),
             feeder: Feeder::default(),
             throttle: Throttle::default(),
-            handoff: Handoff::new(applies, head.applied),
+            handoff: Handoff::new(applies, meta.applied),
             persistence,
-            backpressure: Backpressure::new(shared.clone(), head.applied),
+            backpressure: Backpressure::new(shared.clone(), meta.applied),
             compressor: Compressor::default(),
             lookahead: lookahead.clone(),
             ticks: 0,
@@ -263,7 +263,7 @@ impl Driver {
         self.judge_room();
         self.backpressure.tick(&mut self.raft, self.persistence.unpersisted.is_empty());
         if self.ticks.is_multiple_of(HOUSEKEEPING_TICKS) {
-            self.leading.keep_house(&mut self.raft, &self.shared.state().head);
+            self.leading.keep_house(&mut self.raft, &self.shared.state().meta);
             self.compact_log();
             self.election.hand_over_if_unfit(&mut self.raft);
         }

@@ -1,9 +1,9 @@
 //! Deciding what the [writer](super::writer) must make durable, and when.
 
 use raft::Ready;
-use raft::eraftpb::HardState;
+use raft::eraftpb;
 use shardwright_env::Moment;
-use shardwright_store::{Ballot, Base, LogWrite};
+use shardwright_store::{Base, HardState, LogWrite};
 use tokio::sync::{mpsc, oneshot};
 
 use super::unpersisted::{Held, Unpersisted};
@@ -46,7 +46,7 @@ impl Persistence {
             raft.log_mut().append(&entries, now);
             writes.push(LogWrite::Entries(entries));
         }
-        writes.push(self.ballot(raft));
+        writes.push(self.hard_state(raft));
         Job { after: installed, writes }
     }
 
@@ -57,8 +57,8 @@ impl Persistence {
             && self.idle_ticks >= IDLE_TICKS
             && self.unpersisted.is_empty()
         {
-            let ballot = self.ballot(raft);
-            self.save(ballot);
+            let hard_state = self.hard_state(raft);
+            self.save(hard_state);
         }
     }
 
@@ -73,9 +73,9 @@ impl Persistence {
         self.unpersisted.push(Some(Job { after: None, writes: vec![write] }), Held::default());
     }
 
-    fn ballot(&mut self, raft: &RaftNode) -> LogWrite {
-        let HardState { term, vote, commit, .. } = raft.hard_state();
+    fn hard_state(&mut self, raft: &RaftNode) -> LogWrite {
+        let eraftpb::HardState { term, vote, commit, .. } = raft.hard_state();
         (self.saved_commit, self.idle_ticks) = (commit, 0);
-        LogWrite::Ballot(Ballot { term, vote, commit })
+        LogWrite::HardState(HardState { term, vote, commit })
     }
 }

@@ -23,7 +23,7 @@ use raft::eraftpb::Message;
 use shardwright_api::RoomFor;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::index::Staged;
-use shardwright_core::model::meta::Head;
+use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::recovery::snapshot::{self, Offer};
 use shardwright_env::Moment;
 use shardwright_runtime::stop::Stop;
@@ -125,21 +125,21 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<Fetched>, Stop> {
             from.useful_at = env.now();
         }
         let least_patience = match outcome {
-            Ok(head) => {
+            Ok(meta) => {
                 let (took, before) = (env.since(began), from.last_pass_bytes.replace(bytes));
                 tracing::debug!(source = %from.server, bytes, ?took, "copied a checkpoint");
                 let short_pass = Duration::from_millis(settings.snapshot_pass_ms);
                 if snapshot::is_worth_another_pass(bytes, before, took, short_pass) {
-                    whole = Some(Whole { head, tables: pass.tables, fetched_bytes: bytes });
+                    whole = Some(Whole { meta, tables: pass.tables, fetched_bytes: bytes });
                     continue;
                 }
-                match answer_offer(shared, from.server, head, &staged) {
+                match answer_offer(shared, from.server, meta, &staged) {
                     None => CHECKPOINT_WAIT,
                     fetched => return Ok(fetched),
                 }
             }
             Err(Failure::Costly) => {
-                match earlier.and_then(|it| answer_offer(shared, from.server, it.head, &staged)) {
+                match earlier.and_then(|it| answer_offer(shared, from.server, it.meta, &staged)) {
                     None => continue,
                     fetched => return Ok(fetched),
                 }
@@ -203,19 +203,19 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<Fetched>, Stop> {
 fn answer_offer(
     shared: &Shared,
     source: ServerId,
-    head: Head,
+    meta: ClusterMeta,
     staged: &Arc<dyn Staged>,
 ) -> Option<Fetched> {
-    let message = accept(shared.unmet_offer()?, &head)?;
-    Some(Fetched { message, source, history: head.lineage, staged: staged.clone() })
+    let message = accept(shared.unmet_offer()?, &meta)?;
+    Some(Fetched { message, source, history: meta.lineage, staged: staged.clone() })
 }
 
 /// The message that gives Raft a state as the snapshot of an offer, if the state meets the offer.
-fn accept(mut offer: Message, head: &Head) -> Option<Message> {
+fn accept(mut offer: Message, meta: &ClusterMeta) -> Option<Message> {
     let Message { to, term, index, .. } = offer;
-    Offer { to, term, index }.is_met_by(head).then(|| {
-        let base = Base { index: head.applied, term: head.term };
-        offer.set_snapshot(wire::snapshot(base, &head.membership));
+    Offer { to, term, index }.is_met_by(meta).then(|| {
+        let base = Base { index: meta.applied, term: meta.term };
+        offer.set_snapshot(wire::snapshot(base, &meta.membership));
         offer
     })
 }
@@ -235,7 +235,7 @@ fn choose_source(shared: &Shared, least: u64, failures: &BTreeMap<ServerId, u32>
             || report.status.waits_for_room.is_some();
         let (failures, leads) = (failures.get(&peer).copied(), shared.leader() == Some(peer));
         let copiers = sources.iter().filter(|&&source| source == Some(peer.0)).count();
-        let load = (!peers.is_fit(peer), copiers, report.index.room);
+        let load = (!peers.is_healthy(peer), copiers, report.index.room);
         (!peers.is_serving(peer), failures, is_behind, leads, load, env.random())
     };
     shared.context.identity.peers().min_by_key(rank).expect("an offer comes from a peer")

@@ -9,8 +9,8 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use shardwright_api::SnapshotProgress;
 use shardwright_core::model::ids::ServerId;
-use shardwright_core::model::index::{IndexError, Listed, Staged};
-use shardwright_core::model::meta::Head;
+use shardwright_core::model::index::{IndexError, Staged, TableInfo};
+use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::rows;
 use shardwright_core::recovery::snapshot::{self, Listing};
 use shardwright_env::{Lane, Moment};
@@ -52,7 +52,7 @@ pub(super) enum Failure {
 
 /// A checkpoint that the last pass has left whole, and what that pass fetched.
 pub(super) struct Whole {
-    pub(super) head: Head,
+    pub(super) meta: ClusterMeta,
     pub(super) tables: BTreeSet<u64>,
     pub(super) fetched_bytes: u64,
 }
@@ -92,13 +92,13 @@ impl<'a> Pass<'a> {
         }
     }
 
-    /// Copies a checkpoint that has applied entry `least`, and returns its head.
+    /// Copies a checkpoint that has applied entry `least`, and returns its cluster metadata.
     pub(super) async fn run(
         &mut self,
         least: u64,
         earlier: Option<&Whole>,
         on_table: impl FnMut(),
-    ) -> Result<Head, Failure> {
+    ) -> Result<ClusterMeta, Failure> {
         let outcome = self.copy(least, earlier, on_table).await;
         // If this is lost, the source releases the checkpoint a little later by itself.
         drop(self.call(SnapshotRequest::Release));
@@ -110,7 +110,7 @@ impl<'a> Pass<'a> {
         least: u64,
         earlier: Option<&Whole>,
         mut on_table: impl FnMut(),
-    ) -> Result<Head, Failure> {
+    ) -> Result<ClusterMeta, Failure> {
         let (context, source) = (&self.shared.context, self.source);
         let (applied, tables) = self.list().await?;
         if applied < least {
@@ -174,13 +174,13 @@ impl<'a> Pass<'a> {
         failure.into_inner().map_or(Ok(()), Err)?;
 
         let staged = self.staged.clone();
-        let row = context.env.blocking(move || staged.view()?.get(rows::HEAD)).await;
+        let row = context.env.blocking(move || staged.view()?.get(rows::META)).await;
         let row = row.map_err(|error| self.judge(error, total_bytes))?;
-        snapshot::check_head(context.identity.shape, applied, row.as_deref())
+        snapshot::check_meta(context.identity.shape, applied, row.as_deref())
             .map_err(|why| self.refuse(why))
     }
 
-    async fn list(&self) -> Result<(u64, Vec<Listed>), Failure> {
+    async fn list(&self) -> Result<(u64, Vec<TableInfo>), Failure> {
         let mut listing = Listing::default();
         loop {
             let request = SnapshotRequest::Tables { from: listing.tables.len() as u32 };
@@ -199,7 +199,7 @@ impl<'a> Pass<'a> {
         }
     }
 
-    async fn copy_table(&self, table: Listed, total_bytes: u64) -> Result<(), Failure> {
+    async fn copy_table(&self, table: TableInfo, total_bytes: u64) -> Result<(), Failure> {
         let (context, staged, source) = (&self.shared.context, self.staged.clone(), self.source);
         let judge = |error| self.judge(error, total_bytes);
         let receive = context.env.blocking(move || staged.receive(source, &table));
@@ -219,7 +219,7 @@ impl<'a> Pass<'a> {
         context.env.blocking(move || file.finish(snapshot::is_sound_row)).await.map_err(judge)
     }
 
-    async fn fetch_chunk(&self, table: Listed, offset: u64) -> Result<Bytes, Failure> {
+    async fn fetch_chunk(&self, table: TableInfo, offset: u64) -> Result<Bytes, Failure> {
         let context = &self.shared.context;
         if self.shared.unmet_offer().is_none() {
             return Err(Failure::Needless);

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardwright_core::model::ids::ServerId;
-use shardwright_core::model::index::{self, Exported, Listed};
-use shardwright_core::model::meta::Head;
+use shardwright_core::model::index::{self, Exported, TableInfo};
+use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::rows;
 use shardwright_core::recovery::snapshot::{self, Summary};
 use shardwright_env::Moment;
@@ -54,8 +54,8 @@ impl Pin {
     /// Pins the last checkpoint, if there is one.
     fn new(shared: &Shared, pass: u64) -> index::Result<Option<Pin>> {
         let checkpoint = shared.index.export()?;
-        let Some(head) = checkpoint.view().get(rows::HEAD)? else { return Ok(None) };
-        let summary = Summary::of(Head::decode(&head)?.applied, checkpoint.tables());
+        let Some(meta) = checkpoint.view().get(rows::META)? else { return Ok(None) };
+        let summary = Summary::of(ClusterMeta::decode(&meta)?.applied, checkpoint.tables());
         let places = Arc::new(checkpoint.tables().iter().map(|table| table.id).zip(0..).collect());
         let now = shared.context.env.now();
         Ok(Some(Pin { pass, summary, checkpoint, places, began: now, used: now }))
@@ -130,7 +130,7 @@ impl SnapshotSource {
         match request {
             SnapshotRequest::Tables { from } => {
                 let count = (self.shared.context.settings.snapshot_page_bytes as usize)
-                    .div_ceil(size_of::<Listed>());
+                    .div_ceil(size_of::<TableInfo>());
                 let tables = checkpoint.tables().iter().skip(from as usize).take(count);
                 Ok(Some(Reply::Tables { summary, tables: tables.copied().collect() }))
             }

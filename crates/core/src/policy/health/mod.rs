@@ -2,7 +2,7 @@
 //!
 //! A server may take no share because it is down, or because it is full. Either way the others'
 //! shares are larger. Dispersal, repair, placement, merging and compaction all have to allow for
-//! that, and they work against each other if they disagree. So each of them asks [`Takers`].
+//! that, and they work against each other if they disagree. So each of them asks [`SetHealth`].
 //!
 //! The view comes from pings, and may be out of date. That can waste work but cannot lose data, since
 //! only acknowledgements make a cover.
@@ -10,7 +10,7 @@
 use shardwright_api::Phase;
 use shardwright_erasure::{Level, Shape};
 
-use crate::maintenance::compaction::{self, Sparse};
+use crate::maintenance::compaction::{self, SparsePack};
 use crate::model::set::Set;
 use crate::policy::dispersal::Dispersal;
 use crate::policy::placement::Fitness;
@@ -24,11 +24,11 @@ const PADDING_DIVISOR: u64 = 16;
 
 /// What one server can be asked to do. By default that is nothing.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Ability {
+pub struct PeerHealth {
     /// It is likely to answer a request.
     pub is_serving: bool,
     /// It is slow or about to stop, and should be given no work that another can do.
-    pub is_spared: bool,
+    pub is_slow_or_leaving: bool,
     /// It is seconds behind in applying the order, and so cannot do its part of the compactor's work.
     pub is_lagging: bool,
     /// It has no room for the snapshot that it needs. It may take shares, but it cannot follow the
@@ -43,10 +43,10 @@ pub struct Ability {
     pub balanced_at: Option<u64>,
 }
 
-impl Ability {
+impl PeerHealth {
     /// Whether it is likely to answer a request, and has not asked to be spared.
-    pub fn is_fit(&self) -> bool {
-        self.is_serving && !self.is_spared
+    pub fn is_healthy(&self) -> bool {
+        self.is_serving && !self.is_slow_or_leaving
     }
 
     fn takes(&self, purpose: Purpose, bytes: u64) -> bool {
@@ -56,10 +56,10 @@ impl Ability {
 
 /// One server's view of its set.
 #[derive(Clone, Debug)]
-pub struct Takers {
+pub struct SetHealth {
     shape: Shape,
     /// By place.
-    servers: Vec<Ability>,
+    servers: Vec<PeerHealth>,
 }
 
 /// Who is to take the shares of some values that are moved.
@@ -95,11 +95,11 @@ impl Recipients {
 }
 
 /// Writes, repair and placement.
-impl Takers {
+impl SetHealth {
     /// The view of a set whose servers, by place, can do this.
-    pub fn new(shape: Shape, servers: Vec<Ability>) -> Takers {
+    pub fn new(shape: Shape, servers: Vec<PeerHealth>) -> SetHealth {
         assert_eq!(servers.len(), shape.servers(), "the view has each server of the set");
-        Takers { shape, servers }
+        SetHealth { shape, servers }
     }
 
     /// How many servers take no shares for this purpose, because they are down or full.
@@ -121,7 +121,8 @@ impl Takers {
     /// The level that the server at `place` repairs up to: the number of others that will not come to
     /// vouch for a share.
     pub fn repair_level(&self, place: usize) -> Level {
-        let is_absent = |server: &Ability| server.is_stranded || !server.takes(Purpose::Upkeep, 0);
+        let is_absent =
+            |server: &PeerHealth| server.is_stranded || !server.takes(Purpose::Upkeep, 0);
         self.count(is_absent) - Level::from(is_absent(&self.servers[place]))
     }
 
@@ -142,7 +143,7 @@ impl Takers {
         Fitness::of(self.shape, phase, taking, self.roomy())
     }
 
-    /// Starts on a pack. If it `may_spare` them, strained servers are left out in place of some of
+    /// Starts on a pack. If it `may_spare` them, slow servers are left out in place of some of
     /// the slack, unless many are away anyway.
     pub fn dispersal(&self, purpose: Purpose, slack: Level, may_spare: bool) -> Dispersal {
         let away = self.servers.iter().map(|server| !server.takes(purpose, 0)).collect();
@@ -151,7 +152,7 @@ impl Takers {
 
     /// The same for values that are moved. Nobody waits for those, so they get no slack.
     pub fn dispersal_of_move(&self, recipients: &Recipients, may_spare: bool) -> Dispersal {
-        let is_away = |(place, server): (usize, &Ability)| match recipients.purposes[place] {
+        let is_away = |(place, server): (usize, &PeerHealth)| match recipients.purposes[place] {
             Some(purpose) => !server.takes(purpose, 0),
             // It may have been left out for the size of its share, which only plenty of room rules out.
             None => !server.is_serving || server.headroom.room() != Room::Plenty,
@@ -167,7 +168,7 @@ impl Takers {
             .servers
             .iter()
             .zip(&away)
-            .map(|(server, &away)| away || server.is_spared)
+            .map(|(server, &away)| away || server.is_slow_or_leaving)
             .collect();
         if count(&left_out) > most_left_out {
             return Dispersal::new(self.shape, away, slack);
@@ -180,13 +181,13 @@ impl Takers {
         self.count(|server| server.is_serving && server.headroom.room() == Room::Plenty).into()
     }
 
-    fn count(&self, passes: impl Fn(&Ability) -> bool) -> Level {
+    fn count(&self, passes: impl Fn(&PeerHealth) -> bool) -> Level {
         self.servers.iter().filter(|server| passes(server)).count() as Level
     }
 }
 
 /// Compaction and merging.
-impl Takers {
+impl SetHealth {
     /// The places of the servers that share the compactor's work.
     pub fn workers(&self) -> Vec<usize> {
         let works =
@@ -198,7 +199,7 @@ impl Takers {
     /// up the room on parts of volumes and finish none.
     pub fn compactors(&self, volume_bytes: u64) -> Vec<usize> {
         // A server that something else has filled is left out of most moves, and must not slow them all.
-        let counts = |server: &&Ability| {
+        let counts = |server: &&PeerHealth| {
             server.is_serving
                 && server.headroom.move_bytes() >= server.headroom.largest_share_bytes()
         };
@@ -218,7 +219,7 @@ impl Takers {
     /// The recipients of a move that frees nothing, or not soon. It gets only the room that repair does.
     pub fn recipients(&self) -> Recipients {
         let purpose =
-            |server: &Ability| server.takes(Purpose::Upkeep, 0).then_some(Purpose::Upkeep);
+            |server: &PeerHealth| server.takes(Purpose::Upkeep, 0).then_some(Purpose::Upkeep);
         Recipients {
             purposes: self.servers.iter().map(purpose).collect(),
             top_level: self.shape.faults(),
@@ -229,15 +230,16 @@ impl Takers {
     ///
     /// A full server takes part if it holds the pack and will get back more than it gives. Each
     /// server that does not take part makes the others' shares larger, which may leave out more.
-    pub fn recipients_of(&self, sparse: &Sparse, set: &Set) -> Option<Recipients> {
+    pub fn recipients_of(&self, sparse: &SparsePack, set: &Set) -> Option<Recipients> {
         let (shape, pack) = (self.shape, sparse.pack);
         let mut level = 0;
         while sparse.is_worth_moving(shape, level) {
             let new_bytes = compaction::share_bytes(shape, pack.len.into(), level)
                 - compaction::share_bytes(shape, pack.dead_bytes(), level);
-            let purpose = |(place, server): (usize, &Ability)| {
+            let purpose = |(place, server): (usize, &PeerHealth)| {
                 // Marks leave out some packs that are held, but a floor of 0 means that all have held it.
-                let held = set.members[place].marks.at(shape, pack.serial).min(Some(sparse.floor));
+                let held =
+                    set.members[place].watermarks.at(shape, pack.serial).min(Some(sparse.floor));
                 let held =
                     held.or((sparse.floor == 0).then_some(0)).filter(|_| !server.is_stranded);
                 let old_bytes =
@@ -261,7 +263,7 @@ impl Takers {
 
     /// Keeps the first of some sparse packs and those that go to the same servers, as far as one of
     /// `workers` can afford them. Returns their recipients.
-    pub fn plan_round(&self, packs: &mut Vec<Sparse>, set: &Set, workers: usize) -> Recipients {
+    pub fn plan_round(&self, packs: &mut Vec<SparsePack>, set: &Set, workers: usize) -> Recipients {
         let Some(mut recipients) = packs.first().and_then(|first| self.recipients_of(first, set))
         else {
             packs.clear();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::*;
 use crate::model::ids::{PackId, Serial};
 use crate::model::rows::Pack;
-use crate::model::watermarks::Marks;
+use crate::model::watermarks::Watermarks;
 use crate::policy::room::Limit;
 
 const UNEQUAL: [u64; 5] = [8000, 8000, 8000, 5000, 5000];
@@ -14,14 +14,14 @@ fn shape() -> Shape {
     Shape::new(5).unwrap()
 }
 
-fn with_free(free_bytes: [u64; 5]) -> Takers {
+fn with_free(free_bytes: [u64; 5]) -> SetHealth {
     let server = |free_bytes: u64| {
         let disk =
             Limit { total_bytes: 64_000, used_bytes: 64_000 - free_bytes, reserve_bytes: 8000 };
         let headroom = Headroom { disk, ..Headroom::default() };
-        Ability { is_serving: true, headroom, ..Ability::default() }
+        PeerHealth { is_serving: true, headroom, ..PeerHealth::default() }
     };
-    Takers::new(shape(), free_bytes.map(server).into())
+    SetHealth::new(shape(), free_bytes.map(server).into())
 }
 
 /// The last two servers hold only the first 100 packs.
@@ -30,43 +30,46 @@ fn set() -> Set {
     for (member, through) in
         Arc::make_mut(&mut set.members).iter_mut().zip([200, 200, 200, 100, 100])
     {
-        member.marks = Marks::summarize(through, &[]);
+        member.watermarks = Watermarks::summarize(through, &[]);
     }
     set
 }
 
-fn sparse(serial: Serial, live_bytes: u32) -> Sparse {
+fn sparse(serial: Serial, live_bytes: u32) -> SparsePack {
     let floor = if serial <= 100 { 0 } else { 2 };
-    Sparse { id: PackId::FIRST, pack: Pack::example(serial, 600, live_bytes), floor }
+    SparsePack { id: PackId::FIRST, pack: Pack::example(serial, 600, live_bytes), floor }
 }
 
-fn level_of(takers: &Takers, sparse: Sparse) -> Option<Level> {
-    takers.recipients_of(&sparse, &set()).map(|recipients| recipients.level())
+fn level_of(set_health: &SetHealth, sparse: SparsePack) -> Option<Level> {
+    set_health.recipients_of(&sparse, &set()).map(|recipients| recipients.level())
 }
 
 #[test]
 fn full_servers_are_absent_for_writes_and_repair_and_help_to_compact_only_what_they_hold() {
-    let takers = with_free(UNEQUAL);
-    assert!(takers.lack_room(Purpose::Write) && !takers.lack_room(Purpose::Upkeep));
-    assert_eq!([takers.repair_level(0), takers.repair_level(4)], [2, 1]);
-    assert_eq!(takers.recipients().level(), 2);
-    assert_eq!([1, 101].map(|serial| level_of(&takers, sparse(serial, 450))), [Some(0), Some(2)]);
+    let set_health = with_free(UNEQUAL);
+    assert!(set_health.lack_room(Purpose::Write) && !set_health.lack_room(Purpose::Upkeep));
+    assert_eq!([set_health.repair_level(0), set_health.repair_level(4)], [2, 1]);
+    assert_eq!(set_health.recipients().level(), 2);
+    assert_eq!(
+        [1, 101].map(|serial| level_of(&set_health, sparse(serial, 450))),
+        [Some(0), Some(2)]
+    );
 }
 
 #[test]
 fn a_pack_is_left_alone_if_servers_without_any_room_would_make_its_shares_larger() {
-    let takers = with_free([8000, 8000, 8000, 3000, 0]);
-    assert_eq!([450, 150].map(|live| level_of(&takers, sparse(1, live))), [None, Some(2)]);
+    let set_health = with_free([8000, 8000, 8000, 3000, 0]);
+    assert_eq!([450, 150].map(|live| level_of(&set_health, sparse(1, live))), [None, Some(2)]);
     // The fourth has room for a third of the values, but not for the half that the fifth's absence makes it.
-    let takers = with_free([8000, 8000, 8000, 3130, 0]);
-    assert_eq!(level_of(&takers, sparse(1, 300)), None);
+    let set_health = with_free([8000, 8000, 8000, 3130, 0]);
+    assert_eq!(level_of(&set_health, sparse(1, 300)), None);
 }
 
 #[test]
 fn no_move_depends_on_a_server_that_refuses_shares_although_it_shows_free_space() {
-    let mut takers = with_free([30_000; 5]);
-    takers.servers[4].has_refused = true;
-    assert_eq!([450, 300].map(|live| level_of(&takers, sparse(1, live))), [None, Some(1)]);
+    let mut set_health = with_free([30_000; 5]);
+    set_health.servers[4].has_refused = true;
+    assert_eq!([450, 300].map(|live| level_of(&set_health, sparse(1, live))), [None, Some(1)]);
 }
 
 #[test]
@@ -89,10 +92,10 @@ fn fewer_servers_compact_when_room_is_short_unless_it_is_beyond_saving() {
 }
 
 #[test]
-fn a_strained_server_is_not_spared_a_move_that_would_then_free_nothing() {
-    let mut takers = with_free([8000; 5]);
-    takers.servers[0].is_spared = true;
-    let recipients = takers.plan_round(&mut vec![sparse(1, 450)], &set(), 1);
-    assert_eq!(takers.dispersal_of_move(&recipients, true).level(), 0);
-    assert_eq!(takers.dispersal_of_move(&takers.recipients(), true).level(), 1);
+fn a_slow_server_is_not_spared_a_move_that_would_then_free_nothing() {
+    let mut set_health = with_free([8000; 5]);
+    set_health.servers[0].is_slow_or_leaving = true;
+    let recipients = set_health.plan_round(&mut vec![sparse(1, 450)], &set(), 1);
+    assert_eq!(set_health.dispersal_of_move(&recipients, true).level(), 0);
+    assert_eq!(set_health.dispersal_of_move(&set_health.recipients(), true).level(), 1);
 }

@@ -1,14 +1,14 @@
-//! What the compactor asks of the ledger. Each call looks at a bounded number of packs.
+//! What the compactor asks of the planner. Each call looks at a bounded number of packs.
 
 use shardwright_erasure::Level;
 
-use super::{Ledger, Shelf};
+use super::{LocalShares, PrunePlanner};
 use crate::maintenance::candidates::{Candidates, Partition, Rank};
-use crate::maintenance::compaction::Sparse;
+use crate::maintenance::compaction::SparsePack;
 use crate::model::ids::{PackId, Serial};
 use crate::model::rows::Pack;
 
-impl<S: Shelf> Ledger<S> {
+impl<S: LocalShares> PrunePlanner<S> {
     /// The packs that may have to be rewritten.
     pub fn candidates(&self) -> &Candidates {
         &self.candidates
@@ -30,10 +30,14 @@ impl<S: Shelf> Ledger<S> {
     }
 
     /// The sparse packs of some partitions, emptiest first, from a place in that order on.
-    pub fn emptiest(&self, partitions: &[Partition], from: Rank) -> impl Iterator<Item = Sparse> {
+    pub fn emptiest(
+        &self,
+        partitions: &[Partition],
+        from: Rank,
+    ) -> impl Iterator<Item = SparsePack> {
         self.candidates.emptiest(partitions, from).map(|serial| {
             let (id, pack) = self.row(serial);
-            Sparse { id, pack, floor: self.floor(&pack) }
+            SparsePack { id, pack, floor: self.floor(&pack) }
         })
     }
 

@@ -1,38 +1,38 @@
 //! Taking in later states of the pack table, as changes or in pages, after checking that they can follow.
 
-use super::{Ledger, Shelf};
+use super::{LocalShares, PrunePlanner};
 use crate::flaws::Flaw;
 use crate::model::ids::PackId;
-use crate::model::rows::{Pack, Page};
-use crate::model::set::Excerpt;
+use crate::model::rows::{Pack, PackPage};
+use crate::model::set::SetView;
 
-/// A state that no log could have led to from the one before it. The ledger has not taken it.
+/// A state that no log could have led to from the one before it. The planner has not taken it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the pack table contradicts itself: {0}")]
 pub struct Contradiction(&'static str);
 
-impl<S: Shelf> Ledger<S> {
+impl<S: LocalShares> PrunePlanner<S> {
     /// Moves on to a later state, given the rows of the pack table that changed on the way.
     pub fn follow(
         &mut self,
-        excerpt: Excerpt,
+        set_view: SetView,
         changes: impl Iterator<Item = (PackId, Option<Pack>)> + Clone,
     ) -> Result<(), Contradiction> {
-        self.absorb(&excerpt, changes)?;
-        self.excerpt = excerpt;
+        self.absorb(&set_view, changes)?;
+        self.set_view = set_view;
         Ok(())
     }
 
     /// Takes in some of the rows of a later state, without moving on to it.
     pub fn absorb(
         &mut self,
-        later: &Excerpt,
+        later: &SetView,
         changes: impl Iterator<Item = (PackId, Option<Pack>)> + Clone,
     ) -> Result<(), Contradiction> {
         self.check(later, changes.clone())?;
-        let earlier = std::mem::replace(&mut self.covers, later.set.covers.clone());
-        if earlier != self.covers {
-            self.lowered.extend(self.covers.changed_since(&earlier));
+        let earlier = std::mem::replace(&mut self.floors, later.set.floors.clone());
+        if earlier != self.floors {
+            self.lowered.extend(self.floors.changed_since(&earlier));
             self.review_lowered();
         }
         for (id, pack) in changes {
@@ -48,8 +48,8 @@ impl<S: Shelf> Ledger<S> {
     /// returns the id at which to go on. Packs that the page lacks are dead.
     pub fn load(
         &mut self,
-        later: &Excerpt,
-        page: &Page,
+        later: &SetView,
+        page: &PackPage,
         from: PackId,
     ) -> Result<PackId, Contradiction> {
         let rows = &page.rows[page.rows.partition_point(|&(id, _)| id < from)..];
@@ -64,7 +64,7 @@ impl<S: Shelf> Ledger<S> {
             dead.into_iter().chain(rows.iter().map(|&(id, pack)| (id, Some(pack)))),
         )?;
         if Flaw::FollowPartOfTable.is_planted() {
-            self.excerpt = later.clone();
+            self.set_view = later.clone();
         }
         Ok(end)
     }
@@ -72,27 +72,27 @@ impl<S: Shelf> Ledger<S> {
     /// Drops and prunes the shares in one page's range as a later state allows, from the id `from` on
     /// and as far as one step goes. Returns the id at which to go on.
     ///
-    /// This is for a voter that needs room before it can reach that state. The ledger does not move on,
+    /// This is for a voter that needs room before it can reach that state. The planner does not move on,
     /// since it must still follow the voter's own index. It may go on vouching for what it lets go
     /// of here, which does no harm: dead packs stay dead, and floors only fall.
     pub fn prune_ahead(
         &self,
-        later: &Excerpt,
-        page: &Page,
+        later: &SetView,
+        page: &PackPage,
         from: PackId,
     ) -> Result<PackId, Contradiction> {
-        ensure(later.applied >= self.excerpt.applied, "it is older than the last one")?;
+        ensure(later.applied >= self.set_view.applied, "it is older than the last one")?;
         ensure(page.ids.contains(&from), "it is not the page that was asked for")?;
-        let mut held = self.shelf.packs_from(from, self.step_packs + 1);
+        let mut held = self.shares.packs_from(from, self.step_packs + 1);
         held.retain(|id| page.ids.contains(id));
         let next = if held.len() > self.step_packs { held.pop() } else { None };
         for id in held {
             match page.rows.binary_search_by_key(&id, |&(id, _)| id).map(|at| page.rows[at].1) {
                 Ok(pack) => {
                     check_row(later, &pack)?;
-                    self.shelf.keep(id, Some(later.set.covers.floor(pack.serial, pack.level)));
+                    self.shares.prune_to(id, Some(later.set.floors.floor(pack.serial, pack.level)));
                 }
-                Err(_) if later.is_decided(id.batch) => self.shelf.keep(id, None),
+                Err(_) if later.is_decided(id.batch) => self.shares.prune_to(id, None),
                 Err(_) => {}
             }
         }
@@ -101,13 +101,13 @@ impl<S: Shelf> Ledger<S> {
 
     fn check(
         &self,
-        later: &Excerpt,
+        later: &SetView,
         changes: impl Iterator<Item = (PackId, Option<Pack>)>,
     ) -> Result<(), Contradiction> {
-        let (was, is) = (&self.excerpt.set, &later.set);
-        let is_later = later.applied >= self.excerpt.applied && is.last_serial >= was.last_serial;
+        let (was, is) = (&self.set_view.set, &later.set);
+        let is_later = later.applied >= self.set_view.applied && is.last_serial >= was.last_serial;
         ensure(is_later, "it is older than the last one")?;
-        let has_fallen = is.covers == self.covers || is.covers.is_at_or_below(&self.covers);
+        let has_fallen = is.floors == self.floors || is.floors.is_at_or_below(&self.floors);
         ensure(has_fallen, "a floor has risen")?;
         let mut new = Vec::new();
         for (id, pack) in changes.filter_map(|(id, pack)| Some((id, pack?))) {
@@ -131,9 +131,9 @@ impl<S: Shelf> Ledger<S> {
     }
 }
 
-fn check_row(excerpt: &Excerpt, pack: &Pack) -> Result<(), Contradiction> {
-    let is_given_out = (1..=excerpt.set.last_serial).contains(&pack.serial);
-    ensure(is_given_out && pack.is_sound(excerpt.shape), "a row is impossible")
+fn check_row(set_view: &SetView, pack: &Pack) -> Result<(), Contradiction> {
+    let is_given_out = (1..=set_view.set.last_serial).contains(&pack.serial);
+    ensure(is_given_out && pack.is_sound(set_view.shape), "a row is impossible")
 }
 
 fn ensure(holds: bool, otherwise: &'static str) -> Result<(), Contradiction> {

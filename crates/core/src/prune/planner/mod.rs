@@ -1,6 +1,6 @@
 //! What one server should hold, set against what it does hold.
 //!
-//! The ledger follows its set's part of the pack table, and sorts every pack into one of four kinds:
+//! The planner follows its set's part of the pack table, and sorts every pack into one of four kinds:
 //!
 //! - held above its floor: prune it, asking no one;
 //! - held at its floor: vouch for it;
@@ -17,8 +17,8 @@
 //! can follow the last before it lets go of anything on that state's word.
 //!
 //! There may be tens of millions of packs, so no call visits more than a *step* of them beyond those
-//! that it is given. Longer work keeps a cursor, and [`Ledger::tend`] goes on with it. A table is
-//! loaded in pages, into the same maps. Meanwhile the ledger keeps its old state, and so neither
+//! that it is given. Longer work keeps a cursor, and [`PrunePlanner::step`] goes on with it. A table is
+//! loaded in pages, into the same maps. Meanwhile the planner keeps its old state, and so neither
 //! vouches for a pack that it has yet to hear of, nor takes that pack's share for an orphan.
 
 mod compaction;
@@ -37,15 +37,15 @@ use crate::dense::DenseMap;
 use crate::flaws::Flaw;
 use crate::maintenance::candidates::Candidates;
 use crate::model::ids::{PackId, Serial};
-use crate::model::meta::Head;
+use crate::model::meta::ClusterMeta;
 use crate::model::rows::Pack;
-use crate::model::set::Excerpt;
-use crate::model::watermarks::{Covers, Marks};
+use crate::model::set::SetView;
+use crate::model::watermarks::{Floors, Watermarks};
 pub use crate::prune::shortfall::Backlog;
-use crate::prune::shortfall::{Shortfall, Turn};
+use crate::prune::shortfall::{RepairRank, Shortfall};
 
-/// A server's shares, as far as the ledger needs them. No call waits for the disk.
-pub trait Shelf {
+/// A server's shares, as far as the planner needs them. No call waits for the disk.
+pub trait LocalShares {
     /// The level of a pack that is on disk.
     fn level(&self, pack: PackId) -> Option<Level>;
     /// The highest layer of a pack that is kept although it cannot be used at present.
@@ -53,12 +53,12 @@ pub trait Shelf {
     /// The first `limit` packs, from this id on, of which anything is held.
     fn packs_from(&self, first: PackId, limit: usize) -> Vec<PackId>;
     /// Lets go of the layers above `level`.
-    fn keep(&self, pack: PackId, level: Option<Level>);
+    fn prune_to(&self, pack: PackId, level: Option<Level>);
 }
 
 /// Layers that a server lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Want {
+pub struct RepairTask {
     /// The pack.
     pub id: PackId,
     /// Its row in the pack table.
@@ -67,18 +67,18 @@ pub struct Want {
     pub held: Option<Level>,
     /// What it should hold.
     pub level: Level,
-    turn: Turn,
+    rank: RepairRank,
 }
 
-impl Want {
+impl RepairTask {
     /// Whether an earlier attempt to repair the pack has failed.
     pub fn has_failed(&self) -> bool {
-        self.turn.kind.has_failed
+        self.rank.group_key.has_failed
     }
 
     /// The reason for that, if it is known.
     pub fn loss(&self) -> Option<Loss> {
-        self.turn.kind.loss
+        self.rank.group_key.loss
     }
 }
 
@@ -92,13 +92,13 @@ enum Acknowledgements {
 }
 
 /// One server's account of its set's packs.
-pub struct Ledger<S> {
-    shelf: S,
+pub struct PrunePlanner<S> {
+    shares: S,
     step_packs: usize,
     /// The last state of which it has had the whole table. Its rows may be from later ones.
-    excerpt: Excerpt,
+    set_view: SetView,
     /// Those of the latest state that it has had rows from.
-    covers: Arc<Covers>,
+    floors: Arc<Floors>,
     /// A table is loaded in the order of its ids, so that is the order of the larger entries.
     packs: DenseMap<PackId, Pack>,
     ids: DenseMap<Serial, PackId>,
@@ -107,9 +107,9 @@ pub struct Ledger<S> {
     /// With the time at which each was first seen to be decided.
     unclaimed: DenseMap<PackId, Option<Duration>>,
     /// Where the next sweep of those begins.
-    swept_to: PackId,
+    unclaimed_cursor: PackId,
     /// Where the search for shares that earlier runs left unclaimed goes on, until it has ended.
-    searched_to: Option<PackId>,
+    search_cursor: Option<PackId>,
     /// Runs of packs that have not been reviewed since their floors fell.
     lowered: VecDeque<RangeInclusive<Serial>>,
     /// Up to here, others may have pruned on this server's word.
@@ -117,31 +117,31 @@ pub struct Ledger<S> {
     acknowledgements: Acknowledgements,
 }
 
-impl<S: Shelf> Ledger<S> {
-    /// A ledger at the state before the first record, when there were no packs.
-    pub fn new(shelf: S, shape: Shape, step_packs: usize) -> Ledger<S> {
+impl<S: LocalShares> PrunePlanner<S> {
+    /// A planner at the state before the first record, when there were no packs.
+    pub fn new(shares: S, shape: Shape, step_packs: usize) -> PrunePlanner<S> {
         assert!(step_packs > 0, "a step makes progress");
-        Ledger {
-            shelf,
+        PrunePlanner {
+            shares,
             step_packs,
-            excerpt: Head::genesis(shape).voters_excerpt(),
-            covers: Arc::default(),
+            set_view: ClusterMeta::genesis(shape).voters_set_view(),
+            floors: Arc::default(),
             packs: DenseMap::default(),
             ids: DenseMap::default(),
             short: Shortfall::default(),
             candidates: Candidates::default(),
             unclaimed: DenseMap::default(),
-            swept_to: PackId::FIRST,
-            searched_to: Some(PackId::FIRST),
+            unclaimed_cursor: PackId::FIRST,
+            search_cursor: Some(PackId::FIRST),
             lowered: VecDeque::new(),
             owed_through: 0,
             acknowledgements: Acknowledgements::Sound,
         }
     }
 
-    /// The state that the ledger has followed up to.
-    pub fn excerpt(&self) -> &Excerpt {
-        &self.excerpt
+    /// The state that the planner has followed up to.
+    pub fn set_view(&self) -> &SetView {
+        &self.set_view
     }
 
     /// Looks at a pack again, after its share or its floor has changed.
@@ -149,7 +149,8 @@ impl<S: Shelf> Ledger<S> {
         match self.packs.get(id) {
             Some(pack) => self.review_live(id, &pack),
             None => {
-                let is_stored = self.shelf.level(id).or(self.shelf.highest_set_aside(id)).is_some();
+                let is_stored =
+                    self.shares.level(id).or(self.shares.highest_set_aside(id)).is_some();
                 if is_stored && self.unclaimed.get(id).is_none() {
                     self.unclaimed.insert(id, None);
                 }
@@ -158,9 +159,9 @@ impl<S: Shelf> Ledger<S> {
     }
 
     fn review_live(&mut self, id: PackId, pack: &Pack) {
-        let (held, floor) = (self.shelf.level(id), self.floor(pack));
-        if held.max(self.shelf.highest_set_aside(id)) > Some(floor) {
-            self.shelf.keep(id, Some(floor));
+        let (held, floor) = (self.shares.level(id), self.floor(pack));
+        if held.max(self.shares.highest_set_aside(id)) > Some(floor) {
+            self.shares.prune_to(id, Some(floor));
         }
         self.short.update(pack.serial, pack.len, held, floor);
     }
@@ -170,7 +171,7 @@ impl<S: Shelf> Ledger<S> {
         self.review(id);
         match self.packs.get(id) {
             Some(pack) => self.owed_through = self.owed_through.max(pack.serial),
-            None if self.excerpt.is_decided(id.batch) => {}
+            None if self.set_view.is_decided(id.batch) => {}
             None => self.doubt_acknowledgements(),
         }
     }
@@ -191,27 +192,27 @@ impl<S: Shelf> Ledger<S> {
         is_due
     }
 
-    /// Notes that the ledger has followed the log past the record of that retraction. If more was
+    /// Notes that the planner has followed the log past the record of that retraction. If more was
     /// lost meanwhile, another is due.
     pub fn end_retraction(&mut self) {
-        self.owed_through = self.owed_through.max(self.excerpt.set.last_serial);
+        self.owed_through = self.owed_through.max(self.set_view.set.last_serial);
         if self.acknowledgements == Acknowledgements::Retracting {
             self.acknowledgements = Acknowledgements::Sound;
         }
     }
 
-    /// Notes that the ledger has caught up with the log after a start. The server cannot know what
+    /// Notes that the planner has caught up with the log after a start. The server cannot know what
     /// it vouched for before, so it owes everything so far.
     pub fn caught_up(&mut self) {
-        self.owed_through = self.owed_through.max(self.excerpt.set.last_serial);
+        self.owed_through = self.owed_through.max(self.set_view.set.last_serial);
     }
 
     /// Takes one step of each long task, and says whether another step should follow soon. The
     /// shares of dead packs, and of packs that can no longer commit, stay for `grace` before they
     /// are dropped, for the readers who looked a value up just before it died.
-    pub fn tend(&mut self, now: Duration, grace: Duration) -> bool {
+    pub fn step(&mut self, now: Duration, grace: Duration) -> bool {
         self.review_lowered();
-        let is_searching = self.search_shelf();
+        let is_searching = self.search_local_shares();
         let is_dropping = self.drop_unclaimed(now, grace);
         is_searching || is_dropping || !self.lowered.is_empty()
     }
@@ -233,30 +234,30 @@ impl<S: Shelf> Ledger<S> {
     }
 
     /// Finds the shares that are in no row. Before the first table has come, that would be all.
-    fn search_shelf(&mut self) -> bool {
-        let Some(first) = self.searched_to.filter(|_| self.excerpt.applied > 0) else {
+    fn search_local_shares(&mut self) -> bool {
+        let Some(first) = self.search_cursor.filter(|_| self.set_view.applied > 0) else {
             return false;
         };
-        let mut held = self.shelf.packs_from(first, self.step_packs + 1);
-        self.searched_to = if held.len() > self.step_packs { held.pop() } else { None };
+        let mut held = self.shares.packs_from(first, self.step_packs + 1);
+        self.search_cursor = if held.len() > self.step_packs { held.pop() } else { None };
         held.retain(|&id| !self.is_live(id));
         held.into_iter().for_each(|id| self.review(id));
-        self.searched_to.is_some()
+        self.search_cursor.is_some()
     }
 
     /// Says whether it found work, and stopped short of the end.
     fn drop_unclaimed(&mut self, now: Duration, grace: Duration) -> bool {
         let mut visited: Vec<_> =
-            self.unclaimed.range(self.swept_to..).take(self.step_packs + 1).collect();
+            self.unclaimed.range(self.unclaimed_cursor..).take(self.step_packs + 1).collect();
         let next = if visited.len() > self.step_packs { visited.pop() } else { None };
-        self.swept_to = next.map_or(PackId::FIRST, |(id, _)| id);
+        self.unclaimed_cursor = next.map_or(PackId::FIRST, |(id, _)| id);
         let mut has_worked = false;
         for (id, decided) in visited {
-            let is_fenced = self.excerpt.is_decided(id.batch) || Flaw::DropUnfenced.is_planted();
+            let is_fenced = self.set_view.is_decided(id.batch) || Flaw::DropUnfenced.is_planted();
             let Some(since) = decided.or(is_fenced.then_some(now)) else { continue };
             if now >= since + grace {
                 assert!(!self.is_live(id), "the share of a live pack is never dropped");
-                self.shelf.keep(id, None);
+                self.shares.prune_to(id, None);
                 self.unclaimed.remove(id);
                 has_worked = true;
             } else if decided.is_none() {
@@ -268,11 +269,11 @@ impl<S: Shelf> Ledger<S> {
     }
 
     /// What this server can vouch for.
-    pub fn marks(&self) -> Marks {
-        let through = self.excerpt.set.last_serial;
+    pub fn watermarks(&self) -> Watermarks {
+        let through = self.set_view.set.last_serial;
         match Flaw::AnnounceBeforeSync.is_planted() {
-            true => Marks::around(through, &[]),
-            false => self.short.marks(through),
+            true => Watermarks::around(through, &[]),
+            false => self.short.watermarks(through),
         }
     }
 
@@ -285,7 +286,7 @@ impl<S: Shelf> Ledger<S> {
         self.short.backlog(absent)
     }
 
-    /// Up to `limit` packs of the [`Ledger::backlog`] with serials up to `through`, first those that
+    /// Up to `limit` packs of the [`PrunePlanner::backlog`] with serials up to `through`, first those that
     /// would survive the fewest further failures. `serving` says, by place, which servers seem alive.
     pub fn most_urgent(
         &mut self,
@@ -293,20 +294,20 @@ impl<S: Shelf> Ledger<S> {
         serving: &[bool],
         through: Serial,
         limit: usize,
-    ) -> Vec<Want> {
-        let turns = self.short.most_urgent(&self.excerpt, absent, serving, through, limit);
-        let want = |turn: Turn| {
-            let (id, pack) = self.row(turn.serial);
-            let (held, level) = (turn.kind.held, self.floor(&pack).min(absent));
-            (held < Some(level)).then_some(Want { id, pack, held, level, turn })
+    ) -> Vec<RepairTask> {
+        let ranks = self.short.most_urgent(&self.set_view, absent, serving, through, limit);
+        let want = |rank: RepairRank| {
+            let (id, pack) = self.row(rank.serial);
+            let (held, level) = (rank.group_key.held, self.floor(&pack).min(absent));
+            (held < Some(level)).then_some(RepairTask { id, pack, held, level, rank })
         };
-        turns.into_iter().filter_map(want).collect()
+        ranks.into_iter().filter_map(want).collect()
     }
 
     /// Notes that a pack could not be rebuilt, and why if that is known. Such packs take turns in a
     /// small part of each round.
-    pub fn postpone(&mut self, want: &Want, loss: Option<Loss>) {
-        self.short.postpone(want.turn, want.pack.len, loss);
+    pub fn postpone(&mut self, want: &RepairTask, loss: Option<Loss>) {
+        self.short.postpone(want.rank, want.pack.len, loss);
     }
 
     /// How many packs were last postponed for this reason, and are still short.
@@ -323,12 +324,12 @@ impl<S: Shelf> Ledger<S> {
     pub fn is_recovering(&self) -> bool {
         let mut owed = self.short.through(self.owed_through);
         self.acknowledgements != Acknowledgements::Sound
-            || owed.any(|(serial, held)| !flaw_excuses(&self.excerpt, serial, held))
+            || owed.any(|(serial, held)| !flaw_excuses(&self.set_view, serial, held))
     }
 
     /// Whether it holds exactly the floor of every live pack, and nothing else.
     pub fn is_balanced(&self) -> bool {
-        let has_looked_at_all = self.lowered.is_empty() && self.searched_to.is_none();
+        let has_looked_at_all = self.lowered.is_empty() && self.search_cursor.is_none();
         has_looked_at_all && self.short.is_empty() && self.unclaimed.is_empty()
     }
 
@@ -358,15 +359,16 @@ impl<S: Shelf> Ledger<S> {
     }
 
     fn floor(&self, pack: &Pack) -> Level {
-        self.covers.floor(pack.serial, pack.level)
+        self.floors.floor(pack.serial, pack.level)
     }
 }
 
 /// Whether a planted flaw lets a recovering server off a pack of which it holds too little.
-fn flaw_excuses(excerpt: &Excerpt, serial: Serial, held: Option<Level>) -> bool {
+fn flaw_excuses(set_view: &SetView, serial: Serial, held: Option<Level>) -> bool {
     let seems_covered = || {
-        let vouched = excerpt.set.members.iter().map(|one| one.marks.at(excerpt.shape, serial));
-        excerpt.shape.cover(&vouched.collect::<Vec<_>>()).is_some()
+        let vouched =
+            set_view.set.members.iter().map(|one| one.watermarks.at(set_view.shape, serial));
+        set_view.shape.cover(&vouched.collect::<Vec<_>>()).is_some()
     };
     Flaw::RejoinWithOneFragment.is_planted() && held.is_some()
         || Flaw::RejoinOnOthersWord.is_planted() && seems_covered()

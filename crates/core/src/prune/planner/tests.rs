@@ -1,4 +1,4 @@
-//! The ledger against a twin that looks at every pack, and the work that it does at two sizes.
+//! The planner against a twin that looks at every pack, and the work that it does at two sizes.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use super::*;
 use crate::dense::visits;
 use crate::model::ids::{BatchId, SessionId};
-use crate::model::rows::Page;
+use crate::model::rows::PackPage;
 
 const SERVERS: usize = 5;
 const ALL_UP: [bool; SERVERS] = [true; SERVERS];
@@ -18,7 +18,7 @@ const ALL_UP: [bool; SERVERS] = [true; SERVERS];
 #[derive(Clone, Default)]
 struct Shares(Rc<RefCell<BTreeMap<PackId, Level>>>);
 
-impl Shelf for Shares {
+impl LocalShares for Shares {
     fn level(&self, pack: PackId) -> Option<Level> {
         self.0.borrow().get(&pack).copied()
     }
@@ -31,7 +31,7 @@ impl Shelf for Shares {
         self.0.borrow().range(first..).take(limit).map(|(&id, _)| id).collect()
     }
 
-    fn keep(&self, pack: PackId, level: Option<Level>) {
+    fn prune_to(&self, pack: PackId, level: Option<Level>) {
         self.set(pack, self.level(pack).min(level));
     }
 }
@@ -45,34 +45,34 @@ impl Shares {
     }
 }
 
-/// A set's true state, and one server's shares and ledger.
+/// A set's true state, and one server's shares and planner.
 struct World {
-    excerpt: Excerpt,
+    set_view: SetView,
     table: BTreeMap<PackId, Pack>,
     shares: Shares,
-    ledger: Ledger<Shares>,
+    planner: PrunePlanner<Shares>,
 }
 
 impl World {
     fn new(step_packs: usize) -> World {
         let shares = Shares::default();
-        let ledger = Ledger::new(shares.clone(), Shape::new(SERVERS).unwrap(), step_packs);
+        let planner = PrunePlanner::new(shares.clone(), Shape::new(SERVERS).unwrap(), step_packs);
         // Every session below is closed by then, so a share that is in no row may be dropped.
-        let excerpt = Excerpt { applied: 10, ..ledger.excerpt().clone() };
-        World { excerpt, table: BTreeMap::new(), shares, ledger }
+        let set_view = SetView { applied: 10, ..planner.set_view().clone() };
+        World { set_view, table: BTreeMap::new(), shares, planner }
     }
 
-    /// A ledger that has loaded this many packs of level 2, and holds this much of each.
+    /// A planner that has loaded this many packs of level 2, and holds this much of each.
     fn loaded(packs: u64, held: Option<Level>) -> World {
         let mut world = World::new(100);
         (0..packs).for_each(|_| _ = world.commit(1, 2, held));
         world.reload(|_| {});
-        world.tend();
+        world.settle();
         world
     }
 
     fn commit(&mut self, skip: u64, level: Level, held: Option<Level>) -> PackId {
-        let set = Arc::make_mut(&mut self.excerpt.set);
+        let set = Arc::make_mut(&mut self.set_view.set);
         set.last_serial += skip;
         let (serial, len) = (set.last_serial, 100 + set.last_serial as u32 % 7);
         let id = PackId {
@@ -84,39 +84,39 @@ impl World {
         id
     }
 
-    fn vouch(&mut self, place: usize, marks: Marks) {
-        let set = Arc::make_mut(&mut self.excerpt.set);
-        Arc::make_mut(&mut set.members)[place].marks = marks;
-        let marks: Vec<_> = set.members.iter().map(|member| &member.marks).collect();
-        Arc::make_mut(&mut set.covers).lower(self.excerpt.shape, &marks);
+    fn vouch(&mut self, place: usize, watermarks: Watermarks) {
+        let set = Arc::make_mut(&mut self.set_view.set);
+        Arc::make_mut(&mut set.members)[place].watermarks = watermarks;
+        let watermarks: Vec<_> = set.members.iter().map(|member| &member.watermarks).collect();
+        Arc::make_mut(&mut set.floors).lower(self.set_view.shape, &watermarks);
     }
 
     fn follow(&mut self, ids: &[PackId]) {
         let changes = ids.iter().map(|id| (*id, self.table.get(id).copied()));
-        self.ledger.follow(self.excerpt.clone(), changes).unwrap();
+        self.planner.follow(self.set_view.clone(), changes).unwrap();
     }
 
     fn reload(&mut self, mut after_step: impl FnMut(&mut World)) {
         let rows = self.table.iter().map(|(&id, &pack)| (id, pack)).collect();
-        let (page, mut from) = (Page { ids: PackId::FIRST..PackId::END, rows }, PackId::FIRST);
+        let (page, mut from) = (PackPage { ids: PackId::FIRST..PackId::END, rows }, PackId::FIRST);
         while from < PackId::END {
-            from = self.ledger.load(&self.excerpt, &page, from).unwrap();
+            from = self.planner.load(&self.set_view, &page, from).unwrap();
             after_step(self);
         }
         self.follow(&[]);
     }
 
     fn step(&mut self) -> bool {
-        self.ledger.tend(Duration::ZERO, Duration::ZERO)
+        self.planner.step(Duration::ZERO, Duration::ZERO)
     }
 
     /// Twice, since the first sweep may begin in the middle.
-    fn tend(&mut self) {
+    fn settle(&mut self) {
         (0..2).for_each(|_| while self.step() {});
     }
 
     fn floor(&self, pack: &Pack) -> Level {
-        self.excerpt.set.covers.floor(pack.serial, pack.level)
+        self.set_view.set.floors.floor(pack.serial, pack.level)
     }
 
     fn short(&self) -> impl Iterator<Item = (Pack, Option<Level>)> {
@@ -124,23 +124,27 @@ impl World {
         packs.filter(|(pack, held)| *held < Some(self.floor(pack)))
     }
 
-    fn check_marks(&self) {
-        let marks = self.ledger.marks();
+    fn check_watermarks(&self) {
+        let watermarks = self.planner.watermarks();
         for (pack, held) in self.short() {
-            assert!(marks.at(self.excerpt.shape, pack.serial) <= held, "{marks:?} of {pack:?}");
+            assert!(
+                watermarks.at(self.set_view.shape, pack.serial) <= held,
+                "{watermarks:?} of {pack:?}"
+            );
         }
     }
 
     fn check_repair(&mut self, absent: Level, serving: &[bool], limit: usize) {
         let margin = |pack: &Pack| {
             let floor = self.floor(pack);
-            let members = self.excerpt.set.members.iter().zip(serving).filter(|(_, up)| **up);
-            let vouched = members.map(|(one, _)| one.marks.at(self.excerpt.shape, pack.serial));
+            let members = self.set_view.set.members.iter().zip(serving).filter(|(_, up)| **up);
+            let vouched =
+                members.map(|(one, _)| one.watermarks.at(self.set_view.shape, pack.serial));
             vouched.filter(|&level| level >= Some(floor)).count() + usize::from(floor)
         };
         let wanted = self.short().filter(|(pack, held)| *held < Some(self.floor(pack).min(absent)));
         let wanted: Vec<_> = wanted.map(|(pack, _)| pack).collect();
-        let totals = self.ledger.backlog(absent).map(|it| (it.packs, it.pack_bytes));
+        let totals = self.planner.backlog(absent).map(|it| (it.packs, it.pack_bytes));
         assert_eq!(
             totals.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1)),
             (wanted.len() as u64, wanted.iter().map(|pack| u64::from(pack.len)).sum())
@@ -151,7 +155,7 @@ impl World {
         let mut least: Vec<_> = margins.values().copied().collect();
         least.sort_unstable();
         least.truncate(limit);
-        let wants = self.ledger.most_urgent(absent, serving, self.excerpt.set.last_serial, limit);
+        let wants = self.planner.most_urgent(absent, serving, self.set_view.set.last_serial, limit);
         let serials: BTreeSet<_> = wants.iter().map(|want| want.pack.serial).collect();
         assert_eq!(serials.len(), wants.len());
         assert_eq!(Vec::from_iter(wants.iter().map(|want| margins[&want.pack.serial])), least);
@@ -165,19 +169,22 @@ impl World {
             (0, Some(id)) => return self.table.remove(&id).map(|_| id),
             (1..=3, Some(id)) => {
                 self.shares.set(id, any_level(random));
-                self.ledger.review(id);
+                self.planner.review(id);
             }
             (4, _) => {
-                let through = random.random_range(0..=self.excerpt.set.last_serial);
+                let through = random.random_range(0..=self.set_view.set.last_serial);
                 let (start, level) = (random.random_range(0..=through), any_level(random));
                 let gap =
                     crate::model::watermarks::Gap { serials: start..=(start + through) / 2, level };
-                self.vouch(random.random_range(0..SERVERS), Marks { through, gaps: vec![gap] });
+                self.vouch(
+                    random.random_range(0..SERVERS),
+                    Watermarks { through, gaps: vec![gap] },
+                );
             }
             _ => {
                 let (skip, level) = (1 << random.random_range(0..12), random.random_range(0..3));
                 let id = self.commit(skip, level, any_level(random));
-                self.ledger.review(id);
+                self.planner.review(id);
                 return Some(id);
             }
         }
@@ -186,23 +193,23 @@ impl World {
 }
 
 #[test]
-fn the_ledger_agrees_with_a_twin_that_looks_at_every_pack() {
+fn the_planner_agrees_with_a_twin_that_looks_at_every_pack() {
     for seed in 0..30 {
         let random = &mut StdRng::seed_from_u64(seed);
         let mut world = World::new(random.random_range(1..20));
         for _ in 0..40 {
             let changed: Vec<_> = (0..15).filter_map(|_| world.change(random)).collect();
             match random.random_bool(0.3) {
-                true => world.reload(|world| world.check_marks()),
+                true => world.reload(|world| world.check_watermarks()),
                 false => world.follow(&changed),
             }
-            world.check_marks();
-            world.tend();
-            world.check_marks();
+            world.check_watermarks();
+            world.settle();
+            world.check_watermarks();
             let serving = ALL_UP.map(|_| random.random_bool(0.8));
             world.check_repair(random.random_range(0..3), &serving, random.random_range(1..200));
-            world.ledger.caught_up();
-            assert_eq!(world.ledger.is_recovering(), world.short().next().is_some());
+            world.planner.caught_up();
+            assert_eq!(world.planner.is_recovering(), world.short().next().is_some());
             let is_needed = |(id, &held): (&PackId, &Level)| {
                 world.table.get(id).is_some_and(|pack| held <= world.floor(pack))
             };
@@ -216,12 +223,12 @@ fn no_share_is_dropped_or_vouched_for_while_the_table_is_loading() {
     let mut world = World::new(100);
     (0..1000).for_each(|at| _ = world.commit(1, 2, (at % 2 == 0).then_some(2)));
     let held = world.shares.packs_from(PackId::FIRST, usize::MAX);
-    held.iter().for_each(|&id| world.ledger.review(id));
+    held.iter().for_each(|&id| world.planner.review(id));
     world.reload(|world| {
-        world.tend();
-        assert_eq!(world.ledger.marks().through, 0);
+        world.settle();
+        assert_eq!(world.planner.watermarks().through, 0);
     });
-    world.tend();
+    world.settle();
     assert_eq!(world.shares.packs_from(PackId::FIRST, usize::MAX), held);
 }
 
@@ -230,8 +237,10 @@ fn new_packs_are_vouched_for_behind_a_backlog_of_any_length() {
     let mut world = World::loaded(100_000, None);
     let new: Vec<_> = (1..=100).map(|at| world.commit(1, 2, (at < 98).then_some(2))).collect();
     world.follow(&new);
-    let marks = world.ledger.marks();
-    assert!((100_001..100_098).all(|serial| marks.at(world.excerpt.shape, serial) == Some(2)));
+    let watermarks = world.planner.watermarks();
+    assert!(
+        (100_001..100_098).all(|serial| watermarks.at(world.set_view.shape, serial) == Some(2))
+    );
 }
 
 #[test]
@@ -240,16 +249,16 @@ fn packs_that_cannot_be_rebuilt_take_turns_and_keep_no_other_waiting() {
     let (mut tries, mut rounds) = (BTreeMap::<Serial, u32>::new(), 0);
     let mut round = |world: &mut World| {
         // Only a part of each round gets done, and only the newer half can be rebuilt.
-        for want in world.ledger.most_urgent(0, &ALL_UP, 2000, 1000).into_iter().take(80) {
+        for want in world.planner.most_urgent(0, &ALL_UP, 2000, 1000).into_iter().take(80) {
             *tries.entry(want.pack.serial).or_default() += 1;
             match want.pack.serial > 1000 {
                 true => world.shares.set(want.id, Some(0)),
-                false => world.ledger.postpone(&want, None),
+                false => world.planner.postpone(&want, None),
             }
-            world.ledger.review(want.id);
+            world.planner.review(want.id);
         }
     };
-    while world.ledger.backlog(0).map(|backlog| backlog.packs).sum::<u64>() > 1000 {
+    while world.planner.backlog(0).map(|backlog| backlog.packs).sum::<u64>() > 1000 {
         round(&mut world);
         rounds += 1;
         assert!(rounds <= 2000_u32.div_ceil(70));
@@ -272,25 +281,25 @@ fn most_work(packs: u64) -> Vec<(&'static str, u64)> {
     let mut work = Vec::new();
 
     let mut wiped = World::loaded(packs, None);
-    wiped.ledger.caught_up();
-    let ledger = &mut wiped.ledger;
-    work.push(("marks", most(|| ledger.marks().gaps.is_empty())));
-    work.push(("a report", most(|| ledger.backlog(0).count() == 0 || !ledger.is_recovering())));
+    wiped.planner.caught_up();
+    let planner = &mut wiped.planner;
+    work.push(("marks", most(|| planner.watermarks().gaps.is_empty())));
+    work.push(("a report", most(|| planner.backlog(0).count() == 0 || !planner.is_recovering())));
     let mut rounds = 0..2 * packs / 100;
     let fail_round = || {
-        ledger
+        planner
             .most_urgent(0, &ALL_UP, packs, 100)
             .iter()
-            .for_each(|want| ledger.postpone(want, None));
+            .for_each(|want| planner.postpone(want, None));
         rounds.next().is_some()
     };
     work.push(("a round that fails", most(fail_round)));
-    let mut waiting = World::loaded(packs, Some(0)).ledger;
+    let mut waiting = World::loaded(packs, Some(0)).planner;
     let idle_round = || !waiting.most_urgent(0, &ALL_UP, packs, 100).is_empty();
     work.push(("a round while floors have yet to fall", most(idle_round)));
 
     let mut full = World::loaded(packs, Some(2));
-    (0..SERVERS).for_each(|place| full.vouch(place, Marks::summarize(packs, &[])));
+    (0..SERVERS).for_each(|place| full.vouch(place, Watermarks::summarize(packs, &[])));
     let prune = || {
         full.follow(&[]);
         full.step()
@@ -303,7 +312,7 @@ fn most_work(packs: u64) -> Vec<(&'static str, u64)> {
     full.reload(|_| most_in_reload = most_in_reload.max(visits::take()));
     work.push(("a reload in which all are dead", most_in_reload));
     work.push(("dropping them", most(|| full.step())));
-    assert!(full.shares.0.borrow().is_empty() && full.ledger.is_balanced());
+    assert!(full.shares.0.borrow().is_empty() && full.planner.is_balanced());
     work
 }
 
@@ -315,24 +324,24 @@ fn no_call_does_more_work_with_thirty_times_as_many_packs() {
 }
 
 #[test]
-fn pruning_ahead_drops_only_what_is_dead_or_above_its_floor_and_leaves_the_ledger_where_it_was() {
+fn pruning_ahead_drops_only_what_is_dead_or_above_its_floor_and_leaves_the_planner_where_it_was() {
     let mut world = World::loaded(250, Some(2));
     let dead: Vec<_> = world.table.keys().copied().step_by(2).collect();
     dead.iter().for_each(|id| _ = world.table.remove(id));
-    (0..SERVERS).for_each(|place| world.vouch(place, Marks::around(250, &[])));
+    (0..SERVERS).for_each(|place| world.vouch(place, Watermarks::around(250, &[])));
     // Its session opens after the later state, so its batch may yet commit.
     let undecided = PackId { batch: BatchId { session: SessionId(99), sequence: 1 }, number: 0 };
     world.shares.set(undecided, Some(2));
-    let later = Excerpt { applied: 20, ..world.excerpt.clone() };
+    let later = SetView { applied: 20, ..world.set_view.clone() };
 
     let page = |ids: std::ops::Range<PackId>| {
         let rows = world.table.range(ids.clone()).map(|(&id, &pack)| (id, pack)).collect();
-        Page { ids, rows }
+        PackPage { ids, rows }
     };
-    let prune = |page: Page| {
+    let prune = |page: PackPage| {
         let mut from = page.ids.start;
         while from < page.ids.end {
-            from = world.ledger.prune_ahead(&later, &page, from).unwrap();
+            from = world.planner.prune_ahead(&later, &page, from).unwrap();
         }
     };
     let middle = dead[dead.len() / 2];
@@ -342,8 +351,8 @@ fn pruning_ahead_drops_only_what_is_dead_or_above_its_floor_and_leaves_the_ledge
 
     let wanted = world.table.keys().map(|&id| (id, 0)).chain([(undecided, 2)]);
     assert_eq!(*world.shares.0.borrow(), wanted.collect());
-    assert_eq!(world.ledger.excerpt().applied, 10);
-    let earlier = Excerpt { applied: 9, ..later.clone() };
+    assert_eq!(world.planner.set_view().applied, 10);
+    let earlier = SetView { applied: 9, ..later.clone() };
     let whole = page(PackId::FIRST..PackId::END);
-    assert!(world.ledger.prune_ahead(&earlier, &whole, PackId::FIRST).is_err());
+    assert!(world.planner.prune_ahead(&earlier, &whole, PackId::FIRST).is_err());
 }

@@ -27,34 +27,34 @@ impl Machine {
         command: Command,
         incoming: &mut Incoming,
     ) -> Result<Verdict> {
-        if let Err(refusal) = self.head.catalog.keyring.check(&author) {
+        if let Err(refusal) = self.meta.catalog.keyring.check(&author) {
             return Ok(Verdict::Refused(refusal));
         }
         let description = audit::describe_command(&command);
-        let trimmed_before = self.head.retained.trimmed_before;
+        let trimmed_before = self.meta.retained.trimmed_before;
         let trims_nothing = matches!(command, Command::Trim { before } if before <= trimmed_before);
         let verdict = self.apply_command(command, incoming)?;
         if !trims_nothing && !matches!(verdict, Verdict::Refused(_)) {
-            self.audit_events.push(Event { index: self.head.applied, author, description });
+            self.audit_events.push(Event { index: self.meta.applied, author, description });
         }
         Ok(verdict)
     }
 
     pub(super) fn apply_change(&mut self, author: Author, change: Change) -> Result<Verdict> {
-        if let Err(refusal) = self.head.catalog.keyring.check(&author) {
+        if let Err(refusal) = self.meta.catalog.keyring.check(&author) {
             return Ok(Verdict::Refused(refusal));
         }
-        let next_token = self.head.tokens.last_serial + 1;
+        let next_token = self.meta.tokens.last_serial + 1;
         let description = audit::describe_change(&change, next_token);
         let number = match change {
             Change::IssueToken { .. } => next_token,
-            _ => self.head.position,
+            _ => self.meta.position,
         };
         match self.change(&author, change)? {
             Err(refusal) => return Ok(Verdict::Refused(refusal)),
             Ok(false) => {}
             Ok(true) => {
-                self.audit_events.push(Event { index: self.head.applied, author, description })
+                self.audit_events.push(Event { index: self.meta.applied, author, description })
             }
         }
         Ok(Verdict::Done(number))
@@ -81,9 +81,9 @@ impl Machine {
         &mut self,
         change: impl FnOnce(&mut Keyring) -> std::result::Result<(), Refusal>,
     ) -> std::result::Result<bool, Refusal> {
-        let mut keyring = Keyring::clone(&self.head.catalog.keyring);
+        let mut keyring = Keyring::clone(&self.meta.catalog.keyring);
         change(&mut keyring)?;
-        let has_changed = keyring.revision != self.head.catalog.keyring.revision;
+        let has_changed = keyring.revision != self.meta.catalog.keyring.revision;
         if has_changed {
             self.catalog().keyring = Arc::new(keyring);
         }

@@ -26,7 +26,7 @@ impl Machine {
         is_public: bool,
         time_ms: u64,
     ) -> Verdict {
-        let Catalog { buckets, configs, .. } = &*self.head.catalog;
+        let Catalog { buckets, configs, .. } = &*self.meta.catalog;
         if buckets.contains_key(&bucket) {
             let has_that_acl =
                 configs.get(&bucket).is_some_and(|config| config.is_public) == is_public;
@@ -48,13 +48,13 @@ impl Machine {
     }
 
     pub(super) fn delete_bucket(&mut self, bucket: String) -> Result<Verdict> {
-        if !self.head.catalog.buckets.contains_key(&bucket) {
+        if !self.meta.catalog.buckets.contains_key(&bucket) {
             return Ok(Verdict::Refused(Refusal::NoSuchBucket));
         }
         // A scan for the first object would pass over the tombstones of all that have been deleted,
         // while nothing else is applied. So the count decides whether the bucket is empty.
         self.save_usage()?;
-        if self.draft.get::<Usage>(&rows::usage(&bucket))?.is_some() || !self.abort_all(&bucket)? {
+        if self.buffer.get::<Usage>(&rows::usage(&bucket))?.is_some() || !self.abort_all(&bucket)? {
             return Ok(Verdict::Refused(Refusal::BucketNotEmpty));
         }
         self.catalog().buckets.remove(&bucket);
@@ -90,12 +90,12 @@ impl Machine {
                 continue;
             }
             let row = rows::usage(&bucket);
-            let old: Usage = self.draft.get(&row)?.unwrap_or_default();
+            let old: Usage = self.buffer.get(&row)?.unwrap_or_default();
             let objects = old.objects.wrapping_add_signed(change.objects);
             let bytes = old.bytes.wrapping_add_signed(change.bytes);
             match objects {
-                0 => self.draft.remove(row),
-                _ => self.draft.put(row, &Usage { objects, bytes }),
+                0 => self.buffer.remove(row),
+                _ => self.buffer.put(row, &Usage { objects, bytes }),
             }
         }
         Ok(())
@@ -108,7 +108,7 @@ impl Machine {
         setting: BucketSetting,
         author: Option<&Author>,
     ) -> std::result::Result<bool, Refusal> {
-        let Some(config) = self.head.catalog.configured(&bucket, setting, author)? else {
+        let Some(config) = self.meta.catalog.configured(&bucket, setting, author)? else {
             return Ok(false);
         };
         if config == BucketConfig::default() {

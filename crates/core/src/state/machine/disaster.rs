@@ -9,42 +9,42 @@ use crate::model::catalog::Recovery;
 use crate::model::ids::SetId;
 use crate::model::membership::Membership;
 use crate::model::set::Member;
-use crate::model::watermarks::Marks;
+use crate::model::watermarks::Watermarks;
 use crate::recovery::disaster::{Plan, skip_ahead};
 
 impl Machine {
     /// Ends the history here, and begins the plan's generation. This is no Raft entry: it is done to
     /// one stopped voter's index, which the others then copy as a snapshot.
-    pub fn refound(&mut self, plan: &Plan) {
-        let head = &mut self.head;
-        assert!(plan.generation > head.generation(), "generations only rise");
-        let generations = plan.generation.0 - head.generation().0;
-        let lost_from = head.position + 1;
-        head.applied = skip_ahead(head.applied, generations);
-        head.changed_at = head.applied;
-        head.position = skip_ahead(head.position, generations);
-        head.last_upload = skip_ahead(head.last_upload, generations);
-        head.term += 1;
-        head.lineage.skip_to(head.applied, head.term, plan.generation.0.into());
+    pub fn begin_generation(&mut self, plan: &Plan) {
+        let meta = &mut self.meta;
+        assert!(plan.generation > meta.generation(), "generations only rise");
+        let generations = plan.generation.0 - meta.generation().0;
+        let lost_from = meta.position + 1;
+        meta.applied = skip_ahead(meta.applied, generations);
+        meta.changed_at = meta.applied;
+        meta.position = skip_ahead(meta.position, generations);
+        meta.last_upload = skip_ahead(meta.last_upload, generations);
+        meta.term += 1;
+        meta.lineage.skip_to(meta.applied, meta.term, plan.generation.0.into());
 
-        for (&id, set) in &mut head.sets {
+        for (&id, set) in &mut meta.sets {
             let set = Arc::make_mut(set);
             // Their gateways may have used any sequence number since, and dropped the packs again.
             set.sessions.clear();
             for member in Arc::make_mut(&mut set.members) {
                 // A server may have lost what it vouched for. Floors stay as they are: they only
                 // fall, so whatever was pruned by these was pruned by the lost history's too.
-                member.marks = Marks::default();
+                member.watermarks = Watermarks::default();
                 if id == SetId::FIRST {
-                    let (incarnation, since) = (plan.incarnation, head.applied);
+                    let (incarnation, since) = (plan.incarnation, meta.applied);
                     *member = Member { incarnation, since, ..Member::default() };
                 }
             }
         }
-        let voters = head.newest_voters();
-        head.membership = Arc::new(Membership { voters, ..Membership::default() });
+        let voters = meta.newest_voters();
+        meta.membership = Arc::new(Membership { voters, ..Membership::default() });
 
-        let (shape, position) = (head.shape, head.position);
+        let (shape, position) = (meta.shape, meta.position);
         self.revoke_lost_tokens(generations);
         let catalog = self.catalog();
         catalog.recoveries.push(Recovery { generation: plan.generation, lost_from, position });

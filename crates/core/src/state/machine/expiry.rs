@@ -4,53 +4,58 @@ use shardwright_api::{Condition, Key, Op, Pending};
 
 use super::Machine;
 use crate::model::index::Result;
-use crate::model::record::{Expiry, Reading, Unschedule};
+use crate::model::record::{Expiry, ScannedRange, Unschedule};
 use crate::model::rows::{self, Value};
-use crate::model::schedule::{Duty, JOINED_RUNS, Mortal, Run, Schedule};
+use crate::model::schedule::{ExpiryRule, ExpiryTarget, JOINED_RUNS, Run, Schedule};
 
 /// The most runs that one record removes from a schedule that is not needed.
 const UNSCHEDULED_RUNS: usize = 1024;
 
 impl Machine {
     pub(super) fn expire(&mut self, expiry: Expiry) -> Result<()> {
-        let Expiry { nonce, time_ms, duty, keys, readings } = expiry;
-        self.head.last_expiry = nonce;
+        let Expiry { nonce, time_ms, rule, keys, scanned } = expiry;
+        self.meta.last_expiry = nonce;
         // Without its rule the keys stay, and then their runs must stay due.
-        if duty.is_in_force(&self.head.catalog) {
-            let schedule = Schedule::of(&duty);
-            for reading in readings {
-                self.reschedule(&schedule, reading)?;
+        if rule.is_in_force(&self.meta.catalog) {
+            let schedule = Schedule::of(&rule);
+            for range in scanned {
+                self.reschedule(&schedule, range)?;
             }
         }
-        self.delete_expired(duty, keys, time_ms)
+        self.delete_expired(rule, keys, time_ms)
     }
 
     /// Takes the proposer's word for nothing but the time.
-    fn delete_expired(&mut self, duty: Duty, keys: Vec<(String, u64)>, time_ms: u64) -> Result<()> {
-        let Duty { bucket, mortal, .. } = duty;
-        let Some(config) = self.head.catalog.configs.get(&bucket).cloned() else { return Ok(()) };
+    fn delete_expired(
+        &mut self,
+        rule: ExpiryRule,
+        keys: Vec<(String, u64)>,
+        time_ms: u64,
+    ) -> Result<()> {
+        let ExpiryRule { bucket, target, .. } = rule;
+        let Some(config) = self.meta.catalog.configs.get(&bucket).cloned() else { return Ok(()) };
         let is_over = |key: &Key, start_ms| {
-            let mut lifetimes = config.rules_for(&key.key).filter_map(|r| mortal.lifetime(r));
+            let mut lifetimes = config.rules_for(&key.key).filter_map(|r| target.lifetime(r));
             lifetimes.any(|lifetime| lifetime.end_ms(start_ms) <= time_ms)
         };
         let mut ops = Vec::new();
         for (key, number) in keys {
             let key = Key { bucket: bucket.clone(), key };
-            match mortal {
-                Mortal::Object => {
+            match target {
+                ExpiryTarget::Object => {
                     let row = rows::object(&key);
-                    let Some(Value { info, .. }) = self.draft.get(&row)? else { continue };
+                    let Some(Value { info, .. }) = self.buffer.get(&row)? else { continue };
                     if info.position == number && is_over(&key, info.modified_ms) {
-                        self.vacate(&bucket, &row, &Condition::Always)?
+                        self.free_object(&bucket, &row, &Condition::Always)?
                             .expect("there is no condition");
-                        self.draft.remove(row);
-                        self.head.position += 1;
+                        self.buffer.remove(row);
+                        self.meta.position += 1;
                         ops.push(Op::Delete { key });
                     }
                 }
-                Mortal::Upload => {
+                ExpiryTarget::Upload => {
                     let row = rows::upload(&key, number);
-                    let Some(pending) = self.draft.get::<Pending>(&row)? else { continue };
+                    let Some(pending) = self.buffer.get::<Pending>(&row)? else { continue };
                     if is_over(&key, pending.begun_ms) {
                         self.abort(row, &pending);
                     }
@@ -64,27 +69,27 @@ impl Machine {
     /// Makes one run of what was read. The rest of the last run that it reached keeps its time. What
     /// a reading says stays true, so it may be applied twice or late; it is ignored if it no longer
     /// begins where a run does.
-    fn reschedule(&mut self, schedule: &Schedule, reading: Reading) -> Result<()> {
-        if !reading.covers(&reading.start) {
+    fn reschedule(&mut self, schedule: &Schedule, range: ScannedRange) -> Result<()> {
+        if !range.covers(&range.start) {
             return Ok(());
         }
         let view = self.view();
-        let runs = schedule.in_key_order(&*view, &reading.start, reading.stop.as_deref());
+        let runs = schedule.in_key_order(&*view, &range.start, range.stop.as_deref());
         let mut runs: Vec<_> = runs.take(JOINED_RUNS + 2).collect::<Result<_>>()?;
-        if runs.first().is_none_or(|first| first.start != reading.start) {
-            if !reading.start.is_empty() {
+        if runs.first().is_none_or(|first| first.start != range.start) {
+            if !range.start.is_empty() {
                 return Ok(());
             }
             runs.insert(0, Run::default());
         }
-        let following = runs.pop_if(|last| !reading.covers(&last.start));
+        let following = runs.pop_if(|last| !range.covers(&last.start));
         let Some(last) = runs.last().filter(|_| runs.len() <= JOINED_RUNS) else { return Ok(()) };
         runs.iter().for_each(|run| self.remove_run(schedule, run));
-        if let (Some(start), None) = (reading.stop.clone(), following) {
+        if let (Some(start), None) = (range.stop.clone(), following) {
             self.put_run(schedule, Run { due_ms: last.due_ms, start });
         }
-        if !reading.is_whole() {
-            self.put_run(schedule, Run { due_ms: reading.due_ms, start: reading.start });
+        if !range.is_whole() {
+            self.put_run(schedule, Run { due_ms: range.due_ms, start: range.start });
         }
         Ok(())
     }
@@ -92,10 +97,10 @@ impl Machine {
     /// Runs are removed from the front. So if the rule comes back halfway, their keys belong to a
     /// first run without rows, which is due at once.
     pub(super) fn unschedule(&mut self, record: Unschedule) -> Result<()> {
-        let Unschedule { nonce, duty, from } = record;
-        self.head.last_expiry = nonce;
-        if !duty.is_in_force(&self.head.catalog) {
-            let (schedule, view) = (Schedule::of(&duty), self.view());
+        let Unschedule { nonce, rule, from } = record;
+        self.meta.last_expiry = nonce;
+        if !rule.is_in_force(&self.meta.catalog) {
+            let (schedule, view) = (Schedule::of(&rule), self.view());
             for run in schedule.in_key_order(&*view, &from, None).take(UNSCHEDULED_RUNS) {
                 self.remove_run(&schedule, &run?);
             }
@@ -104,12 +109,12 @@ impl Machine {
     }
 
     fn put_run(&mut self, schedule: &Schedule, run: Run) {
-        self.draft.put(schedule.by_key(&run.start), &run.due_ms);
-        self.draft.put(schedule.by_time(&run), &());
+        self.buffer.put(schedule.by_key(&run.start), &run.due_ms);
+        self.buffer.put(schedule.by_time(&run), &());
     }
 
     fn remove_run(&mut self, schedule: &Schedule, run: &Run) {
-        self.draft.remove(schedule.by_key(&run.start));
-        self.draft.remove(schedule.by_time(run));
+        self.buffer.remove(schedule.by_key(&run.start));
+        self.buffer.remove(schedule.by_time(run));
     }
 }

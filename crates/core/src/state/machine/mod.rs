@@ -8,8 +8,8 @@
 
 mod administration;
 mod buckets;
+mod buffer;
 mod disaster;
-mod draft;
 mod expiry;
 mod sessions;
 mod sets;
@@ -25,18 +25,18 @@ use shardwright_api::Op;
 use shardwright_erasure::Shape;
 
 use self::buckets::UsageChange;
-use self::draft::Draft;
+use self::buffer::WriteBuffer;
 use crate::flaws::Flaw;
 use crate::model::catalog::Catalog;
 use crate::model::ids::{Incarnation, PackId, ServerId, SetId};
 use crate::model::index::{Index, Result, View};
 use crate::model::membership::Membership;
-use crate::model::meta::Head;
+use crate::model::meta::ClusterMeta;
 use crate::model::record::{Batch, Record, Rejoin};
 use crate::model::rows::{self, Pack};
 use crate::model::session::Outcome;
 use crate::model::set::{Member, Set};
-use crate::model::watermarks::Marks;
+use crate::model::watermarks::Watermarks;
 use crate::state::audit::Event;
 use crate::state::read::State;
 
@@ -53,11 +53,11 @@ pub enum Payload {
     Membership(Membership),
 }
 
-/// Applies entries to the head and the index.
+/// Applies entries to the cluster metadata and the index.
 pub struct Machine {
     index: Arc<dyn Index>,
-    head: Head,
-    draft: Draft,
+    meta: ClusterMeta,
+    buffer: WriteBuffer,
     packs: PackChanges,
     /// How many extents the entry that is being applied has freed so far.
     freed_extents: usize,
@@ -72,15 +72,15 @@ impl Machine {
     /// Carries on from the index's checkpoint, or from the beginning if the index is empty.
     pub fn open(index: Arc<dyn Index>, shape: Shape) -> Result<Machine> {
         let view = index.view();
-        let head = match view.get(rows::HEAD)? {
-            Some(row) => Head::decode(&row)?,
-            None => Head::genesis(shape),
+        let meta = match view.get(rows::META)? {
+            Some(row) => ClusterMeta::decode(&row)?,
+            None => ClusterMeta::genesis(shape),
         };
-        let (draft, packs) = (Draft::new(view), PackChanges::new());
+        let (buffer, packs) = (WriteBuffer::new(view), PackChanges::new());
         Ok(Machine {
             index,
-            head,
-            draft,
+            meta,
+            buffer,
             packs,
             freed_extents: 0,
             usage_changes: BTreeMap::new(),
@@ -91,20 +91,20 @@ impl Machine {
 
     /// Applies the next entry. Nobody sees its effect until [`Machine::publish`].
     pub fn apply(&mut self, index: u64, term: u64, payload: Payload) -> Result<()> {
-        assert_eq!(index, self.head.applied + 1, "entries are applied in order");
-        assert!(term >= self.head.term, "terms never fall along the log");
-        (self.head.applied, self.head.term) = (index, term);
+        assert_eq!(index, self.meta.applied + 1, "entries are applied in order");
+        assert!(term >= self.meta.term, "terms never fall along the log");
+        (self.meta.applied, self.meta.term) = (index, term);
         let nonce =
             if let Payload::Record(Record::Lead(nonce)) = payload { Some(nonce) } else { None };
-        self.head.lineage.extend(term, nonce);
+        self.meta.lineage.extend(term, nonce);
         if !matches!(&payload, Payload::Record(Record::Expire(expiry)) if expiry.keys.is_empty()) {
-            self.head.changed_at = index;
+            self.meta.changed_at = index;
         }
         self.freed_extents = 0;
         self.last_writes.clear();
         match payload {
             Payload::Empty => {}
-            Payload::Membership(membership) => self.head.membership = Arc::new(membership),
+            Payload::Membership(membership) => self.meta.membership = Arc::new(membership),
             Payload::Record(record) => self.apply_record(record)?,
         }
         self.save_usage()
@@ -119,13 +119,13 @@ impl Machine {
     /// pack table.
     pub fn publish(&mut self) -> (State, PackChanges) {
         let view = self.view();
-        (State { head: Arc::new(self.head.clone()), view }, std::mem::take(&mut self.packs))
+        (State { meta: Arc::new(self.meta.clone()), view }, std::mem::take(&mut self.packs))
     }
 
     /// Marks a checkpoint at the last entry applied.
     pub fn checkpoint(&mut self) {
-        self.draft.put_bytes(rows::HEAD.to_vec(), self.head.encode());
-        self.draft.write_to(&*self.index);
+        self.buffer.put_bytes(rows::META.to_vec(), self.meta.encode());
+        self.buffer.write_to(&*self.index);
         self.index.seal();
     }
 
@@ -142,13 +142,15 @@ impl Machine {
                 }
             }
             Record::Rejoin(rejoin) => self.rejoin(rejoin),
-            Record::Marks(server, incarnation, marks) => self.mark(server, incarnation, marks),
-            Record::Tidy(caps) => self.tidy(caps)?,
-            Record::Enlist(set) => self.enlist(set),
-            Record::Relieve(set) => self.relieve(set),
-            Record::Remove(set) => self.remove(set),
-            Record::Locate(server, incarnation, at, tenure) => {
-                self.locate(server, incarnation, at, tenure)
+            Record::Watermarks(server, incarnation, watermarks) => {
+                self.apply_watermarks(server, incarnation, watermarks)
+            }
+            Record::Trim(caps) => self.trim(caps)?,
+            Record::AddSet(set) => self.add_set(set),
+            Record::AddSetAndDrainFirst(set) => self.add_set_and_drain_first(set),
+            Record::RemoveSet(set) => self.remove_set(set),
+            Record::SetAddress(server, incarnation, at, tenure) => {
+                self.set_address(server, incarnation, at, tenure)
             }
             Record::Expire(expiry) => self.expire(expiry)?,
             Record::Lead(_) => {}
@@ -168,7 +170,7 @@ impl Machine {
         if session.is_decided(id.sequence) && !Flaw::ApplyTwice.is_planted() {
             return Ok(());
         }
-        if !self.head.is_covered(&batch) {
+        if !self.meta.is_covered(&batch) {
             return Ok(());
         }
         let outcome = if batch.is_sound() {
@@ -185,49 +187,54 @@ impl Machine {
     }
 
     fn retract(&mut self, server: ServerId, incarnation: Incarnation, seen: u64) {
-        let applied = self.head.applied;
+        let applied = self.meta.applied;
         if let Some(member) = self.member(server, incarnation).filter(|it| it.since <= seen) {
             member.since = applied;
         }
     }
 
     fn rejoin(&mut self, Rejoin { server, nonce, replaces }: Rejoin) {
-        let since = self.head.applied;
+        let since = self.meta.applied;
         if let Some(member) = self.member(server, replaces) {
             let incarnation = Incarnation(replaces.0 + 1);
-            *member = Member { incarnation, nonce, since, marks: Marks::default() };
+            *member = Member { incarnation, nonce, since, watermarks: Watermarks::default() };
         }
     }
 
-    fn mark(&mut self, server: ServerId, incarnation: Incarnation, marks: Marks) {
+    fn apply_watermarks(
+        &mut self,
+        server: ServerId,
+        incarnation: Incarnation,
+        watermarks: Watermarks,
+    ) {
         let Some(member) = self.member(server, incarnation) else { return };
-        member.marks = marks;
-        let shape = self.head.shape;
+        member.watermarks = watermarks;
+        let shape = self.meta.shape;
         let set = self.set(server.set(shape)).expect("it has a member");
-        let marks: Vec<_> = set.members.iter().map(|member| &member.marks).collect();
-        Arc::make_mut(&mut set.covers).lower(shape, &marks);
+        let watermarks: Vec<_> = set.members.iter().map(|member| &member.watermarks).collect();
+        Arc::make_mut(&mut set.floors).lower(shape, &watermarks);
     }
 
     /// The rows as they are now, to scan. Scans are rare, so instead of merging the draft into one,
     /// this writes it first.
     fn view(&mut self) -> Arc<dyn View> {
-        self.draft.write_to(&*self.index)
+        self.buffer.write_to(&*self.index)
     }
 
     fn set(&mut self, id: SetId) -> Option<&mut Set> {
-        self.head.sets.get_mut(&id).map(Arc::make_mut)
+        self.meta.sets.get_mut(&id).map(Arc::make_mut)
     }
 
     /// The catalog, about to be changed.
     fn catalog(&mut self) -> &mut Catalog {
-        let catalog = Arc::make_mut(&mut self.head.catalog);
-        catalog.changed_at = self.head.applied;
+        let catalog = Arc::make_mut(&mut self.meta.catalog);
+        catalog.changed_at = self.meta.applied;
         catalog
     }
 
     /// The holder of a seat, if it is this incarnation.
     fn member(&mut self, server: ServerId, incarnation: Incarnation) -> Option<&mut Member> {
-        let shape = self.head.shape;
+        let shape = self.meta.shape;
         let set = self.set(server.set(shape))?;
         let member = &mut Arc::make_mut(&mut set.members)[server.place(shape)];
         (member.incarnation == incarnation).then_some(member)

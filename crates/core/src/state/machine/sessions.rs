@@ -12,7 +12,7 @@ use crate::model::session::Session;
 
 impl Machine {
     pub(super) fn open_session(&mut self, set: SetId, server: ServerId, nonce: u64, seen: u64) {
-        let (sets, own) = (&self.head.sets, server.set(self.head.shape));
+        let (sets, own) = (&self.meta.sets, server.set(self.meta.shape));
         let is_resident = || sets.get(&own).is_some_and(|own| own.session_of(server).is_some());
         let Some(state) = sets.get(&set).filter(|_| set == own || is_resident()) else { return };
         match state.session_of(server) {
@@ -20,19 +20,19 @@ impl Machine {
             Some((id, _)) => self.close_session(set, id),
             None => {}
         }
-        let (id, session) = (SessionId(self.head.applied), Session::new(server, nonce));
+        let (id, session) = (SessionId(self.meta.applied), Session::new(server, nonce));
         self.set(set).expect("it was there above").sessions.insert(id, Arc::new(session));
     }
 
     pub(super) fn close_session(&mut self, set: SetId, id: SessionId) {
         let Some(closed) = self.set(set).and_then(|set| set.sessions.remove(&id)) else { return };
-        if closed.server.set(self.head.shape) == set && !Flaw::KeepIdleGuests.is_planted() {
+        if closed.server.set(self.meta.shape) == set && !Flaw::KeepIdleGuests.is_planted() {
             self.close_guest_sessions(closed.server);
         }
     }
 
     pub(super) fn close_guest_sessions(&mut self, server: ServerId) {
-        for set in self.head.sets.values_mut() {
+        for set in self.meta.sets.values_mut() {
             if let Some((id, _)) = set.session_of(server) {
                 Arc::make_mut(set).sessions.remove(&id);
             }

@@ -14,30 +14,30 @@ use crate::model::ids::{Incarnation, ServerId, SetId};
 use crate::model::set::Set;
 
 impl Machine {
-    pub(super) fn enlist(&mut self, set: SetId) {
-        let shape = self.head.shape;
-        if set.exists_in(shape) && !self.head.catalog.phases.contains_key(&set) {
-            self.head.sets.insert(set, Arc::new(Set::founded(shape)));
+    pub(super) fn add_set(&mut self, set: SetId) {
+        let shape = self.meta.shape;
+        if set.exists_in(shape) && !self.meta.catalog.phases.contains_key(&set) {
+            self.meta.sets.insert(set, Arc::new(Set::founded(shape)));
             self.catalog().phases.insert(set, Phase::Active);
         }
     }
 
     /// Only the cluster's second set relieves the first, so an operator's later choice stands.
-    pub(super) fn relieve(&mut self, set: SetId) {
-        let was_alone = self.head.catalog.phases.len() == 1;
-        self.enlist(set);
+    pub(super) fn add_set_and_drain_first(&mut self, set: SetId) {
+        let was_alone = self.meta.catalog.phases.len() == 1;
+        self.add_set(set);
         if was_alone && self.has_active_set_besides(SetId::FIRST) {
             self.catalog().phases.insert(SetId::FIRST, Phase::Draining);
         }
     }
 
     fn has_active_set_besides(&self, set: SetId) -> bool {
-        self.head.catalog.sets(Phase::Active).any(|other| other != set)
+        self.meta.catalog.sets(Phase::Active).any(|other| other != set)
     }
 
     pub(super) fn drain(&mut self, set: u16) -> Result<bool, Refusal> {
         // An empty set is removed within seconds, so a client that repeats its request may find it gone.
-        if self.head.catalog.is(SetId(set), Phase::Removed) {
+        if self.meta.catalog.is(SetId(set), Phase::Removed) {
             return Ok(false);
         }
         if !self.has_active_set_besides(SetId(set)) {
@@ -52,8 +52,8 @@ impl Machine {
 
     /// Says whether the set was in another phase.
     fn enter(&mut self, set: SetId, phase: Phase) -> Result<bool, Refusal> {
-        self.head.sets.get(&set).ok_or(Refusal::NoSuchSet)?;
-        let is_new = !self.head.catalog.is(set, phase);
+        self.meta.sets.get(&set).ok_or(Refusal::NoSuchSet)?;
+        let is_new = !self.meta.catalog.is(set, phase);
         if is_new {
             self.catalog().phases.insert(set, phase);
         }
@@ -61,31 +61,31 @@ impl Machine {
     }
 
     /// Its sessions go with it, so no pack that is still on its way can commit there.
-    pub(super) fn remove(&mut self, set: SetId) {
+    pub(super) fn remove_set(&mut self, set: SetId) {
         let is_empty = |set: &Arc<Set>| set.size.packs == 0 || Flaw::RemoveUnemptied.is_planted();
-        if !self.head.catalog.is_leaving(set) || !is_empty(&self.head.sets[&set]) {
+        if !self.meta.catalog.is_leaving(set) || !is_empty(&self.meta.sets[&set]) {
             return;
         }
-        self.head.sets.remove(&set);
+        self.meta.sets.remove(&set);
         self.catalog().phases.insert(set, Phase::Removed);
-        for server in set.servers(self.head.shape) {
+        for server in set.servers(self.meta.shape) {
             self.catalog().addresses.remove(&server);
             self.close_guest_sessions(server);
         }
     }
 
-    pub(super) fn locate(
+    pub(super) fn set_address(
         &mut self,
         server: ServerId,
         incarnation: Incarnation,
         at: String,
         tenure: u64,
     ) {
-        let is_seated = self.head.member(server).is_some_and(|is| is.incarnation == incarnation);
-        let known = self.head.catalog.addresses.get(&server);
+        let is_current = self.meta.member(server).is_some_and(|is| is.incarnation == incarnation);
+        let known = self.meta.catalog.addresses.get(&server);
         let is_news =
             |known: &Address| tenure > known.tenure || tenure == known.tenure && known.at != at;
-        if is_seated && known.is_none_or(is_news) {
+        if is_current && known.is_none_or(is_news) {
             let has_moved = known.is_some() || incarnation > Incarnation::FIRST || tenure > 0;
             self.catalog().addresses.insert(server, Address { at, has_moved, tenure });
         }

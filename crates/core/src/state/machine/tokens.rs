@@ -22,18 +22,18 @@ impl Machine {
     /// Gives a token the next serial number. `signing_key` is used only if the cluster has none.
     pub(super) fn issue_token(&mut self, token: &TokenRecord, signing_key: &Secret) -> Answer<()> {
         self.forget_tokens_expired_before(token.created_ms)?;
-        let tokens = &mut self.head.tokens;
+        let tokens = &mut self.meta.tokens;
         if tokens.count >= MAX_TOKENS {
             return Ok(Err(Refusal::TooManyCredentials));
         }
         tokens.count += 1;
         tokens.last_serial += 1;
-        self.draft.put(rows::token(tokens.last_serial), token);
+        self.buffer.put(rows::token(tokens.last_serial), token);
         if let Some(expires_ms) = token.terms.expires_ms {
             tokens.expiries_from_ms = tokens.expiries_from_ms.min(expires_ms);
-            self.draft.put(rows::token_expiry(expires_ms, tokens.last_serial), &());
+            self.buffer.put(rows::token_expiry(expires_ms, tokens.last_serial), &());
         }
-        if self.head.catalog.keyring.token_key.is_none() {
+        if self.meta.catalog.keyring.token_key.is_none() {
             self.keyring().token_key = Some(signing_key.clone());
         }
         Ok(Ok(()))
@@ -42,8 +42,8 @@ impl Machine {
     /// A token needs no row to be revoked, since a gateway whose clock is fast may have had it
     /// forgotten while other servers still accept it.
     pub(super) fn revoke_token(&mut self, serial: TokenSerial) -> Answer<()> {
-        let was_issued = (1..=self.head.tokens.last_serial).contains(&serial);
-        if !was_issued || self.head.catalog.keyring.revoked_tokens.contains(serial) {
+        let was_issued = (1..=self.meta.tokens.last_serial).contains(&serial);
+        if !was_issued || self.meta.catalog.keyring.revoked_tokens.contains(serial) {
             return Ok(Err(Refusal::NoSuchCredential));
         }
         self.remove_token(serial)?;
@@ -51,7 +51,7 @@ impl Machine {
         self.join_ranges_around(serial - 1)?;
         self.join_ranges_around(serial + 1)?;
         // So revoking all tokens also replaces a signing key that has leaked.
-        if self.head.tokens.count == 0 {
+        if self.meta.tokens.count == 0 {
             self.keyring().token_key = None;
         }
         Ok(Ok(()))
@@ -60,14 +60,14 @@ impl Machine {
     /// Revokes every serial number that the history lost in a recovery may have given out. Those
     /// tokens are properly signed, but would be in no listing.
     pub(super) fn revoke_lost_tokens(&mut self, generations: u32) {
-        let first_lost = self.head.tokens.last_serial + 1;
+        let first_lost = self.meta.tokens.last_serial + 1;
         let last_lost = skip_ahead(first_lost, generations);
-        self.head.tokens.last_serial = last_lost;
+        self.meta.tokens.last_serial = last_lost;
         self.keyring().revoked_tokens.insert(first_lost..last_lost + 1);
     }
 
     fn forget_tokens_expired_before(&mut self, now_ms: u64) -> Result<()> {
-        let from_ms = self.head.tokens.expiries_from_ms;
+        let from_ms = self.meta.tokens.expiries_from_ms;
         if from_ms >= now_ms {
             return Ok(());
         }
@@ -76,11 +76,11 @@ impl Machine {
             view.scan(&rows::token_expiry(from_ms, 0), &rows::token_expiry(now_ms, 0));
         for _ in 0..FORGOTTEN_PER_ISSUE {
             let Some((key, _)) = expired.next().transpose()? else {
-                self.head.tokens.expiries_from_ms = now_ms;
+                self.meta.tokens.expiries_from_ms = now_ms;
                 break;
             };
             let (expires_ms, serial) = rows::token_expiry_in(&key)?;
-            self.head.tokens.expiries_from_ms = expires_ms;
+            self.meta.tokens.expiries_from_ms = expires_ms;
             self.remove_token(serial)?;
             self.join_ranges_around(serial)?;
         }
@@ -88,19 +88,19 @@ impl Machine {
     }
 
     fn remove_token(&mut self, serial: TokenSerial) -> Result<()> {
-        if let Some(token) = self.draft.get::<TokenRecord>(&rows::token(serial))? {
-            self.draft.remove(rows::token(serial));
+        if let Some(token) = self.buffer.get::<TokenRecord>(&rows::token(serial))? {
+            self.buffer.remove(rows::token(serial));
             if let Some(expires_ms) = token.terms.expires_ms {
-                self.draft.remove(rows::token_expiry(expires_ms, serial));
+                self.buffer.remove(rows::token_expiry(expires_ms, serial));
             }
-            self.head.tokens.count = self.head.tokens.count.saturating_sub(1);
+            self.meta.tokens.count = self.meta.tokens.count.saturating_sub(1);
         }
         Ok(())
     }
 
     /// Joins the revoked ranges on either side of a serial number, if no token is left between them.
     fn join_ranges_around(&mut self, serial: TokenSerial) -> Result<()> {
-        let Some(gap) = self.head.catalog.keyring.revoked_tokens.gap_around(serial) else {
+        let Some(gap) = self.meta.catalog.keyring.revoked_tokens.gap_around(serial) else {
             return Ok(());
         };
         // Older tokens tend to go first, so looking forward usually ends at once, with no tombstones to pass.

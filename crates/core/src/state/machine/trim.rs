@@ -16,15 +16,15 @@ pub(super) const EXTENTS: usize = 1024;
 const HISTORY_BYTES: u64 = 4 << 20;
 
 impl Machine {
-    pub(super) fn tidy(&mut self, caps: Caps) -> Result<()> {
-        self.sweep()?;
-        self.tidy_appends()?;
-        self.tidy_history(caps.history_bytes)?;
-        self.tidy_idempotency_keys(caps.idempotency_keys)
+    pub(super) fn trim(&mut self, caps: Caps) -> Result<()> {
+        self.collect_parts()?;
+        self.trim_appends()?;
+        self.trim_history(caps.history_bytes)?;
+        self.trim_idempotency_keys(caps.idempotency_keys)
     }
 
-    fn tidy_appends(&mut self) -> Result<()> {
-        let (from, to) = (self.head.retained.appends_from, self.head.retained.trimmed_before);
+    fn trim_appends(&mut self) -> Result<()> {
+        let (from, to) = (self.meta.retained.appends_from, self.meta.retained.trimmed_before);
         if from >= to {
             return Ok(());
         }
@@ -33,27 +33,27 @@ impl Machine {
             let (key, row) = row?;
             let Value { extents, .. } = rows::decode(&row)?;
             self.free(&extents)?;
-            self.draft.remove(key.to_vec());
+            self.buffer.remove(key.to_vec());
             seen += extents.len().max(1);
             if seen >= EXTENTS {
-                self.head.retained.appends_from = rows::position_in(&key)? + 1;
+                self.meta.retained.appends_from = rows::position_in(&key)? + 1;
                 return Ok(());
             }
         }
-        self.head.retained.appends_from = to;
+        self.meta.retained.appends_from = to;
         Ok(())
     }
 
-    fn tidy_history(&mut self, cap_bytes: u64) -> Result<()> {
-        let before = self.head.retained;
+    fn trim_history(&mut self, cap_bytes: u64) -> Result<()> {
+        let before = self.meta.retained;
         if before.history_from >= before.trimmed_before && before.history_bytes <= cap_bytes {
             return Ok(());
         }
         let table = ByPosition::History;
         for row in self.view().scan(&table.key(before.history_from), &table.end()).take(ROWS) {
             let (key, row) = row?;
-            let (last, retained) = (rows::position_in(&key)?, &mut self.head.retained);
-            if last > self.head.position || row.len() as u64 > retained.history_bytes {
+            let (last, retained) = (rows::position_in(&key)?, &mut self.meta.retained);
+            if last > self.meta.position || row.len() as u64 > retained.history_bytes {
                 return Err(miscounted());
             }
             if last >= retained.trimmed_before && retained.history_bytes <= cap_bytes {
@@ -68,12 +68,12 @@ impl Machine {
                 let rest = rows::encode(&ops.split_off(first_kept));
                 retained.history_from = retained.oldest();
                 retained.history_bytes -= (row.len() - rest.len()) as u64;
-                self.draft.put_bytes(key.into(), rest);
+                self.buffer.put_bytes(key.into(), rest);
                 break;
             }
             retained.history_from = last + 1;
             retained.history_bytes -= row.len() as u64;
-            self.draft.remove(key.into());
+            self.buffer.remove(key.into());
             if before.history_bytes - retained.history_bytes >= HISTORY_BYTES {
                 break;
             }
@@ -81,19 +81,19 @@ impl Machine {
         Ok(())
     }
 
-    fn tidy_idempotency_keys(&mut self, cap: u64) -> Result<()> {
-        let excess = self.head.retained.idempotency_keys.saturating_sub(cap);
+    fn trim_idempotency_keys(&mut self, cap: u64) -> Result<()> {
+        let excess = self.meta.retained.idempotency_keys.saturating_sub(cap);
         if excess == 0 {
             return Ok(());
         }
-        let (table, from) = (ByPosition::IdempotencyKeys, self.head.retained.idempotency_from);
+        let (table, from) = (ByPosition::IdempotencyKeys, self.meta.retained.idempotency_from);
         for row in self.view().scan(&table.key(from), &table.end()).take(ROWS.min(excess as usize))
         {
             let (key, row) = row?;
-            self.head.retained.idempotency_from = rows::position_in(&key)?.saturating_add(1);
-            self.head.retained.idempotency_keys -= 1;
-            self.draft.remove(rows::idempotency(&rows::decode::<String>(&row)?));
-            self.draft.remove(key.into());
+            self.meta.retained.idempotency_from = rows::position_in(&key)?.saturating_add(1);
+            self.meta.retained.idempotency_keys -= 1;
+            self.buffer.remove(rows::idempotency(&rows::decode::<String>(&row)?));
+            self.buffer.remove(key.into());
         }
         Ok(())
     }

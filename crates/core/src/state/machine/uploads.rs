@@ -1,7 +1,7 @@
 //! Multipart uploads. No step reads or writes more than one part, so each is quick to apply.
 //!
 //! Parts that are no longer wanted are not freed on the spot, since there may be ten thousand.
-//! Their upload joins a queue of [`Sweep`]s, which tidying works off a little at a time. So do large
+//! Their upload joins a queue of [`PartGc`]s, which trimming works off a little at a time. So do large
 //! values, when one record deletes or replaces many.
 
 use shardwright_api::{
@@ -13,7 +13,7 @@ use super::{Machine, trim};
 use crate::flaws;
 use crate::model::index::{IndexError, Result};
 use crate::model::record::RECORD_EXTENTS;
-use crate::model::rows::{self, ByKey, Sweep, Value};
+use crate::model::rows::{self, ByKey, PartGc, Value};
 use crate::model::seal::checksum;
 
 /// A bucket with more pending uploads than this counts as not empty.
@@ -24,7 +24,7 @@ const NO_SUCH_UPLOAD: Verdict = Verdict::Refused(Refusal::NoSuchUpload);
 
 impl Machine {
     pub(super) fn step(&mut self, key: Key, step: Step, value: &mut Incoming) -> Result<Verdict> {
-        if !self.head.catalog.buckets.contains_key(&key.bucket) {
+        if !self.meta.catalog.buckets.contains_key(&key.bucket) {
             return Ok(Verdict::Refused(Refusal::NoSuchBucket));
         }
         match step {
@@ -37,18 +37,18 @@ impl Machine {
             }
             Step::Abort { upload } => {
                 let row = rows::upload(&key, upload);
-                let Some(pending) = self.draft.get(&row)? else { return Ok(NO_SUCH_UPLOAD) };
+                let Some(pending) = self.buffer.get(&row)? else { return Ok(NO_SUCH_UPLOAD) };
                 self.abort(row, &pending);
-                Ok(Verdict::Done(self.head.position))
+                Ok(Verdict::Done(self.meta.position))
             }
         }
     }
 
     fn begin(&mut self, key: &Key, headers: Vec<u8>, begun_ms: u64) -> Verdict {
-        self.head.last_upload += 1;
-        let upload = self.head.last_upload;
+        self.meta.last_upload += 1;
+        let upload = self.meta.last_upload;
         let pending = Pending { upload, begun_ms, headers, parts: 0, replaced: 0 };
-        self.draft.put(rows::upload(key, upload), &pending);
+        self.buffer.put(rows::upload(key, upload), &pending);
         Verdict::Done(upload)
     }
 
@@ -60,19 +60,19 @@ impl Machine {
         incoming: &mut Incoming,
     ) -> Result<Verdict> {
         let (upload_row, row) = (rows::upload(key, upload), rows::part(upload, number));
-        let Some(mut pending) = self.draft.get::<Pending>(&upload_row)? else {
+        let Some(mut pending) = self.buffer.get::<Pending>(&upload_row)? else {
             return Ok(NO_SUCH_UPLOAD);
         };
-        match self.draft.get::<Value>(&row)? {
+        match self.buffer.get::<Value>(&row)? {
             Some(old) => {
                 self.discard(&old)?;
                 pending.replaced = pending.replaced.wrapping_add(1);
             }
             None => pending.parts = pending.parts.saturating_add(1),
         }
-        self.keep(row, attributes, incoming);
-        self.draft.put(upload_row, &pending);
-        Ok(Verdict::Done(self.head.position))
+        self.store_value(row, attributes, incoming);
+        self.buffer.put(upload_row, &pending);
+        Ok(Verdict::Done(self.meta.position))
     }
 
     fn complete(
@@ -86,28 +86,28 @@ impl Machine {
         let (upload_row, etag) = (rows::upload(&key, layout.upload), attributes.etag);
         // No client's idempotency key has a zero byte in it.
         let receipt = format!("\0{:x}.{:x}", layout.upload, checksum(&upload_row));
-        let Some(pending) = self.draft.get::<Pending>(&upload_row)? else {
-            let first = self.recall(&receipt)?.filter(|&(_, first)| first == etag);
+        let Some(pending) = self.buffer.get::<Pending>(&upload_row)? else {
+            let first = self.find_idempotency_key(&receipt)?.filter(|&(_, first)| first == etag);
             return Ok(first.map_or(NO_SUCH_UPLOAD, |(position, _)| Verdict::Done(position)));
         };
         let Some((parts, size)) = layout.measure().filter(|_| replaced == pending.replaced) else {
             return Ok(Verdict::Refused(Refusal::PartsChanged));
         };
         let row = rows::object(&key);
-        if let Err(refusal) = self.vacate(&key.bucket, &row, condition)? {
+        if let Err(refusal) = self.free_object(&key.bucket, &row, condition)? {
             return Ok(Verdict::Refused(refusal));
         }
         self.count_added(&key.bucket, size);
         if parts != pending.parts {
-            self.queue_sweep(layout.clone());
+            self.queue_part_gc(layout.clone());
         }
         let info = Info {
-            position: self.head.position + 1,
+            position: self.meta.position + 1,
             size,
             modified_ms: incoming.time_ms,
             attributes,
         };
-        self.draft.put(
+        self.buffer.put(
             row,
             &Value {
                 info,
@@ -116,13 +116,13 @@ impl Machine {
                 gateway: incoming.gateway,
             },
         );
-        self.draft.remove(upload_row);
-        self.remember(receipt, etag);
+        self.buffer.remove(upload_row);
+        self.record_idempotency_key(receipt, etag);
         Ok(Verdict::New(Op::Put { key, size, etag }))
     }
 
     pub(super) fn abort(&mut self, row: Vec<u8>, pending: &Pending) {
-        self.draft.remove(row);
+        self.buffer.remove(row);
         if pending.parts > 0 {
             self.free_parts(pending.upload);
         }
@@ -146,35 +146,35 @@ impl Machine {
     /// Then the value becomes the only part of an aborted upload, where compaction can still find it.
     pub(super) fn discard(&mut self, value: &Value) -> Result<()> {
         let is_cheap = self.freed_extents < RECORD_EXTENTS || value.extents.len() <= FEW_EXTENTS;
-        if is_cheap && !flaws::sweeps_all() {
+        if is_cheap && !flaws::defers_frees() {
             return self.free(&value.extents);
         }
         // Clients' uploads are numbered from the other end.
-        let upload = UploadId::MAX - self.head.retained.sweeps_to;
-        self.draft.put(rows::part(upload, 1), value);
+        let upload = UploadId::MAX - self.meta.retained.part_gc_to;
+        self.buffer.put(rows::part(upload, 1), value);
         self.free_parts(upload);
         Ok(())
     }
 
     pub(super) fn free_parts(&mut self, upload: UploadId) {
-        self.queue_sweep(Layout::new(upload, []));
+        self.queue_part_gc(Layout::new(upload, []));
     }
 
-    fn queue_sweep(&mut self, kept: Layout) {
-        self.draft.put(rows::sweep(self.head.retained.sweeps_to), &Sweep { kept });
-        self.head.retained.sweeps_to += 1;
+    fn queue_part_gc(&mut self, kept: Layout) {
+        self.buffer.put(rows::part_gc(self.meta.retained.part_gc_to), &PartGc { kept });
+        self.meta.retained.part_gc_to += 1;
     }
 
-    pub(super) fn sweep(&mut self) -> Result<()> {
+    pub(super) fn collect_parts(&mut self) -> Result<()> {
         let mut seen = 0;
-        while self.head.retained.has_sweeps() && seen < trim::EXTENTS {
-            let row = rows::sweep(self.head.retained.sweeps_from);
+        while self.meta.retained.has_part_gc() && seen < trim::EXTENTS {
+            let row = rows::part_gc(self.meta.retained.part_gc_from);
             let missing = || IndexError::Invalid("a sweep is missing".into());
-            let Sweep { kept } = self.draft.get(&row)?.ok_or_else(missing)?;
-            if self.sweep_on(&kept, &mut seen)? {
-                self.draft.remove(row);
-                self.head.retained.sweeps_from += 1;
-                self.head.retained.swept_parts = 0;
+            let PartGc { kept } = self.buffer.get(&row)?.ok_or_else(missing)?;
+            if self.continue_part_gc(&kept, &mut seen)? {
+                self.buffer.remove(row);
+                self.meta.retained.part_gc_from += 1;
+                self.meta.retained.part_gc_cursor = 0;
             }
             seen += 1;
         }
@@ -182,8 +182,8 @@ impl Machine {
     }
 
     /// Goes on with the oldest sweep, and says whether it is done.
-    fn sweep_on(&mut self, kept: &Layout, seen: &mut usize) -> Result<bool> {
-        let Ok(first) = self.head.retained.swept_parts.try_into() else { return Ok(true) };
+    fn continue_part_gc(&mut self, kept: &Layout, seen: &mut usize) -> Result<bool> {
+        let Ok(first) = self.meta.retained.part_gc_cursor.try_into() else { return Ok(true) };
         let (from, to) = (rows::part(kept.upload, first), rows::after_parts(kept.upload));
         for row in self.view().scan(&from, &to) {
             let (key, row) = row?;
@@ -192,10 +192,10 @@ impl Machine {
             }
             let (number, part) = (rows::number_in(&key)?, rows::decode::<Value>(&row)?);
             *seen += part.extents.len().max(1);
-            self.head.retained.swept_parts = u32::from(number) + 1;
+            self.meta.retained.part_gc_cursor = u32::from(number) + 1;
             if !kept.contains(number) {
                 self.free(&part.extents)?;
-                self.draft.remove(key.into());
+                self.buffer.remove(key.into());
             }
         }
         Ok(true)

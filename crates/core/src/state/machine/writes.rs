@@ -44,7 +44,7 @@ impl Machine {
             let id = PackId { batch: batch.id, number };
             Extent { set: batch.set, pack: id, pack_len: pack.len, offset, len, checksum }
         };
-        let first_position = self.head.position;
+        let first_position = self.meta.position;
         self.add_packs(&batch);
         let (mut results, mut ops) = (Vec::with_capacity(batch.writes.len()), Vec::new());
         for write in batch.writes {
@@ -53,7 +53,7 @@ impl Machine {
             results.push(self.apply_action(write.action, &mut incoming, &mut ops)?);
             self.free(&incoming.extents)?;
         }
-        let taken = self.head.position - first_position;
+        let taken = self.meta.position - first_position;
         assert_eq!(
             taken,
             ops.len() as u64,
@@ -83,8 +83,8 @@ impl Machine {
         Ok(match verdict {
             Verdict::New(op) => {
                 ops.push(op);
-                self.head.position += 1;
-                Ok(self.head.position)
+                self.meta.position += 1;
+                Ok(self.meta.position)
             }
             Verdict::Done(position) => Ok(position),
             Verdict::Refused(refusal) => Err(refusal),
@@ -95,8 +95,8 @@ impl Machine {
     pub(super) fn add_history(&mut self, ops: &[Op]) {
         if !ops.is_empty() {
             let row = rows::encode(&ops);
-            self.head.retained.history_bytes += row.len() as u64;
-            self.draft.put_bytes(ByPosition::History.key(self.head.position), row);
+            self.meta.retained.history_bytes += row.len() as u64;
+            self.buffer.put_bytes(ByPosition::History.key(self.meta.position), row);
         }
     }
 
@@ -119,8 +119,8 @@ impl Machine {
                 self.append(attributes, idempotency_key, incoming)
             }
             Command::Trim { before } => {
-                let before = before.min(self.head.position + 1);
-                let trimmed = &mut self.head.retained.trimmed_before;
+                let before = before.min(self.meta.position + 1);
+                let trimmed = &mut self.meta.retained.trimmed_before;
                 *trimmed = before.max(*trimmed);
                 Ok(Verdict::New(Op::Trim { before }))
             }
@@ -135,23 +135,23 @@ impl Machine {
         condition: &Condition,
         new: Option<(Attributes, &mut Incoming)>,
     ) -> Result<Verdict> {
-        if !self.head.catalog.buckets.contains_key(&key.bucket) {
+        if !self.meta.catalog.buckets.contains_key(&key.bucket) {
             return Ok(Verdict::Refused(Refusal::NoSuchBucket));
         }
         let row = rows::object(&key);
-        let was_held = match self.vacate(&key.bucket, &row, condition)? {
+        let was_held = match self.free_object(&key.bucket, &row, condition)? {
             Ok(was_held) => was_held,
             Err(refusal) => return Ok(Verdict::Refused(refusal)),
         };
         Ok(Verdict::New(match new {
             Some((attributes, incoming)) => {
-                let (size, etag) = self.keep(row, attributes, incoming);
+                let (size, etag) = self.store_value(row, attributes, incoming);
                 self.count_added(&key.bucket, size);
                 Op::Put { key, size, etag }
             }
             None => {
                 if was_held {
-                    self.draft.remove(row);
+                    self.buffer.remove(row);
                 }
                 Op::Delete { key }
             }
@@ -160,13 +160,13 @@ impl Machine {
 
     /// Frees the object in one of a bucket's rows if a condition holds, and says whether there was one. The caller
     /// must then write or remove the row.
-    pub(super) fn vacate(
+    pub(super) fn free_object(
         &mut self,
         bucket: &str,
         row: &[u8],
         condition: &Condition,
     ) -> Answer<bool> {
-        let old: Option<Value> = self.draft.get(row)?;
+        let old: Option<Value> = self.buffer.get(row)?;
         if let Some(refusal) = refusal(condition, old.as_ref().map(|old| &old.info)) {
             return Ok(Err(refusal));
         }
@@ -185,31 +185,32 @@ impl Machine {
         idempotency_key: Option<String>,
         incoming: &mut Incoming,
     ) -> Result<Verdict> {
-        let position = self.head.position + 1;
+        let position = self.meta.position + 1;
         if let Some(key) = idempotency_key {
-            match self.recall(&key)? {
+            match self.find_idempotency_key(&key)? {
                 Some((first, etag)) if etag == attributes.etag => {
                     return Ok(Verdict::Done(first));
                 }
                 Some(_) => return Ok(Verdict::Refused(Refusal::IdempotencyMismatch)),
-                None => self.remember(key, attributes.etag),
+                None => self.record_idempotency_key(key, attributes.etag),
             }
         }
-        let (size, etag) = self.keep(ByPosition::Appends.key(position), attributes, incoming);
+        let (size, etag) =
+            self.store_value(ByPosition::Appends.key(position), attributes, incoming);
         Ok(Verdict::New(Op::Append { size, etag }))
     }
 
     /// The position and tag of the write that used an idempotency key.
-    pub(super) fn recall(&self, key: &str) -> Result<Option<(Position, Etag)>> {
-        self.draft.get(&rows::idempotency(key))
+    pub(super) fn find_idempotency_key(&self, key: &str) -> Result<Option<(Position, Etag)>> {
+        self.buffer.get(&rows::idempotency(key))
     }
 
     /// Gives an idempotency key to the write that is about to get the next position.
-    pub(super) fn remember(&mut self, key: String, etag: Etag) {
-        let position = self.head.position + 1;
-        self.draft.put(rows::idempotency(&key), &(position, etag));
-        self.draft.put(ByPosition::IdempotencyKeys.key(position), &key);
-        self.head.retained.idempotency_keys += 1;
+    pub(super) fn record_idempotency_key(&mut self, key: String, etag: Etag) {
+        let position = self.meta.position + 1;
+        self.buffer.put(rows::idempotency(&key), &(position, etag));
+        self.buffer.put(ByPosition::IdempotencyKeys.key(position), &key);
+        self.meta.retained.idempotency_keys += 1;
     }
 
     /// Swaps an extent for its copy, so that the old one is what `incoming` is left to free.
@@ -225,18 +226,18 @@ impl Machine {
                 || Flaw::MoveBlindly.is_planted()
         };
         if let (Some(mut value), [copy]) =
-            (self.draft.get::<Value>(&row)?, &mut incoming.extents[..])
+            (self.buffer.get::<Value>(&row)?, &mut incoming.extents[..])
             && let Some(old) = value.extents.iter_mut().find(|old| is_original(old, copy))
         {
             std::mem::swap(old, copy);
-            self.draft.put(row, &value);
+            self.buffer.put(row, &value);
             return Ok(Verdict::Done(value.info.position));
         }
         Ok(Verdict::Refused(Refusal::Gone))
     }
 
     /// Stores the value of the write that is about to get the next position.
-    pub(super) fn keep(
+    pub(super) fn store_value(
         &mut self,
         row: Vec<u8>,
         attributes: Attributes,
@@ -245,9 +246,9 @@ impl Machine {
         let extents = std::mem::take(&mut incoming.extents);
         let (size, etag) =
             (extents.iter().map(|extent| u64::from(extent.len)).sum(), attributes.etag);
-        let position = self.head.position + 1;
+        let position = self.meta.position + 1;
         let info = Info { position, size, modified_ms: incoming.time_ms, attributes };
-        self.draft.put(row, &Value { info, extents, layout: None, gateway: incoming.gateway });
+        self.buffer.put(row, &Value { info, extents, layout: None, gateway: incoming.gateway });
         (size, etag)
     }
 
@@ -256,7 +257,7 @@ impl Machine {
         for slice in batch.writes.iter().flat_map(|write| &write.slices) {
             used[slice.number as usize] += slice.len;
         }
-        let (shape, first_position) = (self.head.shape, self.head.position + 1);
+        let (shape, first_position) = (self.meta.shape, self.meta.position + 1);
         let born_s = u32::try_from(batch.time_ms.div_ceil(1000)).unwrap_or(u32::MAX);
         for ((new, live_bytes), number) in batch.packs.iter().zip(used).zip(0..) {
             let set = self.set(batch.set).expect("the batch's session is in it");
@@ -283,7 +284,7 @@ impl Machine {
     pub(super) fn free(&mut self, extents: &[Extent]) -> Result<()> {
         self.freed_extents += extents.len();
         for extent in extents {
-            let row = self.draft.get::<(Pack, Unlisted)>(&rows::pack(extent.set, extent.pack))?;
+            let row = self.buffer.get::<(Pack, Unlisted)>(&rows::pack(extent.set, extent.pack))?;
             let row = row.filter(|(pack, _)| pack.live_bytes >= extent.len);
             let counts_it =
                 |set: &&mut Set| set.size.packs > 0 && set.size.live_bytes >= extent.len.into();
@@ -303,8 +304,8 @@ impl Machine {
     fn put_pack(&mut self, set: SetId, id: PackId, (pack, unlisted): (Pack, Unlisted)) {
         let live = (pack.live_bytes > 0).then_some(pack);
         match live {
-            Some(pack) => self.draft.put(rows::pack(set, id), &(pack, unlisted)),
-            None => self.draft.remove(rows::pack(set, id)),
+            Some(pack) => self.buffer.put(rows::pack(set, id), &(pack, unlisted)),
+            None => self.buffer.remove(rows::pack(set, id)),
         }
         self.packs.insert((set, id), live);
     }

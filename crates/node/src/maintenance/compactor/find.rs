@@ -10,10 +10,10 @@ use std::pin::pin;
 use futures::{StreamExt, stream};
 use shardwright_api::Result;
 use shardwright_core::maintenance::merging::ROUND_PACKS;
-use shardwright_core::model::contents::{self, MAX_ENTRIES, PAGE_PACKS, Survivor};
+use shardwright_core::model::contents::{self, LiveExtent, MAX_ENTRIES, PAGE_PACKS};
 use shardwright_core::model::ids::PackId;
 use shardwright_core::model::rows::Pack;
-use shardwright_core::state::query::{SearchFor, SurvivorsIn};
+use shardwright_core::state::query::{LiveExtentsIn, SearchFor};
 use shardwright_runtime::errors;
 
 use super::{Compactor, READS_IN_FLIGHT};
@@ -28,7 +28,7 @@ pub(super) struct Found {
     /// The packs that were looked at, which are the first of those that were asked for; and whether
     /// all the values of each were found.
     pub(super) packs: Vec<(PackId, bool)>,
-    pub(super) values: Vec<Survivor>,
+    pub(super) values: Vec<LiveExtent>,
 }
 
 #[derive(Default)]
@@ -72,7 +72,8 @@ impl Compactor {
                 page.push(table);
             }
             let ids: Vec<_> = page.iter().map(|&(id, _)| id).collect();
-            let answers = self.order.ask(SurvivorsIn { set: identity.set(), tables: page }).await?;
+            let answers =
+                self.order.ask(LiveExtentsIn { set: identity.set(), tables: page }).await?;
             if answers.len() != ids.len() {
                 return Err(errors::invalid_peer_reply());
             }
@@ -86,7 +87,7 @@ impl Compactor {
     }
 
     /// The values that the next few pages of the search turn up.
-    pub(super) async fn search_on(&mut self) -> Result<Vec<Survivor>> {
+    pub(super) async fn search_on(&mut self) -> Result<Vec<LiveExtent>> {
         let search = &mut self.search;
         let mut values = Vec::new();
         search.sought.retain(|&id| self.holder.is_live(id));
@@ -101,8 +102,8 @@ impl Compactor {
             }
             tracing::debug!("searching the index for values that their packs do not list");
             self.context.counters.searched_pages.inc();
-            let question = SearchFor { packs: search.sought.clone(), from: search.from.clone() };
-            let (found, next) = self.order.ask(question).await?;
+            let query = SearchFor { packs: search.sought.clone(), from: search.from.clone() };
+            let (found, next) = self.order.ask(query).await?;
             values.extend(found);
             match next {
                 Some(next) => search.from = next,

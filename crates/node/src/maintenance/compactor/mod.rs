@@ -4,7 +4,7 @@
 //! or it is small and has outlived `merge_after_ms` (*merging*). The servers that are up divide the
 //! packs among them, and each goes through rounds of a bounded size:
 //!
-//! 1. [`plan`] chooses the packs, from queues that the ledger keeps in order.
+//! 1. [`plan`] chooses the packs, from queues that the planner keeps in order.
 //! 2. [`find`] reads their tables of contents, and asks the index which of those values are live.
 //! 3. The values are read, written again as volumes, and *moved*.
 //!
@@ -22,7 +22,7 @@ use shardwright_api::{Phase, Result};
 use shardwright_consensus::order::Order;
 use shardwright_core::maintenance::compaction::Scan;
 use shardwright_core::maintenance::merging;
-use shardwright_core::model::contents::Survivor;
+use shardwright_core::model::contents::LiveExtent;
 use shardwright_core::model::ids::Serial;
 use shardwright_core::policy::health::Recipients;
 use shardwright_core::state::query::InPlace;
@@ -91,7 +91,7 @@ pub(crate) async fn run(
     let mut wait = INTERVAL;
     loop {
         let (order, set) = (&compactor.order, compactor.context.identity.set());
-        let is_busy = if order.excerpt().catalog.is(set, Phase::Draining) {
+        let is_busy = if order.set_view().catalog.is(set, Phase::Draining) {
             let round = compactor.plan_draining();
             has_more(compactor.empty(round).await)
         } else {
@@ -112,7 +112,7 @@ impl Compactor {
     async fn empty(&mut self, round: Round) -> Result<bool> {
         let found = self.find(&round.packs).await?;
         self.search.note(&found);
-        let catalog = self.order.excerpt().catalog;
+        let catalog = self.order.set_view().catalog;
         let volumes =
             merging::arrange(found.values, &catalog, self.volume_bytes(&round.recipients));
         let count = |bytes| self.holder.count_compacted(bytes);
@@ -124,7 +124,7 @@ impl Compactor {
     async fn merge(&mut self) -> Result<bool> {
         let Some(round) = self.plan_merging() else { return Ok(false) };
         let found = self.find(&round.packs).await?;
-        let (context, catalog) = (&self.context, self.order.excerpt().catalog);
+        let (context, catalog) = (&self.context, self.order.set_view().catalog);
         let soon_ms = context.env.wall_ms().saturating_add(context.settings.merge_after_ms);
         let volumes =
             merging::merge(found.values, &catalog, soon_ms, self.volume_bytes(&round.recipients));
@@ -143,7 +143,7 @@ impl Compactor {
     async fn move_unlisted(&mut self) -> Result<bool> {
         let values = self.search_on().await?;
         let count = |bytes| self.holder.count_compacted(bytes);
-        let recipients = self.context.peers.takers().recipients();
+        let recipients = self.context.peers.set_health().recipients();
         let volumes = merging::cut(values, self.volume_bytes(&recipients));
         self.rewrite(volumes, &recipients, false, count).await
     }
@@ -151,7 +151,7 @@ impl Compactor {
     /// Writes each group of values as one pack, and counts its bytes. Says whether it wrote any.
     async fn rewrite(
         &self,
-        volumes: Vec<Vec<Survivor>>,
+        volumes: Vec<Vec<LiveExtent>>,
         recipients: &Recipients,
         is_urgent: bool,
         count: impl Fn(u64),
@@ -159,12 +159,12 @@ impl Compactor {
         let (env, order) = (&self.context.env, &self.order);
         let mut has_moved = false;
         for values in volumes {
-            let (started, position) = (env.now(), order.excerpt().position);
+            let (started, position) = (env.now(), order.set_view().position);
             if let bytes @ 1.. = self.copy(values, recipients).await? {
                 count(bytes);
                 has_moved = true;
             }
-            if !is_urgent && order.excerpt().position != position {
+            if !is_urgent && order.set_view().position != position {
                 env.sleep((env.since(started) * COPYING_REST).min(INTERVAL)).await;
             }
         }
@@ -172,12 +172,12 @@ impl Compactor {
     }
 
     /// Moves these values into one new pack. One that cannot be read has probably just died.
-    async fn copy(&self, values: Vec<Survivor>, recipients: &Recipients) -> Result<u64> {
+    async fn copy(&self, values: Vec<LiveExtent>, recipients: &Recipients) -> Result<u64> {
         let Compactor { order, reader, gateway, .. } = self;
         // They were looked up some volumes ago, and a dead value's copy would be a hole in the new pack.
         let in_place = order.ask(InPlace(values.clone())).await?;
         let live = values.into_iter().zip(in_place).filter_map(|(it, is)| is.then_some(it));
-        let read = async |Survivor { name, extent, .. }| {
+        let read = async |LiveExtent { name, extent, .. }| {
             Some((name, extent, reader.read_in_background(&extent).await?))
         };
         let reads = stream::iter(live.collect::<Vec<_>>()).map(read).buffered(READS_IN_FLIGHT);

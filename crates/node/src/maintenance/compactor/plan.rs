@@ -39,12 +39,12 @@ fn fitting<'a>(packs: impl Iterator<Item = &'a Pack>) -> usize {
 impl Compactor {
     /// The emptiest packs that are worth moving, if the dead bytes are over their allowance.
     pub(super) fn plan_compaction(&mut self) -> Round {
-        let (context, set) = (self.context.clone(), self.order.excerpt().set);
-        let takers = context.peers.takers();
-        let workers = takers.compactors(self.gateway.full_volume_bytes());
+        let (context, set) = (self.context.clone(), self.order.set_view().set);
+        let set_health = context.peers.set_health();
+        let workers = set_health.compactors(self.gateway.full_volume_bytes());
         let partitions = self.partitions(&workers);
-        let (absent, room) = (takers.absent(Purpose::Upkeep), takers.least_room());
-        let per_mille = match takers.lack_room(Purpose::Write) {
+        let (absent, room) = (set_health.absent(Purpose::Upkeep), set_health.least_room());
+        let per_mille = match set_health.lack_room(Purpose::Write) {
             true => compaction::REFUSING_DEAD_PER_MILLE,
             false => compaction::allowance_per_mille(
                 context.identity.shape,
@@ -61,7 +61,7 @@ impl Compactor {
         let Census { changed_at, mut emptiest, changing } =
             self.holder.census(&partitions, self.scan, tolerated_bytes, ROUND_PACKS);
         let page_end = emptiest.packs.get(ROUND_PACKS - 1).copied();
-        let passed = emptiest.extract(|sparse| takers.recipients_of(sparse, &set).is_none());
+        let passed = emptiest.extract(|sparse| set_health.recipients_of(sparse, &set).is_none());
         let due_bytes = compaction::dead_bytes(&emptiest.victims(allowed_bytes, slack_bytes));
         let is_urgent = room >= Room::Reserve
             || emptiest.dead_bytes.saturating_sub(allowed_bytes * 3 / 4) > live_bytes / 2;
@@ -71,9 +71,9 @@ impl Compactor {
         let mut victims = emptiest.victims(allowed_bytes, slack_bytes);
         let wanted = victims.len();
         victims.truncate(fitting(victims.iter().map(|sparse| &sparse.pack)));
-        let recipients = takers.plan_round(&mut victims, &set, workers.len());
+        let recipients = set_health.plan_round(&mut victims, &set, workers.len());
 
-        let census_at = takers.is_final_at(changed_at).then_some(changed_at);
+        let census_at = set_health.is_final_at(changed_at).then_some(changed_at);
         let (since, found_bytes) =
             if self.scan.is_under_way() { self.scanned } else { (census_at, 0) };
         self.scanned = (since, found_bytes.max(due_bytes));
@@ -90,9 +90,9 @@ impl Compactor {
     /// The next packs after those of the last round. Any that stay behind are met on the next pass.
     pub(super) fn plan_draining(&mut self) -> Round {
         // The first set goes on draining once it is empty, and must then count as settled.
-        self.holder.set_compaction_due(Some(self.order.excerpt().changed_at), 0);
-        let takers = self.context.peers.takers();
-        let partitions = self.partitions(&takers.workers());
+        self.holder.set_compaction_due(Some(self.order.set_view().changed_at), 0);
+        let set_health = self.context.peers.set_health();
+        let partitions = self.partitions(&set_health.workers());
         let mut packs = self.holder.packs_from(self.drain_from, DRAIN_LOOKS);
         let unseen_from = packs.get(DRAIN_LOOKS - 1).map(|(_, last)| last.serial + 1);
         packs.retain(|(_, pack)| partitions.contains(&candidates::partition_of(pack.serial)));
@@ -101,21 +101,26 @@ impl Compactor {
         self.drain_from = next.unwrap_or(0);
         packs.truncate(count);
         // The copies go to other sets, which choose their recipients themselves.
-        Round { packs, is_full: next.is_some(), is_urgent: false, recipients: takers.recipients() }
+        Round {
+            packs,
+            is_full: next.is_some(),
+            is_urgent: false,
+            recipients: set_health.recipients(),
+        }
     }
 
     /// The packs that have waited longest, unless more are worth waiting for.
     pub(super) fn plan_merging(&mut self) -> Option<Round> {
         let (context, short_since) = (self.context.clone(), self.short_since.take());
-        let (shape, takers) = (context.identity.shape, context.peers.takers());
+        let (shape, set_health) = (context.identity.shape, context.peers.set_health());
         // Copies take room for a while and free none. A set that is this full takes few new packs.
-        if !takers.are_roomy() {
+        if !set_health.are_roomy() {
             return None;
         }
-        let (mut workers, recipients) = (takers.workers(), takers.recipients());
-        let affordable_bytes = takers.affordable_bytes(&recipients, workers.len());
+        let (mut workers, recipients) = (set_health.workers(), set_health.recipients());
+        let affordable_bytes = set_health.affordable_bytes(&recipients, workers.len());
         // Every request waits for the leader's messages, which would queue behind its volumes.
-        if slowness::most_strained(shape) > 0 {
+        if slowness::max_slow_servers(shape) > 0 {
             let leader = self.order.leader();
             workers.retain(|&place| Some(context.identity.set().server(shape, place)) != leader);
         }
@@ -128,7 +133,7 @@ impl Compactor {
         // it, and packs from before it whose shares would swell. There are only so many of the latter.
         // A server that is away will come back for its shares. One that is full may never, so then
         // no share may grow at all.
-        let full = takers.full(Purpose::Upkeep);
+        let full = set_health.full(Purpose::Upkeep);
         let would_swell =
             |floor| floor < full || compaction::would_swell(shape, floor, recipients.level());
         let volume_bytes = self.volume_bytes(&recipients).min(affordable_bytes);

@@ -14,12 +14,12 @@ use serde::{Deserialize, Serialize};
 use shardwright_api::{Loss, NodeStatus, Tally};
 use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{Generation, Incarnation, PackId, Serial, ServerId};
-use shardwright_core::model::index::Listed;
+use shardwright_core::model::index::TableInfo;
 use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::record::{Cover, Record, Rejoin};
 use shardwright_core::model::rows::{Extent, MAX_PACK_BYTES, Pack};
 use shardwright_core::model::seal::Sealed;
-use shardwright_core::model::watermarks::Marks;
+use shardwright_core::model::watermarks::Watermarks;
 use shardwright_core::policy::placement::Fitness;
 use shardwright_core::policy::room::{Headroom, Purpose, Room};
 use shardwright_core::recovery::snapshot::Summary;
@@ -221,7 +221,7 @@ pub enum Request {
     /// From a guest: give each of these packs a cover that stands now, in place of its old one.
     Confirm(Vec<(PackId, Cover)>),
     /// What can the receiver vouch for at present?
-    Marks,
+    Watermarks,
     /// Which packs of the receiver's set cannot be rebuilt?
     LostPacks(LossQuery),
     /// To a voter: how long ago did it last hear from a majority of the voters?
@@ -338,7 +338,7 @@ pub enum Reply {
     ReadIndex(Commit),
     Tables {
         summary: Summary,
-        tables: Vec<Listed>,
+        tables: Vec<TableInfo>,
     },
     Chunk {
         bytes: Bytes,
@@ -359,7 +359,7 @@ pub enum Reply {
     SetReport(SetReport),
     Levels(Incarnation, Vec<Option<Level>>),
     Confirm(Vec<Option<Cover>>),
-    Marks(Marks),
+    Watermarks(Watermarks),
     LostPacks(LostPacks),
     MajorityAge(Duration),
     Watch(WatchReply),

@@ -10,10 +10,10 @@ use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{PackId, ServerId, SetId};
 use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::record::Record;
-use shardwright_core::model::rows::{Pack, Page};
-use shardwright_core::model::set::{Excerpt, Size};
+use shardwright_core::model::rows::{Pack, PackPage};
+use shardwright_core::model::set::{SetView, Size};
 use shardwright_core::policy::room::Room;
-use shardwright_core::state::query::AnyQuestion;
+use shardwright_core::state::query::AnyQuery;
 
 /// Rows of one set's pack table that have changed. `None` means that the pack is dead.
 pub type Changes = Vec<(PackId, Option<Pack>)>;
@@ -26,7 +26,7 @@ pub enum RelayRequest {
     /// Propose this until it has had its effect.
     Propose(Record),
     /// Answer these from a state that is current.
-    Ask(Vec<AnyQuestion>),
+    Ask(Vec<AnyQuery>),
     /// Say what has happened to the asker's set.
     Follow(Follow),
     /// Has the asker's set been removed? Even a server that cannot start may ask.
@@ -75,14 +75,14 @@ pub enum RelayReply {
     Follow(RelayStatus, FollowReply),
     IsRemoved(bool),
     /// Both are from the same state.
-    PackTable(Box<Excerpt>, Page),
+    PackTable(Box<SetView>, PackPage),
 }
 
 /// How a voter is placed to relay.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct RelayStatus {
     pub leader: Option<ServerId>,
-    /// It leads, is strained or leaving, applies more slowly than most voters, has a full disk, or would
+    /// It leads, is slow or leaving, applies more slowly than most voters, has a full disk, or would
     /// have to send the asker its whole pack table. So another would do better.
     pub is_busy: bool,
     /// The room that a majority of the voters has.
@@ -110,14 +110,14 @@ pub enum FollowReply {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Update {
-    pub excerpt: Excerpt,
+    pub set_view: SetView,
     /// Unless the asker has it.
     pub catalog: Option<Arc<Catalog>>,
     pub sizes: BTreeMap<SetId, Size>,
     /// The changes to the pack table since the asker's state, if they are known.
     pub changes: Changes,
     /// The next parts of the table that the asker needs.
-    pub pages: Vec<Page>,
+    pub pages: Vec<PackPage>,
     /// What it lacks even with these.
     pub stale: Option<StaleRows>,
 }

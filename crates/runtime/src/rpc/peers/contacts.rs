@@ -31,7 +31,7 @@ impl Peers {
     /// Whether it is worth asking this very server, of any set, when another could do instead.
     pub fn is_handy(&self, server: ServerId) -> bool {
         if !self.identity.is_foreign(server) {
-            return self.is_fit(server);
+            return self.is_healthy(server);
         }
         let (now, contacts) = (self.env.now(), &mut *self.contacts.lock());
         if contacts.used.len() >= self.most_contacts && now >= contacts.full_until {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use shardwright_api::{NodeState, RoomFor};
 use shardwright_core::model::ids::ServerId;
-use shardwright_core::policy::health::{Ability, Takers};
+use shardwright_core::policy::health::{PeerHealth, SetHealth};
 use shardwright_core::recovery::{Run, Stage};
 use shardwright_env::{Lane, Moment};
 
@@ -35,7 +35,7 @@ impl Report {
     /// What peers must learn at once if it changes. The rest is figures, which may be a second old.
     fn news(&self) -> impl PartialEq + use<> {
         let Report { status, serving, leaving, headroom, settled_at, .. } = self;
-        (status.state, status.strained, *serving, *leaving, headroom.room(), *settled_at)
+        (status.state, status.slow, *serving, *leaving, headroom.room(), *settled_at)
     }
 }
 
@@ -120,38 +120,38 @@ impl Peers {
     }
 
     /// What a server of this set can be asked to do.
-    pub(crate) fn ability(&self, server: ServerId) -> Ability {
-        let ability = |report: &Report, alive: bool| Ability {
+    pub(crate) fn health(&self, server: ServerId) -> PeerHealth {
+        let health = |report: &Report, alive: bool| PeerHealth {
             is_serving: alive && report.serving,
-            is_spared: report.status.strained || report.leaving,
+            is_slow_or_leaving: report.status.slow || report.leaving,
             is_lagging: report.is_lagging,
             is_stranded: report.status.waits_for_room == Some(RoomFor::Snapshot),
             has_refused: report.has_refused,
             headroom: report.headroom,
             balanced_at: report.balanced_at,
         };
-        self.look(server, ability).unwrap_or_default()
+        self.look(server, health).unwrap_or_default()
     }
 
     /// The same for all of them. Each is looked at once, so that no decision mixes two of its reports.
-    pub fn takers(&self) -> Takers {
+    pub fn set_health(&self) -> SetHealth {
         let servers = self.identity.set().servers(self.identity.shape);
-        Takers::new(self.identity.shape, servers.map(|server| self.ability(server)).collect())
+        SetHealth::new(self.identity.shape, servers.map(|server| self.health(server)).collect())
     }
 
     /// Whether a server is likely to answer a request.
     pub fn is_serving(&self, server: ServerId) -> bool {
-        self.ability(server).is_serving
+        self.health(server).is_serving
     }
 
     /// Whether a server is likely to answer a request, and has not asked to be spared.
-    pub fn is_fit(&self, server: ServerId) -> bool {
-        self.ability(server).is_fit()
+    pub fn is_healthy(&self, server: ServerId) -> bool {
+        self.health(server).is_healthy()
     }
 
     /// Whether a server is seconds behind in applying the order, and so slow to learn any outcome.
     pub fn is_lagging(&self, server: ServerId) -> bool {
-        self.ability(server).is_lagging
+        self.health(server).is_lagging
     }
 
     /// What each of the set's servers that is alive has been writing, this one included.
@@ -161,7 +161,7 @@ impl Peers {
         servers.filter_map(|server| self.look(server, write_classes)?).collect()
     }
 
-    /// One of the peers that pass a test, such as [`Peers::is_fit`], at random.
+    /// One of the peers that pass a test, such as [`Peers::is_healthy`], at random.
     pub fn any(&self, passes: fn(&Peers, ServerId) -> bool) -> Option<ServerId> {
         let found: Vec<_> = self.identity.peers().filter(|&peer| passes(self, peer)).collect();
         found.get(self.env.random() as usize % found.len().max(1)).copied()

@@ -1,7 +1,7 @@
 //! Copying one index's tables into another.
 
 use shardwright_core::model::ids::ServerId;
-use shardwright_core::model::index::Listed;
+use shardwright_core::model::index::TableInfo;
 
 use super::*;
 use crate::index::builder::RunBuilder;
@@ -31,7 +31,7 @@ fn bytes_of(export: &dyn Exported, at: usize) -> Vec<u8> {
     export.read(at, 0, export.tables()[at].bytes as usize).unwrap()
 }
 
-fn receive(staged: &dyn Staged, table: &Listed, bytes: &[u8]) -> index::Result<()> {
+fn receive(staged: &dyn Staged, table: &TableInfo, bytes: &[u8]) -> index::Result<()> {
     let mut arriving = staged.receive(SOURCE.server, table)?;
     bytes.chunks(300).try_for_each(|chunk| arriving.append(chunk))?;
     arriving.finish(|key, _| key != b"senseless")
@@ -74,7 +74,7 @@ fn a_second_pass_fetches_only_what_is_new_and_the_copy_is_its_receivers_own() {
     assert_eq!(stored(&disk.copy()), Ok(Model::new()));
 
     let second = source.export().unwrap();
-    let is_new = |table: &&Listed| first.tables().iter().all(|old| old.id != table.id);
+    let is_new = |table: &&TableInfo| first.tables().iter().all(|old| old.id != table.id);
     let new = second.tables().iter().filter(is_new).count();
     assert!(0 < new && new < second.tables().len());
     assert_eq!(pass(&*staged, &*second), Ok(new));
@@ -148,7 +148,8 @@ fn senseless_rows_missing_tables_and_overlapping_runs_are_never_installed() {
     staged.plan(SOURCE.server, export.tables());
     assert!(is_invalid(staged.install()));
     pass(&*staged, &*export).unwrap();
-    let one_run = Vec::from_iter(export.tables().iter().map(|&table| Listed { run: 0, ..table }));
+    let one_run =
+        Vec::from_iter(export.tables().iter().map(|&table| TableInfo { run: 0, ..table }));
     assert_eq!(staged.plan(SOURCE.server, &one_run), [0; 0]);
     assert!(is_invalid(staged.install()));
     assert_eq!(rows(&*index.view()), Ok(Model::new()));

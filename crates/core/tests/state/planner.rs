@@ -7,9 +7,9 @@ use std::time::Duration;
 use shardwright_core::model::ids::{Incarnation, PackId, ServerId, SetId};
 use shardwright_core::model::record::{Batch, Record, Rejoin};
 use shardwright_core::model::rows::Pack;
-use shardwright_core::model::set::Excerpt;
-use shardwright_core::model::watermarks::Marks;
-use shardwright_core::prune::planner::{Ledger, Shelf};
+use shardwright_core::model::set::SetView;
+use shardwright_core::model::watermarks::Watermarks;
+use shardwright_core::prune::planner::{LocalShares, PrunePlanner};
 use shardwright_erasure::Level;
 
 use crate::story::{Story, delete, put};
@@ -18,7 +18,7 @@ use crate::story::{Story, delete, put};
 #[derive(Clone)]
 struct Held(Rc<Cell<Option<Level>>>, PackId);
 
-impl Shelf for Held {
+impl LocalShares for Held {
     fn highest_set_aside(&self, _pack: PackId) -> Option<Level> {
         None
     }
@@ -31,7 +31,7 @@ impl Shelf for Held {
         self.0.get().map(|_| self.1).into_iter().collect()
     }
 
-    fn keep(&self, _: PackId, level: Option<Level>) {
+    fn prune_to(&self, _: PackId, level: Option<Level>) {
         self.0.set(self.0.get().min(level));
     }
 }
@@ -40,7 +40,7 @@ struct Holder {
     story: Story,
     batch: Batch,
     held: Held,
-    ledger: Ledger<Held>,
+    planner: PrunePlanner<Held>,
 }
 
 impl Holder {
@@ -49,16 +49,16 @@ impl Holder {
         let mut story = Story::new();
         let batch = story.batch(2, [put("k")]);
         let held = Held(Rc::new(Cell::new(level)), PackId { batch: batch.id, number: 0 });
-        let ledger = Ledger::new(held.clone(), story.excerpt().shape, 100);
-        Holder { story, batch, held, ledger }
+        let planner = PrunePlanner::new(held.clone(), story.set_view().shape, 100);
+        Holder { story, batch, held, planner }
     }
 
     /// Applies a record, and returns the level held afterwards.
     fn apply(&mut self, record: Record) -> Option<Level> {
         self.story.apply(record);
         let changes = self.story.changes.iter().map(|(&(_, id), &pack)| (id, pack));
-        self.ledger.follow(self.story.excerpt(), changes).unwrap();
-        self.ledger.tend(Duration::ZERO, Duration::ZERO);
+        self.planner.follow(self.story.set_view(), changes).unwrap();
+        self.planner.step(Duration::ZERO, Duration::ZERO);
         self.held.0.get()
     }
 
@@ -67,7 +67,11 @@ impl Holder {
     }
 
     fn vouch(&mut self, server: u16) -> Option<Level> {
-        self.apply(Record::Marks(ServerId(server), Incarnation::FIRST, Marks::summarize(1, &[])))
+        self.apply(Record::Watermarks(
+            ServerId(server),
+            Incarnation::FIRST,
+            Watermarks::summarize(1, &[]),
+        ))
     }
 }
 
@@ -101,14 +105,14 @@ fn the_pack_that_the_fewest_hold_is_repaired_first() {
     holder.apply(Record::Batch(second));
     for server in 1..5 {
         let short = if server == 1 { &[(1, None)][..] } else { &[] };
-        holder.apply(Record::Marks(
+        holder.apply(Record::Watermarks(
             ServerId(server),
             Incarnation::FIRST,
-            Marks::summarize(2, short),
+            Watermarks::summarize(2, short),
         ));
     }
     // The first has floor 2 on servers 2 to 4, and the second floor 1 on servers 1 to 4.
-    let wants = holder.ledger.most_urgent(2, &[true, false, true, true, true], 2, 9);
+    let wants = holder.planner.most_urgent(2, &[true, false, true, true, true], 2, 9);
     assert_eq!(wants.iter().map(|want| want.pack.serial).collect::<Vec<_>>(), [2, 1]);
 }
 
@@ -123,16 +127,16 @@ fn an_orphan_stays_until_it_is_fenced() {
 fn a_returning_server_fetches_only_what_will_be_kept_and_recovers_when_that_is_the_floor() {
     let mut holder = Holder::holding(None);
     holder.commit();
-    holder.ledger.caught_up();
-    let want = holder.ledger.most_urgent(0, &[true; 5], 1, 9)[0];
+    holder.planner.caught_up();
+    let want = holder.planner.most_urgent(0, &[true; 5], 1, 9)[0];
     assert_eq!(want.level, 0);
 
     holder.held.0.set(Some(0));
-    holder.ledger.review(want.id);
-    assert!(holder.ledger.backlog(0).next().is_none() && holder.ledger.is_recovering());
-    holder.apply(Record::Marks(ServerId(0), Incarnation::FIRST, holder.ledger.marks()));
+    holder.planner.review(want.id);
+    assert!(holder.planner.backlog(0).next().is_none() && holder.planner.is_recovering());
+    holder.apply(Record::Watermarks(ServerId(0), Incarnation::FIRST, holder.planner.watermarks()));
     (1..5).for_each(|server| assert_eq!(holder.vouch(server), Some(0)));
-    assert!(!holder.ledger.is_recovering() && holder.ledger.is_balanced());
+    assert!(!holder.planner.is_recovering() && holder.planner.is_balanced());
 }
 
 #[test]
@@ -140,12 +144,12 @@ fn a_state_that_cannot_follow_the_last_is_refused_and_frees_nothing() {
     let mut holder = Holder::holding(Some(2));
     holder.commit();
     let (unpruned, (id, pack)) =
-        (holder.story.excerpt(), holder.ledger.packs_from(0).next().unwrap());
+        (holder.story.set_view(), holder.planner.packs_from(0).next().unwrap());
     assert_eq!([0, 1, 2, 3].map(|server| holder.vouch(server))[3], Some(1));
-    let present = holder.story.excerpt();
+    let present = holder.story.set_view();
     let other = PackId { number: 1, ..id };
-    let higher_floor = Excerpt { applied: present.applied, ..unpruned.clone() };
-    for (excerpt, change) in [
+    let higher_floor = SetView { applied: present.applied, ..unpruned.clone() };
+    for (set_view, change) in [
         (&unpruned, (id, None)),
         (&higher_floor, (id, None)),
         (&present, (id, Some(Pack { level: 0, ..pack }))),
@@ -153,8 +157,11 @@ fn a_state_that_cannot_follow_the_last_is_refused_and_frees_nothing() {
         (&present, (other, Some(pack))),
         (&present, (other, Some(Pack { serial: 2, ..pack }))),
     ] {
-        assert!(holder.ledger.follow(excerpt.clone(), [change].into_iter()).is_err(), "{change:?}");
-        holder.ledger.tend(Duration::ZERO, Duration::ZERO);
+        assert!(
+            holder.planner.follow(set_view.clone(), [change].into_iter()).is_err(),
+            "{change:?}"
+        );
+        holder.planner.step(Duration::ZERO, Duration::ZERO);
         assert_eq!(holder.held.0.get(), Some(1));
     }
 }

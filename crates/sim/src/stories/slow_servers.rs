@@ -18,14 +18,14 @@ use crate::network::Link;
 /// The smallest set that spares anyone.
 const SERVERS: usize = 9;
 
-/// Slows a disk to half a second an operation, and waits until all know its server to be strained.
-async fn strain(cluster: &Cluster, slow: usize) {
+/// Slows a disk to half a second an operation, and waits until all know its server to be slow.
+async fn make_slow(cluster: &Cluster, slow: usize) {
     cluster.server(slow).timing.lock().disk_drags = 1;
-    until(cluster, || cluster.ids().all(|id| seems_strained(cluster, slow, id))).await;
+    until(cluster, || cluster.ids().all(|id| seems_slow(cluster, slow, id))).await;
 }
 
-fn seems_strained(cluster: &Cluster, id: usize, to: usize) -> bool {
-    cluster.process(to).expect("it runs").1.status().nodes[id].strained
+fn seems_slow(cluster: &Cluster, id: usize, to: usize) -> bool {
+    cluster.process(to).expect("it runs").1.status().nodes[id].slow
 }
 
 /// The servers that follow `id`, going round.
@@ -52,34 +52,34 @@ fn a_server_with_a_slow_disk_is_spared_and_is_whole_again_afterwards() {
     let settings = Settings { slack: 0, straggler_wait_ms: 5000, ..Settings::default() };
     tell(SERVERS, settings, |cluster| async move {
         let (gateway, slow) = (cluster.leader().unwrap(), follower(&cluster));
-        strain(&cluster, slow).await;
+        make_slow(&cluster, slow).await;
         let usual = usual_write(&cluster, gateway).await;
         assert!(usual < Duration::from_millis(100), "writes take {usual:?}");
 
         cluster.server(slow).timing.lock().disk_drags = 0;
-        until(&cluster, || !seems_strained(&cluster, slow, gateway)).await;
+        until(&cluster, || !seems_slow(&cluster, slow, gateway)).await;
         check::recovers(&cluster).await;
         check::linearizable(&cluster);
     });
 }
 
 #[test]
-fn a_server_that_stays_strained_gets_its_shares_once_writes_are_quiet() {
+fn a_server_that_stays_slow_gets_its_shares_once_writes_are_quiet() {
     tell(SERVERS, Settings::default(), |cluster| async move {
         let (gateway, slow) = (cluster.leader().unwrap(), follower(&cluster));
-        strain(&cluster, slow).await;
+        make_slow(&cluster, slow).await;
         usual_write(&cluster, gateway).await;
         check::recovers(&cluster).await;
     });
 }
 
 #[test]
-fn a_server_that_stays_strained_recovers_a_lost_disk_though_writes_go_on() {
+fn a_server_that_stays_slow_recovers_a_lost_disk_though_writes_go_on() {
     tell(SERVERS, Settings::default(), |cluster| async move {
         let (gateway, slow) = (cluster.leader().unwrap(), follower(&cluster));
         let mut client = Client::new(&cluster);
         client.insist(gateway, || check::put(&cluster)).await;
-        strain(&cluster, slow).await;
+        make_slow(&cluster, slow).await;
         wipe(&cluster, slow);
         // Unlike values, these cannot dawdle, and so leave no quiet moment.
         let key = Key { bucket: STEADY_BUCKET.into(), key: "absent".into() };
@@ -94,10 +94,10 @@ fn a_server_that_stays_strained_recovers_a_lost_disk_though_writes_go_on() {
 }
 
 #[test]
-fn a_strained_server_is_not_spared_when_a_write_needs_it() {
+fn a_slow_server_is_not_spared_when_a_write_needs_it() {
     tell(SERVERS, Settings::default(), |cluster| async move {
         let (gateway, slow) = (cluster.leader().unwrap(), follower(&cluster));
-        strain(&cluster, slow).await;
+        make_slow(&cluster, slow).await;
         // F others go on pinging, but no share reaches them.
         for to in after(slow, SERVERS / 2) {
             cluster.wires.cut(&[Link { from: gateway, to, lane: Lane::Write }]);
@@ -107,10 +107,10 @@ fn a_strained_server_is_not_spared_when_a_write_needs_it() {
 }
 
 #[test]
-fn a_strained_leader_hands_over() {
+fn a_slow_leader_hands_over() {
     tell(SERVERS, Settings::default(), |cluster| async move {
         let slow = cluster.leader().unwrap();
-        strain(&cluster, slow).await;
+        make_slow(&cluster, slow).await;
         cluster.sleep(Duration::from_secs(3)).await;
         assert!(cluster.leader().is_some_and(|leader| leader != slow));
         check::serves(&cluster, &Vec::from_iter(cluster.ids())).await;
@@ -120,12 +120,12 @@ fn a_strained_leader_hands_over() {
 
 /// A leader takes no writes while it hands over, for up to an election timeout at each attempt.
 #[test]
-fn a_strained_leader_does_not_hand_over_to_a_server_whose_log_is_stuck() {
+fn a_slow_leader_does_not_hand_over_to_a_server_whose_log_is_stuck() {
     let settings = Settings { election_timeout_ms: 5000, ..Settings::default() };
     tell(SERVERS, settings, |cluster| async move {
         let slow = cluster.leader().unwrap();
         fill_disks(&cluster, &after(slow, 3), slow).await;
-        strain(&cluster, slow).await;
+        make_slow(&cluster, slow).await;
         cluster.sleep(Duration::from_secs(4)).await;
         assert!(cluster.leader().is_some_and(|leader| leader != slow));
     });

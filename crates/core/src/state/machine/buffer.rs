@@ -11,14 +11,14 @@ use serde::de::DeserializeOwned;
 use crate::model::index::{Index, Result, View};
 use crate::model::rows;
 
-pub(super) struct Draft {
+pub(super) struct WriteBuffer {
     view: Arc<dyn View>,
     changes: HashMap<Vec<u8>, Option<Vec<u8>>>,
 }
 
-impl Draft {
-    pub(super) fn new(view: Arc<dyn View>) -> Draft {
-        Draft { view, changes: HashMap::new() }
+impl WriteBuffer {
+    pub(super) fn new(view: Arc<dyn View>) -> WriteBuffer {
+        WriteBuffer { view, changes: HashMap::new() }
     }
 
     pub(super) fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
