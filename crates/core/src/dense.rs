@@ -1,18 +1,18 @@
-//! A sorted map for the tables that have an entry for every pack, and so decide a server's memory.
+//! A sorted map for the tables that have an entry for every pack, which dominate a server's memory.
 //!
-//! Packs arrive in ascending runs, which leave a `BTreeMap`'s nodes half empty. This keeps its
-//! entries in short sorted vectors instead, each hardly larger than what it holds.
+//! Packs arrive in ascending runs, which leave a `BTreeMap`'s nodes half empty. This map keeps its
+//! entries in sorted vectors of up to 64, each with at most 8 unused slots.
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, RangeBounds};
 
 const CHUNK_ENTRIES: usize = 64;
-/// The most entries that a chunk has room for and does not hold.
+/// The most unused slots that a chunk keeps.
 const SPARE_ENTRIES: usize = 8;
 
 /// A sorted map that wastes little memory.
 pub struct DenseMap<K, V> {
-    /// By their first keys. None is empty.
+    /// The chunks, by their first keys. An empty chunk is removed.
     chunks: BTreeMap<K, Vec<(K, V)>>,
 }
 
@@ -23,7 +23,7 @@ impl<K, V> Default for DenseMap<K, V> {
 }
 
 impl<K: Ord + Copy, V: Copy> DenseMap<K, V> {
-    /// A map of entries whose keys ascend. It makes no second copy of them.
+    /// Builds a map from entries whose keys ascend, without a temporary copy of them.
     pub fn from_sorted(mut entries: impl Iterator<Item = (K, V)>) -> Self {
         let chunks = std::iter::from_fn(|| {
             let chunk: Vec<_> = entries.by_ref().take(CHUNK_ENTRIES).collect();
@@ -129,7 +129,7 @@ fn insert_at<T>(chunk: &mut Vec<T>, at: usize, entry: T) {
     chunk.insert(at, entry);
 }
 
-/// The keys must differ.
+/// The keys must be distinct.
 impl<K: Ord + Copy, V: Copy> FromIterator<(K, V)> for DenseMap<K, V> {
     fn from_iter<I: IntoIterator<Item = (K, V)>>(entries: I) -> Self {
         let mut entries: Vec<_> = entries.into_iter().collect();
@@ -152,8 +152,9 @@ mod tests {
         let mut model: BTreeMap<u64, u64> = (300..500).map(|key| (key, key)).collect();
         let mut map: DenseMap<_, _> = model.clone().into_iter().rev().collect();
         for turn in 0..50_000 {
-            // It fills and empties in turns.
-            let (key, inserts) = (below(600), below(100) < [90, 1][turn as usize / 5000 % 2]);
+            // The map alternately fills and empties, every 5,000 operations.
+            let key = below(600);
+            let inserts = below(100) < [90, 1][turn as usize / 5000 % 2];
             match inserts {
                 true => assert_eq!(map.insert(key, turn), model.insert(key, turn)),
                 false => assert_eq!(map.remove(key), model.remove(&key)),

@@ -1,8 +1,8 @@
-//! Plausible mistakes, which the simulator plants one at a time to show that it would catch them.
+//! Plausible bugs, which the simulator plants one at a time to show that it would catch them.
 //!
-//! Without the `flaws` feature nothing can be planted, and every hook is a constant that the
-//! compiler removes. No crate turns the feature on unless it is asked to, and the `shardwright`
-//! command does not compile with it.
+//! Without the `flaws` feature nothing can be planted, and every check for a flaw is a constant
+//! that the compiler removes. The feature is off by default, and the `shardwright` command refuses
+//! to compile with it.
 
 /// Whether flaws can be planted in this build.
 pub const ARE_BUILT_IN: bool = cfg!(feature = "flaws");
@@ -16,33 +16,37 @@ pub enum Flaw {
     AnnounceBeforeSync,
     /// A cover counts an acknowledgement from a disk that has since been lost.
     CountLostDisk,
-    /// A server that may have lost some shares lets its acknowledgements of them stand.
+    /// A server that may have lost some shares does not retract its acknowledgements of them.
     SkipRetraction,
-    /// A server that lost its disk is whole again with one fragment of each pack.
+    /// A server that lost its disk counts as recovered with layer 0 of each pack, whatever the
+    /// floor.
     RejoinWithOneFragment,
-    /// It is whole again wherever the servers' watermarks make a cover, though it holds nothing.
+    /// Such a server counts as recovered wherever the watermarks make a cover, though it holds
+    /// nothing.
     RejoinOnOthersWord,
-    /// A read uses whatever its server has applied.
+    /// A read uses whatever its server has applied, without asking the leader for a read index.
     SkipReadIndex,
     /// The leader confirms a round of reads with the answers to the round before it.
     TrustOldEchoes,
-    /// A share that is not in the pack table is dropped after a wait, without a fence.
+    /// A share that is not in the pack table is dropped after a wait, although its batch could
+    /// commit.
     DropUnfenced,
     /// A wiped server carries on as its first incarnation, and is believed.
     VoteAsFormerSelf,
     /// A batch that is proposed twice is applied twice.
     ApplyTwice,
-    /// A move takes effect wherever its key points by then.
+    /// A move takes effect even if its key has been overwritten since the value was read.
     MoveBlindly,
     /// A set that is being drained is removed, whatever it still holds.
     RemoveUnemptied,
-    /// A relay answers other servers' questions from whatever it has applied.
+    /// A relay answers subscribers' queries from whatever it has applied, without a read index.
     RelayStale,
     /// A relay sends the changes that it remembers, though it has forgotten some that are needed.
     FeedWithGaps,
-    /// A planner moves on to a later state while it has only a part of that state's pack table.
+    /// A planner advances to a later state while it has only a part of that state's pack table.
     FollowPartOfTable,
-    /// A subscriber that misses changes while it loads does not go over its earlier pages again.
+    /// A subscriber that misses changes while it loads the pack table does not reload the earlier
+    /// pages.
     KeepOutdatedPages,
     /// A session that a server has not heard of yet, such as a new guest's, is taken to be closed.
     DropUnheardOf,
@@ -56,9 +60,11 @@ pub enum Flaw {
     TrustCache,
     /// A restarted voter takes part in Raft at once.
     SkipRecovery,
-    /// A restarted voter relies on its own inquiry, and so on those that it can hear itself.
+    /// A restarted voter relies on its own inquiry, and so only on the voters that it can hear
+    /// itself.
     InquireAlone,
-    /// Voters never fetch the tail of a fuller log, and a restarted one takes part in Raft without it.
+    /// Voters never fetch the tail of a fuller log, and a restarted one takes part in Raft without
+    /// it.
     IgnoreFullerLog,
     /// A voter answers an inquiry without leaving its term.
     InquireWithoutFence,
@@ -68,7 +74,8 @@ pub enum Flaw {
     RejoinInHaste,
     /// A server removes its identity as soon as it finds a file missing or damaged.
     DiscardIdentity,
-    /// A request to rejoin outlives its asker, and then shuts out the disk that has been found.
+    /// A server's request to rejoin commits after its disk has turned up, and that disk stops
+    /// voting although the others need it.
     DeposeFoundDisk,
     /// Servers do not compare their committed histories.
     IgnoreDivergence,
@@ -79,7 +86,7 @@ pub enum Flaw {
 #[cfg(feature = "flaws")]
 thread_local!(static PLANTED: std::cell::Cell<Option<Flaw>> = const { std::cell::Cell::new(None) });
 
-/// Has the servers that run on this thread make a mistake, or none.
+/// Plants a flaw in the servers that run on this thread, or removes it.
 #[cfg(feature = "flaws")]
 pub fn plant(flaw: Option<Flaw>) {
     PLANTED.set(flaw);
@@ -88,8 +95,8 @@ pub fn plant(flaw: Option<Flaw>) {
 #[cfg(feature = "flaws")]
 thread_local!(static DEFERS_FREES: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
 
-/// Has the servers on this thread leave every value that is deleted or replaced to part GC. That is
-/// no mistake, but a simulated value is far too small to go that way by itself.
+/// Makes the servers on this thread leave every deleted or replaced value to part GC. That is not a
+/// bug, but simulated values are far too small to take that path by themselves.
 #[cfg(feature = "flaws")]
 pub fn defer_frees(is_on: bool) {
     DEFERS_FREES.set(is_on);
@@ -105,7 +112,7 @@ pub(crate) fn defers_frees() -> bool {
 #[cfg(feature = "flaws")]
 thread_local!(static SPOILS_TABLES: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
 
-/// Has the servers on this thread write wrong tables of contents, which must do no harm.
+/// Makes the servers on this thread write wrong tables of contents, which must do no harm.
 #[cfg(feature = "flaws")]
 pub fn spoil_tables(is_on: bool) {
     SPOILS_TABLES.set(is_on);
@@ -155,7 +162,7 @@ impl Flaw {
         Flaw::WatchThroughSnapshot,
     ];
 
-    /// Whether to make this mistake.
+    /// Whether this flaw is planted on the current thread.
     #[inline]
     pub fn is_planted(self) -> bool {
         #[cfg(feature = "flaws")]

@@ -1,8 +1,8 @@
-//! The packs that may have to be rewritten, kept in the order in which they would be.
+//! The packs that compaction and merging may rewrite, kept in the order in which they would.
 //!
-//! Sparse packs are ordered by emptiness, and packs that are not volumes by age. Both are split into
-//! [`PARTITIONS`], which the servers of a set divide among them. So a server finds its work without
-//! looking at a pack that it will not take.
+//! Packs with dead bytes are sorted by emptiness, and packs that are not yet volumes by age. Both
+//! queues are split into [`PARTITIONS`], which the servers of a set divide among them. So a server
+//! finds its work without looking at the packs of any other.
 
 use std::collections::BTreeMap;
 
@@ -10,15 +10,17 @@ use crate::dense::DenseMap;
 use crate::model::ids::Serial;
 use crate::model::rows::Pack;
 
-/// Several for each server of a set, so that an absent server's work is spread over the others.
+/// The number of partitions: 8 for each of 25 servers, so that an absent server's work is spread
+/// over several others.
 pub const PARTITIONS: Partition = 200;
-/// This many consecutive packs are merged by one server. Dealt out singly, they would fill every
-/// server's volume at the same moment, and a stream's segments would be spread over all of those.
+/// This many consecutive packs are merged by one server. If packs were assigned singly, every
+/// server's volume would fill at the same moment, and one stream's segments would be spread over
+/// all of them.
 const RUN_PACKS: Serial = 1024;
 
-/// A part of a set's packs.
+/// The number of a partition of a set's packs.
 pub type Partition = u8;
-/// A place in a queue: the number that the queue is sorted by, and a serial to break ties.
+/// A pack's sort key in a queue: its emptiness or its age, and its serial to break ties.
 pub type Rank = (u32, Serial);
 
 /// The partition in which a pack is compacted or drained.
@@ -26,11 +28,13 @@ pub fn partition_of(serial: Serial) -> Partition {
     (serial % Serial::from(PARTITIONS)) as Partition
 }
 
-/// The partitions of the server at `place`, given the places of the `workers`, in order, in a set of
-/// `servers`. A worker keeps its own whoever else comes and goes.
+/// The partitions that the server at `place` works on, in a set of `servers`. `workers` has the
+/// places of the servers that share the work, in ascending order. A worker always keeps its own
+/// partitions, and those of other servers are dealt out in turn.
 pub fn partitions_of(place: usize, workers: &[usize], servers: usize) -> Vec<Partition> {
     let is_taken = |&partition: &Partition| {
-        let (turn, owner) = (usize::from(partition) / servers, usize::from(partition) % servers);
+        let turn = usize::from(partition) / servers;
+        let owner = usize::from(partition) % servers;
         match workers.contains(&owner) {
             true => owner == place,
             false => workers.get((owner + turn) % workers.len().max(1)) == Some(&place),
@@ -42,19 +46,21 @@ pub fn partitions_of(place: usize, workers: &[usize], servers: usize) -> Vec<Par
 /// An index of the pack table, for the compactor.
 #[derive(Default)]
 pub struct Candidates {
-    /// By the live part of their values, in 65,536ths.
+    /// The packs with dead bytes, by the fraction of their values that is live, in 65,536ths.
     sparse: Queues,
     dead_bytes: BTreeMap<Partition, u64>,
-    /// By the second from which their age counts.
+    /// The packs that are not volumes, by the second at which they began to wait for merging.
     unmerged: Queues,
-    /// That second, for the packs where it is not their birth.
+    /// For packs that have been postponed, that second. For the others it is when they were
+    /// written.
     postponed: BTreeMap<Serial, u32>,
 }
 
 type Queues = DenseMap<(Partition, u32, Serial), ()>;
 
 impl Candidates {
-    /// Follows one row of the pack table. `None` stands for a pack that is not in it.
+    /// Applies a change to one row of the pack table. `None` means that the pack is not in the
+    /// table.
     pub fn update(&mut self, was: Option<&Pack>, is: Option<&Pack>) {
         if let Some(was) = was.filter(|was| was.dead_bytes() > 0) {
             self.sparse.remove(by_emptiness(was));
@@ -81,13 +87,14 @@ impl Candidates {
         partitions.iter().filter_map(|partition| self.dead_bytes.get(partition)).sum()
     }
 
-    /// The sparse packs of some partitions, emptiest first, from a place in that order on.
+    /// The sparse packs of some partitions, emptiest first, starting at the rank `from`.
     pub fn emptiest(&self, partitions: &[Partition], from: Rank) -> impl Iterator<Item = Serial> {
         in_order(&self.sparse, partitions, from, u32::MAX)
     }
 
-    /// The packs of some partitions that have been waiting to be merged for `age_s`, oldest first.
-    /// One that was born as far in the future counts too, since its gateway's clock was wrong.
+    /// The packs of some partitions that have waited to be merged for `age_s`, oldest first. They
+    /// are followed by packs dated over `age_s` in the future, whose gateways' clocks must have
+    /// been wrong.
     pub fn aged(
         &self,
         partitions: &[Partition],
@@ -105,7 +112,7 @@ impl Candidates {
         in_order(&self.unmerged, partitions, young, now_s.saturating_add(age_s)).next().is_some()
     }
 
-    /// Has a pack's age count from now, because it cannot be merged yet or is not worth it.
+    /// Restarts a pack's wait to be merged, because it cannot be merged yet or is not worth it.
     pub fn postpone(&mut self, pack: &Pack, now_s: u32) {
         if self.unmerged.remove(self.by_age(pack)).is_some() {
             self.postponed.insert(pack.serial, now_s);
@@ -119,7 +126,7 @@ impl Candidates {
     }
 }
 
-/// A pack's place in the order of emptiness.
+/// A pack's rank in the order of emptiness.
 pub fn emptiness(pack: &Pack) -> Rank {
     let live = (u64::from(pack.live_bytes) << 16) / u64::from(pack.value_bytes);
     (live as u32, pack.serial)
@@ -129,7 +136,7 @@ fn by_emptiness(pack: &Pack) -> (Partition, u32, Serial) {
     (partition_of(pack.serial), emptiness(pack).0, pack.serial)
 }
 
-/// The packs of some partitions in the order of a queue, from one place up to the rank `most`.
+/// Merges the queues of some partitions, from the rank `(least, first)` up to the sort key `most`.
 fn in_order(
     queues: &Queues,
     partitions: &[Partition],

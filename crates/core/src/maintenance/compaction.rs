@@ -1,8 +1,9 @@
-//! Which sparse packs to rewrite.
+//! Choosing which sparse packs to rewrite.
 //!
-//! A pack is freed only when its last value dies, so overwrites and deletes leave dead bytes behind.
-//! Copying a live value costs as much as writing it did, so as many dead bytes are tolerated as the
-//! promise on disk leaves room for, and the emptiest packs go first.
+//! A pack is freed only when its last value is deleted, so overwrites and deletes leave dead bytes
+//! behind. Copying a live value costs as much as writing it did. So dead bytes are tolerated as
+//! long as the disk used stays under the promised 2.5 times the live bytes, and the emptiest packs
+//! go first.
 
 use shardwright_erasure::{Level, Shape};
 
@@ -11,14 +12,15 @@ use crate::maintenance::merging::ROUND_PACKS;
 use crate::model::ids::PackId;
 use crate::model::rows::Pack;
 
-/// What shares and dead bytes may take together, in thousandths of the live bytes. The rest of the
-/// 2.5x is for the index, the Raft log and the store's own waste.
+/// Shares, including their dead bytes, may take 2.36 times the live bytes. The rest of the 2.5x is
+/// for the index, the Raft log and the store's own overhead.
 const DISK_PER_MILLE: u64 = 2360;
-/// More dead bytes than this would save little copying.
+/// The highest allowance for dead bytes, 15% of the live ones. A higher one would save little
+/// copying.
 const MOST_DEAD_PER_MILLE: u64 = 150;
-/// Fewer than this would copy 50 bytes to free one.
+/// The lowest usual allowance, 2%. At that point compaction copies 50 bytes to free one.
 const LEAST_DEAD_PER_MILLE: u64 = 20;
-/// A set that is refusing writes copies even more than that, but only until it takes them again.
+/// The allowance in a set that is so full that it refuses writes, 0.5%.
 pub const REFUSING_DEAD_PER_MILLE: u64 = 5;
 
 /// A live pack with dead bytes in it.
@@ -43,38 +45,40 @@ impl SparsePack {
     }
 }
 
-/// Whether a pack with this floor would take over twice the room if written now, with `absent` servers away.
+/// Whether a pack with this floor would take over twice the room if written now, with `absent`
+/// servers away.
 pub fn would_swell(shape: Shape, floor: Level, absent: Level) -> bool {
     needed(shape, floor) > 2 * needed(shape, absent)
 }
 
-/// The highest level at which the live values of these packs take less room than the packs do now.
+/// The highest level at which rewriting the live values of these packs would still free space.
 pub fn highest_level_that_frees(shape: Shape, packs: &[SparsePack]) -> Level {
     let live_bytes: u64 = packs.iter().map(|sparse| u64::from(sparse.pack.live_bytes)).sum();
-    // In fractions of a byte, so that rounding cannot hide what a small pack frees.
+    // Count in 65,536ths of a byte, so that rounding cannot hide what a small pack frees.
     let share = |bytes: u64, level| share_bytes(shape, bytes << 16, level);
     let held: u64 = packs.iter().map(|it| share(it.pack.value_bytes.into(), it.floor)).sum();
     (0..=shape.faults()).rfind(|&level| share(live_bytes, level) < held).unwrap_or(0)
 }
 
-/// About how much of so many bytes a share of this level holds.
+/// The approximate size of a share of this level, for a pack of `bytes`.
 pub fn share_bytes(shape: Shape, bytes: u64, level: Level) -> u64 {
     bytes.div_ceil(needed(shape, level).max(1))
 }
 
-/// How many shares of a level rebuild a pack. Each is that part of it.
+/// K−L: how many shares of a level rebuild a pack. Each share is 1/(K−L) of the pack.
 fn needed(shape: Shape, level: Level) -> u64 {
     shape.threshold().saturating_sub(level.into()) as u64
 }
 
-/// Whether shares alone take 2.5 times their pack or more, while `absent` servers are away.
+/// Whether a new pack's shares take 2.5 times its size or more while `absent` servers are away,
+/// even with no dead bytes. In a set of 25 that happens from five absences on.
 pub fn breaks_promise(shape: Shape, absent: Level) -> bool {
     let holders = shape.servers().saturating_sub(absent.into());
     2 * holders >= 5 * holders.saturating_sub(shape.faults().into())
 }
 
-/// The dead bytes to tolerate, in thousandths of the live ones, while `absent` servers are away.
-/// When space `is_tight`, they should go before writes have to be refused.
+/// The dead bytes to tolerate, in thousandths of the live ones, while `absent` servers are away. If
+/// space `is_tight`, the allowance is the lowest, so that space is freed before writes are refused.
 pub fn allowance_per_mille(shape: Shape, absent: Level, is_tight: bool) -> u64 {
     let holders = (shape.servers() as u64).saturating_sub(absent.into());
     let needed = holders.saturating_sub(shape.faults().into());
@@ -82,23 +86,23 @@ pub fn allowance_per_mille(shape: Shape, absent: Level, is_tight: bool) -> u64 {
         return LEAST_DEAD_PER_MILLE;
     }
     if breaks_promise(shape, absent) {
-        // The shares alone break the promise, and this is when copying costs most.
+        // No allowance could keep the disk used under 2.5x now, and copying costs the most.
         return MOST_DEAD_PER_MILLE;
     }
     let room = (DISK_PER_MILLE * needed / holders).saturating_sub(1000);
     room.clamp(LEAST_DEAD_PER_MILLE, MOST_DEAD_PER_MILLE)
 }
 
-/// The emptiest of one server's sparse packs.
+/// The emptiest of the sparse packs in one server's partitions.
 pub struct Emptiest {
-    /// Emptiest first.
+    /// The packs, emptiest first.
     pub packs: Vec<SparsePack>,
-    /// In these, and in all its fuller ones.
+    /// The dead bytes in these packs, and in all the fuller ones of the same partitions.
     pub dead_bytes: u64,
 }
 
 impl Emptiest {
-    /// Takes out the packs that pass a test, and their dead bytes.
+    /// Removes and returns the packs that pass a test, and stops counting their dead bytes.
     pub fn extract(&mut self, passes: impl Fn(&SparsePack) -> bool) -> Vec<SparsePack> {
         let extracted: Vec<_> = self.packs.extract_if(.., |sparse| passes(sparse)).collect();
         self.dead_bytes = self.dead_bytes.saturating_sub(dead_bytes(&extracted));
@@ -107,8 +111,9 @@ impl Emptiest {
 
     /// The packs to rewrite.
     ///
-    /// Nothing is chosen until the dead bytes pass the allowance and `slack_bytes`. Then enough is
-    /// chosen to bring them well under it, so that the survivors fill large packs.
+    /// Nothing is chosen until the dead bytes exceed `allowed_bytes` by `slack_bytes`. Then enough
+    /// packs are chosen to bring them down to three quarters of the allowance, so that each round
+    /// has enough live values to fill large packs.
     pub fn victims(&self, allowed_bytes: u64, slack_bytes: u64) -> Vec<SparsePack> {
         let mut dead_bytes = self.dead_bytes;
         if dead_bytes <= allowed_bytes.saturating_add(slack_bytes) {
@@ -130,20 +135,20 @@ pub fn dead_bytes<'a>(packs: impl IntoIterator<Item = &'a SparsePack>) -> u64 {
 
 /// Where in the order of emptiness a server's next round begins.
 ///
-/// A round looks at one page of [`ROUND_PACKS`] packs, which is usually the first. But while servers
-/// are away or full, any number of the emptiest packs may not be worth moving, although fuller ones
-/// with higher floors are. Then the rounds go through all the pages in turn.
+/// A round looks at one page of [`ROUND_PACKS`] packs, which is usually the first. But while
+/// servers are away or full, any number of the emptiest packs may not be worth moving, although
+/// fuller ones with higher floors are. Then the rounds go through all the pages in turn.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Scan {
-    /// The start of the next page.
+    /// The rank at which the next page starts.
     pub from: Rank,
-    /// The dead bytes before that which were not worth freeing.
+    /// The dead bytes in the packs on earlier pages that were not worth moving.
     pub passed_bytes: u64,
 }
 
 impl Scan {
-    /// Moves on after a round that has `passed` over some packs of a page and `taken` others.
-    /// `page_end` is the page's last pack, if more may follow it.
+    /// Advances after a round that has skipped the packs in `passed` and rewritten those in
+    /// `taken`. `page_end` is the page's last pack, if more may follow it.
     pub fn advance(
         &mut self,
         page_end: Option<SparsePack>,

@@ -1,19 +1,18 @@
-//! Finding what has expired, without a row for each key by time and without reading a bucket over
-//! and over.
+//! Finding expired objects, without an index of keys by time and without rescanning whole buckets.
 //!
-//! The keys under a rule are divided into *runs* of about a thousand. Of each, only this is
-//! remembered: when to read it again. That is when its oldest object ends, or when one written just
-//! after the reading would, whichever is sooner. So writes do no work for expiry, and a run in which
-//! nothing ends is read once in a lifetime.
+//! The keys under a lifecycle rule are divided into *runs* of about a thousand. For each run, the
+//! [`schedule`] holds only the time at which to scan it again. That is when
+//! its oldest object expires, or when an object written just after the last scan would, whichever
+//! is sooner. So writes do no work for expiry, and a run in which nothing expires is scanned once
+//! per lifetime.
 //!
-//! This schedule is kept in the index, so it takes no memory and outlives a leader. The leader's
-//! [`Search`] reads the runs that are due, and one record deletes what it found and moves their times.
-//! A wrong schedule can delay an expiry, by one lifetime at most. It cannot cause one.
+//! The schedule is in the index, so it takes no memory and survives a change of leader. The
+//! leader's [`Search`] scans the runs that are due, and one record deletes what it found and
+//! updates their times. A wrong schedule can delay an expiry by at most one lifetime, and can never
+//! cause one.
 //!
-//! The leader's part: reading the runs that are due, and finding the schedules that no rule needs.
-//!
-//! Both keep only a place in memory. Each step counts on its record being applied before the next
-//! step, and on no other server's records changing the schedule meanwhile.
+//! [`Search`] and [`ScheduleCleanup`] keep only a cursor in memory. They rely on each step's record
+//! being applied before the next step, and on no other server changing the schedule meanwhile.
 
 use shardwright_api::{Lifetime, Pending};
 
@@ -26,14 +25,16 @@ use crate::model::record::{Expiry, ScannedRange, Unschedule};
 use crate::model::rows::{self, ByKey, Value};
 use crate::model::schedule::ExpiryTarget;
 
-/// A step begins no further reading after this many, or after this many rows.
+/// A step stops scanning after this many ranges, or after `STEP_ROWS` rows.
 const STEP_RANGES: usize = 32;
 const STEP_ROWS: u64 = 32 << 10;
-/// A record is full at any of these, so that it is quick to send and to apply.
+/// A record is full at this many keys, `RECORD_BYTES` of keys or `RECORD_EXTENTS` extents, so that
+/// it is quick to send and to apply.
 const RECORD_KEYS: usize = 2048;
 const RECORD_BYTES: usize = 128 << 10;
-/// If keys are in no order of age, something in every run is always about to end. So a run is read
-/// at most this often in a lifetime, and an object may stay for that much longer.
+/// If keys are not sorted by age, something in every run is always about to expire. So a run is
+/// scanned at most ten times per lifetime, and an object may stay for a tenth longer than its rule
+/// says.
 const READS_PER_LIFETIME: u64 = 10;
 const MIN_RESCAN_MS: u64 = 500;
 
@@ -59,32 +60,34 @@ impl ExpiryRule {
         Ok(Life { end_ms: self.lifetime.end_ms(start_ms), number, extents })
     }
 
-    /// When to read a run again that is read now, if the first of the objects left in it ends then.
+    /// When to rescan a run that is scanned at `now_ms`, if its first remaining object expires at
+    /// `first_end_ms`.
     fn due_ms(&self, now_ms: u64, first_end_ms: u64) -> u64 {
         let min_wait_ms = match self.lifetime {
             Lifetime::Seconds(_) => MIN_RESCAN_MS.max(self.lifetime.end_ms(0) / READS_PER_LIFETIME),
-            // These end together, at a midnight.
+            // Such objects expire together, at a midnight, so they cause no extra scans.
             Lifetime::Days(_) | Lifetime::Until(_) => MIN_RESCAN_MS,
         };
         first_end_ms.min(self.lifetime.end_ms(now_ms)).max(now_ms.saturating_add(min_wait_ms))
     }
 }
 
-/// What a row says of an object or an upload.
+/// What expiry needs to know of an object or an upload.
 struct Life {
     end_ms: u64,
-    /// What tells it from others of its key.
+    /// The object's position or the upload's id, which distinguishes it from others with the same
+    /// key.
     number: u64,
-    /// How many extents the record that ends it will free. Parts are left to later records.
+    /// How many extents the record that deletes it will free. Parts are left to part GC.
     extents: usize,
 }
 
-/// The search for what one duty ends.
+/// The leader's search for what has expired under one rule.
 pub struct Search {
     rule: ExpiryRule,
     schedule: Schedule,
-    /// No run comes before this by time. Without it, every step would pass over the tombstones of
-    /// all the rows that earlier steps have removed.
+    /// No run is due earlier than this one. Without it, every step would scan the tombstones of all
+    /// the rows that earlier steps have removed.
     cursor: Run,
     /// No run is due before this.
     idle_until_ms: u64,
@@ -92,7 +95,7 @@ pub struct Search {
 }
 
 impl Search {
-    /// One that carries on from the schedule in the index.
+    /// A search that continues from the schedule in the index.
     pub fn new(rule: ExpiryRule) -> Search {
         let idle_until_ms = if let Lifetime::Until(end_ms) = rule.lifetime { end_ms } else { 0 };
         let schedule = Schedule::of(&rule);
@@ -109,8 +112,9 @@ impl Search {
         self.read_rows
     }
 
-    /// Reads a bounded number of the runs that are due, in a state that is about as new as `now_ms`,
-    /// and divides them into runs of `run_keys`.
+    /// Scans a bounded number of the runs that are due, and redivides them into runs of `run_keys`
+    /// keys. `view` must be about as recent as `now_ms`. Returns the record to propose, if anything
+    /// has changed.
     pub fn step(
         &mut self,
         view: &dyn View,
@@ -135,7 +139,8 @@ impl Search {
         }
         let Found { keys, mut scanned, rows, .. } = found;
         self.read_rows += rows;
-        // The time of a single run is kept here alone, so that an idle rule makes no records.
+        // If all the keys fit in one run, its time is kept only in memory, so that an idle rule
+        // proposes no records.
         if let [whole] = &scanned[..]
             && whole.is_whole()
         {
@@ -156,7 +161,8 @@ impl Search {
         let mut runs = list(&self.cursor)?;
         let first = runs.first().cloned().unwrap_or(Run { due_ms: u64::MAX, start: Vec::new() });
         runs.retain(|run| run.due_ms <= now_ms);
-        // A time that no reading could give now was given by a clock that was ahead.
+        // A run that is due over a lifetime from now was scheduled by a clock that was ahead. Scan
+        // it now.
         if let Some(due_ms) = self.rule.due_ms(now_ms, u64::MAX).checked_add(1)
             && runs.is_empty()
         {
@@ -169,8 +175,9 @@ impl Search {
         Ok(runs)
     }
 
-    /// Reads `run_keys` rows from the start of a run, wherever that ends. So runs that have grown are
-    /// split, and those that have shrunk are joined. Returns the run that will follow.
+    /// Scans `run_keys` rows from the start of a run, ignoring where the run used to end. So runs
+    /// that have grown are split, and those that have shrunk are joined. Returns the run that
+    /// follows.
     fn read(
         &self,
         view: &dyn View,
@@ -214,6 +221,7 @@ impl Search {
     }
 }
 
+/// What one step has found so far.
 #[derive(Default)]
 struct Found {
     keys: Vec<(String, u64)>,
@@ -244,16 +252,16 @@ impl Found {
     }
 }
 
-/// The search for the schedules of duties that are no longer in force.
+/// The leader's search for the schedules of rules that are no longer in force.
 #[derive(Default)]
 pub struct ScheduleCleanup {
-    /// The row that it has come to.
+    /// The row at which the search continues.
     from: Vec<u8>,
 }
 
 impl ScheduleCleanup {
-    /// The record that removes the next of their runs, or `None` once all are gone. It reads one row
-    /// of each other schedule.
+    /// The record that removes the next runs of such a schedule, or `None` once all are gone. It
+    /// reads one row of each schedule that is still needed.
     pub fn step(
         &mut self,
         view: &dyn View,

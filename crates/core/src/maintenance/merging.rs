@@ -1,8 +1,8 @@
-//! Which old packs to merge, and which values share a volume.
+//! Choosing which old packs to merge, and which values share a volume.
 //!
-//! A server waits until several volumes' worth of its packs are due, so that it can sort their values
-//! by lifetime and bucket. If that takes too long, it makes do with what it has. A pack that comes to
-//! less than two fifths of a volume is a *leftover*, and is merged again in its turn, but only into a pack of
+//! A server waits until several volumes' worth of its packs are due, so that it can sort their
+//! values by lifetime and bucket. If that takes too long, it merges what it has. A result of less
+//! than two fifths of a volume is a *leftover*. It is merged again later, but only into a pack of
 //! at least twice its size. So a value is rewritten a logarithmic number of times at worst, and a
 //! server is left with a logarithmic number of leftovers.
 
@@ -17,9 +17,9 @@ use crate::model::rows::Pack;
 
 /// The most packs that one round takes on.
 pub const ROUND_PACKS: usize = 4096;
-/// The most volumes that it fills.
+/// The most volumes that one round fills.
 const ROUND_VOLUMES: u64 = 4;
-/// Values do not fill a volume to the last byte, so a round leaves this part of each unplanned.
+/// Values do not fill a volume to the last byte, so a round plans for 1/32 less than its size.
 const SPARE_DIVISOR: u64 = 32;
 
 /// What to do about the packs that are due.
@@ -27,14 +27,14 @@ const SPARE_DIVISOR: u64 = 32;
 pub enum Round {
     /// Nothing would be gained by merging any of them.
     Nothing,
-    /// These are worth merging, unless more packs come soon.
+    /// These are worth merging, but are less than a full round. The caller may wait for more.
     Short(Vec<(PackId, Pack)>),
-    /// These are as many as a round takes.
+    /// These make a full round, and should be merged now.
     Full(Vec<(PackId, Pack)>),
 }
 
-/// Chooses from up to [`ROUND_PACKS`] packs that are `due`, oldest first. It takes no more volumes
-/// than fit in `affordable_bytes`, but at least one.
+/// Chooses the packs to merge, from up to [`ROUND_PACKS`] that are `due`, oldest first. It plans as
+/// many volumes as fit in `affordable_bytes`, from one to four.
 pub fn round(mut due: Vec<(PackId, Pack)>, volume_bytes: u64, affordable_bytes: u64) -> Round {
     let most_volumes = (affordable_bytes / volume_bytes).clamp(1, ROUND_VOLUMES);
     let live_bytes = |(_, pack): &(PackId, Pack)| u64::from(pack.live_bytes);
@@ -60,8 +60,8 @@ pub fn is_volume(values: usize, bytes: u64, volume_bytes: u64) -> bool {
     values >= MAX_ENTRIES / 2 || bytes >= least_volume_bytes(volume_bytes)
 }
 
-/// A little under half, so that the half-size volumes that are written while one zone of three is away
-/// need not be written again.
+/// The size from which a pack counts as a volume. It is a little under half the full size, so that
+/// the half-size volumes that are written while one zone of three is down are not merged again.
 pub fn least_volume_bytes(volume_bytes: u64) -> u64 {
     volume_bytes * 2 / 5
 }
@@ -71,8 +71,8 @@ fn fill_volume(values: &[LiveExtent], volume_bytes: u64) -> bool {
     is_volume(values.len(), lens.sum(), volume_bytes)
 }
 
-/// The packs to merge some values into. Those that expire by `soon_ms` are left out, and so are
-/// those that would be rewritten for too little gain.
+/// Groups values into new packs. It leaves out the values that expire by `soon_ms`, and those whose
+/// packs would not double in size.
 pub fn merge(
     mut values: Vec<LiveExtent>,
     catalog: &Catalog,
@@ -93,8 +93,9 @@ pub fn merge(
     packs
 }
 
-/// Divides values among packs of up to `volume_bytes`. Values of unlike lifetimes never share one,
-/// so that a volume expires as a whole. Buckets share one only if they are too small to have their own.
+/// Divides values among packs of up to `volume_bytes`. Values share a pack only if their lifetimes
+/// are within the same power of two, so that a volume expires as a whole. Buckets share one only if
+/// they are too small to fill their own.
 pub fn arrange(
     values: Vec<LiveExtent>,
     catalog: &Catalog,
@@ -117,8 +118,8 @@ pub fn arrange(
     packs
 }
 
-/// Cuts values, in their order, into packs of up to `volume_bytes`. If the last would be a
-/// leftover, it takes values from the one before until it is not.
+/// Splits values, in their order, into packs of up to `volume_bytes`. If the last pack would be a
+/// leftover, it takes enough values from the one before it to count as a volume.
 pub fn cut(mut values: Vec<LiveExtent>, volume_bytes: u64) -> Vec<Vec<LiveExtent>> {
     let mut packs = Vec::new();
     while !values.is_empty() {
@@ -156,11 +157,12 @@ fn expiry_ms(value: &LiveExtent, catalog: &Catalog) -> Option<u64> {
     Some(catalog.configs.get(&key.bucket)?.expiry(&key.key, value.modified_ms)?.0)
 }
 
-/// The size of the largest of some packs that should be joined with the smaller ones: together they
-/// must be twice as large, or make a volume. It is 0 if none should.
+/// The size of the largest pack that is worth merging with all the smaller ones, or 0 if none is.
+/// It is worth it if the result is at least twice its size, or counts as a volume.
 fn largest_to_join(mut sizes: Vec<u64>, volume_bytes: u64) -> u64 {
     sizes.sort_unstable();
-    let (mut smaller_bytes, mut largest) = (0, 0);
+    let mut smaller_bytes = 0;
+    let mut largest = 0;
     for size in sizes {
         let makes_volume =
             smaller_bytes > 0 && smaller_bytes + size >= least_volume_bytes(volume_bytes);

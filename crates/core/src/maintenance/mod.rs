@@ -1,4 +1,11 @@
-//! maintenance
+//! Choosing background work. These modules only plan; `node` does the reading and writing.
+//!
+//! - [`compaction`] rewrites packs in which many values have been deleted, to free their dead
+//!   bytes.
+//! - [`merging`] joins old, small packs into volumes, since every pack costs memory on every
+//!   server.
+//! - [`candidates`] keeps the packs sorted for both, so that neither scans the pack table.
+//! - [`expiry`] finds the objects and uploads that have outlived a lifecycle rule.
 
 pub mod candidates;
 pub mod compaction;

@@ -12,50 +12,53 @@ use crate::model::ids::{Generation, ServerId, SetId};
 
 use crate::model::rows;
 
-// Every server is sent all of the catalog in one message when it changes.
+// Configuration is limited, because every server is sent the whole catalog whenever it changes.
 const BUCKET_CONFIG_BYTES: usize = 64 << 10;
 const ALL_CONFIG_BYTES: usize = 1 << 20;
-/// The most that a key which is limited to some buckets can take of that, so that it leaves room for others.
+/// The most configuration that a key limited to some buckets can create, so that it leaves room for
+/// other keys.
 const KEY_CONFIG_BYTES: usize = ALL_CONFIG_BYTES / 8;
 
-/// The buckets, the sets, and where the servers are.
+/// The buckets and their configuration, the sets, the servers' addresses, and the access keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
     /// The Raft index of its last change.
     pub changed_at: u64,
-    /// Each bucket, and when it was created.
+    /// Each bucket's name, and when it was created, in milliseconds since 1970.
     pub buckets: BTreeMap<String, u64>,
     /// The configuration of those buckets that have any.
     pub configs: BTreeMap<String, Arc<BucketConfig>>,
-    /// Every set that there has ever been.
+    /// The phase of every set, including those that have been removed.
     pub phases: BTreeMap<SetId, Phase>,
-    /// Where each server has last said that it is.
+    /// The address that each server last announced.
     pub addresses: BTreeMap<ServerId, Address>,
     /// The access keys, and what is needed to check tokens.
     pub keyring: Arc<Keyring>,
-    /// The recoveries that this history has been through, oldest first.
+    /// The runs of `cluster recover` that this history has been through, oldest first.
     pub recoveries: Vec<Recovery>,
 }
 
-/// One recovery, as the replicated state remembers it.
+/// One run of `cluster recover`, as the replicated state remembers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recovery {
     /// The generation that it began.
     pub generation: Generation,
-    /// The first position that the source did not have.
+    /// The first position that the surviving voter did not have.
     pub lost_from: Position,
-    /// The position of the recovery's own line in the log. Those from `lost_from` up to it are unused.
+    /// The position of the recovery's own line in the log. The positions from `lost_from` up to
+    /// this one are never used.
     pub position: Position,
 }
 
-/// Where a server is.
+/// Where a server can be reached.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Address {
     /// Its `host:port`.
     pub at: String,
-    /// It may not be where the cluster's first configuration files say.
+    /// Whether this may differ from the address in the cluster's original configuration files.
     pub has_moved: bool,
-    /// 0 for the seat's first machine, and higher for each that has replaced another.
+    /// The version of its certificate: 0 for the first machine with this server id, and higher for
+    /// each replacement.
     pub tenure: u64,
 }
 
@@ -66,8 +69,8 @@ impl Catalog {
         buckets.map(|(name, &created_ms)| Bucket { name: name.clone(), created_ms }).collect()
     }
 
-    /// A bucket's configuration as it would be with this setting, or `None` if that changes nothing.
-    /// Only a setting that makes it larger can be refused for lack of room.
+    /// A bucket's configuration as it would be with this setting, or `None` if that changes
+    /// nothing. The size limits refuse only a setting that makes the configuration larger.
     pub fn configured(
         &self,
         bucket: &str,
@@ -105,7 +108,7 @@ impl Catalog {
         others.filter_map(|name| Some(config_bytes(name, self.configs.get(name)?))).sum()
     }
 
-    /// The recovery that has given up a position, if one has.
+    /// The recovery in which this position was lost or skipped, if there is one.
     pub fn recovery_that_lost(&self, position: Position) -> Option<&Recovery> {
         self.recoveries.iter().find(|it| (it.lost_from..it.position).contains(&position))
     }
@@ -115,7 +118,8 @@ impl Catalog {
         self.phases.iter().filter(move |&(_, &is)| is == phase).map(|(&set, _)| set)
     }
 
-    /// Whether a set is to be removed once it is empty. The first never is, since it votes.
+    /// Whether a set is to be removed once it is empty. The first set never is, since its servers
+    /// vote.
     pub fn is_leaving(&self, set: SetId) -> bool {
         set != SetId::FIRST && self.is(set, Phase::Draining)
     }
@@ -126,7 +130,7 @@ impl Catalog {
     }
 }
 
-/// What a bucket's configuration adds to the catalog. The default one is not stored.
+/// The bytes that a bucket's configuration adds to the catalog. The default one is not stored.
 fn config_bytes(bucket: &str, config: &BucketConfig) -> usize {
     if *config == BucketConfig::default() { 0 } else { rows::encode(&(bucket, config)).len() }
 }

@@ -1,12 +1,13 @@
-//! Finding the values in a pack without searching the index.
+//! A pack's *table of contents*: the name and the offset of each value, stored at the pack's end.
+//! It lets compaction find a pack's values without searching the index.
 //!
-//! A pack ends with a *table of contents*: the name and the offset of each value. It is only a hint.
-//! Every name is looked up, and the index alone says which extents are live. So a table that is
-//! wrong can hide values, which the pack's count of live bytes gives away, but can do no other harm.
+//! The table is only a hint. Every name is looked up, and the index alone says which extents are
+//! live. A wrong table can hide values, but the pack's count of live bytes reveals that.
 //!
-//! A gateway cannot list an append, whose name is its position. A pack with one value has no table
-//! either: a large value's packs leave before its command is known, and a small one would have to be
-//! copied just to add it. The pack's row says where those values are: see [`Unlisted`].
+//! Two kinds of value are not listed, and the pack's row names them instead ([`Unlisted`]). An
+//! append is named by its position, which the gateway does not know yet. And a pack with a single
+//! value has no table: a large value's packs are sent before its command is known, and a small
+//! value would have to be copied just to add the table.
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Command, Name, Position, Step};
@@ -17,11 +18,12 @@ use crate::flaws;
 use crate::model::record::{Action, Write};
 use crate::model::rows::{self, Extent, MAX_PACK_BYTES, Pack, Unlisted};
 
-/// No pack has more values. A volume's moves are one record, and clients' writes wait while it is applied.
+/// The most values in a pack. One record moves all of a volume's values, and clients' writes wait
+/// while it is applied.
 pub const MAX_ENTRIES: usize = 1024;
-/// No table is longer. That is room for the longest names.
+/// The largest table of contents. It has room for [`MAX_ENTRIES`] of the longest names.
 pub const MAX_TABLE_BYTES: u32 = 2 << 20;
-/// The most packs that one question is about.
+/// The most packs whose live values one query looks up.
 pub const PAGE_PACKS: usize = 64;
 
 /// A value's name, and where it starts in its pack.
@@ -30,25 +32,25 @@ pub type Entry = (Name, u32);
 /// A live extent, and the value that it belongs to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LiveExtent {
-    /// The value.
+    /// The value's name.
     pub name: Name,
     /// The extent.
     pub extent: Extent,
-    /// When the value was written.
+    /// When the value was written, in milliseconds since 1970.
     pub modified_ms: u64,
 }
 
 impl LiveExtent {
-    /// Whether its extent could be a value's. One that a peer sent may not.
+    /// Whether a value could have this extent. Check one that a peer sent before using it.
     pub fn is_sound(&self, shape: Shape) -> bool {
         self.extent.is_sound(shape) && self.extent.len <= MAX_PACK_BYTES
     }
 }
 
-/// What was found of a pack's live values.
+/// The live extents that were found in one pack.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LiveExtents {
-    /// In the order of their offsets.
+    /// The extents, in the order of their offsets.
     pub found: Vec<LiveExtent>,
     /// The pack's live bytes that these do not account for.
     pub missing_bytes: u64,
@@ -69,8 +71,7 @@ impl Action {
     }
 }
 
-/// The table of contents of the one pack that these writes share. It is empty if there is no
-/// need for one.
+/// The table of contents of the pack that these writes share. It is empty if the pack needs none.
 pub fn encode(writes: &[Write]) -> Vec<u8> {
     let entry = |write: &Write| {
         let offset = write.slices.first()?.offset;
@@ -95,7 +96,8 @@ pub fn decode(bytes: &[u8]) -> Vec<Entry> {
 }
 
 impl Unlisted {
-    /// What a pack of a batch leaves out. The batch's writes take positions from `first` on.
+    /// The values of a batch's pack that its table omits. The batch's writes take positions from
+    /// `first` onwards.
     pub(crate) fn of(pack: &Pack, writes: &[Write], first: Position) -> Unlisted {
         let is_append =
             |write: &Write| matches!(write.action, Action::Client(Command::Append { .. }));

@@ -1,6 +1,7 @@
-//! How a proposer learns what came of its record: by looking at a state, never by being told.
+//! How a proposer learns the result of its record: by inspecting the replicated state.
 //!
-//! So it does not matter which leader ordered the record, how often, or which voter does the looking.
+//! No reply carries the result. So it does not matter which leader ordered the record, how many
+//! times it was ordered, or on which voter the state is inspected.
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::Phase;
@@ -10,7 +11,7 @@ use crate::model::meta::ClusterMeta;
 use crate::model::record::{Batch, Record};
 use crate::model::session::{Outcome, Session};
 
-/// What came of a record.
+/// The result of a record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Effect {
     /// The batch has this outcome.
@@ -19,11 +20,11 @@ pub enum Effect {
     Fenced,
     /// The session is open.
     Opened(SessionId),
-    /// The gateway has another session, or the set has been removed.
+    /// The gateway has opened another session since, or the set has been removed.
     Superseded,
-    /// The seat has moved on to this incarnation.
+    /// The server has a later incarnation than the one that the record asked to replace.
     Rejoined {
-        /// The seat's incarnation.
+        /// The server's current incarnation.
         incarnation: Incarnation,
         /// Whether this record was the one to admit it.
         is_ours: bool,
@@ -33,8 +34,8 @@ pub enum Effect {
 }
 
 impl Record {
-    /// What came of this record, if the state shows it yet. Some kinds are not waited for, and
-    /// never show anything.
+    /// The result of this record, if the state shows it yet. It is always `None` for the kinds of
+    /// record that nobody waits for in this way.
     pub fn effect(&self, meta: &ClusterMeta) -> Option<Effect> {
         match self {
             Record::Batch(batch) => match session(meta, batch.set, batch.id.session)? {
@@ -58,7 +59,8 @@ impl Record {
             }
             Record::Rejoin(rejoin) => {
                 let member = meta.member(rejoin.server)?;
-                let (incarnation, is_ours) = (member.incarnation, member.nonce == rejoin.nonce);
+                let incarnation = member.incarnation;
+                let is_ours = member.nonce == rejoin.nonce;
                 (incarnation > rejoin.replaces).then_some(Effect::Rejoined { incarnation, is_ours })
             }
             Record::Retract { server, incarnation, seen } => {
@@ -80,7 +82,8 @@ impl ClusterMeta {
     }
 }
 
-/// A session unless it is closed; but nothing at all if the state is too old to have seen it open.
+/// Looks up a session. The result is `None` if this state is too old to have seen it open, and
+/// `Some(None)` if it has been closed.
 fn session(meta: &ClusterMeta, set: SetId, id: SessionId) -> Option<Option<&Session>> {
     let open = meta.sets.get(&set).and_then(|set| set.sessions.get(&id));
     (id.0 <= meta.applied).then(|| open.map(|open| &**open))

@@ -1,4 +1,5 @@
-//! The names of things. None is ever reused for something else.
+//! Identifiers of servers, sets, sessions, batches and packs. None is ever reused for something
+//! else.
 
 use std::fmt;
 
@@ -21,7 +22,8 @@ macro_rules! id {
 }
 
 id! {
-    /// A server's seat in the cluster. Set s has the seats from s·N to s·N + N−1.
+    /// A server's number in the cluster, which a replacement machine inherits. Set s has the
+    /// servers from s·N to s·N + N−1.
     ServerId(u16)
 }
 id! {
@@ -33,7 +35,7 @@ id! {
     Incarnation(u32)
 }
 id! {
-    /// How often the first set has been founded anew by `cluster recover`. It is 0 at birth.
+    /// How many times `cluster recover` has been run on the cluster. It starts at 0.
     Generation(u32)
 }
 id! {
@@ -41,15 +43,15 @@ id! {
     SessionId(u64)
 }
 
-/// No term, index, position or serial will ever reach this. A peer that names a larger one is
-/// refused, so counting on from a number that was accepted cannot overflow.
+/// A bound that no term, index, position or serial will reach. Messages with larger numbers are
+/// refused, so incrementing a number that was accepted cannot overflow.
 pub const COUNTER_LIMIT: u64 = 1 << 62;
 
 /// A pack's number among the committed packs of its set: 1, 2, 3…
 pub type Serial = u64;
 
 impl Incarnation {
-    /// That of the servers which `format` made.
+    /// The incarnation of the servers that `format` creates.
     pub const FIRST: Incarnation = Incarnation(1);
 }
 
@@ -85,7 +87,8 @@ impl SetId {
     }
 }
 
-/// Whose some stored bytes are. Every other name here is unique only within one cluster.
+/// The server that some stored bytes belong to. It names the cluster, because every other id here
+/// is unique only within one cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Owner {
     /// The random number that the cluster was given when it was made.
@@ -120,7 +123,7 @@ impl fmt::Display for Owner {
     }
 }
 
-/// The writes that a gateway proposes together, in one record.
+/// Identifies a batch: the writes that a gateway proposes together, in one record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BatchId {
     /// The gateway's session.
@@ -129,20 +132,21 @@ pub struct BatchId {
     pub sequence: u64,
 }
 
-/// A run of bytes that is coded as one. The same id always means the same bytes.
+/// Identifies a pack: a run of bytes that is erasure-coded as a unit. An id is never used for
+/// different bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PackId {
-    /// The batch that brings it.
+    /// The batch that commits it.
     pub batch: BatchId,
     /// Its number in that batch. Only a batch with a large value has more than one pack.
     pub number: u32,
 }
 
 impl PackId {
-    /// The least id.
+    /// The lowest id.
     pub const FIRST: PackId =
         PackId { batch: BatchId { session: SessionId(0), sequence: 0 }, number: 0 };
-    /// An id beyond that of any pack, to end the last range of ids with.
+    /// An id above that of any pack, for use as the end of a range.
     pub const END: PackId =
         PackId { batch: BatchId { session: SessionId(u64::MAX), sequence: 0 }, number: 0 };
 
@@ -163,8 +167,8 @@ impl PackId {
         PackId { batch, number: read(&bytes[16..]) as u32 }
     }
 
-    /// The row of the code that the server at `place` holds. Rows rotate from pack to pack, so
-    /// that every server gets its turn at the plain fragments, which serve the reads.
+    /// The row of the code that the server at `place` holds. Rows rotate from pack to pack, so that
+    /// the plain fragments, which serve most reads, are spread evenly over the servers.
     pub fn row(self, shape: Shape, place: usize) -> usize {
         (place + self.rotation(shape)) % shape.servers()
     }

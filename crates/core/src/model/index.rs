@@ -1,7 +1,8 @@
-//! The ordered map that holds the replicated state, as the state machine needs it.
+//! The interface to the index: the ordered map on disk that holds the replicated state.
 //!
-//! The Raft log is the index's only journal. Writes stay in memory until a checkpoint, and a crash
-//! takes the index back to exactly one checkpoint, from which the log is replayed.
+//! The Raft log is the index's only write-ahead log. Writes stay in memory until a checkpoint.
+//! After a crash the index reopens exactly at a checkpoint, and the Raft log is replayed from
+//! there.
 
 use std::sync::Arc;
 
@@ -16,14 +17,14 @@ pub type Row = (Bytes, Bytes);
 /// A key and its new value, or `None` to remove it.
 pub type Change = (Vec<u8>, Option<Vec<u8>>);
 
-/// Why the index cannot go on.
+/// Why an operation on the index failed. Each variant says what the server does about it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum IndexError {
-    /// Stored bytes are wrong or missing. This is a lost disk.
+    /// Stored bytes are wrong or missing. The server treats this as a lost disk.
     #[error("the index is damaged: {0}")]
     Damaged(String),
-    /// Rows pass their checksums and make no sense. Every voter would find the same, so the server
-    /// stops without giving up its disk.
+    /// Rows pass their checksums but cannot be decoded, or contradict each other. Every voter would
+    /// find the same, so the server stops without giving up its disk.
     #[error("the index makes no sense: {0}")]
     Invalid(String),
     /// The disk failed a request. The server stops.
@@ -32,10 +33,11 @@ pub enum IndexError {
     /// There is no room. Nothing that was in the index is lost, and the server waits.
     #[error("the disk is full")]
     Full,
-    /// Another release wrote it. The server stops without giving up its disk.
+    /// Another release wrote the index. The server stops without giving up its disk.
     #[error("the index is in a format that this program does not know: {0}")]
     Unsupported(String),
-    /// Another server wrote it, perhaps of another cluster. The server stops, and leaves it alone.
+    /// Another server wrote the index, perhaps one of another cluster. The server stops, and
+    /// changes nothing.
     #[error("{0}")]
     Foreign(String),
     /// The answer is not in memory. Only a read that may not wait for the disk gets this.
@@ -46,12 +48,12 @@ pub enum IndexError {
 /// The result of using the index.
 pub type Result<T> = std::result::Result<T, IndexError>;
 
-/// The index at one moment. Later writes do not show, however long it is kept.
+/// A snapshot of the index. It never shows later writes, however long it is kept.
 pub trait View: Send + Sync {
     /// The value of a key.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>>;
 
-    /// The same, or else [`IndexError::Uncached`]. Never waits for the disk.
+    /// Like [`View::get`], but fails with [`IndexError::Uncached`] instead of waiting for the disk.
     fn get_cached(&self, _key: &[u8]) -> Result<Option<Bytes>> {
         Err(IndexError::Uncached)
     }
@@ -60,8 +62,8 @@ pub trait View: Send + Sync {
     fn scan(&self, from: &[u8], to: &[u8]) -> Box<dyn Iterator<Item = Result<Row>> + '_>;
 }
 
-/// The index. One task writes, seals and installs, another flushes, and a third compacts. Any may
-/// hold views.
+/// The index. One task calls `write`, `seal` and [`Staged::install`], a second calls `flush`, and a
+/// third calls `compact`. Any task may hold views.
 pub trait Index: Send + Sync {
     /// The index as it is now. Cheap, and never waits for the disk.
     fn view(&self) -> Arc<dyn View>;
@@ -76,29 +78,30 @@ pub trait Index: Send + Sync {
     /// `false`, and may be tried again.
     fn flush(&self) -> Result<bool>;
 
-    /// Whether a flush should wait for the compaction that is under way, lest it take the room that
-    /// compaction needs. Deletes add to the index, and free nothing until they are compacted.
+    /// Whether a flush should wait for the running compaction, because it would take the space that
+    /// compaction needs. Deletes make the index larger, and free nothing until they are compacted.
     fn must_compact_first(&self) -> Result<bool>;
 
-    /// Takes one step of compaction, which changes no row, and frees what views have let go of.
-    /// Returns `false` if there is nothing to do until the next flush, or no room to do it in.
+    /// Takes one step of compaction, which changes no row, and frees the tables that no view uses
+    /// any more. Returns `false` if there is nothing to do until the next flush, or no room to do
+    /// it in.
     fn compact(&self) -> Result<bool>;
 
-    /// Removes the files of the index that this one was created in place of. They are kept until
-    /// the server has caught up, since until then they may hold the last copy of something.
+    /// Removes the files of the damaged index that this one replaced. They are kept until the
+    /// server has caught up, since until then they may hold the last copy of something.
     fn remove_replaced(&self) -> Result<()>;
 
     /// The last durable checkpoint, as tables for another server to copy.
     fn export(&self) -> Result<Arc<dyn Exported>>;
 
-    /// Starts copying a replacement, out of sight. It begins with the tables that earlier
-    /// replacements finished, whether those were dropped or ended in a crash.
+    /// Starts a copy of another server's checkpoint, which stays invisible until it is installed.
+    /// It reuses the tables that earlier copies finished, even across a crash.
     fn stage(&self) -> Arc<dyn Staged>;
 
-    /// Removes the tables of such earlier replacements.
+    /// Removes the tables that earlier copies left behind.
     fn discard_copies(&self);
 
-    /// Reads about `bytes` more of the stored files and checks them, going round for ever.
+    /// Reads and verifies about `bytes` more of the stored files. It wraps around at the end.
     fn scrub(&self, bytes: u64) -> Result<()>;
 
     /// The bytes allocated on disk.
@@ -108,18 +111,19 @@ pub trait Index: Send + Sync {
     fn stored_bytes(&self) -> u64;
 }
 
-/// One table of a checkpoint. Its bytes never change.
+/// Describes one table of a checkpoint. A table's bytes never change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TableInfo {
     /// The sorted run that it is part of. Rows in a higher run hide those in a lower one.
     pub run: u32,
-    /// Its number at its source.
+    /// Its number on the server that it is copied from.
     pub id: u64,
-    /// How much there is to copy.
+    /// Its size.
     pub bytes: u64,
-    /// How many of the last bytes are its table of contents, from which all the rest is verified.
+    /// The size of its table of contents, which is at its end and has the checksums of all the
+    /// rest.
     pub contents_bytes: u32,
-    /// Their checksum.
+    /// The checksum of the table of contents.
     pub sum: u32,
 }
 
@@ -131,23 +135,24 @@ pub trait Exported: Send + Sync {
     /// Its tables, by run and then by key.
     fn tables(&self) -> &[TableInfo];
 
-    /// Some bytes of the table at this place in that list. They are not verified.
+    /// Some bytes of `tables()[table]`. The receiver verifies them.
     fn read(&self, table: usize, offset: u64, len: usize) -> Result<Vec<u8>>;
 
-    /// The size of those of its tables that the index has replaced since.
+    /// The size of its tables that compaction has since replaced, and that only this export keeps
+    /// on disk.
     fn replaced_bytes(&self) -> u64;
 }
 
 /// A replacement for the whole index, copied from the checkpoints of another server.
 pub trait Staged: Send + Sync {
-    /// Whose tables it holds, if any, and their size.
+    /// The server whose tables have been copied so far, if any, and their total size.
     fn held(&self) -> Option<(ServerId, u64)>;
 
-    /// Aims at the checkpoint that has these tables, and removes the copies of any others. Returns
-    /// the places in the list of those that it lacks.
+    /// Makes the checkpoint with these tables the target of the copy, and removes the copies of any
+    /// other tables. Returns the indexes in `tables` of those that are still to be copied.
     fn plan(&self, source: ServerId, tables: &[TableInfo]) -> Vec<usize>;
 
-    /// Begins the copy of one of those.
+    /// Begins to copy one of the tables that [`Staged::plan`] returned.
     fn receive(&self, source: ServerId, table: &TableInfo) -> Result<Box<dyn IncomingTable>>;
 
     /// The rows of the checkpoint, once all its tables are here.
@@ -159,7 +164,7 @@ pub trait Staged: Send + Sync {
     fn install(&self) -> Result<()>;
 }
 
-/// Whether a key may have this value, or this tombstone.
+/// Says whether a row is well formed, given its key and its value. `None` is a tombstone.
 pub type RowCheck = fn(&[u8], Option<&[u8]>) -> bool;
 
 /// A table that is being copied. Dropping it, or any failure, leaves no trace of it.
@@ -167,7 +172,7 @@ pub trait IncomingTable: Send {
     /// Adds its next bytes.
     fn append(&mut self, bytes: &[u8]) -> Result<()>;
 
-    /// Verifies all of it and makes it durable. It is [`IndexError::Damaged`] if it fails a checksum
-    /// or is no table, and [`IndexError::Invalid`] if a row is not sound.
+    /// Verifies the whole table and makes it durable. Fails with [`IndexError::Damaged`] if it has
+    /// a wrong checksum or structure, and with [`IndexError::Invalid`] if a row fails the check.
     fn finish(self: Box<Self>, is_sound: RowCheck) -> Result<()>;
 }

@@ -2,21 +2,21 @@
 //!
 //! Beyond the fault bound, two majorities can each commit entries that the other never sees. Raft
 //! would let one overwrite the other, or even splice them, since both may have used the same terms.
-//! So a history is cut into *epochs*. One begins with each term, and another with the random number
-//! that each leader commits first. An epoch's id is a hash that covers the id before it, and all the
-//! entries of an epoch come from one leader. Two histories are therefore equal up to an index exactly
-//! when they have the same epoch there.
+//! To detect that, a history is divided into *epochs*. An epoch begins with each new term, and
+//! another with the random nonce that each leader commits as its first record. An epoch's id is a
+//! hash that covers the id before it, and all the entries of an epoch come from one leader. Two
+//! histories are therefore equal up to an index exactly when they have the same epoch there.
 
 use std::sync::Arc;
 
 use crc_fast::{CrcAlgorithm, checksum};
 use serde::{Deserialize, Serialize};
 
-/// How many epochs are remembered. A server that has missed over half as many elections cannot be
-/// compared any more, and is taken to have the same history.
+/// How many epochs are remembered. Each election adds two, so a server that has missed over 512
+/// elections cannot be compared any more, and is assumed to have the same history.
 const EPOCHS_KEPT: usize = 1024;
 
-/// A run of committed entries.
+/// A run of committed entries from one leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Epoch {
     start: u64,
@@ -48,7 +48,8 @@ pub enum Relation {
     Consistent,
     /// Each has committed an entry that the other has not, at or before this index.
     Diverged(u64),
-    /// The other summary does not reach back far enough to tell, though a longer one would.
+    /// The other summary does not reach back far enough to tell. Its sender has a longer one that
+    /// would.
     Unknown,
 }
 
@@ -75,7 +76,8 @@ impl Lineage {
         self.current
     }
 
-    /// Adds the next committed entry. `nonce` is the leader's random number, if the entry holds one.
+    /// Adds the next committed entry. `nonce` is the leader's random number, if the entry holds
+    /// one.
     pub fn extend(&mut self, term: u64, nonce: Option<u64>) {
         self.last_index += 1;
         if term == self.current.term && nonce.is_none() {
@@ -89,14 +91,16 @@ impl Lineage {
         self.current = Epoch { start: self.last_index, term, id };
     }
 
-    /// Begins an epoch at a later index, with no entries in between. Only a recovery does this.
+    /// Begins an epoch at a later index, with no entries in between. Only `cluster recover` does
+    /// this.
     pub fn skip_to(&mut self, index: u64, term: u64, nonce: u64) {
         assert!(index > self.last_index, "a history only grows");
         self.last_index = index - 1;
         self.extend(term, Some(nonce));
     }
 
-    /// As much of this as a server needs for a comparison, if it has committed up to `index`.
+    /// The part of this summary that a server needs for a comparison, if it has committed up to
+    /// `index`.
     pub fn since(&self, index: u64) -> Lineage {
         if index >= self.current.start {
             return Lineage::ending(self.last_index, self.current);

@@ -1,9 +1,9 @@
-//! Raft's voters, and how they follow the incarnations.
+//! Raft's configuration, and how it changes when a server loses its disk.
 //!
-//! Each incarnation has a Raft id of its own, so a server that has forgotten its votes and its log
-//! can never be taken for its former self. It starts as a learner. Once it has caught up, one joint
-//! change swaps it for the old id, so there are always N voters. The next step is a function of
-//! the replicated state alone, so any new leader carries on where the last one stopped.
+//! Each incarnation has its own Raft id, so a server that has forgotten its votes and its log can
+//! never be mistaken for the one that made them. It starts as a learner. Once it has caught up, one
+//! joint-consensus change swaps it for the old id, so there are always N voters. The next step
+//! depends only on the replicated state, so a new leader continues where the last one stopped.
 
 use serde::{Deserialize, Serialize};
 
@@ -25,11 +25,11 @@ pub fn server_of(id: RaftId) -> ServerId {
 /// Raft's configuration.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
-    /// Those who vote.
+    /// The voters.
     pub voters: Vec<RaftId>,
-    /// During a joint change, those who voted before it.
+    /// During a joint change, the voters of the previous configuration.
     pub outgoing: Vec<RaftId>,
-    /// Those who only follow the log.
+    /// The servers that follow the log without voting.
     pub learners: Vec<RaftId>,
 }
 
@@ -47,8 +47,8 @@ pub enum Step {
 }
 
 impl Membership {
-    /// The next step towards making voters of `newest`. That list may be stale, so a step only
-    /// ever moves a seat to a later incarnation.
+    /// The next step towards making `newest` the voters. That list may be stale, so a step only
+    /// ever replaces an incarnation with a later one.
     pub fn next_step(&self, newest: &[RaftId], caught_up: impl Fn(RaftId) -> bool) -> Option<Step> {
         if !self.outgoing.is_empty() {
             return Some(Step::Finish);
@@ -75,7 +75,7 @@ impl Membership {
         has_majority(&self.voters) && (self.outgoing.is_empty() || has_majority(&self.outgoing))
     }
 
-    /// Whether an incarnation votes, with no change under way.
+    /// Whether an incarnation is a voter, and no joint change is under way.
     pub fn is_settled_voter(&self, id: RaftId) -> bool {
         self.outgoing.is_empty() && self.voters.contains(&id)
     }
@@ -86,7 +86,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_seat_moves_only_forward_and_only_to_a_learner_that_has_caught_up() {
+    fn a_vote_passes_only_to_a_later_incarnation_and_only_to_a_learner_that_has_caught_up() {
         let id = |server, life| raft_id(ServerId(server), Incarnation(life));
         let newest = |life| [id(0, 1), id(1, life), id(2, 1)];
         let mut membership = Membership { voters: newest(2).into(), ..Membership::default() };

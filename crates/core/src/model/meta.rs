@@ -1,7 +1,7 @@
-//! The small part of the replicated state, which lives in memory: counters, sets, the catalog.
+//! The small part of the replicated state, which lives in memory: counters, sets and the catalog.
 //!
-//! It is copied for readers after every round of applying, so its larger parts are shared until
-//! they change. It is written to the index only with a checkpoint.
+//! Readers get a copy after every round of applying, so its larger parts are copy-on-write. It is
+//! written to the index only at a checkpoint.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,46 +21,48 @@ use crate::model::set::{Member, Set, SetView, Size};
 
 const VERSION: u8 = 6;
 
-/// Everything replicated that does not grow with the data.
+/// All the replicated state that does not grow with the data.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMeta {
     /// The size of each set.
     pub shape: Shape,
-    /// The last Raft entry applied.
+    /// The index of the last Raft entry applied.
     pub applied: u64,
     /// That entry's term.
     pub term: u64,
-    /// A summary of all the entries up to it.
+    /// A hash chain over all the entries up to that one, for detecting divergent histories.
     pub lineage: Lineage,
     /// Raft's configuration at that entry.
     pub membership: Arc<Membership>,
     /// The last position given out.
     pub position: Position,
-    /// The last multipart upload begun.
+    /// The id of the last multipart upload begun.
     pub last_upload: UploadId,
-    /// What every server keeps a copy of.
+    /// The part that every server keeps a copy of, whether or not it votes.
     pub catalog: Arc<Catalog>,
     /// The sets, other than those that have been removed.
     pub sets: BTreeMap<SetId, Arc<Set>>,
-    /// How much of the log is remembered.
+    /// How much of the clients' log the index still holds.
     pub retained: Retained,
-    /// The nonce of the last record of expiry that was applied, for its proposer to wait on.
+    /// The nonce of the last `Expire` or `Unschedule` record applied. Its proposer waits to see it
+    /// here.
     pub last_expiry: u64,
-    /// The last Raft entry that did more than move the times in expiry's schedule. Such entries may
-    /// never cease, and they leave the servers no work, so `settled` is judged at this index.
+    /// The index of the last Raft entry that did more than reschedule expiry. Rescheduling can
+    /// continue for ever and gives the servers no work, so `settled` is judged at this index.
     pub changed_at: u64,
-    /// The counters that go with the rows of tokens.
+    /// Counters for the tokens in the index.
     pub tokens: Tokens,
 }
 
-/// The counters that go with the rows of tokens.
+/// Counters for the tokens in the index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tokens {
     /// The last serial number given out.
     pub last_serial: TokenSerial,
     /// How many tokens have rows.
     pub count: u64,
-    /// None of them expires before this, so a search for expired ones can skip older tombstones.
+    /// No stored token expires before this time, so a search for expired ones can skip older
+    /// tombstones.
     pub expiries_from_ms: u64,
 }
 
@@ -110,7 +112,7 @@ impl ClusterMeta {
         }
     }
 
-    /// What the servers of a set need of this, if there is such a set.
+    /// The part of this state that the servers of one set need, if that set exists.
     pub fn set_view(&self, set: SetId) -> Option<SetView> {
         let &ClusterMeta { shape, applied, changed_at, position, retained, .. } = self;
         Some(SetView {
@@ -125,7 +127,7 @@ impl ClusterMeta {
         })
     }
 
-    /// The set view of the first set, which is never removed.
+    /// The view of the first set, which is never removed.
     pub fn voters_set_view(&self) -> SetView {
         self.set_view(SetId::FIRST).expect("the first set stays")
     }
@@ -135,18 +137,19 @@ impl ClusterMeta {
         self.catalog.recoveries.last().map_or(Generation(0), |recovery| recovery.generation)
     }
 
-    /// Whether this is the state with which a recovery began a generation, before any Raft entry.
+    /// Whether this is the state with which `cluster recover` began a generation, before any Raft
+    /// entry.
     pub fn is_start_of(&self, generation: Generation) -> bool {
         let founded_now = |member: &Member| member.since == self.applied;
         self.generation() == generation && self.sets[&SetId::FIRST].members.iter().all(founded_now)
     }
 
-    /// The holder of a seat.
+    /// A server's current incarnation and watermarks, if its set exists.
     pub fn member(&self, server: ServerId) -> Option<&Member> {
         self.sets.get(&server.set(self.shape))?.members.get(server.place(self.shape))
     }
 
-    /// The newest incarnation of each server that should vote.
+    /// The Raft id of the newest incarnation of each server of the first set.
     pub fn newest_voters(&self) -> Vec<RaftId> {
         let incarnations =
             SetId::FIRST.servers(self.shape).zip(self.sets[&SetId::FIRST].members.iter());

@@ -1,4 +1,17 @@
-//! model
+//! The data that servers store and exchange. Changing a serialized type here changes a format.
+//!
+//! The replicated state has a small part in memory and a large part on disk.
+//!
+//! - [`meta`] is the small part. It contains the [`catalog`] of buckets, sets and keys, Raft's
+//!   [`membership`], a hash of the log's history ([`lineage`]), the bounds of what is [`retained`],
+//!   and the state of each [`set`], with its [`session`]s and [`watermarks`].
+//! - [`rows`] is the large part: objects, the pack table, history and the expiry [`schedule`]. It
+//!   lives in an ordered map, whose interface is [`index`].
+//! - A [`record`] is a Raft entry, which changes that state. Its proposer finds its [`effect`]
+//!   there.
+//!
+//! Values' bytes are not replicated. They are stored in packs, which end with a table of
+//! [`contents`], and whose shares carry the checksums of [`seal`]. [`ids`] names all of these.
 
 pub mod catalog;
 pub mod contents;

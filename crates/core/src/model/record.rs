@@ -1,7 +1,7 @@
-//! What Raft orders. A record never carries a value's bytes, only where they are.
+//! The entries of the Raft log. A record never carries a value's bytes, only where they are.
 //!
 //! Proposals are retried across leaders, so any record may be applied twice, or long after it was
-//! sent. Each kind is harmless then. This is a stored format: add variants at the end.
+//! sent. Every kind must be harmless then. This is a stored format: add variants at the end.
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Author, Change, Command, Name};
@@ -30,33 +30,38 @@ pub enum Record {
         set: SetId,
         /// The gateway.
         server: ServerId,
-        /// How it will recognise the session as its own.
+        /// A random number, by which the gateway recognises the session as its own.
         nonce: u64,
-        /// The last Raft index that it had applied. A session opened since then is left alone.
+        /// The last Raft index that the gateway had applied. If it has opened a session since then,
+        /// this record does nothing.
         seen: u64,
     },
-    /// Fences a gateway that has gone silent, so that its orphans can be dropped.
+    /// Fences a gateway that has gone silent, so that the shares of its uncommitted packs can be
+    /// dropped.
     CloseSession(SetId, SessionId),
-    /// Lets go of batches, when there is no new batch to say so.
+    /// Releases a session's finished batches. It is needed only when no new batch carries the
+    /// release.
     Release(SetId, SessionId, Release),
     /// Admits a server that has lost its disk, as the next incarnation.
     Rejoin(Rejoin),
-    /// What one server vouches that it holds.
+    /// What one server announces that it holds. Applying it may lower floors: see [`crate::prune`].
     Watermarks(ServerId, Incarnation, Watermarks),
-    /// Removes a bounded amount of what is trimmed, over its cap, or left of an upload.
+    /// Removes a bounded amount of trimmed appends, history and idempotency keys over their caps,
+    /// and unwanted parts.
     Trim(Caps),
     /// Adds a set, whose servers are all in their first incarnation.
     AddSet(SetId),
     /// Removes a set that is being drained, if it is empty.
     RemoveSet(SetId),
-    /// The `host:port` at which one server says that it can be reached, and its machine's tenure.
+    /// A server's `host:port`, and the version of its certificate.
     SetAddress(ServerId, Incarnation, String, u64),
     /// Removes objects or uploads that have outlived a lifecycle rule.
     Expire(Expiry),
     /// A leader's first record: a random number, which tells its entries from those of any other
     /// leader in a [`Lineage`](crate::model::lineage::Lineage).
     Lead(u64),
-    /// Like `AddSet`. If this is the cluster's second set, the first is drained from then on.
+    /// Like `AddSet`. If this is the cluster's second set, the first is then drained, so that its
+    /// servers only vote.
     AddSetAndDrainFirst(SetId),
     /// Removes a bounded part of the expiry schedule of a rule that is no longer in force.
     Unschedule(Unschedule),
@@ -76,11 +81,11 @@ pub enum Record {
 /// The writes that reached one gateway together.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
-    /// Its name.
+    /// Its id.
     pub id: BatchId,
     /// The set that its session is in, and that holds its packs.
     pub set: SetId,
-    /// The earlier batches that the gateway is done with.
+    /// The earlier batches whose outcomes the gateway no longer needs.
     pub release: Release,
     /// The gateway's wall clock, in milliseconds since 1970.
     pub time_ms: u64,
@@ -97,7 +102,8 @@ impl Batch {
         let mut ends = vec![0; self.packs.len()];
         self.packs.iter().all(|pack| pack.len <= MAX_VOLUME_BYTES)
             && slices.all(|slice| {
-                let (number, start) = (slice.number as usize, u64::from(slice.offset));
+                let number = slice.number as usize;
+                let start = u64::from(slice.offset);
                 let Some(pack) = self.packs.get(number) else { return false };
                 let end = start + u64::from(slice.len);
                 let previous_end = std::mem::replace(&mut ends[number], end);
@@ -115,7 +121,7 @@ pub struct NewPack {
     pub len: u32,
     /// The checksum of all its bytes.
     pub checksum: u32,
-    /// Who holds what.
+    /// Which servers have acknowledged which level.
     pub cover: Cover,
     /// Whether the compactor made it large enough never to be merged.
     pub is_volume: bool,
@@ -126,7 +132,7 @@ pub struct NewPack {
 pub struct Cover {
     /// L.
     pub level: Level,
-    /// The places in the set that did not acknowledge that level. Shorter than listing the rest.
+    /// The places of the servers that did not acknowledge that level. There are at most L.
     pub absent: Vec<u8>,
     /// A Raft index that was committed before the acknowledgements were asked for. A server that
     /// has rejoined or retracted since then no longer counts.
@@ -136,9 +142,9 @@ pub struct Cover {
 /// One write.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Write {
-    /// What it asks for.
+    /// What the write does.
     pub action: Action,
-    /// Its value, end to end. An empty value has no slices.
+    /// Where its value's bytes are, in order. An empty value has no slices.
     pub slices: Vec<Slice>,
 }
 
@@ -154,20 +160,22 @@ pub enum Action {
         name: Name,
         /// The pack that the bytes were read from.
         pack: PackId,
-        /// Where in that pack.
+        /// Their offset in that pack.
         offset: u32,
     },
     /// A change that an administrator asked for. It is refused if their key has been revoked.
     Change(Author, Change),
-    /// A command that only an administrator may give, on the same terms.
+    /// A command that only an administrator may give. It too is refused if their key has been
+    /// revoked.
     Administer(Author, Box<Command>),
-    /// Nothing. The leader has put this in place of a write that the voters have no room for.
+    /// A refusal. The leader puts this in place of a write that the voters' disks have no room for.
     NoRoom,
 }
 
 impl Action {
-    /// Whether it may add rows to the index for good. Of the changes, only a new token does: the
-    /// catalog is bounded, and a lifecycle rule is a way to delete.
+    /// Whether it may make the index larger. Among administrative changes only a new token counts,
+    /// because the catalog's size is bounded, and a full cluster must still accept a lifecycle
+    /// rule.
     pub fn adds_rows(&self) -> bool {
         match self {
             Action::Client(command) => command.adds_rows(),
@@ -191,41 +199,42 @@ pub struct Slice {
     pub checksum: u32,
 }
 
-/// A request to take a server's seat.
+/// A request to become a server's next incarnation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Rejoin {
-    /// The seat.
+    /// The server.
     pub server: ServerId,
-    /// How the asker will recognise the new incarnation as its own. It is never stored on the
-    /// asker's disk, so no two disks can claim one incarnation.
+    /// A random number, by which the requester recognises the new incarnation as its own. It is
+    /// never stored on the requester's disk, so no two disks can claim one incarnation.
     pub nonce: u64,
-    /// The incarnation to supersede. If the seat has moved on, nothing happens.
+    /// The incarnation to replace. If that is no longer the current one, nothing happens.
     pub replaces: Incarnation,
 }
 
-/// Things that seem to have expired. Each is judged again when this is applied.
+/// Objects or uploads that the leader found to have expired. Each is checked again when this is
+/// applied.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Expiry {
-    /// How the finder will know that this has been applied.
+    /// A random number, by which the proposer sees that this has been applied.
     pub nonce: u64,
-    /// The finder's wall clock, in milliseconds since 1970.
+    /// The proposer's wall clock, in milliseconds since 1970.
     pub time_ms: u64,
     /// The rule that they were found by.
     pub rule: ExpiryRule,
     /// Each key, and the position of the write that it held, or the id of its upload.
     pub keys: Vec<(String, u64)>,
-    /// The ranges that were read to find them.
+    /// The ranges of keys that were scanned to find them.
     pub scanned: Vec<ScannedRange>,
 }
 
-/// A range of a duty's keys that has been read, and becomes one run of its schedule.
+/// A range of a rule's keys that has been scanned, and becomes one run in the rule's schedule.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScannedRange {
-    /// Its first key, less the duty's prefix.
+    /// Its first key, without the rule's prefix.
     pub start: Vec<u8>,
-    /// The first after it, unless it reaches to the end.
+    /// The first key after it, or `None` if it reaches to the end.
     pub stop: Option<Vec<u8>>,
-    /// When to read it again.
+    /// When to scan it again, in milliseconds since 1970.
     pub due_ms: u64,
 }
 
@@ -239,12 +248,12 @@ impl ScannedRange {
     }
 }
 
-/// The next runs to remove from a schedule.
+/// A request to remove the next runs from the schedule of a rule that is no longer in force.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unschedule {
-    /// How the proposer will know that this has been applied.
+    /// A random number, by which the proposer sees that this has been applied.
     pub nonce: u64,
-    /// Whose schedule it is.
+    /// The rule.
     pub rule: ExpiryRule,
     /// The start of the first run that is left.
     pub from: Vec<u8>,
@@ -267,7 +276,8 @@ impl Record {
         postcard::to_extend(self, vec![VERSION]).expect("a record serializes")
     }
 
-    /// The number in a Raft entry that holds a [`Record::Lead`]. Longer entries are not decoded.
+    /// The nonce in a Raft entry, if it holds a [`Record::Lead`]. Entries too long for that are not
+    /// decoded.
     pub fn leader_nonce(bytes: &[u8]) -> Option<u64> {
         const LONGEST_BYTES: usize = 12;
         match (bytes.len() <= LONGEST_BYTES).then(|| Record::decode(bytes))?? {
@@ -276,7 +286,7 @@ impl Record {
         }
     }
 
-    /// The record in a Raft entry, unless a newer version wrote it.
+    /// The record in a Raft entry, unless it is malformed or has another version.
     pub fn decode(bytes: &[u8]) -> Option<Record> {
         match bytes {
             [VERSION, rest @ ..] => postcard::from_bytes(rest).ok(),

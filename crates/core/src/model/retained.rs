@@ -5,31 +5,32 @@ use shardwright_api::Position;
 
 use crate::model::ids::COUNTER_LIMIT;
 
-/// The bounds of what the index remembers of the log.
+/// The bounds of what the index holds of the clients' log. Removal is gradual, so what has been
+/// removed can lag behind what clients have trimmed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retained {
-    /// Users have trimmed everything before this.
+    /// Clients have trimmed the log before this position.
     pub trimmed_before: Position,
-    /// Trimmed appends have really been removed before this.
+    /// Appended values before this position have been removed from the index.
     pub appends_from: Position,
-    /// History has really been removed before this.
+    /// History before this position has been removed from the index.
     pub history_from: Position,
     /// The size of the history that is left.
     pub history_bytes: u64,
-    /// Idempotency keys have been forgotten before this.
+    /// The idempotency keys of writes before this position have been forgotten.
     pub idempotency_from: Position,
-    /// The number that are left.
+    /// The number of idempotency keys that are still stored.
     pub idempotency_keys: u64,
-    /// The first [`PartGc`](crate::model::rows::PartGc) that is not done.
+    /// The number of the oldest [`PartGc`](crate::model::rows::PartGc) task that is not finished.
     pub part_gc_from: u64,
-    /// It has dealt with the parts whose numbers are below this.
+    /// That task has dealt with the parts whose numbers are below this.
     pub part_gc_cursor: u32,
-    /// The number of the next one to be queued.
+    /// The number that the next such task will get.
     pub part_gc_to: u64,
 }
 
 impl Retained {
-    /// The first position from which every line is known.
+    /// The first position from which the log can still be read.
     pub fn oldest(&self) -> Position {
         self.trimmed_before.max(self.history_from)
     }
@@ -43,7 +44,7 @@ impl Retained {
             && counters.iter().all(|&counter| counter < COUNTER_LIMIT)
     }
 
-    /// Whether there are parts that nobody wants, and that have not been freed yet.
+    /// Whether any unwanted parts are waiting to be freed.
     pub fn has_part_gc(&self) -> bool {
         self.part_gc_from < self.part_gc_to
     }
@@ -58,11 +59,12 @@ impl Retained {
     }
 }
 
-/// Limits on what the index remembers. They travel in the record, so all voters use the same.
+/// Limits on what the index keeps. They travel in the record, so that all voters apply the same
+/// ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Caps {
-    /// The bytes of history.
+    /// The most bytes of history.
     pub history_bytes: u64,
-    /// The number of idempotency keys.
+    /// The most idempotency keys.
     pub idempotency_keys: u64,
 }

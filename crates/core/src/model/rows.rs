@@ -4,19 +4,19 @@
 //! |---|---|
 //! | `a` position | an appended [`Value`] |
 //! | `c` bucket | its [`Usage`], if it has any objects |
-//! | `e` duty, first key | when to read a run of keys for [expiry](crate::maintenance::expiry) |
-//! | `f` duty, that time, first key | nothing: the same runs, by time |
-//! | `h` last position | the [`Op`]s of one batch: history |
+//! | `e` rule, first key | when to scan a run of keys for [expiry](crate::maintenance::expiry) |
+//! | `f` rule, that time, first key | nothing: the same runs, by time |
+//! | `h` last position | the [`Op`](shardwright_api::Op)s of one batch: history |
 //! | `i` idempotency key | the position and tag of its append, or of a completed upload |
 //! | `j` position | that idempotency key again, so that the oldest can be found |
 //! | `m` upload, number | a part's [`Value`], from its upload until its object's death |
 //! | `o` bucket, 0, key | an object's [`Value`] |
 //! | `p` set, pack | a live [`Pack`], and what it leaves [`Unlisted`]: the pack table |
-//! | `s` number | a [`PartGc`] |
-//! | `t` serial number | a [`TokenRecord`] |
-//! | `u` bucket, 0, key, 0, upload | a [`Pending`] upload |
+//! | `s` number | a [`PartGc`] task |
+//! | `t` serial number | a [`TokenRecord`](shardwright_api::TokenRecord) |
+//! | `u` bucket, 0, key, 0, upload | a [`Pending`](shardwright_api::Pending) upload |
 //! | `x` time of expiry, serial number | nothing: the tokens that expire, by time |
-//! | `z` | a version and the [`ClusterMeta`], as of the last checkpoint |
+//! | `z` | a version and the [`ClusterMeta`](super::meta::ClusterMeta), as of the last checkpoint |
 //!
 //! Numbers in keys are big-endian, so that rows sort by them. Values are postcard.
 
@@ -33,10 +33,10 @@ use crate::model::index::{IndexError, Result};
 /// The key of the cluster metadata. It sorts after every other.
 pub const META: &[u8] = b"z";
 
-/// No pack of clients' writes is longer than this, whatever the settings of the gateway that made it.
-/// Nor, therefore, is any extent of a value.
+/// The largest pack of clients' writes, whatever the gateway's settings. It also bounds every
+/// extent.
 pub const MAX_PACK_BYTES: u32 = 8 << 20;
-/// No pack at all is longer than this: 64 MiB of values, and room for their names.
+/// The largest pack of any kind: a volume with 64 MiB of values, and room for their names.
 pub const MAX_VOLUME_BYTES: u32 = 72 << 20;
 
 /// An object, an appended value or a part.
@@ -44,11 +44,11 @@ pub const MAX_VOLUME_BYTES: u32 = 72 << 20;
 pub struct Value {
     /// What clients see of it.
     pub info: Info,
-    /// Where its bytes are, end to end.
+    /// Where its bytes are, in order.
     pub extents: Vec<Extent>,
     /// An object that was uploaded in parts has this instead of extents.
     pub layout: Option<Box<Layout>>,
-    /// The server that took it from its client, and keeps it in memory for a moment.
+    /// The server that received it from the client, and serves it from memory while it is new.
     pub gateway: ServerId,
 }
 
@@ -61,10 +61,10 @@ pub struct Usage {
     pub bytes: u64,
 }
 
-/// An upload whose parts are to be freed.
+/// A queued task of part GC: freeing the parts of one upload that are no longer wanted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartGc {
-    /// The upload, and those of its parts that stay.
+    /// The upload, and those of its parts that are to be kept.
     pub kept: Layout,
 }
 
@@ -85,7 +85,7 @@ pub struct Extent {
     pub checksum: u32,
 }
 
-/// A committed pack with at least one live value.
+/// A row of the pack table: a committed pack with at least one live value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pack {
     /// Its number in its set.
@@ -98,7 +98,8 @@ pub struct Pack {
     pub level: Level,
     /// How many of its bytes belong to live values.
     pub live_bytes: u32,
-    /// How many ever did. The rest, at its end, are its table of contents.
+    /// Bytes of values in the pack when it was written, live or since deleted. The rest of `len`,
+    /// at the pack's end, is its table of contents.
     pub value_bytes: u32,
     /// When it was proposed, by its gateway's clock, in seconds since 1970.
     pub born_s: u32,
@@ -107,7 +108,8 @@ pub struct Pack {
 }
 
 impl Value {
-    /// Whether its extents or its parts add up to its size. One that a peer sent may not.
+    /// Whether its extents or its parts add up to its size. Check a value that a peer sent before
+    /// using it.
     pub fn is_sound(&self, shape: Shape) -> bool {
         let bytes = match &self.layout {
             Some(layout) => layout.measure().map(|(_, bytes)| bytes),
@@ -138,7 +140,7 @@ impl Pack {
             && self.level <= shape.faults()
     }
 
-    /// How many of its bytes belonged to values that have died.
+    /// The bytes of its values that have since been deleted, overwritten or moved.
     pub fn dead_bytes(&self) -> u64 {
         (self.value_bytes - self.live_bytes).into()
     }
@@ -153,7 +155,8 @@ impl Pack {
 impl Pack {
     /// A row for tests, of a pack with no table of contents.
     pub(crate) fn example(serial: Serial, len: u32, live_bytes: u32) -> Pack {
-        let (value_bytes, is_volume) = (len, false);
+        let value_bytes = len;
+        let is_volume = false;
         Pack { serial, len, checksum: 0, level: 0, live_bytes, value_bytes, born_s: 0, is_volume }
     }
 }
@@ -194,12 +197,12 @@ pub(crate) enum ByKey {
 }
 
 impl ByKey {
-    /// What the rows of the keys with a prefix start with.
+    /// The common prefix of the rows of all keys in `bucket` that start with `prefix`.
     pub(crate) fn start(self, bucket: &str, prefix: &str) -> Vec<u8> {
         [&[self as u8], bucket.as_bytes(), b"\0", prefix.as_bytes()].concat()
     }
 
-    /// The client's key, in that of one of a bucket's rows.
+    /// Extracts the client's key from the key of one of `bucket`'s rows.
     pub(crate) fn key_in(self, bucket: &str, row: &[u8]) -> Result<String> {
         let suffix_len = match self {
             ByKey::Objects => 0,
@@ -224,7 +227,7 @@ pub(crate) fn upload(key: &Key, upload: UploadId) -> Vec<u8> {
     [&ByKey::Uploads.start(&key.bucket, &key.key), &[0][..], &upload.to_be_bytes()].concat()
 }
 
-/// The reverse of [`upload`], for a row that is a pending upload's.
+/// The object key in a row key made by [`upload`], or `None` for any other row.
 pub(crate) fn pending_key_in(row: &[u8]) -> Option<Key> {
     let name = row.strip_prefix(b"u")?;
     let name = String::from_utf8_lossy(&name[..name.len().checked_sub(1 + size_of::<UploadId>())?]);
@@ -266,12 +269,12 @@ pub(crate) fn token_expiry_in(key: &[u8]) -> Result<(u64, TokenSerial)> {
     Ok(((both >> 64) as u64, both as TokenSerial))
 }
 
-/// The front of a value's row. The rest can be long, and is not decoded.
+/// Decodes only the [`Info`] at the start of a value's row, since the list of extents can be long.
 pub(crate) fn info_in(row: &[u8]) -> Result<Info> {
     decode(row)
 }
 
-/// The row of a value.
+/// The key of a value's row.
 pub(crate) fn value(name: &Name) -> Vec<u8> {
     match name {
         Name::Key(key) => object(key),
@@ -280,7 +283,7 @@ pub(crate) fn value(name: &Name) -> Vec<u8> {
     }
 }
 
-/// The runs of keys whose rows are values.
+/// The ranges of keys whose rows hold values: appends, parts and objects.
 pub(crate) const VALUES: [(&[u8], &[u8]); 3] = [(b"a", b"b"), (b"m", b"n"), (b"o", b"p")];
 
 /// The reverse of [`value`].
@@ -309,7 +312,7 @@ pub(crate) fn after_all(prefix: &[u8]) -> Vec<u8> {
     [&prefix[..last], &[prefix[last] + 1]].concat()
 }
 
-/// The value of a row.
+/// Serializes the value of a row.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, Vec::with_capacity(96)).expect("a row serializes")
 }
@@ -326,7 +329,8 @@ fn too_short() -> IndexError {
     IndexError::Invalid("a key is too short".into())
 }
 
-/// The values of a pack that its table of contents leaves out. This follows the [`Pack`] in its row.
+/// The values of a pack that its table of contents leaves out. This follows the [`Pack`] in its
+/// row.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Unlisted {
     /// There are none.
@@ -334,12 +338,12 @@ pub enum Unlisted {
     Nothing,
     /// The pack has no table, and all of it belongs to this value.
     Whole(Name),
-    /// Appends, which are among the `count` positions from `first` on.
+    /// The pack has appends, which are among the `count` positions from `first` onwards.
     #[allow(missing_docs, reason = "said above")]
     Appends { first: Position, count: u32 },
 }
 
-/// All the rows that a pack table has in one range of ids.
+/// All the rows that a set's pack table has in one range of ids.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PackPage {
     /// The range.

@@ -1,8 +1,9 @@
-//! The schedule's rows. Each run has one that sorts by its keys, and one that sorts by its time.
+//! The rows that say when to scan each run of keys for [expiry](crate::maintenance::expiry).
 //!
-//! A run is named by its start: its first row's key, less what all the duty's rows start with. It
-//! reaches to the next run. The first starts at the empty key, and is due at once if it has no rows.
-//! So a new rule needs none, and nor does one whose keys make a single run.
+//! Each run has two rows: one sorted by its first key, and one sorted by the time at which it is
+//! due. A run is identified by its first key, without the rule's prefix, and reaches up to the next
+//! run. The first run starts at the empty key, and is due at once if it has no rows. So a new rule
+//! needs no rows, and nor does a rule whose keys fit in a single run.
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{BucketConfig, LifecycleRule, Lifetime};
@@ -14,24 +15,24 @@ use crate::model::rows;
 const BY_KEY: u8 = b'e';
 const BY_TIME: u8 = b'f';
 
-/// The most runs that one reading joins, so that it is quick to apply.
+/// The most runs that one scanned range may replace, so that its record is quick to apply.
 pub(crate) const JOINED_RUNS: usize = 32;
 
-/// What one rule says of one bucket's objects, or of its uploads.
+/// What one lifecycle rule says about one bucket's objects, or about its unfinished uploads.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ExpiryRule {
     /// The bucket.
     pub bucket: String,
     /// What the keys start with.
     pub prefix: String,
-    /// Objects or uploads.
+    /// Whether it applies to objects or to uploads.
     pub target: ExpiryTarget,
     /// How long they last.
     pub lifetime: Lifetime,
 }
 
 impl ExpiryRule {
-    /// All that are in force.
+    /// All the rules that are in force.
     pub fn all(catalog: &Catalog) -> impl Iterator<Item = ExpiryRule> {
         catalog.configs.iter().flat_map(|(bucket, config)| ExpiryRule::of(bucket, config))
     }
@@ -56,7 +57,7 @@ impl ExpiryRule {
     }
 }
 
-/// What can expire.
+/// What a rule expires.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ExpiryTarget {
     /// An object. Its deletion takes a position.
@@ -66,7 +67,7 @@ pub enum ExpiryTarget {
 }
 
 impl ExpiryTarget {
-    /// How long a rule lets it last.
+    /// The lifetime that a lifecycle rule gives to this kind of thing, if any.
     pub fn lifetime(self, rule: &LifecycleRule) -> Option<Lifetime> {
         match self {
             ExpiryTarget::Object => rule.objects,
@@ -75,17 +76,17 @@ impl ExpiryTarget {
     }
 }
 
-/// Some consecutive keys of a duty.
+/// A range of consecutive keys under one rule.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Run {
-    /// When to read them.
+    /// When to scan them next.
     pub(crate) due_ms: u64,
     pub(crate) start: Vec<u8>,
 }
 
-/// Names the rows of one duty.
+/// Builds the keys of one rule's rows.
 pub(crate) struct Schedule {
-    /// The encoded duty. No other duty's name starts with it.
+    /// The encoded rule. It is never a prefix of another rule's encoding.
     name: Vec<u8>,
 }
 
@@ -99,7 +100,7 @@ impl Schedule {
         [&[BY_KEY], &self.name[..], start].concat()
     }
 
-    /// The key of a run's other row, which is empty.
+    /// The key of the row that sorts a run by its time. That row's value is empty.
     pub(crate) fn by_time(&self, run: &Run) -> Vec<u8> {
         [&[BY_TIME], &self.name[..], &run.due_ms.to_be_bytes(), &run.start].concat()
     }
@@ -137,7 +138,7 @@ impl Schedule {
     }
 }
 
-/// The duty and the start of the first run, of any duty, whose row is at `from` or later.
+/// The rule and the start of the first run, of any rule, whose row is at `from` or later.
 pub(crate) fn first_from(view: &dyn View, from: &[u8]) -> Result<Option<(ExpiryRule, Vec<u8>)>> {
     let decode = |(key, _): Row| {
         let (rule, start) = postcard::take_from_bytes(&key[1..]).map_err(|_| invalid())?;

@@ -1,8 +1,9 @@
 //! Checksums that bind bytes to their cluster, server, pack, layer and offset.
 //!
-//! Whoever codes a share seals it, and the same checksums then travel to the holder, onto its disk
-//! and back to readers. So bytes that rot, or that land in the wrong place, are caught wherever it
-//! happened. The only way from [`Sealed`] to usable bytes is [`Sealed::open`].
+//! The server that codes a share *seals* it, by computing a checksum for each 4 KiB block. The same
+//! checksums then travel to the holder, onto its disk and back to readers. So bytes that rot, or
+//! that land in the wrong place, are caught wherever it happened. The only way from [`Sealed`] to
+//! usable bytes is [`Sealed::open`].
 
 use std::ops::{Range, RangeInclusive};
 
@@ -21,18 +22,19 @@ pub fn checksum(bytes: &[u8]) -> u32 {
     crc32_iscsi(bytes)
 }
 
-/// The [`checksum`] of some pieces, end to end.
+/// The [`checksum`] of the concatenation of some pieces.
 pub fn checksum_of(pieces: &[Bytes]) -> u32 {
     let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
     pieces.iter().for_each(|piece| digest.update(piece));
     digest.finalize() as u32
 }
 
-/// The [`checksum`] of two runs of bytes end to end, given each one's and the length of the second.
-/// `crc_fast` can do this too, but builds its matrices anew at every call.
+/// The [`checksum`] of the concatenation of two byte strings, from their checksums and the length
+/// of the second. `crc_fast` can do this too, but rebuilds its matrices at every call.
 pub fn extend_checksum(first: u32, second: u32, second_len: u32) -> u32 {
     // A checksum is a polynomial, and each byte that follows multiplies it by x^8.
-    let (mut shifted, mut power) = (first, 1 << (31 - 8));
+    let mut shifted = first;
+    let mut power = 1 << (31 - 8);
     for bit in 0..u32::BITS - second_len.leading_zeros() {
         if second_len >> bit & 1 == 1 {
             shifted = multiply(shifted, power);
@@ -59,7 +61,7 @@ pub fn whole_blocks(range: Range<usize>, len: usize) -> Range<usize> {
     range.start.min(end) / BLOCK_BYTES * BLOCK_BYTES..end
 }
 
-/// Which layer some bytes belong to.
+/// Identifies the layer that some bytes belong to. It salts their checksums.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Label {
     /// The pack.
@@ -91,7 +93,7 @@ pub struct Sealed {
     pub sums: Bytes,
 }
 
-/// Seals some layers of one server's share, which is given from layer 0 on.
+/// Seals the given `layers` of one server's share. `share` has all the layers from 0 onwards.
 pub fn seal_layers(
     pack: PackId,
     owner: Owner,
@@ -119,7 +121,8 @@ impl Sealed {
         len.div_ceil(BLOCK_BYTES) * 4
     }
 
-    /// The bytes, if they are the blocks of that layer which start at `offset`.
+    /// Verifies that these are the blocks at `offset` in the layer `label`, and returns their
+    /// bytes.
     pub fn open(&self, label: Label, offset: usize) -> Result<&Bytes, Corrupt> {
         let expected = label.sums(offset, &self.bytes).flat_map(u32::to_le_bytes);
         if expected.eq(self.sums.iter().copied()) { Ok(&self.bytes) } else { Err(Corrupt) }

@@ -1,9 +1,10 @@
-//! Exactly-once application of batches, and the fences that make orphans safe to drop.
+//! Exactly-once application of batches, and the rule for when an uncommitted pack's shares may be
+//! dropped.
 //!
-//! A session remembers each batch's outcome until its gateway releases it, so a retried batch gets
-//! its first answer. A released batch can never be applied, whether or not it was before, and nor
-//! can any batch of a closed session. So once a batch is *decided* in one of these ways, a pack of
-//! it that is not in the pack table never will be.
+//! A session remembers each batch's outcome until its gateway *releases* it, so a retried batch
+//! gets its first answer. A released batch is never applied afterwards, and nor is any batch of a
+//! closed session. A batch that is applied, released or in a closed session is *decided*. If a pack
+//! of a decided batch is not in the pack table, it never will be, so its shares can be dropped.
 
 use std::sync::Arc;
 
@@ -18,18 +19,19 @@ use crate::model::ids::ServerId;
 pub enum Outcome {
     /// Each write took effect or was refused.
     Applied(Arc<[Result<Position, Refusal>]>),
-    /// Nothing happened, because a cover counted a server that has since rejoined or retracted. That
-    /// does not decide the batch, so its shares are kept and it may be proposed with new covers.
-    /// A session remembers this outcome only for a batch that is malformed.
+    /// Nothing happened, because a cover counted a server that has since rejoined or retracted.
+    /// That does not decide the batch, so its shares are kept and it may be proposed with new
+    /// covers. A session remembers this outcome only for a batch that is malformed.
     Uncovered,
 }
 
-/// The batches that a gateway is done with. They finish out of order, hence the exceptions.
+/// The batches whose outcomes a gateway no longer needs. They finish out of order, hence the
+/// exceptions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Release {
-    /// Every sequence below this…
+    /// Every sequence number below this is released, apart from those in `except`.
     pub below: u64,
-    /// …except these, which ascend.
+    /// The batches below `below` that are still in flight, in ascending order.
     pub except: Vec<u64>,
 }
 
@@ -63,7 +65,8 @@ pub struct Session {
     /// The nonce of the record that opened it.
     pub nonce: u64,
     released: Release,
-    /// Sorted by sequence. There are few, and every voter copies them in each round that changes one.
+    /// The outcomes that have not been released, by sequence number. A vector is used because there
+    /// are few, and every voter copies them in each round that changes one.
     outcomes: Vec<(u64, Outcome)>,
 }
 
@@ -79,12 +82,12 @@ impl Session {
 
     /// The outcome of a batch that has been applied and not yet released.
     pub fn outcome(&self, sequence: u64) -> Option<&Outcome> {
-        self.place_of(sequence).ok().map(|at| &self.outcomes[at].1)
+        self.index_of(sequence).ok().map(|at| &self.outcomes[at].1)
     }
 
     /// Whether a record with this sequence would now do nothing.
     pub fn is_decided(&self, sequence: u64) -> bool {
-        self.released.contains(sequence) || self.place_of(sequence).is_ok()
+        self.released.contains(sequence) || self.index_of(sequence).is_ok()
     }
 
     pub(crate) fn is_sound(&self) -> bool {
@@ -94,13 +97,13 @@ impl Session {
     pub(crate) fn decide(&mut self, sequence: u64, outcome: Outcome) {
         let is_first = !self.is_decided(sequence) || Flaw::ApplyTwice.is_planted();
         assert!(is_first, "a batch is decided only once");
-        match self.place_of(sequence) {
+        match self.index_of(sequence) {
             Ok(at) => self.outcomes[at].1 = outcome,
             Err(at) => self.outcomes.insert(at, (sequence, outcome)),
         }
     }
 
-    /// A release whose exceptions do not ascend is ignored.
+    /// Forgets the outcomes of released batches. A malformed release is ignored.
     pub(crate) fn release(&mut self, release: &Release) {
         if !release.is_sound() {
             return;
@@ -111,7 +114,7 @@ impl Session {
         }
     }
 
-    fn place_of(&self, sequence: u64) -> Result<usize, usize> {
+    fn index_of(&self, sequence: u64) -> Result<usize, usize> {
         self.outcomes.binary_search_by_key(&sequence, |&(sequence, _)| sequence)
     }
 }

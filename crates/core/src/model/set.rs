@@ -1,7 +1,8 @@
-//! One set's part of the replicated state, and the set view of the cluster metadata that its servers act on.
+//! One set's part of the replicated state, and the view of the cluster that its servers act on.
 //!
-//! Every pack of a set is written under one of that set's sessions, wherever its gateway sits. So
-//! a holder can decide what to keep from its own set's part alone, and only the voters need the rest.
+//! Every pack of a set is written under one of that set's sessions, even if its gateway is in
+//! another set. So a holder can decide what to keep from its own set's state alone, and only the
+//! voters need the rest.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,7 +30,8 @@ pub struct Set {
     pub last_serial: Serial,
     /// How far its packs may be pruned.
     pub floors: Arc<Floors>,
-    /// The gateways that may add packs to it: its own, and *guests* from other sets.
+    /// The open sessions of the gateways that may add packs to it: its own, and *guests* from other
+    /// sets.
     pub sessions: BTreeMap<SessionId, Arc<Session>>,
     /// How much it holds.
     pub size: Size,
@@ -45,29 +47,31 @@ pub struct Size {
 }
 
 impl Size {
-    /// The phase that the status shows for a set of this size, given that in the catalog.
+    /// The phase that `status` shows, given the catalog's. A first set that is fully drained shows
+    /// as `Voting`.
     pub fn shown_phase(&self, set: SetId, phase: Phase) -> Phase {
         let is_drained = set == SetId::FIRST && phase == Phase::Draining && self.packs == 0;
         if is_drained { Phase::Voting } else { phase }
     }
 }
 
-/// The present holder of one seat.
+/// The current incarnation of one server.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
-    /// Which life of the server this is.
+    /// The incarnation's number.
     pub incarnation: Incarnation,
     /// The nonce of the record that admitted it.
     pub nonce: u64,
-    /// The Raft index of that record, or of its last [`Retract`](crate::model::record::Record::Retract).
-    /// Only the shares that it has acknowledged since then count towards a cover.
+    /// The Raft index of that record, or of its last
+    /// [`Retract`](crate::model::record::Record::Retract). Only the shares that it has acknowledged
+    /// since then count towards a cover.
     pub since: u64,
-    /// What it last vouched for.
+    /// What it last announced that it holds.
     pub watermarks: Watermarks,
 }
 
 impl Set {
-    /// A set that has just enlisted.
+    /// A set that has just been added.
     pub fn founded(shape: Shape) -> Set {
         let founder = Member { incarnation: Incarnation::FIRST, ..Member::default() };
         Set {
@@ -79,8 +83,8 @@ impl Set {
         }
     }
 
-    /// Whether it has the form that the state machine gives it by the Raft index `applied`. One that
-    /// a peer sent must pass this before it is used.
+    /// Whether the state machine could have produced this by the Raft index `applied`. Check a set
+    /// that a peer sent before using it.
     pub fn is_sound(&self, shape: Shape, applied: u64) -> bool {
         let is_current = |member: &Member| {
             member.since <= applied && (1..u32::MAX / 2).contains(&member.incarnation.0)
@@ -106,7 +110,7 @@ impl Set {
         cover.level <= shape.faults() && shape.cover(&held).is_some()
     }
 
-    /// For each place, the level for which a cover can still count on that server.
+    /// For each place, the cover's level if that server's acknowledgement still counts.
     fn still_acknowledged(&self, cover: &Cover) -> impl Iterator<Item = Option<Level>> {
         self.members.iter().zip(0..).map(|(member, place): (&Member, u8)| {
             let stands = member.since <= cover.as_of || Flaw::CountLostDisk.is_planted();
@@ -124,12 +128,13 @@ pub enum Holding {
     Known(Option<Level>),
 }
 
-/// What the servers of one set need of the cluster metadata. It does not grow with the other sets' traffic.
+/// The part of the cluster metadata that one set's servers need. Its size does not depend on the
+/// other sets' traffic.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SetView {
     /// The size of each set.
     pub shape: Shape,
-    /// The last Raft entry applied.
+    /// The index of the last Raft entry applied.
     pub applied: u64,
     /// See [`ClusterMeta::changed_at`](crate::model::meta::ClusterMeta::changed_at).
     pub changed_at: u64,
@@ -137,28 +142,32 @@ pub struct SetView {
     pub epoch: Epoch,
     /// The last position given out.
     pub position: Position,
-    /// How much of the log is remembered.
+    /// How much of the clients' log the index still holds.
     pub retained: Retained,
     /// The set.
     pub set: Arc<Set>,
-    /// It seldom changes, so it travels apart.
+    /// The catalog. It seldom changes, so it is sent separately.
     #[serde(skip)]
     pub catalog: Arc<Catalog>,
 }
 
 impl SetView {
-    /// The end of the history that this was taken from.
+    /// A summary of the history that led to this view, for comparison with another server's.
     pub fn lineage(&self) -> Lineage {
         Lineage::ending(self.applied, self.epoch)
     }
 
-    /// The holder of one of this set's seats.
+    /// The current incarnation of one of this set's servers.
     pub fn member(&self, server: ServerId) -> &Member {
         &self.set.members[server.place(self.shape)]
     }
 
-    /// A cover that stands in this state, from what is left of an `old` one and from what the servers
-    /// have said since this state was committed. An answer overrides an old acknowledgement.
+    /// Replaces a cover that a retraction or a rejoin has invalidated, if a cover can still be
+    /// made.
+    ///
+    /// `answers` has, by place, what the servers said that they hold after this state was
+    /// committed. For a server that did not answer, its acknowledgement in `old` is used if it
+    /// still counts.
     pub fn renew(&self, old: &Cover, answers: &[Holding]) -> Option<Cover> {
         let latest = |(acknowledged, answer): (Option<Level>, &Holding)| match *answer {
             Holding::Known(level) => level,
@@ -170,8 +179,8 @@ impl SetView {
         Some(Cover { level, absent: absent.map(|(_, place)| place).collect(), as_of: self.applied })
     }
 
-    /// Whether a session of this set can add no more packs. One that is not open is closed, or
-    /// else opens later in the log than we are.
+    /// Whether a session of this set can add no more packs. A session whose id is beyond this
+    /// view's index is not closed, since this server has yet to see it open.
     pub fn is_closed(&self, session: SessionId) -> bool {
         session.0 <= self.applied && !self.set.sessions.contains_key(&session)
     }

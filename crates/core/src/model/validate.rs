@@ -7,7 +7,8 @@ use crate::model::ids::SetId;
 use crate::model::rows::{self, Pack, PartGc, Unlisted, Usage, Value};
 use crate::model::schedule;
 
-/// Whether a row, other than the cluster metadata, has the key and the value of one of the tables.
+/// Whether a row has the key and the value that its table calls for. The cluster metadata is
+/// checked separately.
 pub(crate) fn is_well_formed(key: &[u8], row: &[u8]) -> bool {
     fn exactly<T: DeserializeOwned>(row: &[u8]) -> Option<T> {
         let (value, rest) = postcard::take_from_bytes(row).ok()?;

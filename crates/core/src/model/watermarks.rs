@@ -1,9 +1,7 @@
-//! Watermarks, and the covers that follow from them.
+//! The replicated state of [pruning](crate::prune): what each server has announced that it holds,
+//! and the floors that follow from that.
 //!
-//! Each server announces, in a small record, what it holds of all its set's packs. Wherever N−L
-//! servers vouch for level L, the packs there are covered at L for good, and nobody need keep more.
-//! Marks go through Raft, so every server derives the same covers at the same index, remembers them
-//! across restarts, and never counts a mark from a disk that is known to be lost.
+//! Both describe runs of consecutive packs, so their size does not grow with the number of packs.
 
 use std::ops::RangeInclusive;
 
@@ -12,29 +10,31 @@ use shardwright_erasure::{Level, Shape};
 
 use crate::model::ids::Serial;
 
-/// "Of every live pack up to `through` I durably hold the floor, except in these gaps."
+/// One server's announcement: "I durably hold the floor of every live pack up to `through`, except
+/// in these gaps."
 ///
-/// Holding the floor vouches for every level: floors only fall, so the claim stays true however
-/// much the server prunes later.
+/// Holding the floor counts as holding every level. Floors only fall, so the claim stays true
+/// however much the server prunes later.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Watermarks {
-    /// The last pack that the claim is about.
+    /// The newest pack that the claim covers.
     pub through: Serial,
-    /// Where less is claimed.
+    /// The runs of packs for which the server claims less, in ascending order.
     pub gaps: Vec<Gap>,
 }
 
 /// A run of packs of which a server may hold less than the floor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gap {
-    /// The packs.
+    /// The packs in the run.
     pub serials: RangeInclusive<Serial>,
-    /// It does hold this level of each, or the floor if that is lower.
+    /// The server holds at least this level of each, or the floor if that is lower. `None` claims
+    /// nothing.
     pub level: Option<Level>,
 }
 
 impl Watermarks {
-    /// The level vouched for at one pack.
+    /// The level that the server vouches for at one pack. It is F where the server holds the floor.
     pub fn at(&self, shape: Shape, serial: Serial) -> Option<Level> {
         match self.gaps.iter().find(|gap| gap.serials.contains(&serial)) {
             _ if serial > self.through => None,
@@ -50,19 +50,20 @@ impl Watermarks {
     }
 }
 
-/// The lowest cover there has ever been, for each run of a set's packs.
+/// The lowest cover that the watermarks have ever made, for each run of a set's packs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Floors {
-    /// The last serial of each run, and its cover.
+    /// The last serial of each run, in ascending order, and the run's cover if it has had one.
     pub(crate) steps: Vec<(Serial, Option<Level>)>,
 }
 
 impl Floors {
-    /// The level that every server keeps of a pack whose record said `recorded`.
+    /// The level that every server must keep of a pack that was committed at level `recorded`.
     pub fn floor(&self, serial: Serial, recorded: Level) -> Level {
         self.at(serial).map_or(recorded, |cover| cover.min(recorded))
     }
 
+    /// Whether the runs ascend, as they must. Floors that a peer sent may not.
     pub(crate) fn is_sound(&self) -> bool {
         [0].into_iter().chain(self.edges()).is_sorted_by(|a, b| a < b)
     }
@@ -76,7 +77,7 @@ impl Floors {
     }
 }
 
-/// Cuts the serials from 1 on into runs that end at these edges.
+/// Splits the serials from 1 onwards into runs, each of which ends at one of `edges`.
 pub(crate) fn runs(
     edges: impl Iterator<Item = Serial>,
 ) -> impl Iterator<Item = RangeInclusive<Serial>> {

@@ -1,8 +1,9 @@
-//! Getting one pack covered: what to send to whom, and when to stop.
+//! Getting one pack covered: which layers to send to which servers, and when to stop.
 //!
 //! Level L is a cover once N−L servers have it on disk. So a pack starts at a level that allows for
-//! the servers that seem to be away, plus some slack for stragglers, and goes higher only if more
-//! turn out to be away or late. Only the acknowledgements decide; the rest is economy.
+//! the servers that seem to be away, plus some slack for stragglers. The level rises only if more
+//! servers turn out to be away or late. Safety rests on the acknowledgements alone, and the choice
+//! of level affects only cost and latency.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -11,19 +12,22 @@ use shardwright_erasure::{Level, Shape};
 
 use crate::flaws::Flaw;
 
-/// The progress of one pack. Servers are named by their place in the set.
+/// The progress of one pack. Its vectors have an entry for each place in the set.
 #[derive(Debug)]
 pub struct Dispersal {
     shape: Shape,
     level: Level,
     /// The level sent to each server, in messages that are not known to have failed.
     sent: Vec<Option<Level>>,
+    /// The level that each server has acknowledged.
     held: Vec<Option<Level>>,
+    /// Whether each server seems to be away, and so is sent nothing.
     away: Vec<bool>,
 }
 
 impl Dispersal {
-    /// Starts on a pack, given which servers seem to be away.
+    /// Starts dispersing a pack. The level allows for the servers that are `away`, and for up to
+    /// `slack` stragglers.
     pub fn new(shape: Shape, away: Vec<bool>, slack: Level) -> Dispersal {
         assert_eq!(away.len(), shape.servers(), "each server of the set is away or present");
         let none = vec![None; shape.servers()];
@@ -39,7 +43,8 @@ impl Dispersal {
         self.level
     }
 
-    /// About what the shares of a pack of this length come to, at the level being sent.
+    /// The approximate total size of all the shares of a pack of this length, at the level being
+    /// sent.
     pub fn share_bytes(&self, pack_bytes: u64) -> u64 {
         self.share_bytes_at(self.level, pack_bytes)
     }
@@ -76,12 +81,13 @@ impl Dispersal {
         places.into_iter().map(send).collect()
     }
 
-    /// A server has this level on disk.
+    /// Notes that a server has this level on disk.
     pub fn acknowledged(&mut self, place: usize, level: Option<Level>) {
         self.held[place] = self.held[place].max(level.min(Some(self.level)));
     }
 
-    /// A server has refused its share, or cannot be reached.
+    /// Notes that a server has refused its share or cannot be reached, and raises the level if need
+    /// be.
     pub fn failed(&mut self, place: usize) {
         self.away[place] = true;
         self.raise(self.absent());
@@ -106,15 +112,16 @@ impl Dispersal {
     }
 
     /// How long to wait for the silent servers before [`Dispersal::give_up_on_silent`], or `None`
-    /// if that would not help. The wait grows with the bytes that giving up would cost, or a busy
-    /// cluster would answer slowness with more load.
+    /// if giving up would not help. The wait grows with the bytes that giving up would cost, or a
+    /// busy cluster would respond to slowness with more load.
     pub fn patience(&self, unit: Duration) -> Option<Duration> {
-        let (silent, threshold) = (self.silent(), self.shape.threshold() as u32);
+        let silent = self.silent();
+        let threshold = self.shape.threshold() as u32;
         let helps = silent > self.level && silent <= self.shape.faults();
         helps.then(|| unit * threshold / (threshold - u32::from(silent)))
     }
 
-    /// Goes up to the level at which the servers that have answered are enough.
+    /// Raises the level until the servers that have answered are enough for a cover.
     pub fn give_up_on_silent(&mut self) {
         self.raise(self.silent());
     }
@@ -127,6 +134,7 @@ impl Dispersal {
         self.away.iter().filter(|&&away| away).count() as Level
     }
 
+    /// How many servers are away, or have not yet acknowledged the current level.
     fn silent(&self) -> Level {
         let servers = self.held.iter().zip(&self.away);
         servers.filter(|&(&held, &away)| away || held < Some(self.level)).count() as Level

@@ -1,4 +1,12 @@
-//! policy
+//! Deciding where shares go.
+//!
+//! - [`placement`] chooses the set that a gateway writes to.
+//! - [`health`] says which servers of that set can take shares. It uses each one's free space
+//!   ([`room`]), and whether it has found itself far slower than its peers ([`slowness`]).
+//! - [`dispersal`] tracks one pack's shares until the acknowledgements cover it.
+//!
+//! Safety rests only on [`Dispersal::cover`](dispersal::Dispersal::cover). A wrong choice anywhere
+//! else here costs time or space, but cannot lose data.
 
 pub mod dispersal;
 pub mod health;

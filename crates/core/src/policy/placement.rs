@@ -1,8 +1,9 @@
-//! Which set a gateway writes to.
+//! Choosing the set that a gateway writes to.
 //!
-//! Its own, as long as that is sound: load then spreads as the clients do, and bytes stay where
-//! the connections are warm. Another set costs one more trip for the pack, so it must be strictly
-//! fitter. This is all economy. A pack is as safe in one set as in another, once it is covered.
+//! A gateway uses its own set as long as that is healthy. Load then spreads as the clients do, and
+//! bytes travel on connections that are already open. Another set costs the pack one more hop, so
+//! it must be strictly better. The choice affects only cost: a covered pack is as safe in one set
+//! as in another.
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::Phase;
@@ -10,23 +11,24 @@ use shardwright_erasure::{Level, Shape};
 
 use crate::maintenance::compaction::breaks_promise;
 
-/// How good a place a set is for new packs, from best to worst.
+/// How suitable a set is for new packs, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Fitness {
-    /// Nothing is against it.
+    /// It is healthy and has room.
     Sound,
     /// It is nearly full.
     Tight,
-    /// So many of its servers take no shares that the others' are large.
+    /// So many of its servers take no shares that a new pack would use 2.5 times its size or more.
     Degraded,
-    /// Whatever it takes will have to be moved.
+    /// It is being drained, so whatever it takes will have to be moved.
     Draining,
     /// No pack can be covered in it.
     Unable,
 }
 
 impl Fitness {
-    /// That of a set in which `taking` servers take shares, `roomy` of them with plenty of room.
+    /// The fitness of a set in which `taking` servers take shares, `roomy` of them with plenty of
+    /// room.
     pub fn of(shape: Shape, phase: Phase, taking: usize, roomy: usize) -> Fitness {
         match phase {
             _ if taking < shape.threshold() => Fitness::Unable,

@@ -1,7 +1,8 @@
 //! How much room a server has, and which shares it takes with that.
 //!
-//! Freeing dead bytes takes room first, since a pack can be dropped only once its live values have
-//! been written elsewhere. So each use of a disk stops earlier than the one that undoes it:
+//! Freeing space takes space first, since a pack can be dropped only once its live values have been
+//! written elsewhere. So each disk has a *reserve*, and the writes that free space may use more of
+//! it than the writes that fill it:
 //!
 //! | what is written | it stops when the free space is |
 //! |---|---|
@@ -10,28 +11,31 @@
 //! | shares that add to what the server holds, as in repair | 5/8; the last one may reach 4/8 |
 //! | shares that replace larger ones which the server holds | 3/8 |
 //!
-//! The rest is for deletes, and for the store's own copying. A share of the last kind gives back more
-//! than it takes. So whatever else a server has been asked to do, it can still take part in compaction.
+//! The rest is for deletes, and for the store's own copying. A share of the last kind frees more
+//! than it takes. So whatever else a server has been asked to do, it can still take part in
+//! compaction.
 //!
-//! The holder of a share and the server that plans to send it ask the same [`Headroom`].
+//! The server that stores a share and the server that plans to send it both decide by [`Headroom`],
+//! so they agree.
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::Error;
 
-/// The eighths of the reserve that are left free, from the table above.
+/// The eighths of the reserve that each kind of write leaves free, as in the table above.
 const UPKEEP_EIGHTHS: u64 = 5;
 const LAST_UPKEEP_EIGHTHS: u64 = 4;
 const REPLACEMENT_EIGHTHS: u64 = 3;
-/// A volume's share is planned to have at most 8 MiB, and may run a quarter over that.
+/// How far a quota may be exceeded to compact one pack. A volume's share is planned to have at most
+/// 8 MiB, and may be a quarter larger.
 const OVERDRAFT_BYTES: u64 = 10 << 20;
 
 /// How much space a server has left, from most to least.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Room {
-    /// It has over twice its reserve.
+    /// Its free space is over twice its reserve.
     #[default]
     Plenty,
-    /// It takes everything, but dead bytes should go before it comes to refusing.
+    /// It still takes every write, but compaction should free dead bytes before writes are refused.
     Tight,
     /// It refuses new values, but takes repairs and deletes.
     Reserve,
@@ -57,14 +61,15 @@ pub enum Purpose {
     Write,
     /// For repair or merging, or for compacting packs that the server does not hold.
     Upkeep,
-    /// For compacting packs of which the server holds more than this, and will then drop it.
+    /// For compacting packs whose shares on this server are larger than the new one, and will then
+    /// be dropped.
     Replacement,
-    /// The same, for a pack that is too large ever to be compacted within the server's quota. That
-    /// happens when a quota is set or lowered after the pack was written.
+    /// A replacement for a pack that is too large ever to be compacted within the server's quota.
+    /// That happens when a quota is set or lowered after the pack was written.
     Overdraft,
 }
 
-/// A file system, or a quota.
+/// The size and use of a file system, or of a quota.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limit {
     /// Its size.
@@ -83,7 +88,7 @@ impl Default for Limit {
 }
 
 impl Limit {
-    /// What is not taken.
+    /// The free space.
     pub fn free_bytes(self) -> u64 {
         self.total_bytes.saturating_sub(self.used_bytes)
     }
@@ -120,14 +125,14 @@ impl Limit {
 /// One server's room for shares.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Headroom {
-    /// Its file system, which other files share.
+    /// Its file system, which may hold other files too.
     pub disk: Limit,
     /// Its `capacity_bytes`, which counts only shares.
     pub quota: Limit,
 }
 
 impl Headroom {
-    /// That of whichever limit is nearer to its reserve.
+    /// The room under whichever limit is nearer to its reserve.
     pub fn room(self) -> Room {
         self.disk.room().max(self.quota.room())
     }
@@ -144,7 +149,8 @@ impl Headroom {
         self.disk.takes(purpose, bytes) && Limit { total_bytes, ..self.quota }.takes(purpose, bytes)
     }
 
-    /// The purpose for which it would take `new_bytes` that let it drop `old_bytes`.
+    /// The purpose under which the server would store `new_bytes`, if that lets it drop
+    /// `old_bytes`.
     pub fn purpose_of_move(self, new_bytes: u64, old_bytes: u64) -> Purpose {
         if new_bytes >= old_bytes {
             Purpose::Upkeep
@@ -155,20 +161,21 @@ impl Headroom {
         }
     }
 
-    /// What replacements may still take.
+    /// The free space that replacements may still use.
     pub fn move_bytes(self) -> u64 {
         self.disk.free_beyond(REPLACEMENT_EIGHTHS).min(self.quota.free_beyond(REPLACEMENT_EIGHTHS))
     }
 
     /// The largest share that the server has room to replace, however full it gets.
     pub fn largest_share_bytes(self) -> u64 {
-        // A reserve that was set to almost nothing protects nothing, and must not shrink volumes to single values.
+        // A reserve that was set to almost nothing protects nothing, and must not shrink volumes to
+        // single values.
         let largest =
             |limit: Limit| limit.protected_bytes().max((limit.total_bytes / 64).min(1 << 20));
         largest(self.disk).min(largest(self.quota))
     }
 
-    /// What is left once so many more bytes have been written.
+    /// The headroom that is left once `bytes` more have been written.
     pub fn after(self, bytes: u64) -> Headroom {
         let take =
             |limit: Limit| Limit { used_bytes: limit.used_bytes.saturating_add(bytes), ..limit };

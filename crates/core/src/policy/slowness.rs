@@ -1,41 +1,47 @@
-//! Telling a server that is much slower than its peers from a cluster that is merely busy.
+//! Detecting that this server is much slower than its peers, as opposed to the whole cluster being
+//! busy.
 //!
-//! One slow server in 25 takes 4% of the requests, and so owns the slowest 1%. But most of its work
-//! is not for its own clients, and others can do that instead. A server that finds itself far
-//! behind the rest therefore says that it is *slow*, and is spared for a while. This is all
-//! economy: a slow server is treated no worse than one that is away.
+//! One slow server in 25 takes part in 4% of the reads, which is enough to set the 99th percentile.
+//! But most of its work is not for its own clients, and other servers can do it instead. So a
+//! server that is far behind the rest declares itself *slow*, and for a while is sent no shares and
+//! asked for no fragments. Safety is unaffected, since the cover rule treats it as a server that is
+//! away.
 
 use std::time::Duration;
 
 use shardwright_erasure::Shape;
 
-/// A lag under this troubles nobody, however it compares.
+/// A server whose lag is under this is never slow, however fast its peers are.
 const LEAST_LAG: Duration = Duration::from_millis(40);
-/// How many times the median lag is far behind.
+/// A server is far behind if its lag is over this many times the median of its peers'.
 const FACTOR: u32 = 3;
 /// A burst delays one or two pings, so a server must have been far behind for this long.
 const PERSISTENCE: Duration = Duration::from_millis(700);
-/// Being spared cures the lag, so it proves nothing. The server tries again after this long, and
-/// after twice as long each time that it soon falls behind again.
+/// A slow server gets less work, so a low lag does not show that it has recovered. It takes work
+/// again after this long. The period doubles, up to `LONGEST_PERIOD`, each time that it soon falls
+/// behind again.
 const FIRST_PERIOD: Duration = Duration::from_secs(4);
 const LONGEST_PERIOD: Duration = Duration::from_secs(32);
 
-/// How many servers may be spared at once. Each makes the others' shares larger.
+/// How many servers may be slow at once: 3 in a set of 25. Each makes the others' shares larger.
 pub fn max_slow_servers(shape: Shape) -> usize {
     usize::from(shape.faults()) / 4
 }
 
-/// One server's judgement of itself.
+/// Decides whether this server declares itself slow.
 #[derive(Debug, Default)]
 pub struct SlowDetector {
     /// Since when it has been far behind without a break.
     behind_since: Option<Duration>,
+    /// It counts as slow until this time.
     until: Duration,
+    /// The length of its latest period of counting as slow.
     period: Duration,
 }
 
 impl SlowDetector {
-    /// Whether to be slow now, given this server's lag, and each live peer's lag and slowness.
+    /// Whether this server counts as slow now. `peers` has each live peer's lag, and whether it is
+    /// slow.
     pub fn judge(
         &mut self,
         shape: Shape,

@@ -1,4 +1,9 @@
-//! Step 2
+//! Step 2 of [pruning](super): lowering a set's [`Floors`] to the covers that its servers'
+//! watermarks make.
+//!
+//! Wherever N−L servers vouch for level L, the packs are covered at L, and no server needs more.
+//! Watermarks go through Raft, so every server derives the same floors at the same index, and never
+//! counts the watermarks of a disk that is known to be lost.
 
 use std::ops::RangeInclusive;
 
@@ -7,18 +12,19 @@ use shardwright_erasure::{Level, Shape};
 use crate::model::ids::Serial;
 use crate::model::watermarks::{Floors, Watermarks, runs};
 
-/// Covers that have this many steps get no new step down: see [`Floors::lower`].
+/// With this many runs, [`Floors::lower`] stops adding runs that are lower than their predecessors.
 pub(super) const CROWDED_STEPS: usize = 256;
 
 impl Floors {
-    /// Takes in whatever the servers' present watermarks cover.
+    /// Lowers each floor to the cover that `watermarks` make there. They are given by place.
     ///
-    /// Every voter does this for every server's watermarks. So it sweeps the runs in order, and looks at
-    /// a server's watermarks again only after one of their own edges.
+    /// Every voter does this for every announcement. So it works on runs of packs, in order, and
+    /// looks at a server's watermarks again only where they change.
     ///
-    /// A server that misses a pack now and then, and repairs none for days, would add two steps each
-    /// time. So once there are many, no run is lowered below the run before it. That bounds the steps
-    /// down, and between two of those are at most F+1 steps up. Pruning then waits for the repair.
+    /// A server that misses a pack now and then, and repairs none for days, would add two runs each
+    /// time. So once there are 256, no run is lowered below the run before it. That bounds the
+    /// steps down, and between two of those there are at most F+1 steps up. The affected packs are
+    /// pruned further only after the repair.
     pub fn lower(&mut self, shape: Shape, watermarks: &[&Watermarks]) {
         assert_eq!(watermarks.len(), shape.servers(), "a cover counts each server of the set once");
         let mut edges: Vec<(Serial, usize)> = Vec::new();
@@ -59,7 +65,7 @@ impl Floors {
         self.edges().chain(earlier.edges()).all(|at| floor(self, at) <= floor(earlier, at))
     }
 
-    /// The runs of packs whose cover is not what it was in `earlier`.
+    /// The runs of packs whose floors differ from those in `earlier`.
     pub fn changed_since(&self, earlier: &Floors) -> Vec<RangeInclusive<Serial>> {
         let runs = runs(self.edges().chain(earlier.edges()));
         runs.filter(|run| self.at(*run.end()) != earlier.at(*run.end())).collect()

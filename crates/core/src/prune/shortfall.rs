@@ -1,9 +1,9 @@
-//! The packs of which a server holds less than the floor.
+//! The packs of which a server holds less than the floor, and the order in which to repair them.
 //!
-//! After a lost disk that is all of them, so no question here visits each. They are grouped by what
-//! is held and what is owed. There are only a few such groups, and each keeps its packs in order and
-//! a running total of them. Totals, watermarks and the order of repair all follow from a bounded
-//! number of searches in each group.
+//! After a lost disk that is every pack, so no call here visits them all. They are grouped by the
+//! level held and the floor. There are only a few such groups, and each keeps its packs in order,
+//! with running totals. Totals, watermarks and the order of repair then take a bounded number of
+//! searches in each group.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -16,10 +16,10 @@ use crate::model::ids::Serial;
 use crate::model::set::SetView;
 use crate::model::watermarks::{self, Gap, Watermarks};
 
-/// Marks are worked out from this many equal runs of serials, and shorter ones among the newest.
+/// To compute watermarks, the short packs' range of serials is divided into this many equal runs.
 const RUNS: u64 = 64;
-/// One repair in this many goes to a pack that could not be rebuilt before. So neither those nor
-/// the others can keep the rest waiting, however many they are.
+/// One repair in this many retries a pack that could not be rebuilt before. So failing packs cannot
+/// starve new repairs, nor the reverse.
 const RETRY_EVERY: usize = 8;
 
 /// What the packs of one group have in common.
@@ -28,26 +28,27 @@ pub(crate) struct GroupKey {
     pub(crate) held: Option<Level>,
     /// The floor when the pack was last reviewed. It may have fallen since.
     floor: Level,
+    /// Whether an attempt to repair the pack has failed.
     pub(crate) has_failed: bool,
     /// Why the pack could not be rebuilt when the set was last asked about it.
     pub(crate) loss: Option<Loss>,
 }
 
-/// A pack's place in the order of repair.
+/// A pack's rank in the order of repair. The lowest is repaired first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct RepairRank {
-    /// It grows with the number of further failures that the pack would survive.
+    /// The floor plus the servers that vouch for it. A pack survives `margin − K` further failures.
     margin: usize,
     pub(crate) group_key: GroupKey,
     pub(crate) serial: Serial,
 }
 
-/// Packs that need the same layers.
+/// The totals of a group of packs that all need the same layers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Backlog {
-    /// What the server holds of each.
+    /// The level that the server holds of each.
     pub held: Option<Level>,
-    /// What it should hold.
+    /// The level to repair each to.
     pub level: Level,
     /// How many there are. Never 0.
     pub packs: u64,
@@ -64,11 +65,11 @@ struct Group {
 
 #[derive(Default)]
 pub(crate) struct Shortfall {
-    /// None is empty.
+    /// A group is removed when it becomes empty.
     groups: BTreeMap<GroupKey, Group>,
-    /// The last retry that failed. The next ones go on from there.
+    /// The last retry that failed. The next retries continue from there.
     cursor: Option<RepairRank>,
-    /// Which servers seemed alive then.
+    /// Which servers seemed alive when the cursor was last reset.
     serving: Vec<bool>,
 }
 
@@ -154,7 +155,8 @@ impl Shortfall {
         };
         let (first, last) = whole.serials.into_inner();
         let equal = (first - 1..last).step_by((last - first + 1).div_ceil(RUNS) as usize);
-        // New packs wait for stragglers all the time. These edges part them from an old backlog.
+        // The newest packs are always waiting for a few shares. Runs that double in length,
+        // backwards from the newest, keep those apart from an old backlog.
         let doubling = (0..Serial::BITS).map_while(|power| last.checked_sub(1 << power));
         let runs = watermarks::runs(equal.chain(doubling).chain([last]));
         let gaps: Vec<Gap> = runs.filter_map(|run| self.gap_within(run)).collect();
@@ -172,23 +174,24 @@ impl Shortfall {
     ) -> Vec<RepairRank> {
         if self.serving != serving {
             // What could not be rebuilt may have a chance now, so begin with the least protected.
-            (self.serving, self.cursor) = (serving.to_vec(), None);
+            self.serving = serving.to_vec();
+            self.cursor = None;
         }
-        let ranked = self.rank(set_view, absent, through);
+        let ranked = self.rank_runs(set_view, absent, through);
         let mut fresh = self.walk(&ranked, false, None);
         let before_cursor = |rank: &RepairRank| Some(*rank) <= self.cursor;
         let wrapped = self.walk(&ranked, true, None).take_while(before_cursor);
         let mut retries = self.walk(&ranked, true, self.cursor).chain(wrapped);
-        let ranks = (1..=limit).map_while(|place| match place % RETRY_EVERY {
+        let ranks = (1..=limit).map_while(|nth| match nth % RETRY_EVERY {
             0 => retries.next().or_else(|| fresh.next()),
             _ => fresh.next().or_else(|| retries.next()),
         });
         ranks.collect()
     }
 
-    /// Cuts the groups into runs of equally safe packs, and sorts them. Each is given by its first
-    /// turn and its last serial.
-    fn rank(
+    /// Splits the groups into runs of equally safe packs, least safe first. Each run is given by
+    /// the rank of its first pack and the serial of its last.
+    fn rank_runs(
         &self,
         set_view: &SetView,
         absent: Level,
@@ -232,7 +235,7 @@ impl Shortfall {
         ranked
     }
 
-    /// The turns after a given one, among the packs that have failed or among the others.
+    /// The ranks that follow `after`, among the packs whose repair has failed or among the others.
     fn walk(
         &self,
         ranked: &[(RepairRank, Serial)],
@@ -251,7 +254,7 @@ impl Shortfall {
         })
     }
 
-    /// The least gap that includes every short pack of a run.
+    /// The smallest gap that includes every short pack of a run.
     fn gap_within(&self, run: RangeInclusive<Serial>) -> Option<Gap> {
         let ends = self.groups.iter().filter_map(|(group_key, group)| {
             let (first, ()) = group.serials.range(run.clone()).next()?;

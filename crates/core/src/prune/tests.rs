@@ -19,7 +19,8 @@ fn any_short(random: &mut StdRng, through: Serial) -> Vec<(Serial, Option<Level>
 
 #[test]
 fn a_summary_is_small_and_never_claims_too_much() {
-    let (shape, mut random) = (Shape::new(5).unwrap(), StdRng::seed_from_u64(1));
+    let shape = Shape::new(5).unwrap();
+    let mut random = StdRng::seed_from_u64(1);
     for _ in 0..500 {
         let short = any_short(&mut random, PACKS);
         let watermarks = Watermarks::summarize(PACKS, &short);
@@ -38,7 +39,9 @@ fn new_packs_are_vouched_for_behind_an_old_backlog() {
 
 #[test]
 fn floors_stay_small_while_a_server_misses_packs_and_repairs_none() {
-    let (shape, mut floors, mut short) = (Shape::new(5).unwrap(), Floors::default(), Vec::new());
+    let shape = Shape::new(5).unwrap();
+    let mut floors = Floors::default();
+    let mut short = Vec::new();
     let whole = |through| Watermarks::summarize(through, &[]);
     for through in (1..=2000).map(|round| round * (round + 10)) {
         short.push((through - 5, None));
@@ -54,7 +57,8 @@ fn floors_stay_small_while_a_server_misses_packs_and_repairs_none() {
 
 #[test]
 fn floors_agree_with_a_twin_that_tracks_every_pack() {
-    let (shape, mut random) = (Shape::new(5).unwrap(), StdRng::seed_from_u64(2));
+    let shape = Shape::new(5).unwrap();
+    let mut random = StdRng::seed_from_u64(2);
     for _ in 0..100 {
         let mut watermarks = vec![Watermarks::default(); 5];
         let mut floors = Floors::default();

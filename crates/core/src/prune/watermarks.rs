@@ -1,23 +1,31 @@
-//! Step 1
+//! Step 1 of [pruning](super): summarizing what one server holds as [`Watermarks`].
+//!
+//! A server can be short of millions of packs, but its announcement must stay small. So
+//! neighbouring gaps are joined until at most 16 are left. A joined gap claims only the lowest
+//! level in it, so a summary may understate what the server holds. That delays pruning, and is
+//! always safe.
 
 use shardwright_erasure::Level;
 
 use crate::model::ids::Serial;
 use crate::model::watermarks::{Gap, Watermarks};
 
-/// Marks are cut at this many of the widest spaces between short packs, and as often by count.
+/// The list of short packs is split at this many of its widest spaces, and also into this many
+/// parts of equal count. So an announcement has at most twice this many gaps.
 pub(super) const CUTS: usize = 8;
 
 impl Watermarks {
-    /// Sums up the packs of which a server holds less than the floor, given one by one and in order.
+    /// The watermarks of a server that holds the floor of every pack up to `through`, except for
+    /// the packs in `short`. Those are in ascending order, each with the level that is held.
     pub fn summarize(through: Serial, short: &[(Serial, Option<Level>)]) -> Watermarks {
         let gap = |&(serial, level): &(Serial, _)| Gap { serials: serial..=serial, level };
         Watermarks::around(through, &short.iter().map(gap).collect::<Vec<_>>())
     }
 
-    /// Joins gaps, given in order, into a few that claim no more than is true. Cutting at wide
-    /// spaces lets new packs be pruned while an old backlog waits; cutting by count lets the backlog
-    /// be pruned as it is worked through.
+    /// Joins the ascending gaps in `short` into at most 16.
+    ///
+    /// Splitting at the widest spaces lets new packs be pruned while an old backlog awaits repair.
+    /// Splitting by count lets the repaired part of that backlog be pruned before the rest.
     pub(crate) fn around(through: Serial, short: &[Gap]) -> Watermarks {
         let is_before = |a: &Gap, b: &Gap| a.serials.end() < b.serials.start();
         assert!(short.is_sorted_by(is_before), "gaps are given in order");
@@ -33,7 +41,7 @@ impl Watermarks {
             level: run.iter().map(|gap| gap.level).min().flatten(),
         });
         let watermarks = Watermarks { through, gaps: gaps.collect() };
-        assert!(watermarks.gaps.len() <= 2 * CUTS, "marks stay small however many packs are short");
+        assert!(watermarks.gaps.len() <= 2 * CUTS, "watermarks have a bounded size");
         watermarks
     }
 }

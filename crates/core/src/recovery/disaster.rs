@@ -1,18 +1,19 @@
-//! Founding the first set anew, after more than F of its disks are lost: `cluster recover`.
+//! Disaster recovery: `cluster recover` restarts the first set after more than F of its disks are
+//! lost.
 //!
 //! Every voter has the whole index, so one surviving disk is enough to go on from. Each stopped
 //! voter describes its disk in a [`DiskReport`], [`Plan::choose`] picks the most complete history,
-//! and the plan is applied to every voter's disk. The *source* keeps its history, and the others get
-//! an empty Raft log. All N are voters from the start, so nothing is acknowledged until F+1 of them
-//! have copied the index, and a voter with an empty log cannot stand for election.
+//! and the plan is applied to every voter's disk. The *source* keeps its history, and the others
+//! get an empty Raft log. All N are voters from the start, so nothing is acknowledged until F+1 of
+//! them have copied the index, and a voter with an empty log cannot stand for election.
 //!
 //! The lost voters may have got further than the source, and nobody knows how far. Two rules keep
 //! what they did from being confused with what follows:
 //!
-//! - The cluster enters a new [`Generation`]. A server hears only servers of its own generation, and
-//!   a disk of an earlier one can only rejoin.
-//! - Raft indexes, positions and upload ids skip far ahead, so that none is given out twice. Sessions
-//!   are named by Raft indexes and packs by sessions, so that holds for them too.
+//! - The cluster enters a new [`Generation`]. A server ignores messages from other generations,
+//!   and a disk of an earlier one can only rejoin.
+//! - Raft indexes, positions and upload ids skip far ahead, so that none is given out twice.
+//!   Sessions are named by Raft indexes and packs by sessions, so that holds for them too.
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::Position;
@@ -26,11 +27,12 @@ use crate::model::set::Size;
 /// lost voters would have had to be seven months ahead of the source to use them up.
 const SKIP: u64 = 1_000_000_000_000;
 
-/// The last generation. Its positions are still below 2^53, so every JSON parser reads them exactly.
+/// The last generation. Its positions are still below 2^53, so every JSON parser reads them
+/// exactly.
 pub const LAST_GENERATION: Generation = Generation(2000);
 
-/// The value with which a counter goes on after `generations` recoveries. It is more than one if the
-/// source has missed a recovery, whose numbers must then be skipped as well.
+/// The value at which a counter continues after `generations` recoveries. `generations` is more
+/// than one if the source has missed a recovery, whose numbers must then be skipped as well.
 pub(crate) fn skip_ahead(counter: u64, generations: u32) -> u64 {
     (counter / SKIP + 2 * u64::from(generations)) * SKIP
 }
@@ -46,7 +48,7 @@ pub struct DiskReport {
     pub generation: Generation,
     /// The incarnation that the disk would vote as in that generation, or why it could not vote.
     pub vote: Result<Incarnation, String>,
-    /// It has halted, because it has met another committed history.
+    /// Whether it has halted because another voter had committed a different history.
     pub has_diverged: bool,
     /// Its index and Raft log, unless the index is empty or unusable.
     pub history: Option<History>,
@@ -94,7 +96,7 @@ pub struct History {
 }
 
 impl History {
-    /// Describes the history that has led to the cluster metadata.
+    /// Describes the history that has led to a state.
     pub fn of(meta: &ClusterMeta, written_ms: Option<u64>) -> History {
         let incarnations = meta.sets[&SetId::FIRST].members.iter().map(|member| member.incarnation);
         History {
@@ -109,21 +111,23 @@ impl History {
         }
     }
 
-    /// As in an election, the log with the later term is the more complete, and then the longer one.
+    /// As in an election, the log with the later term is the more complete, and then the longer
+    /// one.
     fn rank(&self) -> (Generation, u64, u64) {
         (self.generation, self.term, self.index)
     }
 }
 
-/// What every voter's disk is to become.
+/// The result of planning a recovery, which is applied to every voter's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plan {
     /// The cluster's id.
     pub cluster: u64,
     /// The generation to begin.
     pub generation: Generation,
-    /// The incarnation of every voter in it. It is never the first, because an empty index lists the
-    /// first incarnations as voters, and empty disks could then elect one of themselves.
+    /// The incarnation of every voter in the new generation. It is never the first, because an
+    /// empty index lists the first incarnations as voters, and empty disks could then elect one of
+    /// themselves.
     pub incarnation: Incarnation,
     /// The voter whose history is kept.
     pub source: ServerId,
@@ -145,8 +149,8 @@ pub enum NoPlan {
 }
 
 impl Plan {
-    /// Plans to go on from the most complete history, or else from that of the voter `wanted`.
-    /// `known` is the latest generation that the configuration files name.
+    /// Plans to continue from the history of the voter `wanted`, or by default from the most
+    /// complete one. `known` is the latest generation that the configuration files name.
     pub fn choose(
         reports: &[DiskReport],
         known: Generation,
@@ -230,11 +234,8 @@ mod tests {
         assert_eq!(source(&reports, None), Err(NoPlan::HasMajority(3)));
         assert_eq!(source(&reports, Some(1)), Ok(1));
         assert_eq!(source(&reports, Some(3)), Err(NoPlan::NoHistory));
-        let unseated = DiskReport { vote: Err("it has no identity".into()), ..disk(3, 1, 8) };
-        assert_eq!(
-            source(&[&reports[..], &[unseated]].concat(), None),
-            Err(NoPlan::HasMajority(3))
-        );
+        let no_vote = DiskReport { vote: Err("it has no identity".into()), ..disk(3, 1, 8) };
+        assert_eq!(source(&[&reports[..], &[no_vote]].concat(), None), Err(NoPlan::HasMajority(3)));
         reports[0].vote = Err("its Raft log is missing".into());
         assert_eq!(source(&reports, None), Ok(2));
         reports[0].has_diverged = true;

@@ -1,14 +1,16 @@
 //! Counting only the votes that their voters cannot forget.
 //!
-//! A restarted voter learns its forgotten term from the others, so they must have reached that term.
-//! But a candidate collects its votes one at a time, and may be paused in between. A voter can vote,
-//! come back on an old disk, find the others still in the old term, and help the old leader to commit.
-//! If the candidate then completes its majority with that vote, it leads without a committed entry.
+//! A restarted voter learns its forgotten term from the others, so they must have reached that
+//! term. But a candidate collects its votes one at a time, and may be paused in between. A voter
+//! can vote, come back on an old disk, find the others still in the old term, and help the old
+//! leader to commit. If the candidate then completes its majority with that vote, it leads without
+//! a committed entry.
 //!
-//! So a candidate that has a majority of votes asks those voters once more. It wins when they answer
-//! from the same runs in which they voted. There was then a moment at which all of them were in the new
-//! term together, and any of them that restarts afterwards learns of it from one of the others. Michael
-//! et al. call such a quorum crash-consistent (DISC 2017). The second round writes nothing to disk.
+//! So a candidate that has a majority of votes asks those voters once more. It wins when they
+//! answer without having restarted since they voted. There was then a moment at which all of them
+//! were in the new term together, and any of them that restarts afterwards learns of it from one of
+//! the others. Michael et al. call such a quorum crash-consistent (DISC 2017). The second round
+//! writes nothing to disk.
 
 use std::collections::BTreeMap;
 
@@ -19,12 +21,13 @@ use super::tail::LogEnd;
 use crate::flaws::Flaw;
 use crate::model::membership::{Membership, RaftId};
 
-/// A candidate's question to one voter, which sends it back unchanged if its vote stands.
+/// A candidate's check on one voter, which sends it back unchanged if it still remembers its vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VoteCheck {
     /// The term of the election.
     pub term: u64,
-    /// The end of the candidate's log. An earlier run of it may have been granted the vote for a longer one.
+    /// The end of the candidate's log. Before a restart, the candidate may have got the vote for a
+    /// longer log.
     pub end: LogEnd,
     /// The voter's run when it voted.
     pub voter_run: Run,
@@ -71,15 +74,17 @@ impl Tally {
         }
     }
 
-    /// Begins a round of checks, if there is a majority and some vote is in no round yet. Returns
-    /// what to ask whom. `end` is the end of the candidate's log.
+    /// Begins a round of checks, if a majority has voted and some vote has not been checked yet.
+    /// Returns the checks to send. `end` is the end of the candidate's log.
     pub fn check(&mut self, voters: &Membership, end: LogEnd) -> Vec<(RaftId, VoteCheck)> {
         let has_news = self.grants.values().any(|grant| grant.first_round > self.rounds);
         if !has_news || !self.is_majority(voters, |_| true) {
             return Vec::new();
         }
         self.rounds += 1;
-        let (term, candidate_run, round) = (self.term, self.run, self.rounds);
+        let term = self.term;
+        let candidate_run = self.run;
+        let round = self.rounds;
         let check = |(&voter, grant): (&RaftId, &Grant)| {
             (voter, VoteCheck { term, end, voter_run: grant.run, candidate_run, voter, round })
         };
@@ -96,7 +101,8 @@ impl Tally {
         }
     }
 
-    /// Whether a majority had voted before some round began, and has not restarted until after it.
+    /// Whether, for some round, a majority voted before it began and answered it without
+    /// restarting.
     pub fn is_won(&self, voters: &Membership) -> bool {
         let spans = |round, grant: &Grant| (grant.first_round..=grant.last_round).contains(&round);
         (1..=self.rounds).any(|round| self.is_majority(voters, |grant| spans(round, grant)))

@@ -3,27 +3,29 @@
 //! The restarted voter cannot do this alone, because it may be the faulty one: it may have an old
 //! disk *and* no link to those who remember. So every voter that hears it holds an inquiry on its
 //! behalf, and it needs the findings of a majority. That majority has a sound member, whose inquiry
-//! has reached every sound voter, and one of those was in each quorum that the restarted voter was in.
-//! The view change of XPaxos rests on the same argument (Liu et al., OSDI 2016).
+//! has reached every sound voter, and one of those was in each quorum that the restarted voter was
+//! in. The view change of XPaxos rests on the same argument (Liu et al., OSDI 2016).
 //!
 //! An inquiry asks each voter to do two things.
 //!
-//! 1. It moves to a term in which none of those who have answered has voted, and makes that durable.
-//!    This fences any earlier leader, which may still be counting a forgotten acknowledgement.
+//! 1. It moves to a term in which none of those who have answered has voted, and makes that
+//!    durable. This fences any earlier leader, which may still be counting a forgotten
+//!    acknowledgement.
 //! 2. It says how far its log goes. If that is further than the inquirer's, it hands over its tail.
 //!
 //! The inquirer reports its findings when every voter has done both, or once a majority has had no
-//! leader for a whole deadline. Whoever has not done them by then is faulty. This is the one place where
-//! safety depends on time. Time is counted in ticks that the inquirer has lived through, so its own
-//! pause is not its peers' silence.
+//! leader for a whole deadline. Whoever has not done them by then is faulty. This is the one place
+//! where safety depends on time. Time is counted in ticks that the inquirer has lived through, so
+//! its own pause is not its peers' silence.
 //!
-//! A leader starts the deadline again, and a faulty one may come and go without helping the restarted
-//! voter. So an inquiry gives way only once. The next time that a majority has no leader, the inquirer
-//! stays out of Raft until that voter has recovered, or every inquiry has had its full time. No leader
-//! can do without all the sound voters.
+//! A leader starts the deadline again, and a faulty one may come and go without helping the
+//! restarted voter. So an inquiry yields to a leader only once. The next time that a majority has
+//! no leader, the inquirer stays out of Raft until that voter has recovered, or every inquiry has
+//! had its full time. Every majority includes a sound voter, so no leader is elected meanwhile.
 //!
-//! The inquirer may itself have been the faulty one, and be sound again while another is not. So it goes
-//! on asking until there is a leader, and offers the fullest tail that it finds to every voter that lacks it.
+//! The inquirer may itself have been the faulty one, and be sound again while another is not. So it
+//! goes on asking until there is a leader, and offers the fullest tail that it finds to every voter
+//! that lacks it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -37,22 +39,26 @@ use crate::model::ids::{ServerId, SetId};
 /// One voter's inquiry on behalf of one run of a restarted voter, which may be itself.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Inquiry {
-    /// The run that this is for. Only answers that name it are counted, so none is older than it.
+    /// The restarted voter's run. Only answers that quote it are counted, so none predates the
+    /// restart.
     pub run: Run,
     /// The term and the end of the log of each voter that has answered.
     answers: BTreeMap<ServerId, (u64, LogEnd)>,
     waited: Duration,
     priority: Priority,
-    /// Everyone has answered, or has been waited for long enough.
+    /// Whether every voter has answered, or has been waited for until the deadline.
     pub has_findings: bool,
 }
 
-/// Whether an inquiry comes before Raft. That happens at most once, for a limited time.
+/// Whether an inquiry keeps its inquirer out of Raft. That happens at most once, for a limited
+/// time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Priority {
-    /// Its time has never had to begin again.
+    /// Its deadline has never been restarted.
     Unearned,
+    /// Its deadline has been restarted once, so its next wait takes priority over Raft.
     Earned,
+    /// It has had its priority, and never gets it again.
     Spent,
 }
 
@@ -81,7 +87,7 @@ impl Inquiry {
         }
     }
 
-    /// Forgets the time that has passed, but none of the answers.
+    /// Restarts the deadline, and keeps the answers.
     pub fn wait_afresh(&mut self) {
         if self.priority == Priority::Unearned && !self.waited.is_zero() {
             self.priority = Priority::Earned;
@@ -89,12 +95,13 @@ impl Inquiry {
         self.waited = Duration::ZERO;
     }
 
-    /// Whether its time is running, after it has already had to give way.
+    /// Whether it is waiting again after its deadline was restarted, and so keeps the inquirer out
+    /// of Raft.
     pub fn has_priority(&self) -> bool {
         self.priority == Priority::Earned && !self.waited.is_zero()
     }
 
-    /// Lets Raft come first again, for good.
+    /// Ends its priority over Raft, permanently.
     pub fn end_priority(&mut self) {
         self.priority = Priority::Spent;
     }
@@ -109,8 +116,8 @@ impl Inquiry {
         self.answers.values().map(|&(term, _)| term).max().unwrap_or(0)
     }
 
-    /// Whether a voter has yet to answer in that term, or to hand over a tail that goes further than
-    /// `held`. Its next answer offers that tail again, in case the first offer came to nothing.
+    /// Whether a voter has yet to answer in [`Inquiry::term`], or to hand over a tail that goes
+    /// further than `held`. Its next answer offers that tail again, in case the first fetch failed.
     pub fn must_ask(&self, voter: ServerId, held: LogEnd) -> bool {
         self.answers.get(&voter).is_none_or(|&(term, end)| term < self.term() || end > held)
     }

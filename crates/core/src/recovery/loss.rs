@@ -14,7 +14,8 @@ pub fn can_rebuild(shape: Shape, holdings: &[Holding]) -> bool {
     can_rebuild_assuming(shape, holdings, None)
 }
 
-/// Why a pack that was covered at level `recorded` cannot be rebuilt, if it cannot.
+/// Whether a pack that was committed at level `recorded` is lost. It is `Unreachable` if the
+/// servers that did not answer could hold enough to rebuild it, and `Gone` if they could not.
 pub fn judge(shape: Shape, recorded: Level, holdings: &[Holding]) -> Option<Loss> {
     if can_rebuild(shape, holdings) {
         None
@@ -33,8 +34,8 @@ fn can_rebuild_assuming(shape: Shape, holdings: &[Holding], unknown: Option<Leve
     shape.rebuild_level(&holdings.iter().map(level).collect::<Vec<_>>()).is_some()
 }
 
-/// The runs of serials up to `last` for which fewer than K of these watermarks vouch. Every other pack
-/// can be rebuilt from the watermarks' servers, so a healthy set is checked without visiting any pack.
+/// The runs of serials up to `last` that fewer than K of these watermarks vouch for. Every other
+/// pack can be rebuilt, so a healthy set is checked without visiting any pack.
 pub fn doubtful_runs(
     shape: Shape,
     watermarks: &[Watermarks],

@@ -2,20 +2,29 @@
 //!
 //! A disk can be lost, damaged, late to mount, or an old copy of itself. The last of these looks
 //! healthy, so every restarted voter is treated as if it had forgotten its latest votes and log
-//! entries. It takes no part in Raft until it has learned again all that it may have promised. After
-//! that it is an ordinary Raft voter. This is safe while at most F servers are faulty in any way,
-//! old disks included: every majority then has a *sound* member, which runs, has a current disk, and
-//! exchanges messages in good time with every other sound server.
+//! entries. It takes no part in Raft until it has learned again all that it may have promised.
+//! After that it is an ordinary Raft voter. This is safe while at most F servers are faulty in any
+//! way, old disks included: every majority then has a *sound* member, which runs, has a current
+//! disk, and exchanges messages in good time with every other sound server.
 //!
 //! - [`startup`] takes a server from its data directory to a running process. It decides when the
 //!   directory is given up, and the server rejoins as a new incarnation.
-//! - [`restart`] brings a restarted voter back into Raft, with the help of the leader if there is one.
+//! - [`restart`] brings a restarted voter back into Raft, with the help of the leader if there is
+//!   one.
 //! - [`inquiry`] is how the other voters help it when there is none.
 //! - [`tail`] is the uncommitted end of a log, which voters fetch from each other for both.
 //! - [`election`] keeps a candidate from counting a vote that its voter has forgotten.
-//! - [`lineage`] recognises two committed histories, which can arise only beyond the fault bound.
+//! - [`lineage`](crate::model::lineage) detects divergent histories, which can arise only beyond
+//!   the fault bound.
 //!
 //! `tests/transcripts` has annotated runs of these, and `tests/model` checks them exhaustively.
+//!
+//! The other modules are for a voter that is far behind, and for failures beyond the bound.
+//!
+//! - [`retention`] decides which old Raft entries a voter keeps for those that are behind.
+//! - [`snapshot`] checks a copy of another voter's index, when those entries are gone.
+//! - [`loss`] tells which packs cannot be rebuilt.
+//! - [`disaster`] plans `cluster recover`, after most of the voters' disks are lost.
 
 pub mod disaster;
 pub mod election;
@@ -29,8 +38,8 @@ pub mod tail;
 
 use serde::{Deserialize, Serialize};
 
-/// A random name for one run of a server's process. A message that repeats it was made after that
-/// run began.
+/// A random id of one run of a server's process. A message that quotes it must have been sent after
+/// that run began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Run(#[serde(with = "postcard::fixint::le")] pub u64);
 

@@ -1,9 +1,9 @@
 //! Bringing a restarted voter back into Raft without trusting its disk.
 //!
 //! A voter makes two kinds of promise: to help no leader of an earlier term, and to vote for no
-//! candidate that lacks the entries that it has acknowledged. An old disk has forgotten some of them.
-//! So a restarted voter ignores Raft's messages until it has a term and a [`Tail`] that are at least
-//! as binding as any that it may have forgotten. It gets them in one of two ways.
+//! candidate that lacks the entries that it has acknowledged. An old disk has forgotten some of
+//! them. So a restarted voter ignores Raft's messages until it has a term and a [`Tail`] that are
+//! at least as binding as any that it may have forgotten. It gets them in one of two ways.
 //!
 //! ```text
 //!  with a leader                                 without one
@@ -17,14 +17,17 @@
 //!      │◀─ Tail ─────────│             │          it needs this from a majority, and their tails
 //! ```
 //!
-//! The first way takes three round trips, and no clock. The leader confirms that it still leads, as it
-//! would for a read, with a majority that does not include the restarted voter. So that voter has
-//! promised nothing in a later term, and the leader's log has all that it may have acknowledged. This
-//! is the recovery protocol of Viewstamped Replication (Liskov and Cowling, 2012).
+//! The first way takes three round trips, and no clock. The leader confirms that it still leads, as
+//! it would for a read, with a majority that does not include the restarted voter. So that voter
+//! has promised nothing in a later term, and the leader's log has all that it may have
+//! acknowledged. This is the recovery protocol of Viewstamped Replication (Liskov and Cowling,
+//! 2012).
 //!
-//! The second way is for when too many have restarted at once, or are down: see [`inquiry`](super::inquiry).
+//! The second way is for when too many have restarted at once, or are down: see
+//! [`inquiry`](super::inquiry).
 //!
-//! Either way, elections then need no special rule, and a restart delays none of them once it is over.
+//! Either way, elections then need no special rule, and a restart delays none of them once it is
+//! over.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -39,9 +42,10 @@ use super::{Run, Stage};
 use crate::flaws::Flaw;
 use crate::model::ids::{COUNTER_LIMIT, ServerId, SetId};
 
-/// A tail may be megabytes, so one peer is asked for its own no more often than this.
+/// A tail may be megabytes, so each peer is asked for its tail at most this often.
 const FETCH_INTERVAL: Duration = Duration::from_secs(1);
-/// A voter puts off an answer for at most this part of an inquiry's deadline.
+/// A voter may delay its answer to an inquiry by a fifth of the deadline, to let an election
+/// finish.
 const DEFERRAL_DIVISOR: u32 = 5;
 
 /// What voters say to each other about restarts. Any of these may be lost, late or repeated.
@@ -49,7 +53,7 @@ const DEFERRAL_DIVISOR: u32 = 5;
 pub enum Message {
     /// The sender has restarted, and asks what it may have forgotten.
     Recover(Run),
-    /// The sender has confirmed that it leads, since it heard of this run.
+    /// The sender has had a majority confirm that it still leads, after it heard of this run.
     FromLeader(Run, Findings),
     /// The sender's inquiry for this run has heard from every voter, or has reached its deadline.
     FromInquiry(Run, Findings),
@@ -61,7 +65,7 @@ pub enum Message {
         /// The latest term of any voter that has answered so far.
         term: u64,
     },
-    /// The sender has durably done so.
+    /// The sender has durably entered the term that [`Message::Inquire`] asked for.
     Answer(Vec<(ServerId, Run)>, Findings),
     /// The sender has a log or a tail that ends here, and will vote for no shorter log.
     Holds(LogEnd),
@@ -71,11 +75,12 @@ pub enum Message {
     Tail(Tail),
     /// A candidate asks whether the receiver still remembers its vote.
     CheckVote(VoteCheck),
-    /// It does.
+    /// The sender still remembers that vote.
     VoteStands(VoteCheck),
 }
 
-/// A term, and the end of the fullest log that the sender has or has the tail of.
+/// What a restarted voter must catch up to: a term, and the end of the most complete log that the
+/// sender has, or has the tail of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Findings {
     /// The term.
@@ -122,7 +127,8 @@ pub enum Action {
     SendOwnTail(ServerId),
     /// Make Raft a follower with no leader, in this term and with this vote.
     EnterTerm(u64, Option<ServerId>),
-    /// Have a majority confirm that this voter still leads, and then call [`Recovery::lead_confirmed`].
+    /// Have a majority confirm that this voter still leads, and then call
+    /// [`Recovery::lead_confirmed`].
     ConfirmLead(ServerId, Run),
 }
 
@@ -134,27 +140,34 @@ pub struct Recovery {
     run: Run,
     /// How long an inquiry waits for a voter that cannot be heard.
     deadline: Duration,
-    /// What this voter has been told, until that is enough for it to take part in Raft.
+    /// What this voter has been told since its restart. It is `None` once that is enough to take
+    /// part in Raft.
     told: Option<Told>,
     /// The fullest tail that it has fetched, while its own log is less complete than that.
     tail: Option<Tail>,
-    /// The peers that have said that they have a fuller log, in the order in which they will be asked.
+    /// The peers that have said that they have a fuller log, in the order in which they will be
+    /// asked.
     offers: VecDeque<Offer>,
-    /// For the latest run of each voter, the term that this one entered when it was first asked about
-    /// it. Asking again changes no term, or an inquirer that hears no answers would spoil every election.
+    /// For the latest run of each voter, the term that this voter entered when it was first asked
+    /// about that run. Being asked again does not raise the term, or an inquirer that hears no
+    /// answers would disrupt every election.
     fences: BTreeMap<ServerId, (Run, u64)>,
-    /// For the latest run of each voter that has asked for help, until it has recovered and there is a leader.
+    /// An inquiry for the latest run of each voter that has asked for help. It is kept until that
+    /// voter has recovered and there is a leader.
     inquiries: BTreeMap<ServerId, Inquiry>,
-    /// A term in which this voter has voted, and how long ago an inquiry first asked it to leave that.
+    /// A term in which this voter has voted, and how long ago an inquiry first asked it to leave
+    /// that term.
     deferred: Option<(u64, Duration)>,
 }
 
+/// The findings that a restarted voter has received.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Told {
     by_leader: Option<(ServerId, Findings)>,
     by_inquiries: BTreeMap<ServerId, Findings>,
 }
 
+/// A peer's statement that it has a more complete log.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Offer {
     peer: ServerId,
@@ -195,18 +208,20 @@ impl Recovery {
         }
     }
 
-    /// A tail that goes further than Raft's log. This voter must not stand for election while there is
-    /// one. If it has no leader, it should append the tail to its log if that is possible.
+    /// A tail that goes further than Raft's log. This voter must not stand for election while there
+    /// is one. If it has no leader, it should append the tail to its log if that is possible.
     pub fn tail(&self, raft: RaftState) -> Option<&Tail> {
         self.tail.as_ref().filter(|tail| tail.end() > raft.end)
     }
 
-    /// Whether Raft must be given no message and must not stand, so that an interrupted inquiry can end.
+    /// Whether this voter must stay out of Raft for now, so that an inquiry that was interrupted
+    /// once can finish. Raft must then be given no message, and must not stand for election.
     pub fn abstains(&self) -> bool {
         self.inquiries.values().any(Inquiry::has_priority)
     }
 
-    /// What to send to a candidate whose log ends at `end`, if its request must not reach Raft.
+    /// Checks a request for a vote from a candidate whose log ends at `end`. If this voter holds a
+    /// tail that goes further, it returns the reply to send, and the request must not reach Raft.
     pub fn objection(&self, raft: RaftState, end: LogEnd) -> Option<Message> {
         let held = self.tail(raft)?.end();
         (held > end).then_some(Message::Holds(held))
@@ -218,7 +233,8 @@ impl Recovery {
         match message {
             Message::Recover(run) => actions.extend(self.help(raft, from, run)),
             Message::FromLeader(run, findings) if run == self.run => {
-                // A busy leader's log keeps growing, so only its first word in a term is kept.
+                // A busy leader's log keeps growing, so only its first findings in each term are
+                // kept. Otherwise this voter might never catch up to them.
                 if let Some(told) = &mut self.told
                     && told.by_leader.is_none_or(|(_, earlier)| earlier.term < findings.term)
                 {
@@ -272,22 +288,24 @@ impl Recovery {
         (raft.leader == Some(self.me)).then_some(Message::FromLeader(run, findings))
     }
 
-    /// Notes that `elapsed` has passed, and repeats whatever has not been answered. `stage_of` gives
-    /// the stage of each voter that can be heard, this one included.
+    /// Notes that `elapsed` has passed, and repeats whatever has not been answered. `stage_of`
+    /// gives the stage of each voter that can be heard, this one included.
     pub fn tick(
         &mut self,
         raft: RaftState,
         elapsed: Duration,
         stage_of: impl Fn(ServerId) -> Option<Stage>,
     ) -> Vec<Action> {
-        let (mut actions, held) = (Vec::new(), self.held(raft));
+        let mut actions = Vec::new();
+        let held = self.held(raft);
         self.tail.take_if(|tail| tail.end() <= raft.end);
         self.offers.retain(|offer| offer.end > held);
         self.offers.iter_mut().for_each(|offer| offer.wait = offer.wait.saturating_sub(elapsed));
         let deferred = self.deferred.filter(|&(term, _)| term == raft.term);
         self.deferred = deferred.map(|(term, time)| (term, self.deferral().min(time + elapsed)));
         let is_waiting = |asker| stage_of(asker) == Some(Stage::Restarted);
-        // The restarted voter needs the findings of others too, who may wait for twice the deadline.
+        // The restarted voter needs the findings of others too, who may wait for twice the
+        // deadline.
         let longest = 2 * self.deadline + self.deferral();
         for (&asker, inquiry) in self.inquiries.iter_mut().filter(|(_, it)| it.has_priority()) {
             if !is_waiting(asker) || inquiry.waited() >= longest {
@@ -334,7 +352,8 @@ impl Recovery {
 
     /// Ends this voter's own recovery, if it has been told enough and has fetched the tail for it.
     fn recover(&mut self, raft: RaftState) -> Option<Action> {
-        let (held, told) = (self.held(raft), self.told.as_ref()?);
+        let held = self.held(raft);
+        let told = self.told.as_ref()?;
         let is_held =
             |findings: &Findings| findings.end <= held || Flaw::IgnoreFullerLog.is_planted();
         let usable = || told.by_inquiries.values().filter(|findings| is_held(findings));
@@ -353,7 +372,7 @@ impl Recovery {
         is_news.then_some(Action::EnterTerm(term, vote))
     }
 
-    /// Takes a restarted voter's request.
+    /// Handles a restarted voter's request for help.
     fn help(&mut self, raft: RaftState, asker: ServerId, run: Run) -> Option<Action> {
         if let Some(leader) = raft.leader {
             return (leader == self.me).then_some(Action::ConfirmLead(asker, run));
@@ -383,8 +402,9 @@ impl Recovery {
             }
             term = term.max(fence.1);
         }
-        // Leaving a term spoils its election or deposes its leader. That is put off for a moment, or
-        // voters in a crash loop could spoil every election. If it succeeds, nobody asks again.
+        // Leaving a term disrupts its election or deposes its leader. That is delayed briefly, or
+        // voters in a crash loop could disrupt every election. If the election succeeds, the
+        // inquiry ends.
         if term > raft.term && raft.vote.is_some() && self.is_recovered() {
             self.deferred.take_if(|&mut (term, _)| term != raft.term);
             let (_, deferred_for) = *self.deferred.get_or_insert((raft.term, Duration::ZERO));
@@ -410,9 +430,10 @@ impl Recovery {
         stage_of: impl Fn(ServerId) -> Option<Stage>,
         actions: &mut Vec<Action>,
     ) {
-        // An inquiry deposes any leader, so it needs a majority that has none. Its time runs only
-        // while there is one, or a voter that started before the rest would give up on all of them. It
-        // then begins again, or a voter that is cut off could add up the moments of many failovers.
+        // An inquiry deposes any leader, so it runs only while a majority has none. Its time counts
+        // only then, or a voter that started before the rest would give up on all of them. The time
+        // restarts from zero, or a voter that is cut off could add up the brief gaps of many
+        // failovers.
         let has_no_leader =
             |&voter: &ServerId| matches!(stage_of(voter), Some(Stage::Restarted | Stage::Electing));
         if self.voters().filter(has_no_leader).count() < self.shape.threshold() {
@@ -437,7 +458,8 @@ impl Recovery {
         }
     }
 
-    /// Reports the findings of each inquiry that waits for nobody, or only for voters that are late.
+    /// Reports the findings of each inquiry that waits for nobody, or only for voters that are
+    /// late.
     fn report_findings(
         &mut self,
         raft: RaftState,
@@ -454,7 +476,8 @@ impl Recovery {
         }
     }
 
-    /// Notes where a peer's log ends, and fetches its tail if that is of use and no other is on its way.
+    /// Notes where a peer's log ends, and fetches its tail if that is of use and no other is on its
+    /// way.
     fn note_offer(
         &mut self,
         raft: RaftState,
@@ -474,8 +497,8 @@ impl Recovery {
         }
     }
 
-    /// Asks the next peer in turn for its tail. One is asked in each tick, so that a sick peer delays
-    /// the others by a tick, and 24 copies of one tail are not sent at once.
+    /// Asks the next peer in turn for its tail. One is asked in each tick, so that a sick peer
+    /// delays the others by a tick, and 24 copies of one tail are not sent at once.
     fn fetch(&mut self, raft: RaftState) -> Option<Action> {
         let next = self.offers.iter().position(|offer| offer.wait.is_zero())?;
         let offer = Offer { wait: FETCH_INTERVAL, ..self.offers.remove(next)? };

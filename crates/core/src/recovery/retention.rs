@@ -1,15 +1,16 @@
 //! Which old Raft entries a voter keeps for the others.
 //!
-//! A voter needs whatever follows the checkpoint that it last reported. Every voter applies that rule
-//! for itself, so a new leader has what the old one had. The rule also covers snapshots. A voter that
-//! is copying one reports an older checkpoint or none, so nothing more is dropped; and what was dropped
-//! before lay before every running voter's checkpoint, including that of the copy's source.
+//! A voter needs the entries that follow the checkpoint that it last reported. Every voter keeps
+//! those in its archive, so a new leader has what the old one had. The rule also covers snapshots.
+//! A voter that is copying one reports an older checkpoint or none, so nothing more is dropped; and
+//! what was dropped before lay before every running voter's checkpoint, including that of the
+//! copy's source.
 //!
 //! | the voter that needs the entries | they are kept while the archive is smaller than |
 //! |---|---|
-//! | is running | the room on the disk, since a copy may take hours |
-//! | has been away for less than the grace period | that, and a fixed limit |
-//! | has been away for longer, up to a limit | both, and an amount that is cheap beside the data |
+//! | is running | `room_bytes`, since copying a snapshot may take hours |
+//! | has been away for less than the grace period | `room_bytes` and `keep_bytes` |
+//! | has been away for longer, up to a limit | `room_bytes`, `keep_bytes` and `cheap_bytes` |
 
 use std::time::Duration;
 
@@ -22,10 +23,10 @@ pub struct Need {
     pub away: Option<Duration>,
 }
 
-/// What a voter can afford. See the module's table.
+/// The limits on a voter's archive. The module's table says when each applies.
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
-    /// The room on the disk.
+    /// The disk space that the archive may use.
     pub room_bytes: u64,
     /// The most to keep for voters that are away.
     pub keep_bytes: u64,
@@ -38,13 +39,14 @@ pub struct Budget {
 }
 
 impl Budget {
-    /// Whether to keep the entries up to `last` for a voter, in an archive of this size. `base` is the
-    /// last entry that is gone already.
+    /// Whether to keep the entries up to `last` for a voter, in an archive of this size. `base` is
+    /// the last entry that has already been dropped.
     pub fn keeps(&self, need: Need, base: u64, last: u64, archive_bytes: u64) -> bool {
         let most_bytes = match need.away {
             None => u64::MAX,
             Some(away) if away >= self.keep => 0,
-            // Even if it needs a snapshot: it may be restarting in the middle of a copy.
+            // Keep them even if the voter needs a snapshot, since it may be restarting in the
+            // middle of a copy.
             Some(away) if away < self.grace => self.keep_bytes,
             Some(_) if need.checkpointed < base => 0,
             Some(_) => self.keep_bytes.min(self.cheap_bytes),

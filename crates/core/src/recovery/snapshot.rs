@@ -1,9 +1,10 @@
-//! The decisions of a voter that copies a snapshot: what to believe of it, and when it is done.
+//! The decisions of a voter that copies a snapshot: whether it is valid, and when the copy is
+//! finished.
 //!
 //! A snapshot is the tables of one of a peer's checkpoints. Once installed it replaces the whole
-//! index, and a row that cannot be read stops the server at every later start. So the list of
-//! tables, each row and the cluster metadata are checked first. The checks are of form: a peer is trusted not
-//! to invent a state, as it is trusted not to invent entries of the log.
+//! index, and a row that cannot be decoded would stop the server at every later start. So the list
+//! of tables, each row and the cluster metadata are checked first. Only their form is checked: a
+//! peer is trusted not to invent a state, as it is trusted not to invent entries of the log.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -19,7 +20,8 @@ use crate::model::meta::ClusterMeta;
 use crate::model::seal::checksum;
 use crate::model::{rows, validate};
 
-/// Many times the longest key that a client can cause. The index keeps some keys in memory.
+/// The longest key accepted, since the index keeps some keys in memory. No client can cause one
+/// this long.
 const MAX_KEY_BYTES: usize = 64 << 10;
 /// These are far beyond any real index, and keep sums of sizes from overflowing.
 const MAX_RUNS: u32 = 1 << 16;
@@ -35,12 +37,13 @@ pub enum Refusal {
     /// No index could consist of these tables.
     #[error("its list of tables is malformed")]
     BadList,
-    /// The cluster metadata is missing or cannot be decoded, or no log of this cluster could have led to it.
+    /// The cluster metadata is missing or cannot be decoded, or no log of this cluster could have
+    /// led to it.
     #[error("its cluster metadata is malformed")]
     BadMeta,
 }
 
-/// What every page of a list of tables says of the whole list.
+/// A summary of a whole list of tables, which is sent with every page of the list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     /// The Raft entry after which the checkpoint was taken.
@@ -62,7 +65,7 @@ impl Summary {
 #[derive(Default)]
 pub struct Listing {
     summary: Option<Summary>,
-    /// The tables so far. They can be believed only once the list is whole.
+    /// The tables so far. They are verified only once the list is complete.
     pub tables: Vec<TableInfo>,
 }
 
@@ -99,12 +102,14 @@ impl Listing {
     }
 }
 
-/// The checksum of a chunk of a table. It covers the chunk's place, in case the request was garbled.
+/// The checksum of a chunk of a table. It covers the table's id and the offset, in case the request
+/// was garbled.
 pub fn chunk_sum(table_id: u64, offset: u64, bytes: &[u8]) -> u32 {
     checksum(&rows::encode(&(table_id, offset, checksum(bytes))))
 }
 
-/// Whether a table may hold this row, or this tombstone. Of the heads, only the newest is ever read.
+/// Whether a table may hold this row, or this tombstone. Old versions of the cluster metadata are
+/// never read, so only the newest is checked, by [`check_meta`].
 pub fn is_sound_row(key: &[u8], row: Option<&[u8]>) -> bool {
     key == rows::META
         || key.len() <= MAX_KEY_BYTES && row.is_none_or(|row| validate::is_well_formed(key, row))
@@ -116,7 +121,8 @@ pub fn check_meta(shape: Shape, applied: u64, row: Option<&[u8]>) -> Result<Clus
     meta.filter(|meta| meta.applied == applied && is_possible(meta, shape)).ok_or(Refusal::BadMeta)
 }
 
-/// A leader's word that its log no longer reaches a voter.
+/// A leader's notice that its log no longer reaches back to a voter, which therefore needs a
+/// snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Offer {
     /// The voter's incarnation.
@@ -130,9 +136,10 @@ pub struct Offer {
 impl Offer {
     /// Whether a state, from any voter, may be installed in answer to this offer.
     ///
-    /// The voter will acknowledge the state's last entry to this leader. That entry is committed, and
-    /// may be beyond the leader's commit index, which does no harm. But if it is of a later term, the
-    /// leader has been deposed and may have another entry there, which it would count as stored.
+    /// The voter will acknowledge the state's last entry to this leader. That entry is committed,
+    /// and may be beyond the leader's commit index, which does no harm. But if it is of a later
+    /// term, the leader has been deposed and may have another entry there, which it would count as
+    /// stored.
     pub fn is_met_by(&self, meta: &ClusterMeta) -> bool {
         let Membership { voters, outgoing, learners } = &*meta.membership;
         meta.term <= self.term
@@ -141,8 +148,9 @@ impl Offer {
     }
 }
 
-/// Whether to fetch what is new at the source, after a pass that fetched `bytes` and `took` so long.
-/// That is quicker than replaying the log of the same time, for as long as the passes shrink.
+/// Whether to copy the source's new tables, after a pass that copied `bytes` and lasted `took`.
+/// That is quicker than replaying the log for the same period, as long as each pass is under half
+/// the size of the one before.
 pub fn is_worth_another_pass(
     bytes: u64,
     bytes_before: Option<u64>,
@@ -152,19 +160,21 @@ pub fn is_worth_another_pass(
     took > short_pass && bytes_before.is_none_or(|before| bytes < before / 2)
 }
 
-/// How long to wait for a source that has stopped answering. Voters compact independently, so no
-/// other has the same tables. Waiting for as long as it would take to copy them again costs at most
-/// twice what the better choice would have, but a machine that is away for longer than a reboot
-/// is unlikely to return soon.
+/// How long to wait for a source that has stopped answering, with `held_bytes` already copied.
+///
+/// Voters compact independently, so no other source has the same tables. Waiting for as long as it
+/// would take to copy them again costs at most twice the better choice. The wait is from 5 s to 15
+/// minutes, since a machine that is away for longer than a reboot is unlikely to return soon.
 pub fn patience(held_bytes: u64, bytes_per_s: u64) -> Duration {
-    // A majority may need this voter, and its election may have taken half of the 20 s that it has.
+    // A majority may need this voter within 20 s, and the election may already have taken half of
+    // that.
     const RESTART_S: u64 = 5;
     const REBOOT_S: u64 = 900;
     let seconds = (held_bytes / bytes_per_s).clamp(RESTART_S, REBOOT_S);
     Duration::from_secs(if held_bytes == 0 { 0 } else { seconds })
 }
 
-/// Whether the cluster metadata has all that Raft and the server take for granted.
+/// Whether cluster metadata satisfies the invariants that Raft and the server rely on.
 fn is_possible(meta: &ClusterMeta, shape: Shape) -> bool {
     let counters = 1..COUNTER_LIMIT;
     let phases = &meta.catalog.phases;
@@ -211,7 +221,8 @@ mod tests {
             assert_eq!(listing.extend(Summary::of(7, &whole), vec![table(1)]), Ok(None));
             listing.extend(summary, page.to_vec())
         };
-        let (summary, garbled) = (Summary::of(7, &whole), Err(Refusal::GarbledList));
+        let summary = Summary::of(7, &whole);
+        let garbled = Err(Refusal::GarbledList);
         assert_eq!(after_one_page(summary, &whole[1..]), Ok(Some(7)));
         assert_eq!(after_one_page(Summary::of(8, &whole), &whole[1..]), garbled);
         assert_eq!(after_one_page(summary, &[table(3), table(2)]), garbled);

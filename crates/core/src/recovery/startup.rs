@@ -10,11 +10,11 @@
 //!    └────────┴───────────────┴────────────────────────┘
 //! ```
 //!
-//! A missing file says nothing about the bytes: the volume may be late to mount, or out of sight for a
-//! moment. A rejoin costs the server its vote until it has caught up, and so makes it one of the F
-//! failures. So the server gives up its directory only after it has looked at it again and again, the
-//! last time just before it replaces it. By then a rejoin record has committed without this server,
-//! so a majority holds all that is given up.
+//! A missing file says nothing about the bytes: the volume may be late to mount, or out of sight
+//! for a moment. A rejoin costs the server its vote until it has caught up, and so makes it one of
+//! the F failures. So the server gives up its directory only after it has looked at it again and
+//! again, the last time just before it replaces it. By then a rejoin record has committed without
+//! this server, so a majority holds all that is given up.
 
 use std::time::Duration;
 
@@ -27,8 +27,9 @@ use crate::model::record::Rejoin;
 
 /// How often a directory that cannot be used is loaded again.
 const RELOAD_INTERVAL: Duration = Duration::from_millis(500);
-/// How long a voter runs before it retires again, if the others could not admit it without its vote.
-/// That is longer than a sound majority may take to elect a leader.
+/// How long a superseded voter runs before it tries to rejoin again, if the others could not admit
+/// it without its vote. That is longer than the 20 s that a sound majority may take to elect a
+/// leader.
 const RETIREMENT_RETRY: Duration = Duration::from_secs(25);
 
 /// What the server must do next. Each action but the last two is answered by one [`Event`].
@@ -57,7 +58,7 @@ pub enum Event {
     Unusable,
     /// The wait is over.
     Waited,
-    /// What came of the rejoin record, if the voter said.
+    /// The result of the rejoin record, if the voter that proposed it has answered.
     Sponsored(Option<Effect>),
     /// The new directory is durable.
     Created,
@@ -73,18 +74,19 @@ pub struct Startup {
     until_reload: Duration,
     /// The incarnation that a rejoin record has given this server, until its directory is made.
     admitted: Option<Incarnation>,
-    /// The directory is known to be that of a former incarnation, so another look would change nothing.
+    /// The directory is known to be that of a former incarnation, so loading it again would change
+    /// nothing.
     is_superseded: bool,
-    /// The last run retired, and no new directory has been made since.
+    /// The last run stopped in order to rejoin, and no new directory has been made since.
     has_retired: bool,
 }
 
 impl Startup {
-    /// Returns the first action too. `patience` is how long a directory may be out of sight without
-    /// being given up, and `nonce` is random.
+    /// Begins a start, and returns its first action. `patience` is how long a directory may be
+    /// unusable without being given up, and `nonce` is random.
     ///
-    /// `is_superseded` says that the last run stopped because its seat had passed to a later
-    /// incarnation. If the others then turn out to have no majority without it, it runs as before.
+    /// `is_superseded` says that the last run stopped because this server had a later incarnation.
+    /// If the other voters then turn out to have no majority without it, it runs as before.
     pub fn new(
         me: ServerId,
         patience: Duration,
@@ -126,10 +128,11 @@ impl Startup {
         }
     }
 
-    /// How long the server must run, after [`Action::Serve`], before it heeds [`should_retire`].
+    /// How long the server must run, after [`Action::Serve`], before it acts on [`should_retire`].
     ///
-    /// Peers can have their seats and still be too sick to commit. A voter that has just retired in
-    /// vain is probably needed, and would never get as far as voting if it retired again at once.
+    /// Peers can be running and still be too sick to commit. If this voter has just stopped to
+    /// rejoin and nobody admitted it, its vote is probably needed. It would never get as far as
+    /// voting if it stopped again at once.
     pub fn retirement_delay(&self) -> Duration {
         let must_wait = self.has_retired && !Flaw::DeposeFoundDisk.is_planted();
         if must_wait { RETIREMENT_RETRY } else { Duration::ZERO }
@@ -138,7 +141,8 @@ impl Startup {
     fn sponsored(&mut self, elapsed: Duration, effect: Option<Effect>) -> Action {
         match effect {
             Some(Effect::Rejoined { incarnation, is_ours: true }) => {
-                // If the new directory is lost too, the next request must not pass for this one.
+                // If the new directory is lost too, the next request must not be mistaken for this
+                // one.
                 self.rejoin.replaces = incarnation;
                 self.rejoin.nonce = self.rejoin.nonce.wrapping_add(1);
                 if std::mem::take(&mut self.is_superseded) {
@@ -158,11 +162,11 @@ impl Startup {
     }
 }
 
-/// Whether a voter whose seat has passed to a later incarnation should stop, and rejoin.
+/// Whether a voter that has been superseded by a later incarnation should stop, and rejoin.
 ///
-/// Its disk is sound, and Raft may still count it as a voter: the rejoin record may be one that it
-/// asked for before the disk was found. So it goes on voting until `current_peers`, the other voters
-/// that are running and have their seats, are a majority without it.
+/// Its disk is sound, and Raft may still count it as a voter: it may have asked to rejoin before
+/// its disk turned up again. So it keeps voting until `current_peers`, the other voters that are
+/// running and not superseded, are a majority without it.
 pub fn should_retire(shape: Shape, current_peers: usize) -> bool {
     current_peers >= shape.threshold() || Flaw::DeposeFoundDisk.is_planted()
 }

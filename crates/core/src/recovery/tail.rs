@@ -6,16 +6,17 @@
 //! could block every election by being too sick to win one. So a voter takes another's log into
 //! account only once it holds a copy of the *tail*: the entries that are not known to be committed.
 //!
-//! A tail is small, because a leader limits its uncommitted entries. The committed entries before it
-//! need not be copied, because some sound voter has them all. That voter can append any tail to its
-//! log, and so can always satisfy the others.
+//! A tail is small, because a leader limits its uncommitted entries. The committed entries before
+//! it need not be copied, because some sound voter has them all. That voter can append any tail to
+//! its log, and so can always satisfy the others.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::model::ids::COUNTER_LIMIT;
 
-/// The term and the index of a log's last entry. The greater of two belongs to the more complete log.
+/// The term and the index of a log's last entry. The greater of two belongs to the more complete
+/// log.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -68,12 +69,12 @@ impl Tail {
             && [self.committed.term].into_iter().chain(terms()).is_sorted()
     }
 
-    /// Where this tail continues a less complete log, and the entries that then replace the rest of
-    /// that log. `committed` is the log's last committed entry, and `contains` tells whether it has
-    /// a later one.
+    /// Where this tail joins a less complete log, and the entries that then replace the rest of
+    /// that log. `committed` is the log's last committed entry, and `contains` says whether it has
+    /// a given later entry.
     ///
-    /// There is no such place if the log lacks the committed entry before the tail. Nor is there one
-    /// if the tail contradicts a committed entry, which a deposed leader's can.
+    /// The result is `None` if the log lacks the committed entry before the tail, or if the tail
+    /// contradicts a committed entry, as a deposed leader's can.
     pub fn continuation(
         &self,
         committed: LogEnd,

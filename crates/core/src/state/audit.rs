@@ -1,7 +1,8 @@
 //! The audit trail: who changed access, configuration or the cluster, and how.
 //!
 //! Events come from applying a record, not from answering a request. So a change is logged even if
-//! its client hangs up or its gateway dies, and every voter logs the same changes in the same order.
+//! its client hangs up or its gateway dies, and every voter logs the same changes in the same
+//! order.
 
 use std::collections::BTreeSet;
 
@@ -10,13 +11,15 @@ use shardwright_api::{
     WriteClass, token_id,
 };
 
-/// A configuration can have 64 KiB, which is too much for a line in every voter's log.
+/// Lists are truncated to this length. A configuration can have 64 KiB, which is too much for a log
+/// line.
 const MAX_LIST_BYTES: usize = 512;
 
 /// An administrative change that took effect.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Event {
-    /// The Raft index of its record. It identifies an event that is logged again in a replay.
+    /// The Raft index of its record. An event that is logged again after a restart has the same
+    /// index.
     pub index: u64,
     /// Who asked for it.
     pub author: Author,
@@ -49,7 +52,8 @@ pub(crate) fn describe_change(change: &Change, next_token: TokenSerial) -> Strin
                 expires_ms.map(|end_ms| end_ms.saturating_sub(token.created_ms) / 1000);
             let lifetime =
                 lifetime_s.map(|s| format!(", expiring after {s} s")).unwrap_or_default();
-            let (id, grant) = (token_id(next_token), describe_grant(grant, *class));
+            let id = token_id(next_token);
+            let grant = describe_grant(grant, *class);
             format!("issue the token {id} with {grant}{lifetime}")
         }
         Change::RevokeToken(serial) => format!("revoke the credential {}", token_id(*serial)),

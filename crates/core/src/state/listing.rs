@@ -1,7 +1,7 @@
 //! Listing a bucket's objects, or its pending uploads, a page at a time.
 //!
-//! Both tables are sorted by key. A common prefix is skipped with a new scan, so a page costs no
-//! more than its length.
+//! Both tables are sorted by key. The keys under a common prefix are skipped by starting a new
+//! scan, so the cost of a page is proportional to its length.
 
 use shardwright_api::{
     ListRequest, Listing, Pending, Refusal, UploadId, UploadListing, UploadsRequest,
@@ -14,7 +14,7 @@ use crate::state::read::{Answer, State};
 struct Page<T> {
     entries: Vec<(String, T)>,
     prefixes: Vec<String>,
-    /// If there is more: the last key or common prefix, and whether it is a key.
+    /// If more follows: the page's last key or common prefix, and whether it is a key.
     next: Option<(String, bool)>,
 }
 
@@ -41,7 +41,8 @@ impl State {
         }))
     }
 
-    /// The page begins at the row of the key `after`, with `past` added to it.
+    /// One page of a table. `past` is appended to the row key of `after` to give the first row to
+    /// read.
     fn page<T>(
         &self,
         table: ByKey,
@@ -55,8 +56,8 @@ impl State {
         let first = table.start(bucket, prefix);
         let end = rows::after_all(&first);
         let mut from = first.max([&table.start(bucket, after), past].concat());
-        let (mut page, mut last) =
-            (Page { entries: Vec::new(), prefixes: Vec::new(), next: None }, None);
+        let mut page = Page { entries: Vec::new(), prefixes: Vec::new(), next: None };
+        let mut last = None;
         'scans: while from < end {
             for row in self.view.scan(&from, &end) {
                 let (key, row) = row?;

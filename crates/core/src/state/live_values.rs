@@ -1,7 +1,8 @@
 //! Finding which of a pack's values are still live, so that compaction can copy them.
 //!
-//! Each name in the pack's [table of contents](crate::model::contents) is looked up in the index. If those
-//! values do not add up to the pack's live bytes, the caller falls back on [`State::search`].
+//! Each name in the pack's [table of contents](crate::model::contents) is looked up in the index.
+//! If those values do not add up to the pack's live bytes, the caller falls back on
+//! [`State::search`].
 
 use std::collections::BTreeSet;
 
@@ -13,11 +14,11 @@ use crate::model::index::{Result, Row};
 use crate::model::rows::{self, ByPosition, Extent, Pack, Unlisted, Value};
 use crate::state::read::State;
 
-/// How many extents, or values without any, one page of a search looks at.
+/// How many extents one page of a search looks at. An empty value counts as one.
 const SEARCH_EXTENTS: usize = 4096;
 
 impl State {
-    /// The [`State::live_extents`] of each of some packs, or of as many as fit in one answer.
+    /// The [`State::live_extents`] of the first [`PAGE_PACKS`] of these packs.
     pub fn live_extents_in(
         &self,
         set: SetId,
@@ -51,7 +52,8 @@ impl State {
                 found.extend(value.iter().flat_map(|value| matching(&name, value, is_inside)));
             }
             Unlisted::Appends { first, count } => {
-                let (table, end) = (ByPosition::Appends, first.saturating_add(count.into()));
+                let table = ByPosition::Appends;
+                let end = first.saturating_add(count.into());
                 for row in self.view.scan(&table.key(first), &table.key(end)) {
                     let (key, row) = row?;
                     found.extend(matching(&rows::name_in(&key)?, &rows::decode(&row)?, is_inside));
@@ -68,7 +70,8 @@ impl State {
         let mut live_extents = in_order(found);
         let retained = &self.meta.retained;
         if live_extents.missing_bytes > 0 && retained.has_part_gc() {
-            // A deleted value that waits for part GC has been given another name.
+            // A deleted value that waits for part GC is stored as a part, so the table's name for
+            // it is stale.
             let newest = rows::part(UploadId::MAX - (retained.part_gc_to - 1), 0);
             let end = rows::after_parts(UploadId::MAX - retained.part_gc_from);
             live_extents.found.extend(page(self.view.scan(&newest, &end), is_inside)?.0);
@@ -77,8 +80,8 @@ impl State {
         Ok(live_extents)
     }
 
-    /// One page of a search of all values for the extents in some packs, from the row `from` on.
-    /// Returns the row to go on from too. This is the last resort, for packs whose tables are wrong.
+    /// One page of a search of the whole index for the extents in some packs, from the row `from`
+    /// onwards. This is the last resort, for packs whose tables of contents are wrong.
     pub fn search(&self, packs: &BTreeSet<PackId>, from: &[u8]) -> Result<Page> {
         let tables = rows::VALUES.into_iter().filter(|&(_, end)| from < end);
         let values = tables.flat_map(|(start, end)| self.view.scan(start.max(from), end));
@@ -101,7 +104,8 @@ fn page(
     values: impl Iterator<Item = Result<Row>>,
     is_wanted: impl Fn(&Extent) -> bool + Copy,
 ) -> Result<Page> {
-    let (mut found, mut seen) = (Vec::new(), 0);
+    let mut found = Vec::new();
+    let mut seen = 0;
     for row in values {
         let (key, row) = row?;
         if seen >= SEARCH_EXTENTS || found.len() >= MAX_ENTRIES {

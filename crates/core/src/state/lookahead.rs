@@ -1,7 +1,7 @@
-//! Reading the index without waiting for the disk, and filling its caches so that this succeeds.
+//! Prefetching the rows that a record will need, so that applying it does not wait for the disk.
 //!
-//! Nothing that is read ahead is kept, apart from what the caches keep of files that never change. So
-//! it may be read from any state, for an entry that never commits, and no answer depends on it.
+//! Prefetching only fills the index's caches of immutable files. So it may use any state, even for
+//! an entry that never commits, and no answer depends on it.
 
 use std::sync::Arc;
 
@@ -14,19 +14,21 @@ use crate::model::rows::{self, ByKey};
 use crate::model::schedule::ExpiryTarget;
 use crate::state::read::State;
 
-/// Of a value in many packs, only the first few have their rows read ahead. The rest lie beside them.
+/// For a value in many packs, only this many packs' rows are prefetched. The rest are adjacent in
+/// the index.
 const EXTENTS: usize = 16;
 
 /// A row that applying a record will read.
 pub enum Lookup {
-    /// A value's. If it is replaced or moved, the rows of its packs are read too.
+    /// The key of a value's row. If the value is replaced or moved, the rows of its packs are read
+    /// too.
     Value(Vec<u8>),
-    /// Any other.
+    /// The key of any other row.
     Other(Vec<u8>),
 }
 
 impl Record {
-    /// The rows that applying it is known to read. What it scans is left out.
+    /// The rows that applying this record is known to read. Range scans are not included.
     pub fn lookups(&self) -> Vec<Lookup> {
         match self {
             Record::Batch(batch) => {
@@ -55,7 +57,8 @@ fn lookup(action: &Action) -> Option<Lookup> {
 }
 
 impl State {
-    /// The same state, in which a read that would need the disk fails with [`IndexError::Uncached`].
+    /// The same state, in which a read that would need the disk fails with
+    /// [`IndexError::Uncached`].
     pub fn cached(&self) -> State {
         State { meta: self.meta.clone(), view: Arc::new(Cached(self.view.clone())) }
     }

@@ -17,17 +17,17 @@ use crate::state::read::State;
 const PAGE_EXTENTS: usize = 4096;
 const PAGE_VALUES: usize = 256;
 
-/// The rows that name values: appends, objects and pending uploads. Parts are reached through the
-/// last two, since a part's own row does not say which key it belongs to.
+/// The ranges of rows to search: appends, objects and pending uploads. Parts are reached through
+/// the last two, since a part's own row does not say which key it belongs to.
 const TABLES: [(&[u8], &[u8]); 3] = [(b"a", b"b"), (b"o", b"p"), (b"u", b"v")];
 
-/// A value that has bytes in some of the packs that a search is for.
+/// A value that has bytes in some of the packs being searched for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Suspect {
     owner: Owner,
     /// Its length in bytes.
     pub size: u64,
-    /// Those packs.
+    /// Which of those packs it has bytes in.
     pub packs: Vec<(SetId, PackId)>,
 }
 

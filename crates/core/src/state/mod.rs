@@ -1,4 +1,12 @@
-//! state
+//! The replicated state machine, which every voter runs.
+//!
+//! [`machine`] applies committed records, and publishes an immutable [`State`](read::State) after
+//! each round. [`read`] looks things up in such a state, and [`query`] wraps those lookups as
+//! values that a subscriber can send to a voter.
+//!
+//! The other modules serve one task each: [`audit`] describes administrative changes, [`lookahead`]
+//! warms the index's caches before a record is applied, and [`lost_values`] finds the values that
+//! were in lost packs.
 
 pub mod audit;
 mod listing;

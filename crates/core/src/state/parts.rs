@@ -52,7 +52,8 @@ impl State {
 
     /// These parts of an upload, or as many of the first as fit in one answer.
     pub fn part_values(&self, upload: UploadId, numbers: &[u16]) -> Answer<Vec<Value>> {
-        let (mut values, mut extents) = (Vec::new(), 0);
+        let mut values = Vec::new();
+        let mut extents = 0;
         for &number in numbers {
             let Some(value) = self.get(&rows::part(upload, number))? else {
                 return Ok(Err(Refusal::Gone));

@@ -1,5 +1,6 @@
-//! The queries that a server may need answered, as values, so that one without an index can send
-//! them to a voter. A voter runs its own directly, and encodes nothing.
+//! Lookups in the replicated state, as values that a subscriber can send to a voter.
+//!
+//! A voter runs its own queries directly, without encoding them.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -18,17 +19,17 @@ use crate::model::rows::{self, Value};
 use crate::state::lost_values::Suspects;
 use crate::state::read::{Answer, State};
 
-/// Something to ask of the replicated state.
+/// A lookup in the replicated state.
 pub trait Query: Into<AnyQuery> + Send + 'static {
-    /// What is found.
+    /// The type of its result.
     type Found: Serialize + DeserializeOwned + Send + 'static;
     /// How much of the index it reads.
     const REACH: Reach;
-    /// Finds it.
+    /// Runs the query.
     fn answer(&self, state: &State) -> Answer<Self::Found>;
 }
 
-/// How much of the index a question reads.
+/// How much of the index a query reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reach {
     /// A row or two.
@@ -83,7 +84,7 @@ pub struct TokensAfter(pub TokenSerial);
 
 macro_rules! queries {
     ($($query:ident -> $found:ty, $reach:ident: $answer:expr;)*) => {
-        /// Any question, on the wire.
+        /// Any query, in the form in which it is sent.
         #[derive(Clone, Debug, Serialize, Deserialize)]
         #[allow(missing_docs, reason = "each is the type of the same name")]
         pub enum AnyQuery { $($query($query),)* }

@@ -16,7 +16,7 @@ use crate::model::rows::{self, ByPosition, Pack, PackPage, Usage, Value};
 /// An answer or a refusal, unless the index itself fails.
 pub type Answer<T> = Result<std::result::Result<T, Refusal>>;
 
-/// The whole replicated state after one entry. It never changes.
+/// An immutable snapshot of the whole replicated state, after one entry.
 #[derive(Clone)]
 pub struct State {
     /// The part in memory.
@@ -70,7 +70,8 @@ impl State {
             true => (ByPosition::Appends, self.meta.retained.trimmed_before),
             false => (ByPosition::History, self.meta.retained.oldest()),
         };
-        // A reader that is past the first lost position has seen lines that are no longer in the log.
+        // A reader that is past the first lost position has seen lines that are no longer in the
+        // log.
         let resume_at = |from| match self.meta.catalog.recovery_that_lost(from) {
             Some(recovery) if from > recovery.lost_from => recovery.position,
             _ => from,
@@ -114,12 +115,13 @@ impl State {
         self.view.scan(&from, &to).take(TOKENS_PER_PAGE).map(|row| decode(row?)).collect()
     }
 
-    /// One set's part of the pack table.
+    /// One set's whole pack table. A server uses [`State::pack_page`], since there may be millions
+    /// of packs.
     pub fn packs(&self, set: SetId) -> Result<Vec<(PackId, Pack)>> {
         Ok(self.pack_page(set, PackId::FIRST..PackId::END, usize::MAX)?.rows)
     }
 
-    /// The first `limit` of its rows in a range of ids. There may be millions of packs.
+    /// The first `limit` rows of a set's pack table in a range of ids.
     pub fn pack_page(&self, set: SetId, mut ids: Range<PackId>, limit: usize) -> Result<PackPage> {
         let decode = |(key, row): Row| Ok((rows::pack_in(&key)?, rows::decode(&row)?));
         let scan = self.view.scan(&rows::pack(set, ids.start), &rows::pack(set, ids.end));
@@ -131,7 +133,7 @@ impl State {
         Ok(PackPage { ids, rows })
     }
 
-    /// Every row, ending with the cluster metadata's. It is for comparing small states.
+    /// Every row, ending with the cluster metadata. Tests use it to compare small states.
     pub fn all_rows(&self) -> Result<Vec<Row>> {
         let meta = (rows::META.into(), self.meta.encode().into());
         self.view.scan(&[], rows::META).chain([Ok(meta)]).collect()

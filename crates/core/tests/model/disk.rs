@@ -1,4 +1,4 @@
-//! What a server keeps on its disk, and the seats that follow from its committed entries.
+//! What a server keeps on its disk, and the incarnations that follow from its committed entries.
 
 use serde::{Deserialize, Serialize};
 use shardwright_core::model::ids::{Incarnation, ServerId};
@@ -39,7 +39,7 @@ pub struct Incarnations {
     pub membership: Membership,
     /// The latest incarnation of each server.
     pub newest: Vec<RaftId>,
-    /// The record that admitted it, unless it is the first.
+    /// For each server, the record that admitted that incarnation, unless it is the first.
     pub admitted_by: Vec<Option<Rejoin>>,
 }
 
@@ -112,10 +112,10 @@ impl Disk {
             match entry.payload {
                 Payload::Write => {}
                 Payload::Rejoin(rejoin @ Rejoin { server, replaces, .. }) => {
-                    let seat = usize::from(server.0);
-                    if newest[seat] == raft_id(server, replaces) {
-                        newest[seat] = raft_id(server, Incarnation(replaces.0 + 1));
-                        admitted_by[seat] = Some(rejoin);
+                    let at = usize::from(server.0);
+                    if newest[at] == raft_id(server, replaces) {
+                        newest[at] = raft_id(server, Incarnation(replaces.0 + 1));
+                        admitted_by[at] = Some(rejoin);
                     }
                 }
                 Payload::AddLearner(id) => membership.learners.push(id),

@@ -34,7 +34,7 @@ fn ignore_fuller_log() {
     assert_found(Flaw::IgnoreFullerLog, one_old_disk());
 }
 
-/// This and the next need a paused server as well as an old disk, and so five servers.
+/// This test and the next need a paused server as well as an old disk, and so five servers.
 #[test]
 fn inquire_without_fence() {
     assert_found(Flaw::InquireWithoutFence, forgotten_acknowledgement(3));

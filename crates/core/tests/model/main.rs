@@ -1,17 +1,17 @@
 //! A model check of start-up, recovery, election and rejoin.
 //!
-//! The model runs the real state machines of [`shardwright_core::recovery`] and the real `Membership`
-//! inside a small Raft of its own. The `stateright` checker visits every state that a set can reach
-//! within a scenario's bounds, and checks two things in each.
+//! The model runs the real state machines of [`shardwright_core::recovery`] and the real
+//! `Membership` inside a small Raft of its own. The `stateright` checker visits every state that a
+//! set can reach within a scenario's bounds, and checks two things in each.
 //!
 //! - Safety: a term has one leader, no committed entry is lost or changed, no read is stale, and no
 //!   directory is replaced for having been out of sight for a moment.
 //! - Progress: if F+1 servers are sound from here on, a write commits, whatever ails the others.
 //!
 //! The model judges faults by its own record of what it has done. Crashes, pauses and lost or late
-//! messages are not limited to F servers, and with no old disk a deadline may pass at any moment. While
-//! some disk is old, at most F servers are faulty, and a sound server's deadline passes only after it
-//! has exchanged messages with the other sound ones.
+//! messages are not limited to F servers, and with no old disk a deadline may pass at any moment.
+//! While some disk is old, at most F servers are faulty, and a sound server's deadline passes only
+//! after it has exchanged messages with the other sound ones.
 //!
 //! Read the modules in this order: [`disk`], [`server`], [`world`], [`search`], [`timed`],
 //! [`progress`], [`scenario`], and then the tests in [`scenarios`], [`moving_faults`] and `flaws`.

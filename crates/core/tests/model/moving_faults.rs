@@ -1,13 +1,14 @@
 //! Safety while the second of two faults moves from server to server.
 //!
-//! The search keeps the faulty servers the same for as long as a disk is old. The promise is wider: it
-//! only limits how many are faulty at each moment. Whether that is safe depends on the pings and the
-//! timers, so this plays [timed runs](crate::timed) instead, over a grid of
-//! schedules and over random ones.
+//! The search keeps the faulty servers the same for as long as a disk is old. The promise is wider:
+//! it only limits how many are faulty at each moment. Whether that is safe depends on the pings and
+//! the timers, so this plays [timed runs](crate::timed) instead, over a grid of schedules and over
+//! random ones.
 //!
-//! Of five servers, 0, 1 and 2 have committed a write, and 1 has come back without it and cannot reach
-//! the other two. Servers 3 and 4 are sound, but so far behind that they do not catch up during the run.
-//! The write is lost if each of them in turn can be made to tell server 1 that there is nothing to learn.
+//! Of five servers, 0, 1 and 2 have committed a write, and 1 has come back without it and cannot
+//! reach the other two. Servers 3 and 4 are sound, but so far behind that they do not catch up
+//! during the run. The write is lost if each of them in turn can be made to tell server 1 that
+//! there is nothing to learn.
 
 use itertools::iproduct;
 use rand::rngs::StdRng;
@@ -25,7 +26,8 @@ use crate::timed::{Adversary, TimedRun};
 const OLD: usize = 1;
 const HOLDERS: [usize; 2] = [0, 2];
 const LAGGARDS: [usize; 2] = [3, 4];
-/// Each laggard is worked on for a minute, and then they have a minute to win an election.
+/// The faults target each of the two lagging servers for a minute, and then those have a minute to
+/// win an election.
 const EPISODE_TICKS: usize = 600;
 /// This is long enough for the sound servers to elect a leader.
 const ELECTION_TICKS: usize = 30;
@@ -85,7 +87,8 @@ impl Schedule {
     fn loses_the_write(self) -> bool {
         let mut run = start();
         for asked in [Some(3), Some(4), None] {
-            let (laggard, end) = (asked.unwrap_or(3), run.now + EPISODE_TICKS);
+            let laggard = asked.unwrap_or(3);
+            let end = run.now + EPISODE_TICKS;
             while run.now < end {
                 (0..self.laggard_ticks).for_each(|_| run.tick(&Faults { second: laggard, asked }));
                 if self.restarts == Restarts::Laggard {
@@ -98,7 +101,8 @@ impl Schedule {
                     run.world.restart(holder);
                 }
             }
-            // If the laggard comes back to a leader, it drops its inquiry without having learned anything.
+            // If the laggard comes back to a leader, it drops its inquiry without having learned
+            // anything.
             (0..ELECTION_TICKS).for_each(|_| run.tick(&Faults { second: laggard, asked }));
         }
         run.world.violation.is_some()
@@ -121,7 +125,8 @@ fn no_write_is_lost_while_the_second_fault_moves() {
 
 /// Moves the second fault at random, and restarts any servers at each move.
 fn loses_the_write_at_random(seed: u64) -> bool {
-    let (mut run, mut random) = (start(), StdRng::seed_from_u64(seed));
+    let mut run = start();
+    let mut random = StdRng::seed_from_u64(seed);
     for _ in 0..8 {
         let odds = *[0.0, 0.3, 0.7].choose(&mut random).unwrap();
         for server in run.world.servers().filter(|_| random.random_bool(odds)) {

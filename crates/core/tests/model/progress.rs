@@ -1,6 +1,7 @@
 //! The check of progress: from a given state, F+1 sound servers must commit a write within 20 s.
 //!
-//! It plays one [timed run](crate::timed) for each choice of the F others and each thing that may ail them.
+//! It plays one [timed run](crate::timed) for each choice of the F others and each thing that may
+//! ail them.
 
 use std::collections::BTreeSet;
 
@@ -18,7 +19,8 @@ const LIMIT_TICKS: usize = 200;
 /// What is wrong with the faulty servers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ailment {
-    /// Nothing, from now on. Then every server must catch up, and every damaged disk must be repaired.
+    /// Nothing is wrong from now on. Then every server must catch up, and every damaged disk must
+    /// be repaired.
     Nothing,
     Down,
     /// They answer and vote, but are too sick to hand over a tail or to stand for election.
@@ -29,8 +31,8 @@ pub enum Ailment {
     CrashLoop(usize),
     /// They are heard by all, but hear only each other.
     Deaf,
-    /// They are heard by all, but of the sound servers they hear only one. They also restart every this
-    /// many ticks.
+    /// They are heard by all, but of the sound servers they hear only one. They also restart every
+    /// this many ticks.
     HalfDeaf(usize),
     /// They reach only one sound server, and only for the first second of every this many ticks.
     Flapping(usize),
@@ -81,7 +83,7 @@ pub fn find_stall(state: &State, ailments: &[Ailment]) -> Option<Stall> {
 }
 
 impl SickMinority {
-    /// Runs until this minority is overcome, or until the time is up.
+    /// Runs until a write commits despite this faulty minority, or until the time is up.
     fn stall(mut self, state: &State) -> Option<Stall> {
         let mut run = TimedRun::new(state.world.clone(), state.late.clone());
         for &server in &self.faulty {

@@ -23,16 +23,18 @@ const LONGEST_SAMPLE: usize = 120;
 #[derive(Clone, Debug)]
 pub struct Bounds {
     pub servers: usize,
-    /// The highest term. The search begins in term 1, and both elections and inquiries use terms up.
+    /// The highest term. The search begins in term 1, and both elections and inquiries use terms
+    /// up.
     pub term: u64,
     /// Clients' writes. Each new leader adds an entry too.
     pub writes: u8,
     pub crashes: u8,
-    /// Restarts on any earlier state of the same server's disk, since the last such restart.
+    /// Times that a server restarts on an earlier state of its own disk, from any moment since its
+    /// last roll-back.
     pub roll_backs: u8,
     /// Times that a server's files go out of sight, for any time or for good.
     pub hidings: u8,
-    /// Times that a voter stops because its seat has passed to a later incarnation.
+    /// Times that a voter stops because a later incarnation has superseded it.
     pub retirements: u8,
     /// Messages that are late at one time.
     pub late: usize,
@@ -46,8 +48,8 @@ pub struct Bounds {
     pub unreliable: &'static [usize],
     /// Whether a voter may put off its answer to an inquiry while other things happen.
     pub defers: bool,
-    /// Whether an append may stop short of the end of the leader's log, and a heartbeat may be sent only
-    /// to pass on the commit index. Logs and their tails then differ in more ways.
+    /// Whether an append may stop short of the end of the leader's log, and a heartbeat may be sent
+    /// only to pass on the commit index. Logs and their tails then differ in more ways.
     pub spreads_logs: bool,
     /// Whether to do without the reduction by which servers forget their finished inquiries.
     pub keeps_findings: bool,
@@ -58,7 +60,8 @@ pub struct Scenario {
     pub bounds: Bounds,
     /// Steps that lead to the first state. They are not counted against the bounds.
     pub prelude: Vec<(Step, &'static [Fate])>,
-    /// In every state, a write must commit although a minority has any one of these from then on.
+    /// In every state, a write must commit although a minority has any one of these faults from
+    /// then on.
     pub ailments: &'static [Ailment],
     pub flaw: Option<Flaw>,
     has_failed: Arc<AtomicBool>,
@@ -88,7 +91,7 @@ impl Scenario {
 
     /// Visits every state, or stops at the first that breaks a promise and tells how it came about.
     ///
-    /// The search is breadth first. With `MODEL_THREADS=1`, the story is a shortest one.
+    /// The search is breadth first. With `MODEL_THREADS=1`, the counterexample is a shortest one.
     pub fn check(&self) -> Result<(), String> {
         self.conclude(self.builder().spawn_bfs())
     }
@@ -183,7 +186,8 @@ impl Model for Scenario {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        // The checker keeps the last failure in each batch of states, and the first has the shortest story.
+        // The checker keeps the last failure in each batch of states, and the first has the
+        // shortest counterexample.
         vec![Property::always("safety and progress", |scenario: &Scenario, state: &State| {
             scenario.plant_flaw();
             let holds = state.world.violation.is_none()
@@ -193,8 +197,8 @@ impl Model for Scenario {
     }
 }
 
-/// Chooses the steps of a random run. With even odds, it would spend its faults at once, and lose too
-/// many messages for anything to come of them.
+/// Chooses the steps of a random run. With even odds, it would spend its faults at once, and lose
+/// so many messages that the faults would have no effect.
 #[derive(Clone)]
 struct MostlyCalm;
 

@@ -1,4 +1,5 @@
-//! The searches. Each begins with server 0 leading term 1, and every log holding one committed entry.
+//! The searches. Each begins with server 0 leading term 1, and every log holding one committed
+//! entry.
 //!
 //! No single search can have every kind of fault at once, so each spends its states on a few.
 
@@ -8,8 +9,8 @@ use crate::progress::Ailment;
 use crate::scenario::{Bounds, Scenario};
 use crate::search::Step::{self, *};
 
-/// Three servers that may hold one election, and may lose any message. Servers 1 and 2 begin alike, so
-/// only one of them need be a victim.
+/// Three servers that may hold one election, and may lose any message. Servers 1 and 2 begin alike,
+/// so only one of them need be a victim.
 pub const THREE: Bounds = Bounds {
     servers: 3,
     term: 2,
@@ -52,7 +53,8 @@ pub fn restart_of_all(victim: usize, bounds: Bounds) -> Scenario {
     Scenario::new(bounds).after(forget_a_write(victim)).after([Crash(1 - victim), Crash(2)])
 }
 
-/// Server 2 has taken over and committed with server 1, which then forgets it. Server 0 knows nothing.
+/// Server 2 has taken over and committed with server 1, which then forgets it. Server 0 knows
+/// nothing.
 pub fn deposed_leader() -> Scenario {
     let election = [Copy(1), Stand(2), RequestVote { candidate: 2, voter: 1 }];
     let commit = [Replicate { leader: 2, follower: 1, last: 2 }, RollBack(1)];
@@ -70,8 +72,8 @@ pub fn forgotten_vote() -> Scenario {
     Scenario::new(bounds).after([Copy(1), Stand(4), vote, RollBack(1)])
 }
 
-/// The leader is paused with an acknowledgement in hand that server 1 then forgets. Server 1 recovers
-/// by the inquiries of the sound servers, of which it has had this many.
+/// The leader is paused with an acknowledgement in hand that server 1 then forgets. Server 1
+/// recovers by the inquiries of the sound servers, of which it has had this many.
 pub fn forgotten_acknowledgement(inquiries: usize) -> Scenario {
     let bounds = Bounds { term: 3, candidates: &[3], unreliable: &[0], ..FIVE };
     let inquiry = |helper| [Recover { asker: 1, helper }, deadline(helper, [0, 1])];
@@ -125,7 +127,7 @@ mod safety_on_three {
     }
 }
 
-/// These check safety too.
+/// These searches check progress as well as safety.
 mod progress_on_three {
     use super::*;
 
@@ -140,7 +142,7 @@ mod progress_on_three {
         holds(Scenario::new(Bounds { roll_backs: 1, ..THREE }).despite(Ailment::ALL));
     }
 
-    /// Term 1 leaves no room for an inquiry before the timed runs begin.
+    /// Limiting the search to term 1 rules out an inquiry before the timed runs begin.
     #[test]
     fn after_a_restart_of_all() {
         let scenario =
@@ -148,7 +150,8 @@ mod progress_on_three {
         holds(scenario.despite(Ailment::ALL));
     }
 
-    /// Server 2 fetches a tail that it cannot append, and may lose it after it has told server 1 of it.
+    /// Server 2 fetches a tail that it cannot append, and may lose it after it has told server 1 of
+    /// it.
     #[test]
     fn after_a_crash_that_loses_a_fetched_tail() {
         let writes = [Write(0), Replicate { leader: 0, follower: 1, last: 2 }, Write(0)];
@@ -184,7 +187,7 @@ mod five {
     }
 }
 
-/// Every kind of fault at once, and none of the optional reductions.
+/// Every kind of fault at once, and none of the optional reductions of the search.
 fn sample(bounds: Bounds, steps: usize) {
     let bounds = Bounds {
         term: 7,

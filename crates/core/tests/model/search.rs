@@ -1,19 +1,19 @@
 //! The states that the checker visits, and the steps between them.
 //!
 //! A step is one thing that a server or the adversary does, together with the messages that follow
-//! from it. Each of those is delivered at once, or is lost, or is *late*: it stays in the network until
-//! some later step delivers it. Every combination is tried. So a server that is paused, down or cut
-//! off needs no step of its own, and nor does a one-way link: they are all runs in which certain
-//! messages are lost or late, and certain servers take no steps.
+//! from it. Each of those is delivered at once, or is lost, or is *late*: it stays in the network
+//! until some later step delivers it. Every combination is tried. So a server that is paused, down
+//! or cut off needs no step of its own, and nor does a one-way link: they are all runs in which
+//! certain messages are lost or late, and certain servers take no steps.
 //!
 //! These reductions keep the search finite and small.
 //!
 //! - Only so many messages are late, and only so many inquiries are open, at any one time.
-//! - A server stands for election at any moment, without a pre-vote, and a follower's leader times out
-//!   at the end of every step. Pings always say what lets an inquiry go ahead. All of this allows more
-//!   than the real server does, so safety is shown not to depend on those rules.
-//! - A server that has no open inquiry forgets its finished ones and its peers' offers, as it would on
-//!   hearing a leader. To repeat old findings is the same as for the first copy to be late. Some
+//! - A server stands for election at any moment, without a pre-vote, and a follower's leader times
+//!   out at the end of every step. Pings always say what lets an inquiry go ahead. All of this
+//!   allows more than the real server does, so safety is shown not to depend on those rules.
+//! - A server that has no open inquiry forgets its finished ones and its peers' offers, as it would
+//!   on hearing a leader. To repeat old findings is the same as for the first copy to be late. Some
 //!   scenarios do without this, by `keeps_findings`.
 //! - A server's messages to itself arrive at once.
 //! - An inquiry is dropped once its asker has recovered or has restarted again.
@@ -54,7 +54,8 @@ pub enum Step {
         leader: usize,
         follower: usize,
     },
-    /// A leader that lacks a committed entry begins a read. Any other leader's read cannot be stale.
+    /// A leader that lacks a committed entry begins a read. Any other leader's read cannot be
+    /// stale.
     BeginStaleRead(usize),
     /// A restarted voter's request for help reaches one voter.
     Recover {
@@ -218,7 +219,8 @@ impl State {
     }
 
     fn raft_steps(&self, server: &Server, bounds: &Bounds, steps: &mut Vec<Step>) {
-        let (me, disk) = (server.me(), &server.disk);
+        let me = server.me();
+        let disk = &server.disk;
         if disk.term < bounds.term && bounds.candidates.contains(&me) && server.may_stand() {
             steps.push(Step::Stand(me));
         }
@@ -258,7 +260,8 @@ impl State {
             steps.extend(self.peers(me).map(|peer| Step::Inquire { inquirer: me, peer }));
         }
         if self.is_inquiring(me) {
-            // Only an old disk limits how many servers may be faulty, and then the rest must be running.
+            // Only an old disk limits how many servers may be faulty, and then the rest must be
+            // running.
             let faulty = if self.world.has_old_disk() {
                 self.faulty(bounds)
             } else {
@@ -334,7 +337,8 @@ impl State {
 
 impl Unfinished {
     fn carry_out(&mut self, step: &Step) {
-        let (state, io) = (&mut self.state, &mut self.io);
+        let state = &mut self.state;
+        let io = &mut self.io;
         let world = &mut state.world;
         match *step {
             Step::Stand(me) => world.act(me, io, |server, _| server.stand()),
@@ -406,14 +410,15 @@ impl Unfinished {
         let request = restart::Message::Recover(world.machine(asker).server.run);
         let message = Message::Recovery(request);
         world.deliver(Envelope { from: asker, to: helper, message }, &mut self.io);
-        // It answers at once if it has held that inquiry already.
+        // The helper answers at once if it has already held that inquiry.
         if self.io.sent.is_empty() && !world.machine(helper).server.leads() {
             self.state.inquiries.insert((helper, asker));
             self.tick(helper, Duration::ZERO, |_| false);
         }
     }
 
-    /// Ticks a server. Its findings are sent, and its other messages only to those that it `reaches`.
+    /// Ticks a server. Its findings are sent, and its other messages only to those that it
+    /// `reaches`.
     fn tick(&mut self, me: usize, elapsed: Duration, reaches: impl Fn(usize) -> bool) {
         let stage_of = |_| Some(Stage::Restarted);
         self.state.world.act(me, &mut self.io, |server, io| server.tick(elapsed, stage_of, io));
@@ -427,8 +432,9 @@ impl Unfinished {
         });
     }
 
-    /// Every real tick before the deadline would do as well, but these are enough to ask each peer
-    /// twice and to fetch from each. The first is long enough for an earlier fetch to be repeated.
+    /// Ticks a server until its deadline passes. It uses fewer ticks than a real server, but enough
+    /// to ask each peer twice and to fetch from each. The first is long enough for an earlier fetch
+    /// to be repeated.
     fn pass_deadline(&mut self, me: usize, faulty: &BTreeSet<usize>) {
         let is_sound = |server: usize| !faulty.contains(&server);
         let mut findings = Vec::new();
@@ -452,7 +458,8 @@ impl Unfinished {
         self.tick(me, 2 * DEADLINE, |_| false);
     }
 
-    /// Delivers the messages that servers have sent to themselves, up to the first that is for another.
+    /// Delivers the messages that servers have sent to themselves, up to the first that is for
+    /// another.
     fn has_message(&mut self) -> bool {
         while self.io.sent.first().is_some_and(|envelope| envelope.from == envelope.to) {
             let envelope = self.next_message();
@@ -463,7 +470,8 @@ impl Unfinished {
 
     /// If the receiver puts off its answer to an inquiry, that time passes and it is asked again.
     fn deliver(&mut self, envelope: Envelope) {
-        let (world, io) = (&mut self.state.world, &mut self.io);
+        let world = &mut self.state.world;
+        let io = &mut self.io;
         if !is_inquiry(&envelope) {
             return world.deliver(envelope, io);
         }
@@ -476,7 +484,8 @@ impl Unfinished {
             if io.sent[earlier..].iter().any(is_answer) {
                 return;
             }
-            // With nobody to be heard, the deadlines of its own inquiries come no nearer.
+            // This tick hears no peers, so the deadlines of the receiver's own inquiries do not
+            // advance.
             world.act(envelope.to, io, |server, io| {
                 server.tick(Duration::from_secs(1), |_| None, io)
             });

@@ -44,7 +44,8 @@ pub enum Raft {
         commit: usize,
     },
     Appended(usize),
-    /// The sender lacks the entry at this index, or is in a later term than the message that it got.
+    /// The sender lacks the entry at this index, or is in a later term than the message that it
+    /// got.
     Refused(usize),
     Heartbeat {
         commit: LogEnd,
@@ -55,7 +56,7 @@ pub enum Raft {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Role {
-    /// With the leader that it has heard within an election timeout.
+    /// A follower, with the leader that it has heard within an election timeout, if any.
     Follower(Option<usize>),
     PreCandidate(BTreeSet<RaftId>),
     Candidate(Tally),
@@ -248,7 +249,8 @@ impl Server {
         }
     }
 
-    /// Begins a round of confirmation, unless one is under way. A read also needs a commit in this term.
+    /// Begins a round of confirmation, unless one is under way. A read also needs a commit in this
+    /// term.
     pub fn confirm_lead(&mut self, asker: Option<(ServerId, Run)>, io: &mut Io) {
         let has_committed = self.disk.end_at(self.disk.commit).term == self.disk.term;
         if let Role::Leader(Leader { round: round @ None, .. }) = &mut self.role
@@ -354,7 +356,8 @@ impl Server {
             }
             Raft::Append { after, entries, commit } => {
                 self.role = Role::Follower(Some(index_of(from)));
-                let (index, last) = (after.index as usize, after.index as usize + entries.len());
+                let index = after.index as usize;
+                let last = after.index as usize + entries.len();
                 if !self.disk.contains(after) {
                     return self.send(from, term, Raft::Refused(index), io);
                 }
@@ -426,7 +429,8 @@ impl Server {
         self.change_membership();
     }
 
-    /// Proposes the next change of membership, if the last one and an entry of this term are committed.
+    /// Proposes the next change of membership, if the last one and an entry of this term are
+    /// committed.
     fn change_membership(&mut self) {
         let Role::Leader(Leader { matched, .. }) = &self.role else { return };
         let is_change =

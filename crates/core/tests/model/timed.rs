@@ -125,7 +125,8 @@ impl TimedRun {
     }
 }
 
-/// Has a leader take writes until its log reaches `goal`, and send its followers all that they lack.
+/// Has a leader take writes until its log reaches `goal`, and send its followers all that they
+/// lack.
 fn lead(server: &mut Server, goal: usize, io: &mut Io) {
     while server.disk.log.len() < goal {
         server.propose(Payload::Write);

@@ -16,7 +16,8 @@ use shardwright_erasure::Shape;
 use crate::disk::{Disk, Entry, Payload, first_id};
 use crate::server::{Envelope, Io, Leader, Role, Server};
 
-/// How long a directory may be out of sight without being given up. It is two looks.
+/// How long a directory may be out of sight without being given up. That is two attempts to load
+/// it.
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// A broken promise.
@@ -43,7 +44,8 @@ pub struct Boot {
 pub struct Damage {
     /// It has been rolled back, and has not caught up with the latest leader since.
     pub is_old: bool,
-    /// It has been replaced by an empty one, whose incarnation is not yet a voter that has caught up.
+    /// It has been replaced by an empty one, whose incarnation is not yet a voter that has caught
+    /// up.
     pub is_new: bool,
     /// Its files cannot be seen. If they are never seen again, it is a lost disk.
     pub is_hidden: bool,
@@ -72,7 +74,8 @@ pub struct World {
 }
 
 impl World {
-    /// A set in which server 0 has led term 1 since every server voted for it, and all have its first entry.
+    /// A set in which server 0 has led term 1 since every server voted for it, and all have its
+    /// first entry.
     pub fn new(servers: usize) -> World {
         let log = vec![Entry { term: 1, payload: Payload::Write }];
         let machine = |me: usize| {
@@ -131,7 +134,8 @@ impl World {
     /// The servers that their disks make faulty.
     pub fn damaged(&self) -> BTreeSet<usize> {
         let is_damaged = |Machine { damage, boot, .. }: &Machine| {
-            // Files that turn up after the last look, or after the server has retired, come too late.
+            // Files that turn up after the last look, or after the server has retired, come too
+            // late.
             let is_given_up = boot.as_ref().is_some_and(|boot| {
                 boot.has_retired || matches!(boot.next, startup::Action::Create(_))
             });
@@ -176,7 +180,8 @@ impl World {
         }
     }
 
-    /// A disk is repaired once its server has heard from the latest leader, and has that leader's log.
+    /// A disk is repaired once its server has heard from the latest leader, and has that leader's
+    /// log.
     fn note_repair(&mut self, me: usize) {
         let Machine { server, damage, .. } = self.machine(me);
         if (damage.is_old || damage.is_new)
@@ -273,7 +278,8 @@ impl World {
         }
     }
 
-    /// Says what came of a rejoin record if the sponsor has committed it, or else has a leader propose it.
+    /// Says what came of a rejoin record if the sponsor has committed it, or else has a leader
+    /// propose it.
     fn sponsor(&mut self, sponsor: usize, rejoin: Rejoin) -> Option<Effect> {
         let server = self.running(sponsor)?;
         let record = Payload::Rejoin(rejoin);

@@ -1,4 +1,5 @@
-//! No record is slow to apply, and what is sent whole stays small, whatever clients have done.
+//! Checks that no record is slow to apply and that the state sent to every server stays small,
+//! whatever clients have done.
 
 use shardwright_api::{Command, Refusal};
 use shardwright_core::model::record::Record;
@@ -13,7 +14,8 @@ const ROOMY: Caps = Caps { history_bytes: u64::MAX, idempotency_keys: u64::MAX }
 
 #[test]
 fn trimming_reads_only_the_history_that_it_removes_and_a_few_megabytes_at_a_time() {
-    let (mut story, long) = (Story::new(), "k".repeat(1000));
+    let mut story = Story::new();
+    let long = "k".repeat(1000);
     for _ in 0..200 {
         story.write((0..100).map(|_| delete(&long)));
     }

@@ -49,7 +49,8 @@ fn a_value_that_has_its_packs_to_itself_needs_no_table() {
 
 #[test]
 fn large_values_that_wait_for_part_gc_are_still_found() {
-    let (mut story, names) = (Story::new(), ["a", "b"]);
+    let mut story = Story::new();
+    let names = ["a", "b"];
     names.into_iter().for_each(|name| story.write_large(put(name), 4096));
     story.write(names.map(delete));
     let last = *story.live_packs().last().expect("one record does not free so many");
@@ -62,7 +63,8 @@ fn a_wrong_table_is_noticed_and_a_search_finds_what_it_hides() {
     let mut story = Story::new();
     (0..5000).for_each(|number| _ = story.write([put(&format!("m{number}"))]));
     let (id, table) = pack(&mut story, [put("a"), put("z")]);
-    let (one, both) = (u64::from(VALUE_BYTES), 2 * u64::from(VALUE_BYTES));
+    let one = u64::from(VALUE_BYTES);
+    let both = 2 * u64::from(VALUE_BYTES);
     let repeated = [table[0].clone(), table[0].clone(), (named("m1"), 0)];
     assert_eq!(live_extents(&story, id, &repeated), (vec![named("a")], one));
     assert_eq!(live_extents(&story, id, &[(named("z"), 0)]), (Vec::new(), both));

@@ -1,4 +1,4 @@
-//! Stored bytes are promises. If one of these fails, raise the format's version.
+//! Pins the stored formats. If one of these tests fails, raise the format's version.
 
 use bytes::Bytes;
 use shardwright_api::{
@@ -64,7 +64,8 @@ fn records_and_rows_are_encoded_as_they_always_were() {
 
 #[test]
 fn configuration_is_encoded_as_it_always_was() {
-    let (origins, max_age_s) = (vec!["*".into()], Some(5));
+    let origins = vec!["*".into()];
+    let max_age_s = Some(5);
     let rule = |objects| LifecycleRule { id: "i".into(), objects, ..LifecycleRule::default() };
     let lifetimes = [Lifetime::Days(1), Lifetime::Seconds(2), Lifetime::Until(3)];
     let settings = [

@@ -13,7 +13,9 @@ use crate::sets::{act, change};
 use crate::story::Story;
 
 fn issue(id: &str, grant: Grant) -> Change {
-    let (id, label, secret) = (id.into(), "l".into(), Secret("hush".into()));
+    let id = id.into();
+    let label = "l".into();
+    let secret = Secret("hush".into());
     Change::Issue(Arc::new(Credential {
         id,
         label,
@@ -39,7 +41,8 @@ fn revoke(id: &str) -> Change {
 
 #[test]
 fn of_two_admins_who_revoke_each_other_one_stays() {
-    let (mut story, admin) = (Story::new(), Grant::everywhere(Right::Admin));
+    let mut story = Story::new();
+    let admin = Grant::everywhere(Right::Admin);
     let of_bucket = Grant { buckets: Some(["b".into()].into()), ..admin.clone() };
     for (step, outcome) in [
         (issue("writer", Grant::everywhere(Right::Write)), Ok(())),
@@ -168,7 +171,8 @@ fn a_request_that_changes_nothing_is_not_audited_and_leaves_the_catalog_alone() 
 #[test]
 fn a_lifecycle_rules_line_gives_its_lifetimes() {
     let rule = |prefix: &str, objects, uploads| {
-        let (prefix, objects) = (prefix.into(), Some(objects));
+        let prefix = prefix.into();
+        let objects = Some(objects);
         LifecycleRule { prefix, is_enabled: true, objects, uploads, ..LifecycleRule::default() }
     };
     let rules = vec![

@@ -1,4 +1,4 @@
-//! Stories of records, and the states that come of them.
+//! Tests that apply sequences of records to the state machine, and check the resulting states.
 
 mod bounds;
 mod contents;

@@ -14,7 +14,7 @@ use shardwright_erasure::Level;
 
 use crate::story::{Story, delete, put};
 
-/// The level held of the one pack that these stories have.
+/// The level held of the one pack that these tests have.
 #[derive(Clone)]
 struct Held(Rc<Cell<Option<Level>>>, PackId);
 
@@ -111,7 +111,8 @@ fn the_pack_that_the_fewest_hold_is_repaired_first() {
             Watermarks::summarize(2, short),
         ));
     }
-    // The first has floor 2 on servers 2 to 4, and the second floor 1 on servers 1 to 4.
+    // The first pack has floor 2 and is held by servers 2 to 4. The second has floor 1 and is held
+    // by 1 to 4.
     let wants = holder.planner.most_urgent(2, &[true, false, true, true, true], 2, 9);
     assert_eq!(wants.iter().map(|want| want.pack.serial).collect::<Vec<_>>(), [2, 1]);
 }
@@ -143,8 +144,8 @@ fn a_returning_server_fetches_only_what_will_be_kept_and_recovers_when_that_is_t
 fn a_state_that_cannot_follow_the_last_is_refused_and_frees_nothing() {
     let mut holder = Holder::holding(Some(2));
     holder.commit();
-    let (unpruned, (id, pack)) =
-        (holder.story.set_view(), holder.planner.packs_from(0).next().unwrap());
+    let unpruned = holder.story.set_view();
+    let (id, pack) = holder.planner.packs_from(0).next().unwrap();
     assert_eq!([0, 1, 2, 3].map(|server| holder.vouch(server))[3], Some(1));
     let present = holder.story.set_view();
     let other = PackId { number: 1, ..id };

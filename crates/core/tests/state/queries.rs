@@ -22,7 +22,9 @@ fn pages_of_any_size_add_up_to_the_whole_listing() {
     let mut story = Story::new();
     story.write(["a", "p/", "p/a", "p/d/1", "p/d/2", "p/d0", "p/e/1", "p/é", "q"].map(put));
     for limit in 1..8 {
-        let (bucket, prefix, delimiter) = ("b".into(), "p/".into(), "/".into());
+        let bucket = "b".into();
+        let prefix = "p/".into();
+        let delimiter = "/".into();
         let mut request = ListRequest { bucket, prefix, delimiter, after: String::new(), limit };
         let mut all = Vec::new();
         loop {
@@ -41,7 +43,8 @@ fn pages_of_any_size_add_up_to_the_whole_listing() {
 fn a_position_names_its_value_until_that_is_overwritten() {
     let mut story = Story::new();
     story.write([put("a"), put("b"), put("a"), delete("b")]);
-    let (gone, none) = (Some(Refusal::Gone), Some(Refusal::NoSuchPosition));
+    let gone = Some(Refusal::Gone);
+    let none = Some(Refusal::NoSuchPosition);
     assert_eq!([2, 3, 4, 5, 6].map(|at| refusal_at(&story, at)), [gone, gone, None, none, none]);
 }
 

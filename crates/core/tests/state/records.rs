@@ -1,4 +1,4 @@
-//! What records do, above all when they come twice or late.
+//! What records do, especially when they are applied twice or late.
 
 use shardwright_api::{Command, Condition, Etag, ExpectedFields, Name, Refusal};
 use shardwright_core::model::effect::Effect;
@@ -91,7 +91,7 @@ fn a_fenced_gateway_commits_nothing() {
 }
 
 #[test]
-fn a_late_record_closes_no_newer_session_and_unseats_no_newer_incarnation() {
+fn a_late_record_closes_no_newer_session_and_replaces_no_newer_incarnation() {
     let mut story = Story::new();
     story.apply(Record::OpenSession { set: SetId::FIRST, server: ServerId(0), nonce: 8, seen: 0 });
     assert_eq!(story.set_view().set.session_of(ServerId(0)).unwrap().0, story.session);
@@ -103,7 +103,8 @@ fn a_late_record_closes_no_newer_session_and_unseats_no_newer_incarnation() {
 #[test]
 fn a_cover_is_counted_again_without_the_disks_lost_since() {
     let mut story = Story::new();
-    let (with_slack, without) = (story.batch(1, [put("a")]), story.batch(0, [put("b")]));
+    let with_slack = story.batch(1, [put("a")]);
+    let without = story.batch(0, [put("b")]);
     story.apply(rejoin(3, 1));
     assert!(matches!(story.outcome(&with_slack), Some(Outcome::Applied(_))));
     assert_eq!(story.outcome(&without), Some(Outcome::Uncovered));
@@ -124,7 +125,8 @@ fn a_retraction_voids_older_covers_once_and_their_batches_may_be_proposed_again(
     assert_eq!(story.outcome(&batch), Some(Outcome::Uncovered));
     assert!(!story.set_view().is_decided(batch.id), "the holders must keep its shares");
 
-    let (set_view, old) = (story.set_view(), batch.packs[0].cover.clone());
+    let set_view = story.set_view();
+    let old = batch.packs[0].cover.clone();
     let mut answers = vec![Holding::Unknown; set_view.shape.servers()];
     assert_eq!(set_view.renew(&old, &answers), None);
     answers[3] = Holding::Known(None);

@@ -92,7 +92,8 @@ fn the_first_set_can_be_drained_but_stays_and_some_set_always_takes_values() {
 #[test]
 fn only_the_second_set_relieves_the_first() {
     let first = |story: &Story| story.state.meta.catalog.phases[&SetId::FIRST];
-    let (mut newborn, mut grown) = (Story::new(), guest());
+    let mut newborn = Story::new();
+    let mut grown = guest();
     newborn.apply(Record::AddSetAndDrainFirst(SetId::FIRST));
     assert_eq!(first(&newborn), Phase::Active);
     newborn.apply(Record::AddSetAndDrainFirst(SECOND));
@@ -102,7 +103,8 @@ fn only_the_second_set_relieves_the_first() {
 
 #[test]
 fn a_voter_that_has_not_seen_a_session_open_does_not_call_it_closed() {
-    let (stale, mut story) = (Story::new(), guest());
+    let stale = Story::new();
+    let mut story = guest();
     let record = Record::Batch(story.batch(1, [put("k")]));
     assert_eq!([&stale, &story].map(|at| record.effect(&at.state.meta)), [None, None]);
     story.apply(record.clone());
@@ -112,7 +114,7 @@ fn a_voter_that_has_not_seen_a_session_open_does_not_call_it_closed() {
 }
 
 #[test]
-fn only_the_present_holder_of_a_seat_says_where_it_is() {
+fn only_the_current_incarnation_of_a_server_sets_its_address() {
     let mut story = Story::new();
     let mut set_address = |incarnation, at: &str| {
         story.apply(Record::SetAddress(ServerId(1), Incarnation(incarnation), at.into(), 0));

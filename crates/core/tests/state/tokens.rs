@@ -44,8 +44,10 @@ fn issuing_tokens_and_forgetting_expired_ones_leaves_the_catalog_alone() {
 #[test]
 fn whatever_is_issued_revoked_or_expires_the_ranges_are_exact_and_fewer_than_the_tokens() {
     for seed in 0..20 {
-        let (mut story, mut random) = (Story::new(), StdRng::seed_from_u64(seed));
-        let (mut expiries, mut revoked) = (BTreeMap::new(), BTreeSet::new());
+        let mut story = Story::new();
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut expiries = BTreeMap::new();
+        let mut revoked = BTreeSet::new();
         for now in 1..300 {
             let recent = expiries.len().saturating_sub(random.random_range(0..20)) as u64 + 1;
             if random.random() {
@@ -56,8 +58,8 @@ fn whatever_is_issued_revoked_or_expires_the_ranges_are_exact_and_fewer_than_the
                 assert!(expiries.contains_key(&recent) && revoked.insert(recent));
             }
 
-            let (ranges, listed) =
-                (&story.state.meta.catalog.keyring.revoked_tokens, listed(&story));
+            let ranges = &story.state.meta.catalog.keyring.revoked_tokens;
+            let listed = listed(&story);
             for (serial, expires_ms) in &expiries {
                 if revoked.contains(serial) {
                     assert!(ranges.contains(*serial) && !listed.contains(serial));
@@ -100,7 +102,8 @@ fn a_token_that_a_fast_clock_had_forgotten_can_still_be_revoked() {
 fn a_recovery_revokes_the_tokens_of_the_lost_history() {
     let mut story = Story::new();
     let kept = issue(&mut story, 1, None);
-    let (generation, incarnation) = (Generation(1), Incarnation(2));
+    let generation = Generation(1);
+    let incarnation = Incarnation(2);
     let source = ServerId(0);
     story.machine.begin_generation(&Plan {
         cluster: 1,

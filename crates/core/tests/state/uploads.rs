@@ -67,7 +67,8 @@ impl Story {
 #[test]
 fn only_completing_takes_a_position_and_it_is_one_put() {
     let mut story = Story::new();
-    let (upload, other) = (story.upload([1, 2, 5]), story.upload([1]));
+    let upload = story.upload([1, 2, 5]);
+    let other = story.upload([1]);
     story.one(step("k", Step::Abort { upload: other })).unwrap();
     assert_eq!(story.state.value(&Name::Key(key("k"))).unwrap(), Err(Refusal::NoSuchKey));
     assert_eq!(story.one(complete(upload, &[1, 2, 5])), Ok(2));
@@ -200,9 +201,11 @@ fn parts_and_uploads_are_listed_in_pages() {
     assert_eq!([0, 1, 2].map(page), [(vec![1, 2], true), (vec![2, 3], false), (vec![3], false)]);
 
     story.write(["k", "d/1", "d/2", "a", "k2"].map(begin));
-    let (bucket, delimiter) = ("b".into(), "/".into());
+    let bucket = "b".into();
+    let delimiter = "/".into();
     let keys = ListRequest { bucket, delimiter, limit: 1, ..ListRequest::default() };
-    let (mut request, mut listed) = (UploadsRequest { keys, after_upload: None }, Vec::new());
+    let mut request = UploadsRequest { keys, after_upload: None };
+    let mut listed = Vec::new();
     loop {
         let page = story.state.uploads(&request).unwrap().unwrap();
         listed.extend(page.uploads.iter().map(|(key, is)| format!("{key}#{}", is.upload)));

@@ -25,7 +25,7 @@ pub enum Command {
     Waited,
     /// The sponsor says nothing for this many milliseconds.
     NoAnswer(u64),
-    /// The sponsor says which incarnation has the seat.
+    /// The sponsor says which incarnation is the current one.
     Rejoined {
         incarnation: u32,
         #[arg(key)]
@@ -34,7 +34,8 @@ pub enum Command {
     /// The sponsor says that the set has been removed.
     Removed,
     Created,
-    /// Its seat has passed on, and so many other voters have theirs.
+    /// A later incarnation has superseded this server, and so many other voters are running and
+    /// current.
     Superseded {
         #[arg(key)]
         current_peers: usize,

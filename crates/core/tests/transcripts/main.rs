@@ -1,7 +1,7 @@
 //! Annotated runs of the rules in `shardwright_core::recovery`.
 //!
-//! Each `.txt` file is a script: commands, a line of `---`, and what the rules answered. After changing
-//! a rule, run with `UPDATE_GOLDENFILES=1` and review the difference.
+//! Each `.txt` file is a script: commands, a line of `---`, and what the rules answered. After
+//! changing a rule, run with `UPDATE_GOLDENFILES=1` and review the difference.
 
 mod candidate;
 mod directory;

@@ -74,7 +74,8 @@ impl Voter {
 
     fn describe(&self) -> String {
         let vote = self.vote.map_or("nobody".into(), |vote| vote.to_string());
-        let (stage, log) = (self.recovery.stage(self.raft()), self.log.iter().join(""));
+        let stage = self.recovery.stage(self.raft());
+        let log = self.log.iter().join("");
         let awaited = self.recovery.awaited(self.raft());
         let wait =
             (!awaited.is_empty()).then(|| format!(", waits for {}", awaited.iter().join(" ")));
@@ -176,14 +177,16 @@ impl goldenscript::Runner for Voters {
         match *command {
             Command::Start { voter, term, vote, ref log } => {
                 self.runs += 1;
-                let (id, vote) = (ServerId(voter), vote.map(ServerId));
+                let id = ServerId(voter);
+                let vote = vote.map(ServerId);
                 let recovery = Recovery::new(Shape::new(3)?, id, Run(self.runs), DEADLINE);
                 let log = log.bytes().map(|digit| u64::from(digit - b'0')).collect();
                 self.running.insert(id, Voter { recovery, term, vote, log, leader: None });
             }
             Command::Elect(leader) => {
                 let (leader, winner) = (Some(ServerId(leader)), &self.running[&ServerId(leader)]);
-                let (term, log) = (winner.term + 1, [&winner.log[..], &[winner.term + 1]].concat());
+                let term = winner.term + 1;
+                let log = [&winner.log[..], &[winner.term + 1]].concat();
                 for voter in self.running.values_mut() {
                     (voter.term, voter.vote, voter.leader) = (term, leader, leader);
                     voter.log = log.clone();

@@ -1,11 +1,11 @@
-//! What each server of a set can be asked to do, and so who takes which shares.
+//! What each server of a set can be asked to do, and so which servers take which shares.
 //!
 //! A server may take no share because it is down, or because it is full. Either way the others'
 //! shares are larger. Dispersal, repair, placement, merging and compaction all have to allow for
-//! that, and they work against each other if they disagree. So each of them asks [`SetHealth`].
+//! that, and they work against each other if they disagree. So all of them use [`SetHealth`].
 //!
-//! The view comes from pings, and may be out of date. That can waste work but cannot lose data, since
-//! only acknowledgements make a cover.
+//! This view comes from pings, and may be out of date. That can waste work but cannot lose data,
+//! since only acknowledgements make a cover.
 
 use shardwright_api::Phase;
 use shardwright_erasure::{Level, Shape};
@@ -16,10 +16,10 @@ use crate::policy::dispersal::Dispersal;
 use crate::policy::placement::Fitness;
 use crate::policy::room::{Headroom, Purpose, Room};
 
-/// The rounds of all servers together take at most this part of the room that a disk has for moves.
-/// The rest is for the rounds that follow before that room is given back.
+/// The compaction rounds of all servers together use at most a quarter of the space that a disk has
+/// for moves. The rest is for the rounds that start before that space has been freed again.
 const ROOM_DIVISOR: u64 = 4;
-/// Shares are padded, so a move is planned with this part added to them.
+/// Shares are padded on disk, so a move is planned with a sixteenth added to their size.
 const PADDING_DIVISOR: u64 = 16;
 
 /// What one server can be asked to do. By default that is nothing.
@@ -29,22 +29,24 @@ pub struct PeerHealth {
     pub is_serving: bool,
     /// It is slow or about to stop, and should be given no work that another can do.
     pub is_slow_or_leaving: bool,
-    /// It is seconds behind in applying the order, and so cannot do its part of the compactor's work.
+    /// It is seconds behind in applying the order, and so cannot do its part of the compactor's
+    /// work.
     pub is_lagging: bool,
-    /// It has no room for the snapshot that it needs. It may take shares, but it cannot follow the
-    /// pack table, so it neither vouches for them nor drops any.
+    /// It is a voter that needs a snapshot and has no room for it. It may take shares, but it
+    /// cannot follow the pack table, so it neither vouches for them nor drops any.
     pub is_stranded: bool,
-    /// Its file system has lately refused a share. A user's quota or a lack of inodes does not show in
-    /// the free space, so the server may look roomy, but no move should depend on it.
+    /// Its file system has recently refused a share. A user quota or a lack of inodes does not show
+    /// in the free space, so the server may seem to have room, but no move should depend on it.
     pub has_refused: bool,
     /// Its room for shares.
     pub headroom: Headroom,
-    /// The Raft index at which it has no share left to add or to free, if there is one.
+    /// The Raft index at which it has no share left to repair, prune or drop, if it has reached
+    /// one.
     pub balanced_at: Option<u64>,
 }
 
 impl PeerHealth {
-    /// Whether it is likely to answer a request, and has not asked to be spared.
+    /// Whether it is likely to answer a request, and is neither slow nor about to stop.
     pub fn is_healthy(&self) -> bool {
         self.is_serving && !self.is_slow_or_leaving
     }
@@ -54,18 +56,19 @@ impl PeerHealth {
     }
 }
 
-/// One server's view of its set.
+/// One server's view of the health of every server in its set.
 #[derive(Clone, Debug)]
 pub struct SetHealth {
     shape: Shape,
-    /// By place.
+    /// The servers, by place.
     servers: Vec<PeerHealth>,
 }
 
-/// Who is to take the shares of some values that are moved.
+/// The servers that are to take the new shares when compaction or merging moves some values.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Recipients {
-    /// By place, what each server is asked for. `None` stands for one that is down or has no room.
+    /// By place, the purpose under which each server is asked to store its share. It is `None` for
+    /// a server that is down or has no room.
     purposes: Vec<Option<Purpose>>,
     /// The move is abandoned if its shares would need a higher level than this.
     pub top_level: Level,
@@ -77,12 +80,13 @@ impl Recipients {
         self.purposes.iter().filter(|purpose| purpose.is_none()).count() as Level
     }
 
-    /// What to ask of one server. One that was left out may have come back or found room since.
+    /// The purpose to give one server. A server that was left out gets `Upkeep`, in case it has
+    /// come back or found room since.
     pub fn purpose(&self, place: usize) -> Purpose {
         self.purposes[place].unwrap_or(Purpose::Upkeep)
     }
 
-    /// Adds another pack to the move, if it goes to the same servers.
+    /// Adds another pack to the move if it goes to the same servers, and returns whether it did.
     fn join(&mut self, other: &Recipients) -> bool {
         let mut pairs = self.purposes.iter().zip(&other.purposes);
         let is_alike = pairs.all(|(ours, theirs)| ours.is_some() == theirs.is_some());
@@ -96,7 +100,7 @@ impl Recipients {
 
 /// Writes, repair and placement.
 impl SetHealth {
-    /// The view of a set whose servers, by place, can do this.
+    /// The view of a set, from the health of each of its servers, by place.
     pub fn new(shape: Shape, servers: Vec<PeerHealth>) -> SetHealth {
         assert_eq!(servers.len(), shape.servers(), "the view has each server of the set");
         SetHealth { shape, servers }
@@ -107,7 +111,7 @@ impl SetHealth {
         self.count(|server| !server.takes(purpose, 0))
     }
 
-    /// How many are up, but too full for that.
+    /// How many servers are up, but too full to take shares for this purpose.
     pub fn full(&self, purpose: Purpose) -> Level {
         self.count(|server| server.is_serving && !server.takes(purpose, 0))
     }
@@ -118,8 +122,8 @@ impl SetHealth {
         self.count(|server| !server.is_serving) <= faults && self.absent(purpose) > faults
     }
 
-    /// The level that the server at `place` repairs up to: the number of others that will not come to
-    /// vouch for a share.
+    /// The level up to which the server at `place` repairs: the number of other servers that cannot
+    /// store and announce a share. That is the lowest level that can become a cover.
     pub fn repair_level(&self, place: usize) -> Level {
         let is_absent =
             |server: &PeerHealth| server.is_stranded || !server.takes(Purpose::Upkeep, 0);
@@ -137,24 +141,25 @@ impl SetHealth {
         self.roomy() >= self.shape.threshold()
     }
 
-    /// How good a place the set is for new packs.
+    /// How suitable the set is for new packs.
     pub fn fitness(&self, phase: Phase) -> Fitness {
         let taking = self.shape.servers() - usize::from(self.absent(Purpose::Write));
         Fitness::of(self.shape, phase, taking, self.roomy())
     }
 
-    /// Starts on a pack. If it `may_spare` them, slow servers are left out in place of some of
-    /// the slack, unless many are away anyway.
+    /// Starts dispersing a pack. With `may_spare`, slow or stopping servers are left out and use up
+    /// some of the slack, unless that would leave out more than F/2 servers in all.
     pub fn dispersal(&self, purpose: Purpose, slack: Level, may_spare: bool) -> Dispersal {
         let away = self.servers.iter().map(|server| !server.takes(purpose, 0)).collect();
         self.dispersal_without(away, slack, if may_spare { self.shape.faults() / 2 } else { 0 })
     }
 
-    /// The same for values that are moved. Nobody waits for those, so they get no slack.
+    /// Starts dispersing a pack of moved values. No client waits for it, so it gets no slack.
     pub fn dispersal_of_move(&self, recipients: &Recipients, may_spare: bool) -> Dispersal {
         let is_away = |(place, server): (usize, &PeerHealth)| match recipients.purposes[place] {
             Some(purpose) => !server.takes(purpose, 0),
-            // It may have been left out for the size of its share, which only plenty of room rules out.
+            // It may have been left out because its share did not fit, so it now needs plenty of
+            // room.
             None => !server.is_serving || server.headroom.room() != Room::Plenty,
         };
         let away = self.servers.iter().enumerate().map(is_away).collect();
@@ -195,10 +200,11 @@ impl SetHealth {
         (0..self.servers.len()).filter(works).collect()
     }
 
-    /// Those of them that compact. They are no more than can afford a volume each, or they might use
-    /// up the room on parts of volumes and finish none.
+    /// The workers that compact. They are limited to as many as the free space allows a volume
+    /// each, or they might use up the space on partial volumes and finish none.
     pub fn compactors(&self, volume_bytes: u64) -> Vec<usize> {
-        // A server that something else has filled is left out of most moves, and must not slow them all.
+        // A server whose disk something else has filled is left out of most moves, so it must not
+        // limit them all.
         let counts = |server: &&PeerHealth| {
             server.is_serving
                 && server.headroom.move_bytes() >= server.headroom.largest_share_bytes()
@@ -210,13 +216,14 @@ impl SetHealth {
         workers
     }
 
-    /// Whether every server's room in this view is what it will stay while the order rests at
-    /// `changed_at`. Until then a pack that cannot be moved may only be waiting for room.
+    /// Whether every server has finished its repairs and freed its dead shares, as of the Raft
+    /// index `changed_at`. Until then a pack that cannot be moved may only be waiting for space.
     pub fn is_final_at(&self, changed_at: u64) -> bool {
         self.count(|server| server.is_serving && server.balanced_at != Some(changed_at)) == 0
     }
 
-    /// The recipients of a move that frees nothing, or not soon. It gets only the room that repair does.
+    /// The recipients of a move that frees no space, or not soon, such as a merge. It may use only
+    /// as much of the reserve as repair does.
     pub fn recipients(&self) -> Recipients {
         let purpose =
             |server: &PeerHealth| server.takes(Purpose::Upkeep, 0).then_some(Purpose::Upkeep);
@@ -226,18 +233,22 @@ impl SetHealth {
         }
     }
 
-    /// The recipients of a sparse pack's live values, if moving those would make its shares smaller.
+    /// The recipients of a sparse pack's live values, if moving those would make its shares
+    /// smaller.
     ///
-    /// A full server takes part if it holds the pack and will get back more than it gives. Each
-    /// server that does not take part makes the others' shares larger, which may leave out more.
+    /// A full server takes part if it holds the pack and will free more than it stores. Each server
+    /// that is left out makes the others' shares larger, which may leave out more. So the level is
+    /// raised until it is stable.
     pub fn recipients_of(&self, sparse: &SparsePack, set: &Set) -> Option<Recipients> {
-        let (shape, pack) = (self.shape, sparse.pack);
+        let shape = self.shape;
+        let pack = sparse.pack;
         let mut level = 0;
         while sparse.is_worth_moving(shape, level) {
             let new_bytes = compaction::share_bytes(shape, pack.len.into(), level)
                 - compaction::share_bytes(shape, pack.dead_bytes(), level);
             let purpose = |(place, server): (usize, &PeerHealth)| {
-                // Marks leave out some packs that are held, but a floor of 0 means that all have held it.
+                // Watermarks may understate what is held, but a floor of 0 means that all have
+                // held it.
                 let held =
                     set.members[place].watermarks.at(shape, pack.serial).min(Some(sparse.floor));
                 let held =
@@ -246,7 +257,8 @@ impl SetHealth {
                     held.map_or(0, |held| compaction::share_bytes(shape, pack.len.into(), held));
                 let padded = |bytes| bytes + bytes / PADDING_DIVISOR;
                 let purpose = server.headroom.purpose_of_move(padded(new_bytes), padded(old_bytes));
-                // The last of a server's room is better spent on repair, which goes in order.
+                // A nearly full server that would free nothing is left out, to keep its remaining
+                // space for repair.
                 let is_wanted = purpose > Purpose::Upkeep || server.takes(Purpose::Write, 0);
                 let has_room = server.takes(purpose, padded(new_bytes)) && !server.has_refused;
                 (is_wanted && has_room).then_some(purpose)
@@ -261,8 +273,8 @@ impl SetHealth {
         None
     }
 
-    /// Keeps the first of some sparse packs and those that go to the same servers, as far as one of
-    /// `workers` can afford them. Returns their recipients.
+    /// Reduces `packs` to one round of compaction, and returns its recipients. The round has the
+    /// first pack and those that go to the same servers, up to one worker's part of the free space.
     pub fn plan_round(&self, packs: &mut Vec<SparsePack>, set: &Set, workers: usize) -> Recipients {
         let Some(mut recipients) = packs.first().and_then(|first| self.recipients_of(first, set))
         else {
@@ -281,17 +293,19 @@ impl SetHealth {
             }
             is_taken
         });
-        // With room to spare, shares that grow because a server has failed are pruned when it is back.
+        // With plenty of space the level may rise, since shares that grow because a server has
+        // failed are pruned when it is back.
         if self.least_room() != Room::Plenty {
             recipients.top_level = compaction::highest_level_that_frees(self.shape, packs);
         }
         recipients
     }
 
-    /// The live bytes that each of `workers` may take on in a round. It is never 0.
+    /// The live bytes that each of `workers` may move in one round. It is never 0.
     ///
-    /// A round sorts its values into new packs, so an old pack may die only with the last of those. If a
-    /// disk filled before that, nothing would be freed, and there would be no room to go on.
+    /// A round sorts its values into new packs, so an old pack may be freed only when the last new
+    /// one is written. If a disk filled before that, nothing would be freed, and there would be no
+    /// space to continue.
     pub fn affordable_bytes(&self, recipients: &Recipients, workers: usize) -> u64 {
         let rooms: Vec<_> = self.headrooms(recipients).map(Headroom::move_bytes).collect();
         (self.affordable_with(&rooms) / workers.max(1) as u64).max(1)
@@ -302,7 +316,8 @@ impl SetHealth {
         self.headrooms(recipients).map(Headroom::largest_share_bytes).min().unwrap_or(u64::MAX)
     }
 
-    /// The live bytes that all rounds together may take on, if the recipients have these rooms for moves.
+    /// The live bytes that all rounds together may move, given each recipient's free space for
+    /// moves.
     fn affordable_with(&self, room_bytes: &[u64]) -> u64 {
         let needed = room_bytes.len().saturating_sub(self.shape.faults().into()) as u64;
         room_bytes.iter().min().map_or(0, |room| (room / ROOM_DIVISOR).saturating_mul(needed))

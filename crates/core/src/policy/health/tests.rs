@@ -1,4 +1,5 @@
-//! Five servers, whose disks have a reserve of 8,000 bytes. Upkeep stops at 5,000, and replacements at 3,000.
+//! Five servers, whose disks have a reserve of 8,000 bytes. Upkeep stops at 5,000, and replacements
+//! at 3,000.
 
 use std::sync::Arc;
 
@@ -60,7 +61,8 @@ fn full_servers_are_absent_for_writes_and_repair_and_help_to_compact_only_what_t
 fn a_pack_is_left_alone_if_servers_without_any_room_would_make_its_shares_larger() {
     let set_health = with_free([8000, 8000, 8000, 3000, 0]);
     assert_eq!([450, 150].map(|live| level_of(&set_health, sparse(1, live))), [None, Some(2)]);
-    // The fourth has room for a third of the values, but not for the half that the fifth's absence makes it.
+    // The fourth has room for a third of the values, but not for the half that the fifth's absence
+    // makes it.
     let set_health = with_free([8000, 8000, 8000, 3130, 0]);
     assert_eq!(level_of(&set_health, sparse(1, 300)), None);
 }

@@ -1,4 +1,4 @@
-//! What the compactor asks of the planner. Each call looks at a bounded number of packs.
+//! The planner's copy of the pack table also serves compaction and merging, through these lookups.
 
 use shardwright_erasure::Level;
 
@@ -29,7 +29,7 @@ impl<S: LocalShares> PrunePlanner<S> {
         self.ids.range(first..).map(|(_, id)| (id, self.packs.get(id).expect("it is live")))
     }
 
-    /// The sparse packs of some partitions, emptiest first, from a place in that order on.
+    /// The sparse packs of some partitions, emptiest first, starting at the rank `from`.
     pub fn emptiest(
         &self,
         partitions: &[Partition],
@@ -52,7 +52,7 @@ impl<S: LocalShares> PrunePlanner<S> {
         rows.map(|(id, pack)| (id, pack, self.floor(&pack)))
     }
 
-    /// Has a pack wait to be merged as if it were born now, if it is still live.
+    /// Restarts a pack's wait to be merged, as if it had been written now.
     pub fn postpone_merging(&mut self, serial: Serial, now_s: u32) {
         if let Some(pack) = self.ids.get(serial).and_then(|id| self.packs.get(id)) {
             self.candidates.postpone(&pack, now_s);

@@ -1,4 +1,7 @@
-//! Taking in later states of the pack table, as changes or in pages, after checking that they can follow.
+//! Updating the planner's copy of the pack table, from a list of changes or from pages of the
+//! table.
+//!
+//! A wrong state could make the server drop its only copy of a share, so each is checked first.
 
 use super::{LocalShares, PrunePlanner};
 use crate::flaws::Flaw;
@@ -6,7 +9,7 @@ use crate::model::ids::PackId;
 use crate::model::rows::{Pack, PackPage};
 use crate::model::set::SetView;
 
-/// A state that no log could have led to from the one before it. The planner has not taken it.
+/// A state that cannot follow the previous one in any log. The planner has ignored it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the pack table contradicts itself: {0}")]
 pub struct Contradiction(&'static str);
@@ -23,7 +26,8 @@ impl<S: LocalShares> PrunePlanner<S> {
         Ok(())
     }
 
-    /// Takes in some of the rows of a later state, without moving on to it.
+    /// Applies some of a later state's rows and all of its floors. The planner's own state stays
+    /// where it is, so its watermarks do not yet include the new packs.
     pub fn absorb(
         &mut self,
         later: &SetView,
@@ -44,8 +48,8 @@ impl<S: LocalShares> PrunePlanner<S> {
         Ok(())
     }
 
-    /// Takes in a page of a later state's table from the id `from` on, as far as one step goes, and
-    /// returns the id at which to go on. Packs that the page lacks are dead.
+    /// Applies one step's worth of a page of a later state's table, from the id `from` onwards.
+    /// Packs in that range that the page lacks are dead. Returns the id at which to continue.
     pub fn load(
         &mut self,
         later: &SetView,
@@ -69,12 +73,13 @@ impl<S: LocalShares> PrunePlanner<S> {
         Ok(end)
     }
 
-    /// Drops and prunes the shares in one page's range as a later state allows, from the id `from` on
-    /// and as far as one step goes. Returns the id at which to go on.
+    /// Drops and prunes one step's worth of the shares in a page's range, as a later state allows.
+    /// Starts at the id `from`, and returns the id at which to continue.
     ///
-    /// This is for a voter that needs room before it can reach that state. The planner does not move on,
-    /// since it must still follow the voter's own index. It may go on vouching for what it lets go
-    /// of here, which does no harm: dead packs stay dead, and floors only fall.
+    /// This is for a voter that needs to free space before it can catch up to that state. The
+    /// planner does not advance, since it must still follow the voter's own index. It may keep
+    /// vouching for the layers that it drops here. That is harmless, because dead packs stay dead
+    /// and floors only fall.
     pub fn prune_ahead(
         &self,
         later: &SetView,
@@ -99,6 +104,7 @@ impl<S: LocalShares> PrunePlanner<S> {
         Ok(next.unwrap_or(page.ids.end))
     }
 
+    /// Checks that `later`, with these changed rows, could follow the planner's state.
     fn check(
         &self,
         later: &SetView,

@@ -1,25 +1,33 @@
-//! What one server should hold, set against what it does hold.
+//! Step 3 of [pruning](super): comparing what one server holds with what it should hold.
 //!
-//! The planner follows its set's part of the pack table, and sorts every pack into one of four kinds:
+//! The [`PrunePlanner`] keeps a copy of its set's pack table, and puts every pack in one of four
+//! cases.
 //!
-//! - held above its floor: prune it, asking no one;
-//! - held at its floor: vouch for it;
-//! - held below its floor (*short*): have it repaired;
-//! - held but not in the table (*unclaimed*): keep it until its batch is decided, then drop it.
+//! | the server's share is | so the server |
+//! |---|---|
+//! | above the pack's floor | prunes it to the floor, without asking anyone |
+//! | at the floor | vouches for it in its watermarks |
+//! | below the floor (*short*) | has it repaired |
+//! | of a pack that is not in the table (*unclaimed*) | drops it once its batch can no longer commit |
 //!
-//! An unclaimed share may have been acknowledged, and its pack may commit much later. The server cannot
-//! repair such a share if it loses it, since it does not know the pack yet, and after a restart it
-//! cannot even tell what it has lost. So it *retracts* all its acknowledgements with a record. Packs
-//! that commit before that record are in the table, and it owes them. Later ones do not count on it.
+//! [`PrunePlanner::follow`] takes each new state, [`PrunePlanner::review`] makes that decision for
+//! one pack, and [`PrunePlanner::watermarks`] gives the server's next announcement.
 //!
-//! It may lag the log by any amount. Floors only fall and dead packs stay dead, so whatever an old
-//! state allows is allowed for ever. States reach it from other servers too, so it checks that each
-//! can follow the last before it lets go of anything on that state's word.
+//! **Lag.** The planner may be any distance behind the log. Floors only fall and dead packs stay
+//! dead, so whatever an old state allows stays allowed. A subscriber gets its states from other
+//! servers, so the planner checks that each can follow the last before it drops anything.
 //!
-//! There may be tens of millions of packs, so no call visits more than a *step* of them beyond those
-//! that it is given. Longer work keeps a cursor, and [`PrunePlanner::step`] goes on with it. A table is
-//! loaded in pages, into the same maps. Meanwhile the planner keeps its old state, and so neither
-//! vouches for a pack that it has yet to hear of, nor takes that pack's share for an orphan.
+//! **Retraction.** An unclaimed share may have been acknowledged, and its pack may commit much
+//! later. If the server loses such a share, it cannot repair it, because the pack is not in the
+//! table yet. After a restart it cannot even tell what it has lost. So it *retracts* all its
+//! acknowledgements with a record. Packs that commit before that record are in the table, and the
+//! server repairs them. Packs that commit after it do not count the earlier acknowledgements.
+//!
+//! **Scale.** There may be tens of millions of packs, so no call visits more than `step_packs` of
+//! them, beyond those in its arguments. Longer work keeps a cursor, and [`PrunePlanner::step`]
+//! continues it. After a start the table is loaded in pages. The planner keeps its old state until
+//! the last page, so it neither vouches for a pack that it has not loaded nor drops that pack's
+//! share.
 
 mod compaction;
 mod following;
@@ -44,28 +52,29 @@ use crate::model::watermarks::{Floors, Watermarks};
 pub use crate::prune::shortfall::Backlog;
 use crate::prune::shortfall::{RepairRank, Shortfall};
 
-/// A server's shares, as far as the planner needs them. No call waits for the disk.
+/// The shares on this server's disk, as far as the planner needs them. No call waits for the disk.
 pub trait LocalShares {
-    /// The level of a pack that is on disk.
+    /// The level of this server's share of a pack, counting only layers that are durable and
+    /// readable.
     fn level(&self, pack: PackId) -> Option<Level>;
-    /// The highest layer of a pack that is kept although it cannot be used at present.
+    /// The highest layer of a pack that is quarantined: still on disk, but unreadable at present.
     fn highest_set_aside(&self, pack: PackId) -> Option<Level>;
-    /// The first `limit` packs, from this id on, of which anything is held.
+    /// The first `limit` packs, from the id `first` onwards, of which any layer is stored.
     fn packs_from(&self, first: PackId, limit: usize) -> Vec<PackId>;
-    /// Lets go of the layers above `level`.
+    /// Drops the layers above `level`, or the whole share if that is `None`.
     fn prune_to(&self, pack: PackId, level: Option<Level>);
 }
 
-/// Layers that a server lacks.
+/// The layers of one pack that this server must fetch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RepairTask {
     /// The pack.
     pub id: PackId,
     /// Its row in the pack table.
     pub pack: Pack,
-    /// What the server holds.
+    /// The level that the server holds now.
     pub held: Option<Level>,
-    /// What it should hold.
+    /// The level to repair the share to.
     pub level: Level,
     rank: RepairRank,
 }
@@ -76,7 +85,7 @@ impl RepairTask {
         self.rank.group_key.has_failed
     }
 
-    /// The reason for that, if it is known.
+    /// Why that attempt failed, if the set has been asked.
     pub fn loss(&self) -> Option<Loss> {
         self.rank.group_key.loss
     }
@@ -85,34 +94,43 @@ impl RepairTask {
 /// Whether a server still has every share of an uncommitted pack that a cover may count.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Acknowledgements {
+    /// It has them all, or has retracted since it last lost any.
     Sound,
     /// It may have lost some, and has not begun to retract since.
     Doubtful,
+    /// Its retraction has been proposed, and has not been applied yet.
     Retracting,
 }
 
-/// One server's account of its set's packs.
+/// Decides what one server prunes, drops, repairs and announces.
 pub struct PrunePlanner<S> {
     shares: S,
+    /// The most packs that one step of a long task visits.
     step_packs: usize,
-    /// The last state of which it has had the whole table. Its rows may be from later ones.
+    /// The last state for which it has had the whole pack table. Some rows may be from later
+    /// states.
     set_view: SetView,
-    /// Those of the latest state that it has had rows from.
+    /// The floors of the latest state that it has had any rows from.
     floors: Arc<Floors>,
-    /// A table is loaded in the order of its ids, so that is the order of the larger entries.
+    /// The pack table. It is keyed by id because it is loaded in that order.
     packs: DenseMap<PackId, Pack>,
+    /// The id of each live pack, by serial.
     ids: DenseMap<Serial, PackId>,
+    /// The packs that are held below their floors.
     short: Shortfall,
+    /// The packs in the orders that compaction and merging need.
     candidates: Candidates,
-    /// With the time at which each was first seen to be decided.
+    /// The shares whose packs are not in the table. Each has the time at which its batch was first
+    /// seen to be decided, which starts its grace period.
     unclaimed: DenseMap<PackId, Option<Duration>>,
-    /// Where the next sweep of those begins.
+    /// Where the next step of `drop_unclaimed` begins.
     unclaimed_cursor: PackId,
-    /// Where the search for shares that earlier runs left unclaimed goes on, until it has ended.
+    /// Where the next step of `search_local_shares` begins, or `None` once that has finished.
     search_cursor: Option<PackId>,
     /// Runs of packs that have not been reviewed since their floors fell.
     lowered: VecDeque<RangeInclusive<Serial>>,
-    /// Up to here, others may have pruned on this server's word.
+    /// Other servers may have pruned the packs up to this one because of this server's watermarks.
+    /// It is `recovering` while it is short of any of them.
     owed_through: Serial,
     acknowledgements: Acknowledgements,
 }
@@ -144,7 +162,7 @@ impl<S: LocalShares> PrunePlanner<S> {
         &self.set_view
     }
 
-    /// Looks at a pack again, after its share or its floor has changed.
+    /// Decides again what to do about a pack, after its share or its floor has changed.
     pub fn review(&mut self, id: PackId) {
         match self.packs.get(id) {
             Some(pack) => self.review_live(id, &pack),
@@ -158,15 +176,18 @@ impl<S: LocalShares> PrunePlanner<S> {
         }
     }
 
+    /// Prunes a share that is above its floor, and queues one that is below it for repair.
     fn review_live(&mut self, id: PackId, pack: &Pack) {
-        let (held, floor) = (self.shares.level(id), self.floor(pack));
+        let held = self.shares.level(id);
+        let floor = self.floor(pack);
         if held.max(self.shares.highest_set_aside(id)) > Some(floor) {
             self.shares.prune_to(id, Some(floor));
         }
         self.short.update(pack.serial, pack.len, held, floor);
     }
 
-    /// Notes that a share was found damaged.
+    /// Notes that a share was found damaged. A live pack's share must be repaired, and an
+    /// uncommitted pack's calls for a retraction.
     pub fn damaged(&mut self, id: PackId) {
         self.review(id);
         match self.packs.get(id) {
@@ -176,14 +197,14 @@ impl<S: LocalShares> PrunePlanner<S> {
         }
     }
 
-    /// Notes that shares of uncommitted packs may have been lost, as they may before any start.
+    /// Notes that shares of uncommitted packs may have been lost. Every start must assume so.
     pub fn doubt_acknowledgements(&mut self) {
         if !Flaw::SkipRetraction.is_planted() {
             self.acknowledgements = Acknowledgements::Doubtful;
         }
     }
 
-    /// Says whether the server must retract its acknowledgements now.
+    /// Returns whether the server must propose a retraction now, and if so notes that it has begun.
     pub fn begin_retraction(&mut self) -> bool {
         let is_due = self.acknowledgements == Acknowledgements::Doubtful;
         if is_due {
@@ -192,8 +213,8 @@ impl<S: LocalShares> PrunePlanner<S> {
         is_due
     }
 
-    /// Notes that the planner has followed the log past the record of that retraction. If more was
-    /// lost meanwhile, another is due.
+    /// Notes that the planner has followed the log past the retraction's record. If more shares
+    /// were lost meanwhile, another retraction is due.
     pub fn end_retraction(&mut self) {
         self.owed_through = self.owed_through.max(self.set_view.set.last_serial);
         if self.acknowledgements == Acknowledgements::Retracting {
@@ -202,14 +223,15 @@ impl<S: LocalShares> PrunePlanner<S> {
     }
 
     /// Notes that the planner has caught up with the log after a start. The server cannot know what
-    /// it vouched for before, so it owes everything so far.
+    /// it announced before, so it is `recovering` until it holds the floor of every pack so far.
     pub fn caught_up(&mut self) {
         self.owed_through = self.owed_through.max(self.set_view.set.last_serial);
     }
 
-    /// Takes one step of each long task, and says whether another step should follow soon. The
-    /// shares of dead packs, and of packs that can no longer commit, stay for `grace` before they
-    /// are dropped, for the readers who looked a value up just before it died.
+    /// Takes one step of each long task, and returns whether another step should follow soon.
+    ///
+    /// The shares of dead packs, and of packs that can no longer commit, are kept for `grace`. That
+    /// serves the readers who looked a value up just before it was deleted.
     pub fn step(&mut self, now: Duration, grace: Duration) -> bool {
         self.review_lowered();
         let is_searching = self.search_local_shares();
@@ -217,6 +239,7 @@ impl<S: LocalShares> PrunePlanner<S> {
         is_searching || is_dropping || !self.lowered.is_empty()
     }
 
+    /// Prunes up to `step_packs` of the packs whose floors have fallen.
     fn review_lowered(&mut self) {
         let mut left = self.step_packs;
         while left > 0
@@ -233,7 +256,9 @@ impl<S: LocalShares> PrunePlanner<S> {
         }
     }
 
-    /// Finds the shares that are in no row. Before the first table has come, that would be all.
+    /// Looks through the disk, once after a start, for shares whose packs are not in the table. It
+    /// waits for the first table, since until then every share would seem unclaimed. Returns
+    /// whether there is more to search.
     fn search_local_shares(&mut self) -> bool {
         let Some(first) = self.search_cursor.filter(|_| self.set_view.applied > 0) else {
             return false;
@@ -245,7 +270,8 @@ impl<S: LocalShares> PrunePlanner<S> {
         self.search_cursor.is_some()
     }
 
-    /// Says whether it found work, and stopped short of the end.
+    /// Drops unclaimed shares whose batches have been decided for `grace`. Returns whether it found
+    /// work and has more shares to look at.
     fn drop_unclaimed(&mut self, now: Duration, grace: Duration) -> bool {
         let mut visited: Vec<_> =
             self.unclaimed.range(self.unclaimed_cursor..).take(self.step_packs + 1).collect();
@@ -268,7 +294,7 @@ impl<S: LocalShares> PrunePlanner<S> {
         has_worked && next.is_some()
     }
 
-    /// What this server can vouch for.
+    /// What this server can announce that it holds.
     pub fn watermarks(&self) -> Watermarks {
         let through = self.set_view.set.last_serial;
         match Flaw::AnnounceBeforeSync.is_planted() {
@@ -279,15 +305,16 @@ impl<S: LocalShares> PrunePlanner<S> {
 
     /// Totals of what needs repair, while `absent` servers can hold nothing.
     ///
-    /// It is enough to reach level `absent`: once all the others have, that is a cover, and the
-    /// floor falls to meet it. Servers that return together thus never fetch layers only to prune
-    /// them.
+    /// Repair stops at level `absent`, even if the floor is higher. Once all the other servers hold
+    /// that level it is a cover, and the floor falls to it. So servers that return together never
+    /// fetch layers only to prune them.
     pub fn backlog(&self, absent: Level) -> impl Iterator<Item = Backlog> {
         self.short.backlog(absent)
     }
 
-    /// Up to `limit` packs of the [`PrunePlanner::backlog`] with serials up to `through`, first those that
-    /// would survive the fewest further failures. `serving` says, by place, which servers seem alive.
+    /// Up to `limit` packs of the [`PrunePlanner::backlog`] with serials up to `through`, first
+    /// those that would survive the fewest further failures. `serving` says, by place, which
+    /// servers seem alive.
     pub fn most_urgent(
         &mut self,
         absent: Level,
@@ -298,14 +325,15 @@ impl<S: LocalShares> PrunePlanner<S> {
         let ranks = self.short.most_urgent(&self.set_view, absent, serving, through, limit);
         let want = |rank: RepairRank| {
             let (id, pack) = self.row(rank.serial);
-            let (held, level) = (rank.group_key.held, self.floor(&pack).min(absent));
+            let held = rank.group_key.held;
+            let level = self.floor(&pack).min(absent);
             (held < Some(level)).then_some(RepairTask { id, pack, held, level, rank })
         };
         ranks.into_iter().filter_map(want).collect()
     }
 
-    /// Notes that a pack could not be rebuilt, and why if that is known. Such packs take turns in a
-    /// small part of each round.
+    /// Notes that a pack could not be rebuilt, and why if that is known. Such packs are retried in
+    /// turn, and get one repair in eight while others are waiting.
     pub fn postpone(&mut self, want: &RepairTask, loss: Option<Loss>) {
         self.short.postpone(want.rank, want.pack.len, loss);
     }
@@ -327,12 +355,13 @@ impl<S: LocalShares> PrunePlanner<S> {
             || owed.any(|(serial, held)| !flaw_excuses(&self.set_view, serial, held))
     }
 
-    /// Whether it holds exactly the floor of every live pack, and nothing else.
+    /// Whether the server holds exactly the floor of every live pack, and nothing else.
     pub fn is_balanced(&self) -> bool {
         let has_looked_at_all = self.lowered.is_empty() && self.search_cursor.is_none();
         has_looked_at_all && self.short.is_empty() && self.unclaimed.is_empty()
     }
 
+    /// Adds a pack's row to the table, or updates it.
     fn enter(&mut self, id: PackId, pack: Pack) {
         let was = self.packs.insert(id, pack);
         self.candidates.update(was.as_ref(), Some(&pack));
@@ -344,6 +373,7 @@ impl<S: LocalShares> PrunePlanner<S> {
         }
     }
 
+    /// Removes a dead pack's row, which leaves its share unclaimed.
     fn forget(&mut self, id: PackId) {
         if let Some(pack) = self.packs.remove(id) {
             self.ids.remove(pack.serial);
@@ -363,7 +393,7 @@ impl<S: LocalShares> PrunePlanner<S> {
     }
 }
 
-/// Whether a planted flaw lets a recovering server off a pack of which it holds too little.
+/// Whether a planted flaw lets a server finish recovering although it is short of this pack.
 fn flaw_excuses(set_view: &SetView, serial: Serial, held: Option<Level>) -> bool {
     let seems_covered = || {
         let vouched =

@@ -1,4 +1,5 @@
-//! The planner against a twin that looks at every pack, and the work that it does at two sizes.
+//! Checks the planner against a reference that looks at every pack, and checks that its work per
+//! call does not grow with the number of packs.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -62,7 +63,7 @@ impl World {
         World { set_view, table: BTreeMap::new(), shares, planner }
     }
 
-    /// A planner that has loaded this many packs of level 2, and holds this much of each.
+    /// A planner that has loaded this many packs of level 2, and holds level `held` of each.
     fn loaded(packs: u64, held: Option<Level>) -> World {
         let mut world = World::new(100);
         (0..packs).for_each(|_| _ = world.commit(1, 2, held));
@@ -74,7 +75,8 @@ impl World {
     fn commit(&mut self, skip: u64, level: Level, held: Option<Level>) -> PackId {
         let set = Arc::make_mut(&mut self.set_view.set);
         set.last_serial += skip;
-        let (serial, len) = (set.last_serial, 100 + set.last_serial as u32 % 7);
+        let serial = set.last_serial;
+        let len = 100 + set.last_serial as u32 % 7;
         let id = PackId {
             batch: BatchId { session: SessionId(1 + serial % 3), sequence: serial },
             number: 0,
@@ -98,7 +100,8 @@ impl World {
 
     fn reload(&mut self, mut after_step: impl FnMut(&mut World)) {
         let rows = self.table.iter().map(|(&id, &pack)| (id, pack)).collect();
-        let (page, mut from) = (PackPage { ids: PackId::FIRST..PackId::END, rows }, PackId::FIRST);
+        let page = PackPage { ids: PackId::FIRST..PackId::END, rows };
+        let mut from = PackId::FIRST;
         while from < PackId::END {
             from = self.planner.load(&self.set_view, &page, from).unwrap();
             after_step(self);
@@ -110,7 +113,8 @@ impl World {
         self.planner.step(Duration::ZERO, Duration::ZERO)
     }
 
-    /// Twice, since the first sweep may begin in the middle.
+    /// Runs the planner's long tasks to their end, twice, since the first pass may begin in the
+    /// middle.
     fn settle(&mut self) {
         (0..2).for_each(|_| while self.step() {});
     }
@@ -182,7 +186,8 @@ impl World {
                 );
             }
             _ => {
-                let (skip, level) = (1 << random.random_range(0..12), random.random_range(0..3));
+                let skip = 1 << random.random_range(0..12);
+                let level = random.random_range(0..3);
                 let id = self.commit(skip, level, any_level(random));
                 self.planner.review(id);
                 return Some(id);
@@ -270,7 +275,8 @@ fn packs_that_cannot_be_rebuilt_take_turns_and_keep_no_other_waiting() {
 /// The most entries that any one call visits, in each of the situations that involve every pack.
 fn most_work(packs: u64) -> Vec<(&'static str, u64)> {
     fn most(mut call: impl FnMut() -> bool) -> u64 {
-        let (mut most, mut is_more) = (0, true);
+        let mut most = 0;
+        let mut is_more = true;
         visits::take();
         while is_more {
             is_more = call();
@@ -283,7 +289,7 @@ fn most_work(packs: u64) -> Vec<(&'static str, u64)> {
     let mut wiped = World::loaded(packs, None);
     wiped.planner.caught_up();
     let planner = &mut wiped.planner;
-    work.push(("marks", most(|| planner.watermarks().gaps.is_empty())));
+    work.push(("watermarks", most(|| planner.watermarks().gaps.is_empty())));
     work.push(("a report", most(|| planner.backlog(0).count() == 0 || !planner.is_recovering())));
     let mut rounds = 0..2 * packs / 100;
     let fail_round = || {

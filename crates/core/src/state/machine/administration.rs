@@ -1,6 +1,6 @@
-//! Administrators' requests. Each is checked against the keyring as it is at the request's place in
-//! the order, because a client can delay its request for as long as it likes after a server has
-//! authorised it.
+//! Administrators' requests. Each is authorised again when it is applied, because a client can
+//! delay its request for as long as it likes after a server has authorised it, and its key may be
+//! revoked meanwhile.
 //!
 //! A request that is refused or changes nothing is not in the audit trail, and leaves the catalog
 //! untouched, so that it is not sent to every server again.
@@ -60,7 +60,7 @@ impl Machine {
         Ok(Verdict::Done(number))
     }
 
-    /// Says whether anything changed.
+    /// Applies an administrative change, and returns whether anything changed.
     fn change(&mut self, author: &Author, change: Change) -> Answer<bool> {
         Ok(match change {
             Change::Drain { set } => self.drain(set),

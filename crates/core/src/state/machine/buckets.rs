@@ -10,7 +10,7 @@ use crate::model::catalog::Catalog;
 use crate::model::index::Result;
 use crate::model::rows::{self, Usage};
 
-// Every server keeps a copy of the catalog, and is sent all of it in one message when it changes.
+// Buckets are limited, because every server is sent the whole catalog whenever it changes.
 const MOST_BUCKETS: usize = 10_000;
 
 /// What an entry adds to a bucket's [`Usage`].
@@ -51,8 +51,8 @@ impl Machine {
         if !self.meta.catalog.buckets.contains_key(&bucket) {
             return Ok(Verdict::Refused(Refusal::NoSuchBucket));
         }
-        // A scan for the first object would pass over the tombstones of all that have been deleted,
-        // while nothing else is applied. So the count decides whether the bucket is empty.
+        // Scanning for a first object could pass millions of tombstones, and would block all other
+        // records meanwhile. So the count of objects decides whether the bucket is empty.
         self.save_usage()?;
         if self.buffer.get::<Usage>(&rows::usage(&bucket))?.is_some() || !self.abort_all(&bucket)? {
             return Ok(Verdict::Refused(Refusal::BucketNotEmpty));
@@ -67,7 +67,7 @@ impl Machine {
         self.change_usage(bucket, UsageChange { objects: 1, bytes: bytes.cast_signed() });
     }
 
-    /// Notes that it has lost one.
+    /// Notes that a bucket has lost an object of this size.
     pub(super) fn count_removed(&mut self, bucket: &str, bytes: u64) {
         let bytes = bytes.cast_signed().wrapping_neg();
         self.change_usage(bucket, UsageChange { objects: -1, bytes });
@@ -101,7 +101,7 @@ impl Machine {
         Ok(())
     }
 
-    /// Says whether the configuration changed.
+    /// Applies one setting to a bucket, and returns whether its configuration changed.
     pub(super) fn configure(
         &mut self,
         bucket: String,

@@ -1,4 +1,5 @@
-//! The index, with the changes of the entries applied since it was last written.
+//! A write buffer over the index, so that a round of entries reads its own writes and reaches the
+//! index at once.
 
 #![allow(clippy::disallowed_types, reason = "nothing depends on the order of the changes")]
 
@@ -44,11 +45,13 @@ impl WriteBuffer {
         if !self.changes.is_empty() {
             let next = HashMap::with_capacity(self.changes.len());
             let mut changes = Vec::from_iter(std::mem::replace(&mut self.changes, next));
-            // Sorting once costs less than keeping them sorted, and leaves nothing to chance.
+            // Sorting once costs less than keeping them sorted, and makes the hash map's order
+            // irrelevant.
             changes.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
             index.write(changes);
         }
-        // Even with no changes, since an old view pins tables that compaction has replaced.
+        // Take a new view even with no changes, since an old one pins tables that compaction has
+        // replaced.
         self.view = index.view();
         self.view.clone()
     }

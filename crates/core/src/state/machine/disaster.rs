@@ -1,4 +1,5 @@
-//! The state with which a new generation begins. See [`refounding`](crate::recovery::disaster).
+//! The state with which `cluster recover` begins a new generation. See
+//! [`crate::recovery::disaster`].
 
 use std::sync::Arc;
 
@@ -13,8 +14,8 @@ use crate::model::watermarks::Watermarks;
 use crate::recovery::disaster::{Plan, skip_ahead};
 
 impl Machine {
-    /// Ends the history here, and begins the plan's generation. This is no Raft entry: it is done to
-    /// one stopped voter's index, which the others then copy as a snapshot.
+    /// Ends the history here, and begins the plan's generation. This is not a Raft entry: it is
+    /// done to one stopped voter's index, which the others then copy as a snapshot.
     pub fn begin_generation(&mut self, plan: &Plan) {
         let meta = &mut self.meta;
         assert!(plan.generation > meta.generation(), "generations only rise");
@@ -29,14 +30,16 @@ impl Machine {
 
         for (&id, set) in &mut meta.sets {
             let set = Arc::make_mut(set);
-            // Their gateways may have used any sequence number since, and dropped the packs again.
+            // In the lost history, the gateways may have used any sequence number and then dropped
+            // its packs.
             set.sessions.clear();
             for member in Arc::make_mut(&mut set.members) {
-                // A server may have lost what it vouched for. Floors stay as they are: they only
-                // fall, so whatever was pruned by these was pruned by the lost history's too.
+                // A server may have lost what it announced. The floors are kept: they only fall, so
+                // the lost history allowed all the pruning that they do.
                 member.watermarks = Watermarks::default();
                 if id == SetId::FIRST {
-                    let (incarnation, since) = (plan.incarnation, meta.applied);
+                    let incarnation = plan.incarnation;
+                    let since = meta.applied;
                     *member = Member { incarnation, since, ..Member::default() };
                 }
             }
@@ -44,12 +47,13 @@ impl Machine {
         let voters = meta.newest_voters();
         meta.membership = Arc::new(Membership { voters, ..Membership::default() });
 
-        let (shape, position) = (meta.shape, meta.position);
+        let shape = meta.shape;
+        let position = meta.position;
         self.revoke_lost_tokens(generations);
         let catalog = self.catalog();
         catalog.recoveries.push(Recovery { generation: plan.generation, lost_from, position });
-        // A new machine cannot announce its address until there is a leader, so the voters must find
-        // each other by their configuration files.
+        // A new machine cannot announce its address until there is a leader, so the voters must
+        // find each other by their configuration files.
         for voter in SetId::FIRST.servers(shape) {
             catalog.addresses.entry(voter).and_modify(|address| address.has_moved = false);
         }

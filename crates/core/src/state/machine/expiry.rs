@@ -1,4 +1,4 @@
-//! The deletions that lifecycle rules call for, and the schedule by which they are looked for.
+//! Applying expiry's records: deleting what has expired, and updating the schedule of scans.
 
 use shardwright_api::{Condition, Key, Op, Pending};
 
@@ -8,14 +8,15 @@ use crate::model::record::{Expiry, ScannedRange, Unschedule};
 use crate::model::rows::{self, Value};
 use crate::model::schedule::{ExpiryRule, ExpiryTarget, JOINED_RUNS, Run, Schedule};
 
-/// The most runs that one record removes from a schedule that is not needed.
+/// The most runs that one record removes from the schedule of a rule that is no longer in force.
 const UNSCHEDULED_RUNS: usize = 1024;
 
 impl Machine {
     pub(super) fn expire(&mut self, expiry: Expiry) -> Result<()> {
         let Expiry { nonce, time_ms, rule, keys, scanned } = expiry;
         self.meta.last_expiry = nonce;
-        // Without its rule the keys stay, and then their runs must stay due.
+        // If the rule has been removed, the keys are not deleted. Their runs must then stay due, in
+        // case it returns.
         if rule.is_in_force(&self.meta.catalog) {
             let schedule = Schedule::of(&rule);
             for range in scanned {
@@ -25,7 +26,8 @@ impl Machine {
         self.delete_expired(rule, keys, time_ms)
     }
 
-    /// Takes the proposer's word for nothing but the time.
+    /// Deletes each key only if it still holds the same write, and a current rule says that it has
+    /// expired by `time_ms`. Only that time is taken on trust.
     fn delete_expired(
         &mut self,
         rule: ExpiryRule,
@@ -66,9 +68,11 @@ impl Machine {
         Ok(())
     }
 
-    /// Makes one run of what was read. The rest of the last run that it reached keeps its time. What
-    /// a reading says stays true, so it may be applied twice or late; it is ignored if it no longer
-    /// begins where a run does.
+    /// Replaces the runs in a scanned range with one run. If the range ends inside a run, the rest
+    /// of that run keeps its time.
+    ///
+    /// The result of a scan stays true, so it may be applied twice or late. It is ignored if the
+    /// range no longer begins where a run does.
     fn reschedule(&mut self, schedule: &Schedule, range: ScannedRange) -> Result<()> {
         if !range.covers(&range.start) {
             return Ok(());
@@ -94,13 +98,14 @@ impl Machine {
         Ok(())
     }
 
-    /// Runs are removed from the front. So if the rule comes back halfway, their keys belong to a
-    /// first run without rows, which is due at once.
+    /// Removes runs from the front of a schedule. If the rule returns before all are gone, the
+    /// removed runs' keys belong to a first run without rows, which is due at once.
     pub(super) fn unschedule(&mut self, record: Unschedule) -> Result<()> {
         let Unschedule { nonce, rule, from } = record;
         self.meta.last_expiry = nonce;
         if !rule.is_in_force(&self.meta.catalog) {
-            let (schedule, view) = (Schedule::of(&rule), self.view());
+            let schedule = Schedule::of(&rule);
+            let view = self.view();
             for run in schedule.in_key_order(&*view, &from, None).take(UNSCHEDULED_RUNS) {
                 self.remove_run(&schedule, &run?);
             }

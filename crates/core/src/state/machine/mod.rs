@@ -1,10 +1,14 @@
 //! The replicated state machine: what applying a record does.
 //!
-//! It is a function of the records and their order alone. A record that makes no sense, because it
-//! is a repeat or has come too late, does nothing.
+//! The result depends only on the records and their order. A record that is a repeat, or has come
+//! too late, does nothing.
 //!
-//! Every voter applies every record, so an assertion that a record could trip would stop them all
-//! for good. Assertions here are about this code alone. Rows that contradict each other give an error.
+//! Every voter applies every record, so an assertion that a record could trip would stop them all,
+//! and again at every restart. Assertions here therefore check only this code. Rows that contradict
+//! each other give an error.
+//!
+//! To follow a client's write, start at [`Machine::apply`], and go on to `apply_batch` and
+//! `writes.rs`.
 
 mod administration;
 mod buckets;
@@ -53,15 +57,16 @@ pub enum Payload {
     Membership(Membership),
 }
 
-/// Applies entries to the cluster metadata and the index.
+/// Applies committed entries to the cluster metadata and the index.
 pub struct Machine {
     index: Arc<dyn Index>,
     meta: ClusterMeta,
     buffer: WriteBuffer,
+    /// The rows of the pack table that have changed since the last [`Machine::publish`].
     packs: PackChanges,
     /// How many extents the entry that is being applied has freed so far.
     freed_extents: usize,
-    /// What it has done to each bucket's usage, and is not in the draft yet.
+    /// That entry's changes to each bucket's usage, which have not been written to the buffer yet.
     usage_changes: BTreeMap<String, UsageChange>,
     audit_events: Vec<Event>,
     /// The clients' writes that took effect in the entry that was applied last.
@@ -69,14 +74,15 @@ pub struct Machine {
 }
 
 impl Machine {
-    /// Carries on from the index's checkpoint, or from the beginning if the index is empty.
+    /// Continues from the index's checkpoint, or from the beginning if the index is empty.
     pub fn open(index: Arc<dyn Index>, shape: Shape) -> Result<Machine> {
         let view = index.view();
         let meta = match view.get(rows::META)? {
             Some(row) => ClusterMeta::decode(&row)?,
             None => ClusterMeta::genesis(shape),
         };
-        let (buffer, packs) = (WriteBuffer::new(view), PackChanges::new());
+        let buffer = WriteBuffer::new(view);
+        let packs = PackChanges::new();
         Ok(Machine {
             index,
             meta,
@@ -93,7 +99,8 @@ impl Machine {
     pub fn apply(&mut self, index: u64, term: u64, payload: Payload) -> Result<()> {
         assert_eq!(index, self.meta.applied + 1, "entries are applied in order");
         assert!(term >= self.meta.term, "terms never fall along the log");
-        (self.meta.applied, self.meta.term) = (index, term);
+        self.meta.applied = index;
+        self.meta.term = term;
         let nonce =
             if let Payload::Record(Record::Lead(nonce)) = payload { Some(nonce) } else { None };
         self.meta.lineage.extend(term, nonce);
@@ -162,8 +169,10 @@ impl Machine {
         Ok(())
     }
 
+    /// Applies a batch exactly once, provided that its session is open and its covers still stand.
     fn apply_batch(&mut self, batch: Batch) -> Result<()> {
-        let (id, set) = (batch.id, batch.set);
+        let id = batch.id;
+        let set = batch.set;
         let Some(session) = self.session(set, id.session) else { return Ok(()) };
         let gateway = session.server;
         session.release(&batch.release);
@@ -186,6 +195,7 @@ impl Machine {
         Ok(())
     }
 
+    /// Stops counting a server's earlier acknowledgements, unless it has retracted since `seen`.
     fn retract(&mut self, server: ServerId, incarnation: Incarnation, seen: u64) {
         let applied = self.meta.applied;
         if let Some(member) = self.member(server, incarnation).filter(|it| it.since <= seen) {
@@ -193,6 +203,7 @@ impl Machine {
         }
     }
 
+    /// Replaces a server with its next incarnation, which has announced nothing yet.
     fn rejoin(&mut self, Rejoin { server, nonce, replaces }: Rejoin) {
         let since = self.meta.applied;
         if let Some(member) = self.member(server, replaces) {
@@ -201,6 +212,8 @@ impl Machine {
         }
     }
 
+    /// Step 2 of [pruning](crate::prune): stores a server's watermarks, and lowers its set's
+    /// floors.
     fn apply_watermarks(
         &mut self,
         server: ServerId,
@@ -215,8 +228,8 @@ impl Machine {
         Arc::make_mut(&mut set.floors).lower(shape, &watermarks);
     }
 
-    /// The rows as they are now, to scan. Scans are rare, so instead of merging the draft into one,
-    /// this writes it first.
+    /// The rows as they are now, for a range scan. Scans are rare, so this writes the buffer to the
+    /// index instead of merging it into the scan.
     fn view(&mut self) -> Arc<dyn View> {
         self.buffer.write_to(&*self.index)
     }
@@ -225,14 +238,15 @@ impl Machine {
         self.meta.sets.get_mut(&id).map(Arc::make_mut)
     }
 
-    /// The catalog, about to be changed.
+    /// The catalog, for changing. It is marked as changed, so that it is sent to every server
+    /// again.
     fn catalog(&mut self) -> &mut Catalog {
         let catalog = Arc::make_mut(&mut self.meta.catalog);
         catalog.changed_at = self.meta.applied;
         catalog
     }
 
-    /// The holder of a seat, if it is this incarnation.
+    /// A server's state, if `incarnation` is its current one.
     fn member(&mut self, server: ServerId, incarnation: Incarnation) -> Option<&mut Member> {
         let shape = self.meta.shape;
         let set = self.set(server.set(shape))?;

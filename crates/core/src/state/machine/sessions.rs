@@ -1,7 +1,8 @@
 //! Opening and closing sessions.
 //!
-//! A gateway's *resident* session is in its own set, whose servers hear it and so can fence it when it
-//! falls silent. Nobody watches its *guest* sessions in other sets, so those end with the resident one.
+//! A gateway's *resident* session is in its own set, whose servers hear it and so can fence it when
+//! it falls silent. The servers of other sets do not ping it, so its *guest* sessions there end
+//! with the resident one.
 
 use std::sync::Arc;
 
@@ -12,7 +13,8 @@ use crate::model::session::Session;
 
 impl Machine {
     pub(super) fn open_session(&mut self, set: SetId, server: ServerId, nonce: u64, seen: u64) {
-        let (sets, own) = (&self.meta.sets, server.set(self.meta.shape));
+        let sets = &self.meta.sets;
+        let own = server.set(self.meta.shape);
         let is_resident = || sets.get(&own).is_some_and(|own| own.session_of(server).is_some());
         let Some(state) = sets.get(&set).filter(|_| set == own || is_resident()) else { return };
         match state.session_of(server) {
@@ -20,7 +22,8 @@ impl Machine {
             Some((id, _)) => self.close_session(set, id),
             None => {}
         }
-        let (id, session) = (SessionId(self.meta.applied), Session::new(server, nonce));
+        let id = SessionId(self.meta.applied);
+        let session = Session::new(server, nonce);
         self.set(set).expect("it was there above").sessions.insert(id, Arc::new(session));
     }
 

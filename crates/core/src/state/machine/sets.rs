@@ -1,7 +1,7 @@
-//! The life of a set: it enlists, may be drained, and is removed once it holds nothing.
+//! The life cycle of a set: it is added, may be drained, and is removed once it is empty.
 //!
-//! The first set votes, so it is never removed: it stays `Draining`, and so stays empty. Some set
-//! always takes values.
+//! The first set's servers vote, so it is never removed. It stays `Draining`, which keeps it empty.
+//! The last active set cannot be drained, so some set always takes values.
 
 use std::sync::Arc;
 
@@ -22,7 +22,8 @@ impl Machine {
         }
     }
 
-    /// Only the cluster's second set relieves the first, so an operator's later choice stands.
+    /// Adds a set. Only the cluster's second set starts a drain of the first, so that adding more
+    /// sets does not override an operator who has stopped that drain.
     pub(super) fn add_set_and_drain_first(&mut self, set: SetId) {
         let was_alone = self.meta.catalog.phases.len() == 1;
         self.add_set(set);
@@ -36,7 +37,8 @@ impl Machine {
     }
 
     pub(super) fn drain(&mut self, set: u16) -> Result<bool, Refusal> {
-        // An empty set is removed within seconds, so a client that repeats its request may find it gone.
+        // An empty set is removed within seconds, so a client that repeats its request may find it
+        // gone.
         if self.meta.catalog.is(SetId(set), Phase::Removed) {
             return Ok(false);
         }
@@ -50,7 +52,7 @@ impl Machine {
         self.enter(SetId(set), Phase::Active)
     }
 
-    /// Says whether the set was in another phase.
+    /// Puts a set in a phase, and returns whether that is a change.
     fn enter(&mut self, set: SetId, phase: Phase) -> Result<bool, Refusal> {
         self.meta.sets.get(&set).ok_or(Refusal::NoSuchSet)?;
         let is_new = !self.meta.catalog.is(set, phase);
@@ -60,7 +62,8 @@ impl Machine {
         Ok(is_new)
     }
 
-    /// Its sessions go with it, so no pack that is still on its way can commit there.
+    /// Removes a drained set. Its sessions go with it, so no pack that is still on its way can
+    /// commit there.
     pub(super) fn remove_set(&mut self, set: SetId) {
         let is_empty = |set: &Arc<Set>| set.size.packs == 0 || Flaw::RemoveUnemptied.is_planted();
         if !self.meta.catalog.is_leaving(set) || !is_empty(&self.meta.sets[&set]) {
@@ -74,6 +77,8 @@ impl Machine {
         }
     }
 
+    /// Stores a server's address, unless a later incarnation or certificate has replaced its
+    /// sender.
     pub(super) fn set_address(
         &mut self,
         server: ServerId,

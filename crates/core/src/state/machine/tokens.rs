@@ -39,8 +39,8 @@ impl Machine {
         Ok(Ok(()))
     }
 
-    /// A token needs no row to be revoked, since a gateway whose clock is fast may have had it
-    /// forgotten while other servers still accept it.
+    /// Revokes a token, even if it has no row. A gateway whose clock is fast may have had its row
+    /// removed as expired while other servers still accept it.
     pub(super) fn revoke_token(&mut self, serial: TokenSerial) -> Answer<()> {
         let was_issued = (1..=self.meta.tokens.last_serial).contains(&serial);
         if !was_issued || self.meta.catalog.keyring.revoked_tokens.contains(serial) {
@@ -50,7 +50,8 @@ impl Machine {
         self.keyring().revoked_tokens.insert(serial..serial + 1);
         self.join_ranges_around(serial - 1)?;
         self.join_ranges_around(serial + 1)?;
-        // So revoking all tokens also replaces a signing key that has leaked.
+        // Dropping the key with the last token lets an operator replace a leaked key, by revoking
+        // all tokens.
         if self.meta.tokens.count == 0 {
             self.keyring().token_key = None;
         }
@@ -98,12 +99,14 @@ impl Machine {
         Ok(())
     }
 
-    /// Joins the revoked ranges on either side of a serial number, if no token is left between them.
+    /// Joins the revoked ranges on either side of a serial number, if no token is left between
+    /// them.
     fn join_ranges_around(&mut self, serial: TokenSerial) -> Result<()> {
         let Some(gap) = self.meta.catalog.keyring.revoked_tokens.gap_around(serial) else {
             return Ok(());
         };
-        // Older tokens tend to go first, so looking forward usually ends at once, with no tombstones to pass.
+        // Older tokens tend to be removed first. So the forward scan usually finds a token at once,
+        // and the backward range, which is full of tombstones, is not scanned.
         if !self.has_token_in(serial..gap.end)? && !self.has_token_in(gap.start..serial)? {
             self.keyring().revoked_tokens.insert(gap);
         }
@@ -116,7 +119,7 @@ impl Machine {
         Ok(first.transpose()?.is_some())
     }
 
-    /// The keyring, about to be changed.
+    /// The keyring, for changing. Its revision is raised.
     fn keyring(&mut self) -> &mut Keyring {
         let keyring = Arc::make_mut(&mut self.catalog().keyring);
         keyring.revision += 1;

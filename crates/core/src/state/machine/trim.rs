@@ -1,4 +1,5 @@
-//! Removing what is trimmed or over its cap, a little at a time so that no entry is slow to apply.
+//! Removing trimmed appends, old history and old idempotency keys, a bounded amount in each record
+//! so that none is slow to apply.
 
 use shardwright_api::Op;
 
@@ -10,9 +11,9 @@ use crate::model::rows::{self, ByPosition, Value};
 /// The most rows that one record removes from each table. The leader proposes one such record at a
 /// time, some 25 a second under load, and 1,000 gateways add 50,000 rows of history in a second.
 const ROWS: usize = 8192;
-/// One record frees no further value once it has seen this many extents, or values without any.
+/// One record stops freeing values after this many extents. An empty value counts as one.
 pub(super) const EXTENTS: usize = 1024;
-/// Nor does it remove more history once it has removed this much. A row can have a megabyte.
+/// One record stops removing history after this many bytes. A single row can have a megabyte.
 const HISTORY_BYTES: u64 = 4 << 20;
 
 impl Machine {
@@ -28,7 +29,8 @@ impl Machine {
         if from >= to {
             return Ok(());
         }
-        let (table, mut seen) = (ByPosition::Appends, 0);
+        let table = ByPosition::Appends;
+        let mut seen = 0;
         for row in self.view().scan(&table.key(from), &table.key(to)) {
             let (key, row) = row?;
             let Value { extents, .. } = rows::decode(&row)?;
@@ -52,12 +54,13 @@ impl Machine {
         let table = ByPosition::History;
         for row in self.view().scan(&table.key(before.history_from), &table.end()).take(ROWS) {
             let (key, row) = row?;
-            let (last, retained) = (rows::position_in(&key)?, &mut self.meta.retained);
+            let last = rows::position_in(&key)?;
+            let retained = &mut self.meta.retained;
             if last > self.meta.position || row.len() as u64 > retained.history_bytes {
                 return Err(miscounted());
             }
             if last >= retained.trimmed_before && retained.history_bytes <= cap_bytes {
-                // The trim may end inside this row. Then only the row's front goes.
+                // The trim may end inside this row. Then only the row's first lines are removed.
                 let mut ops: Vec<Op> = rows::decode(&row)?;
                 let kept = match ops[..] {
                     // It may also end among the unused positions before a recovery's line.
@@ -86,7 +89,8 @@ impl Machine {
         if excess == 0 {
             return Ok(());
         }
-        let (table, from) = (ByPosition::IdempotencyKeys, self.meta.retained.idempotency_from);
+        let table = ByPosition::IdempotencyKeys;
+        let from = self.meta.retained.idempotency_from;
         for row in self.view().scan(&table.key(from), &table.end()).take(ROWS.min(excess as usize))
         {
             let (key, row) = row?;

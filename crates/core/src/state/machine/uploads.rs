@@ -1,8 +1,9 @@
-//! Multipart uploads. No step reads or writes more than one part, so each is quick to apply.
+//! Multipart uploads, and garbage collection of their parts.
 //!
-//! Parts that are no longer wanted are not freed on the spot, since there may be ten thousand.
-//! Their upload joins a queue of [`PartGc`]s, which trimming works off a little at a time. So do large
-//! values, when one record deletes or replaces many.
+//! No step of an upload reads or writes more than one part, so each is quick to apply. An upload
+//! can have 10,000 parts, so unwanted ones are not freed at once. The upload joins a queue of
+//! [`PartGc`] tasks, and each `Trim` record frees about a thousand extents from that queue. Large
+//! values take the same path when one record deletes or replaces many of them.
 
 use shardwright_api::{
     Attributes, Condition, Info, Key, Layout, Op, Pending, Refusal, Step, UploadId,
@@ -16,9 +17,10 @@ use crate::model::record::RECORD_EXTENTS;
 use crate::model::rows::{self, ByKey, PartGc, Value};
 use crate::model::seal::checksum;
 
-/// A bucket with more pending uploads than this counts as not empty.
+/// Deleting a bucket aborts up to this many pending uploads. With more, it counts as not empty.
 const MOST_ABORTED: usize = 1024;
-/// A value with no more extents than this is as quickly freed as queued.
+/// A value with at most this many extents is always freed at once, since queueing it would cost as
+/// much.
 const FEW_EXTENTS: usize = 4;
 const NO_SUCH_UPLOAD: Verdict = Verdict::Refused(Refusal::NoSuchUpload);
 
@@ -59,7 +61,8 @@ impl Machine {
         attributes: Attributes,
         incoming: &mut Incoming,
     ) -> Result<Verdict> {
-        let (upload_row, row) = (rows::upload(key, upload), rows::part(upload, number));
+        let upload_row = rows::upload(key, upload);
+        let row = rows::part(upload, number);
         let Some(mut pending) = self.buffer.get::<Pending>(&upload_row)? else {
             return Ok(NO_SUCH_UPLOAD);
         };
@@ -83,8 +86,10 @@ impl Machine {
         condition: &Condition,
         incoming: &Incoming,
     ) -> Result<Verdict> {
-        let (upload_row, etag) = (rows::upload(&key, layout.upload), attributes.etag);
-        // No client's idempotency key has a zero byte in it.
+        let upload_row = rows::upload(&key, layout.upload);
+        let etag = attributes.etag;
+        // A completion is made idempotent with a key that starts with a zero byte, which no
+        // client's key has.
         let receipt = format!("\0{:x}.{:x}", layout.upload, checksum(&upload_row));
         let Some(pending) = self.buffer.get::<Pending>(&upload_row)? else {
             let first = self.find_idempotency_key(&receipt)?.filter(|&(_, first)| first == etag);
@@ -131,7 +136,8 @@ impl Machine {
     /// Aborts all of a bucket's uploads; or none, if they are too many for one record.
     pub(super) fn abort_all(&mut self, bucket: &str) -> Result<bool> {
         let first = ByKey::Uploads.start(bucket, "");
-        let (view, end) = (self.view(), rows::after_all(&first));
+        let view = self.view();
+        let end = rows::after_all(&first);
         let uploads = view.scan(&first, &end).take(MOST_ABORTED + 1).collect::<Result<Vec<_>>>()?;
         if uploads.len() > MOST_ABORTED {
             return Ok(false);
@@ -142,14 +148,15 @@ impl Machine {
         Ok(true)
     }
 
-    /// Frees the extents of a value that is losing its row, unless this record has freed enough.
-    /// Then the value becomes the only part of an aborted upload, where compaction can still find it.
+    /// Frees the extents of a value that is being deleted or replaced. If this record has already
+    /// freed `RECORD_EXTENTS`, the value is left to part GC instead. It becomes the only part of an
+    /// aborted upload, where compaction can still find it.
     pub(super) fn discard(&mut self, value: &Value) -> Result<()> {
         let is_cheap = self.freed_extents < RECORD_EXTENTS || value.extents.len() <= FEW_EXTENTS;
         if is_cheap && !flaws::defers_frees() {
             return self.free(&value.extents);
         }
-        // Clients' uploads are numbered from the other end.
+        // These ids count down from the top, so they never meet those of clients' uploads.
         let upload = UploadId::MAX - self.meta.retained.part_gc_to;
         self.buffer.put(rows::part(upload, 1), value);
         self.free_parts(upload);
@@ -165,11 +172,12 @@ impl Machine {
         self.meta.retained.part_gc_to += 1;
     }
 
+    /// Works through the queue of part GC tasks, until one record's limit is reached.
     pub(super) fn collect_parts(&mut self) -> Result<()> {
         let mut seen = 0;
         while self.meta.retained.has_part_gc() && seen < trim::EXTENTS {
             let row = rows::part_gc(self.meta.retained.part_gc_from);
-            let missing = || IndexError::Invalid("a sweep is missing".into());
+            let missing = || IndexError::Invalid("a task of part GC is missing".into());
             let PartGc { kept } = self.buffer.get(&row)?.ok_or_else(missing)?;
             if self.continue_part_gc(&kept, &mut seen)? {
                 self.buffer.remove(row);
@@ -181,7 +189,8 @@ impl Machine {
         Ok(())
     }
 
-    /// Goes on with the oldest sweep, and says whether it is done.
+    /// Continues the oldest task, and returns whether it is finished. `seen` counts the extents
+    /// visited.
     fn continue_part_gc(&mut self, kept: &Layout, seen: &mut usize) -> Result<bool> {
         let Ok(first) = self.meta.retained.part_gc_cursor.try_into() else { return Ok(true) };
         let (from, to) = (rows::part(kept.upload, first), rows::after_parts(kept.upload));
@@ -190,7 +199,8 @@ impl Machine {
             if *seen >= trim::EXTENTS {
                 return Ok(false);
             }
-            let (number, part) = (rows::number_in(&key)?, rows::decode::<Value>(&row)?);
+            let number = rows::number_in(&key)?;
+            let part = rows::decode::<Value>(&row)?;
             *seen += part.extents.len().max(1);
             self.meta.retained.part_gc_cursor = u32::from(number) + 1;
             if !kept.contains(number) {

@@ -1,4 +1,5 @@
-//! Clients' writes: their conditions, their positions, and the life and death of packs.
+//! Applying clients' writes: checking their conditions, giving them positions, and counting each
+//! pack's live bytes.
 
 use shardwright_api::{
     Attributes, Command, Condition, Etag, Info, Key, Name, Op, Position, Refusal,
@@ -13,12 +14,13 @@ use crate::model::rows::{self, ByPosition, Extent, Pack, Unlisted, Value};
 use crate::model::set::Set;
 use crate::state::read::Answer;
 
-/// What a write comes to.
+/// The result of one write.
 pub(super) enum Verdict {
     /// It takes the next position.
     New(Op),
-    /// It takes no position, and is answered with this number: the position of the write that it
-    /// repeats, moves or follows, the id of the upload that it begins, or the serial number of its token.
+    /// It takes no position, and is answered with this number. That is the new upload's id or the
+    /// new token's serial number; or else the position of the write that it repeats, moves or
+    /// follows.
     Done(u64),
     Refused(Refusal),
 }
@@ -36,17 +38,18 @@ impl Machine {
         batch: Batch,
         gateway: ServerId,
     ) -> Result<Vec<std::result::Result<Position, Refusal>>> {
-        // Each pack enters the table as if all its values were live. The refused ones then leave
-        // it as a deleted value would.
+        // Each pack enters the table as if all its values were live. The values of refused writes
+        // are then freed like deleted ones.
         let extent = |slice: &Slice| {
-            let (pack, Slice { number, offset, len, checksum }) =
-                (&batch.packs[slice.number as usize], *slice);
+            let pack = &batch.packs[slice.number as usize];
+            let Slice { number, offset, len, checksum } = *slice;
             let id = PackId { batch: batch.id, number };
             Extent { set: batch.set, pack: id, pack_len: pack.len, offset, len, checksum }
         };
         let first_position = self.meta.position;
         self.add_packs(&batch);
-        let (mut results, mut ops) = (Vec::with_capacity(batch.writes.len()), Vec::new());
+        let mut results = Vec::with_capacity(batch.writes.len());
+        let mut ops = Vec::new();
         for write in batch.writes {
             let extents = write.slices.iter().map(extent).collect();
             let mut incoming = Incoming { extents, time_ms: batch.time_ms, gateway };
@@ -64,7 +67,7 @@ impl Machine {
         Ok(results)
     }
 
-    /// If the write takes a position, it is added to `ops`.
+    /// Applies one write. If it takes a position, it is added to `ops`.
     fn apply_action(
         &mut self,
         action: Action,
@@ -100,7 +103,8 @@ impl Machine {
         }
     }
 
-    /// Applies a client's write. If it keeps its value, it takes the extents out of `incoming`.
+    /// Applies a client's write. If its value is stored, the extents are taken out of `incoming`.
+    /// The caller frees any that are left.
     pub(super) fn apply_command(
         &mut self,
         command: Command,
@@ -158,8 +162,8 @@ impl Machine {
         }))
     }
 
-    /// Frees the object in one of a bucket's rows if a condition holds, and says whether there was one. The caller
-    /// must then write or remove the row.
+    /// Frees the object in a row if `condition` holds, and returns whether there was one. The
+    /// caller must then overwrite or remove the row.
     pub(super) fn free_object(
         &mut self,
         bucket: &str,
@@ -213,7 +217,8 @@ impl Machine {
         self.meta.retained.idempotency_keys += 1;
     }
 
-    /// Swaps an extent for its copy, so that the old one is what `incoming` is left to free.
+    /// Applies a move: swaps an extent for its copy, if the value still has that extent. The old
+    /// extent is left in `incoming`, for the caller to free.
     fn relocate(
         &mut self,
         name: &Name,
@@ -257,7 +262,8 @@ impl Machine {
         for slice in batch.writes.iter().flat_map(|write| &write.slices) {
             used[slice.number as usize] += slice.len;
         }
-        let (shape, first_position) = (self.meta.shape, self.meta.position + 1);
+        let shape = self.meta.shape;
+        let first_position = self.meta.position + 1;
         let born_s = u32::try_from(batch.time_ms.div_ceil(1000)).unwrap_or(u32::MAX);
         for ((new, live_bytes), number) in batch.packs.iter().zip(used).zip(0..) {
             let set = self.set(batch.set).expect("the batch's session is in it");
@@ -280,7 +286,7 @@ impl Machine {
         }
     }
 
-    /// Counts these extents as dead.
+    /// Counts these extents as dead. A pack leaves the table when its last live byte does.
     pub(super) fn free(&mut self, extents: &[Extent]) -> Result<()> {
         self.freed_extents += extents.len();
         for extent in extents {
