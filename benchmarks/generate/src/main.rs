@@ -22,7 +22,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use serde::Deserialize;
 use shardwright_api::Phase;
-use shardwright_core::model::ids::{Owner, ServerId, SetId};
+use shardwright_core::model::ids::{Owner, Serial, ServerId, SetId};
 use shardwright_core::model::index::{Change, Index};
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::rows;
@@ -222,8 +222,9 @@ fn advance(meta: &mut ClusterMeta, segments: &Segments) -> Result<()> {
 fn enter_packs(meta: &mut ClusterMeta, packs: &Packs) -> Result<()> {
     let set = meta.sets.entry(packs.set).or_insert_with(|| Arc::new(Set::founded(meta.shape)));
     let set = Arc::make_mut(set);
-    ensure!(set.last_serial == 0, "set {} has held packs before", packs.set);
-    (set.last_serial, set.size.packs) = (packs.count, packs.count);
+    ensure!(set.last_serial == Serial(0), "set {} has held packs before", packs.set);
+    set.last_serial = Serial(packs.count);
+    set.size.packs = packs.count;
     set.size.live_bytes = packs.count * u64::from(packs::PACK_BYTES);
     meta.position += 1;
     meta.retained.trimmed_before = meta.position + 1;

@@ -8,7 +8,7 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use shardwright_api::{Attributes, Etag, Info, Key, Position};
-use shardwright_core::model::ids::{BatchId, Owner, PackId, SessionId, SetId};
+use shardwright_core::model::ids::{BatchId, Owner, PackId, Place, Serial, SessionId, SetId};
 use shardwright_core::model::index::{Change, Row};
 use shardwright_core::model::rows::{self, Pack, Unlisted, Value};
 use shardwright_core::model::seal::{Sealed, checksum, seal_layers};
@@ -61,7 +61,7 @@ impl Packs {
                 info: Info { position, size: PACK_BYTES.into(), modified_ms: FIRST_MS, attributes },
                 extents: vec![self.pack(turn).extent(self.set, id(turn))],
                 layout: None,
-                gateway: self.set.server(self.code.shape(), 0),
+                gateway: self.set.server(self.code.shape(), Place(0)),
             };
             let key = Key { bucket: BUCKET.into(), key: turn.to_string() };
             (rows::object(&key), Some(rows::encode(&value)))
@@ -103,7 +103,7 @@ impl Packs {
 
     fn pack(&self, turn: u64) -> Pack {
         Pack {
-            serial: turn + 1,
+            serial: Serial(turn + 1),
             len: PACK_BYTES,
             checksum: checksum(&content(turn)),
             level: self.level,

@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use shardwright_api::{Attributes, Etag, Info, Key, Position};
-use shardwright_core::model::ids::{BatchId, PackId, SessionId, SetId};
+use shardwright_core::model::ids::{BatchId, PackId, Place, SessionId, SetId};
 use shardwright_core::model::index::Row;
 use shardwright_core::model::rows::{self, Extent, MAX_PACK_BYTES, Value};
 use shardwright_erasure::Shape;
@@ -99,7 +99,8 @@ impl Segments {
             modified_ms: FIRST_MS + age_ms,
             attributes: Attributes { etag: Etag::of(md5.to_be_bytes()), headers: Vec::new() },
         };
-        let gateway = SetId::FIRST.server(self.shape, stream as usize % self.shape.servers());
+        let gateway =
+            SetId::FIRST.server(self.shape, Place((stream % self.shape.servers() as u64) as u8));
         let value = Value { info, extents, layout: None, gateway };
         (
             rows::object(&Key { bucket: self.bucket.clone(), key }).into(),

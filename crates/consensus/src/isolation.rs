@@ -85,7 +85,7 @@ fn voters_to_ask(context: &Context, order: &Order, steps: u32) -> impl Iterator<
         SetId::FIRST.servers(identity.shape).filter(|&id| id != identity.me).collect();
     let count = match (order, steps) {
         (Order::Subscriber(subscriber), 0..STEPS_PER_PING) => {
-            voters.rotate_left(subscriber.relay().place(identity.shape));
+            voters.rotate_left(subscriber.relay().place(identity.shape).index());
             if steps.is_multiple_of(2) { WIDENING.pow(steps / 2) } else { 0 }
         }
         _ if steps.is_multiple_of(STEPS_PER_PING) => voters.len(),

@@ -10,7 +10,7 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use shardwright_erasure::{Code, Level, Shape};
+use shardwright_erasure::{Code, CodeRow, Level, Shape};
 
 const PACK_LENS: [usize; 2] = [64 << 10, 1 << 20];
 const TRIALS: usize = 9;
@@ -37,11 +37,11 @@ fn print_level(code: &Code, pack: &Bytes, level: Level) {
     let (sent, kept) = (cost(shape.servers()), cost(shape.servers() - usize::from(level)));
 
     let failed = usize::from(shape.faults() + level);
-    let survivors: Vec<_> = code.encode(pack, level).into_iter().enumerate().skip(failed).collect();
+    let survivors: Vec<_> = shape.rows().zip(code.encode(pack, level)).skip(failed).collect();
     assert!(code.decode(pack.len(), &survivors).as_ref() == Ok(pack));
 
     let encode = gb_per_s(pack, || code.encode(pack, level));
-    let row = gb_per_s(pack, || code.encode_row(pack, shape.servers() - 1, level));
+    let row = gb_per_s(pack, || code.encode_row(pack, CodeRow(shape.servers() - 1), level));
     let decode = gb_per_s(pack, || code.decode(pack.len(), &survivors));
     println!("{level:5}{share_len:13}{sent:15.4}{kept:17.4}{encode:8.2}{row:12.2}{decode:8.2}");
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::{Code, Level};
+use crate::{Code, CodeRow, Level};
 
 /// Why shares did not give their pack back. Only [`TooFew`](Self::TooFew) is cured by fetching more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -47,11 +47,11 @@ impl Code {
     pub(crate) fn check_shares(
         &self,
         columns: &[Range<usize>],
-        shares: &[(usize, Vec<Bytes>)],
+        shares: &[(CodeRow, Vec<Bytes>)],
     ) -> Result<Level, DecodeError> {
         self.check_rows(shares.iter().map(|share| share.0))?;
         let mut held = Vec::with_capacity(shares.len());
-        for (row, layers) in shares {
+        for (CodeRow(row), layers) in shares {
             if layers.len() > self.shape().threshold() {
                 return Err(DecodeError::TooManyLayers(*row));
             }
@@ -63,9 +63,12 @@ impl Code {
         self.shape().rebuild_level(&held).ok_or(DecodeError::TooFew)
     }
 
-    pub(crate) fn check_rows(&self, rows: impl Iterator<Item = usize>) -> Result<(), DecodeError> {
+    pub(crate) fn check_rows(
+        &self,
+        rows: impl Iterator<Item = CodeRow>,
+    ) -> Result<(), DecodeError> {
         let mut seen = vec![false; self.shape().servers()];
-        for row in rows {
+        for CodeRow(row) in rows {
             match seen.get_mut(row) {
                 None => return Err(DecodeError::NoSuchRow(row)),
                 Some(true) => return Err(DecodeError::RepeatedRow(row)),

@@ -28,7 +28,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use crate::reed_solomon::{self, MAX_PIECES, Piece, ReedSolomon};
-use crate::{DecodeError, Level, Shape};
+use crate::{CodeRow, DecodeError, Level, Shape};
 
 const _: () = assert!(Shape::MAX_SERVERS + Shape::MAX_SERVERS / 2 <= MAX_PIECES);
 
@@ -75,7 +75,7 @@ impl Code {
     ///
     /// # Panics
     /// If `pack` is empty, `level` is beyond F, or there is no such row.
-    pub fn encode_row(&self, pack: &Bytes, row: usize, level: Level) -> Vec<Bytes> {
+    pub fn encode_row(&self, pack: &Bytes, CodeRow(row): CodeRow, level: Level) -> Vec<Bytes> {
         assert!(row < self.shape.servers(), "{:?} has no row {row}", self.shape);
         self.encode_rows(pack, row..row + 1, level).remove(0)
     }
@@ -86,7 +86,7 @@ impl Code {
     pub fn decode(
         &self,
         pack_len: usize,
-        shares: &[(usize, Vec<Bytes>)],
+        shares: &[(CodeRow, Vec<Bytes>)],
     ) -> Result<Bytes, DecodeError> {
         let columns = 0..self.layer_len(pack_len, 0);
         Ok(self.decode_columns(pack_len, columns, shares)?.slice(..pack_len))
@@ -125,7 +125,7 @@ impl Code {
         &self,
         pack_len: usize,
         columns: Range<usize>,
-        shares: &[(usize, Vec<Bytes>)],
+        shares: &[(CodeRow, Vec<Bytes>)],
     ) -> Result<Bytes, DecodeError> {
         if pack_len == 0 {
             return Err(DecodeError::EmptyPack);
@@ -152,10 +152,10 @@ impl Code {
     fn decode_layer<'a>(
         &self,
         layer: usize,
-        shares: &'a [(usize, Vec<Bytes>)],
+        shares: &'a [(CodeRow, Vec<Bytes>)],
         worked_out: impl Iterator<Item = Piece<'a>>,
     ) -> Bytes {
-        let held = shares.iter().filter_map(|(row, layers)| Some((*row, &layers.get(layer)?[..])));
+        let held = shares.iter().filter_map(|(row, layers)| Some((row.0, &layers.get(layer)?[..])));
         let mut known: Vec<Piece> = held.chain(worked_out).collect();
         // Plain pieces sort first, and each of them is one fewer to compute.
         known.sort_unstable_by_key(|piece| piece.0);

@@ -18,7 +18,7 @@
 //! let shares = code.encode(&pack, 2);
 //!
 //! // At level 2, any 11 of the 25 shares will do.
-//! let survivors: Vec<_> = shares.into_iter().enumerate().skip(14).collect();
+//! let survivors: Vec<_> = code.shape().rows().zip(shares).skip(14).collect();
 //! assert_eq!(code.decode(pack.len(), &survivors)?, pack);
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
@@ -37,4 +37,4 @@ mod shape;
 
 pub use check::DecodeError;
 pub use layered::Code;
-pub use shape::{BadShape, Level, Shape};
+pub use shape::{BadShape, CodeRow, Level, Shape};

@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use crate::check::check_len;
 use crate::reed_solomon::{self, Piece};
-use crate::{Code, DecodeError};
+use crate::{Code, CodeRow, DecodeError};
 
 impl Code {
     /// Where `range` of the pack lies: plain rows, in order, each with a range of its layer 0.
@@ -21,7 +21,7 @@ impl Code {
         &self,
         pack_len: usize,
         range: Range<usize>,
-    ) -> impl Iterator<Item = (usize, Range<usize>)> + use<> {
+    ) -> impl Iterator<Item = (CodeRow, Range<usize>)> + use<> {
         assert!(range.end <= pack_len, "{range:?} is outside a pack of {pack_len} bytes");
         let fragment_len = self.layer_len(pack_len, 0);
         let rows = if range.is_empty() {
@@ -31,7 +31,7 @@ impl Code {
         };
         rows.map(move |row| {
             let offset = row * fragment_len;
-            (row, range.start.saturating_sub(offset)..fragment_len.min(range.end - offset))
+            (CodeRow(row), range.start.saturating_sub(offset)..fragment_len.min(range.end - offset))
         })
     }
 
@@ -39,11 +39,11 @@ impl Code {
     /// `wanted` plain row.
     pub fn rebuild(
         &self,
-        wanted: &[usize],
-        pieces: &[(usize, Bytes)],
+        wanted: &[CodeRow],
+        pieces: &[(CodeRow, Bytes)],
     ) -> Result<Vec<Bytes>, DecodeError> {
         let threshold = self.shape().threshold();
-        if let Some(&row) = wanted.iter().find(|&&row| row >= threshold) {
+        if let Some(&CodeRow(row)) = wanted.iter().find(|row| row.0 >= threshold) {
             return Err(DecodeError::NotPlain(row));
         }
         self.check_rows(pieces.iter().map(|piece| piece.0))?;
@@ -52,12 +52,14 @@ impl Code {
         }
         let columns = pieces[0].1.len();
         for (row, piece) in pieces {
-            check_len(*row, 0, piece, columns)?;
+            check_len(row.0, 0, piece, columns)?;
         }
 
         let given = |row| pieces.iter().find(|piece| piece.0 == row).map(|piece| piece.1.clone());
-        let known: Vec<Piece> = pieces[..threshold].iter().map(|p| (p.0, &p.1[..])).collect();
-        let missing: Vec<_> = wanted.iter().copied().filter(|&row| given(row).is_none()).collect();
+        let known: Vec<Piece> =
+            pieces[..threshold].iter().map(|(row, bytes)| (row.0, &bytes[..])).collect();
+        let missing: Vec<_> =
+            wanted.iter().filter(|&&row| given(row).is_none()).map(|row| row.0).collect();
         let mut rebuilt: Vec<_> = missing.iter().map(|_| vec![0; columns]).collect();
         let mut outputs: Vec<_> = rebuilt.iter_mut().map(Vec::as_mut_slice).collect();
         reed_solomon::recover(&known, &missing, &mut outputs);

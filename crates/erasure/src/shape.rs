@@ -9,6 +9,11 @@ use serde::{Deserialize, Serialize};
 /// How much of a pack a share holds: layers 0 through this one, from 0 to F.
 pub type Level = u8;
 
+/// A row of the code, from 0 to N−1, which identifies one share of a pack. Layer 0 of the first K
+/// rows is the pack itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CodeRow(pub usize);
+
 /// The size of a set: N = 2F+1 servers, of which any F may fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "Unchecked")]
@@ -51,6 +56,11 @@ impl Shape {
     /// N.
     pub fn servers(self) -> usize {
         self.servers.into()
+    }
+
+    /// The N rows of the code, in order.
+    pub fn rows(self) -> impl Iterator<Item = CodeRow> {
+        (0..self.servers()).map(CodeRow)
     }
 
     /// F: the failures tolerated, and the highest level.

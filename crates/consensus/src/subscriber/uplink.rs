@@ -272,7 +272,7 @@ impl Uplink {
         let (identity, leader) = (self.context.identity, self.leader());
         let mut voters: Vec<_> =
             SetId::FIRST.servers(identity.shape).filter(|&voter| voter != relay).collect();
-        let start = identity.me.place(identity.shape)
+        let start = identity.me.place(identity.shape).index()
             + (usize::from(identity.set().0) + misses as usize) * PROBES;
         let start = start % voters.len().max(1);
         voters.rotate_left(start);

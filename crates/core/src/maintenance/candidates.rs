@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use crate::dense::DenseMap;
-use crate::model::ids::Serial;
+use crate::model::ids::{Place, Serial};
 use crate::model::rows::Pack;
 
 /// The number of partitions: 8 for each of 25 servers, so that an absent server's work is spread
@@ -16,7 +16,7 @@ pub const PARTITIONS: Partition = 200;
 /// This many consecutive packs are merged by one server. If packs were assigned singly, every
 /// server's volume would fill at the same moment, and one stream's segments would be spread over
 /// all of them.
-const RUN_PACKS: Serial = 1024;
+const RUN_PACKS: u64 = 1024;
 
 /// The number of a partition of a set's packs.
 pub type Partition = u8;
@@ -25,19 +25,19 @@ pub type Rank = (u32, Serial);
 
 /// The partition in which a pack is compacted or drained.
 pub fn partition_of(serial: Serial) -> Partition {
-    (serial % Serial::from(PARTITIONS)) as Partition
+    (serial.0 % u64::from(PARTITIONS)) as Partition
 }
 
 /// The partitions that the server at `place` works on, in a set of `servers`. `workers` has the
 /// places of the servers that share the work, in ascending order. A worker always keeps its own
 /// partitions, and those of other servers are dealt out in turn.
-pub fn partitions_of(place: usize, workers: &[usize], servers: usize) -> Vec<Partition> {
+pub fn partitions_of(place: Place, workers: &[Place], servers: usize) -> Vec<Partition> {
     let is_taken = |&partition: &Partition| {
         let turn = usize::from(partition) / servers;
-        let owner = usize::from(partition) % servers;
+        let owner = Place((usize::from(partition) % servers) as u8);
         match workers.contains(&owner) {
             true => owner == place,
-            false => workers.get((owner + turn) % workers.len().max(1)) == Some(&place),
+            false => workers.get((owner.index() + turn) % workers.len().max(1)) == Some(&place),
         }
     };
     (0..PARTITIONS).filter(is_taken).collect()
@@ -101,14 +101,15 @@ impl Candidates {
         now_s: u32,
         age_s: u32,
     ) -> impl Iterator<Item = Serial> {
-        let past = in_order(&self.unmerged, partitions, (0, 0), now_s.saturating_sub(age_s));
-        let future = (now_s.saturating_add(age_s).saturating_add(1), 0);
+        let past =
+            in_order(&self.unmerged, partitions, Rank::default(), now_s.saturating_sub(age_s));
+        let future = (now_s.saturating_add(age_s).saturating_add(1), Serial(0));
         past.chain(in_order(&self.unmerged, partitions, future, u32::MAX))
     }
 
     /// Whether some partitions have packs that are not yet [`Candidates::aged`].
     pub fn has_younger(&self, partitions: &[Partition], now_s: u32, age_s: u32) -> bool {
-        let young = (now_s.saturating_sub(age_s).saturating_add(1), 0);
+        let young = (now_s.saturating_sub(age_s).saturating_add(1), Serial(0));
         in_order(&self.unmerged, partitions, young, now_s.saturating_add(age_s)).next().is_some()
     }
 
@@ -122,7 +123,7 @@ impl Candidates {
 
     fn by_age(&self, pack: &Pack) -> (Partition, u32, Serial) {
         let since_s = self.postponed.get(&pack.serial).copied().unwrap_or(pack.born_s);
-        (partition_of(pack.serial / RUN_PACKS), since_s, pack.serial)
+        (partition_of(Serial(pack.serial.0 / RUN_PACKS)), since_s, pack.serial)
     }
 }
 
@@ -156,8 +157,8 @@ mod tests {
 
     const ALL: [Partition; 3] = [0, 1, 2];
 
-    fn pack(serial: Serial, live_bytes: u32, born_s: u32) -> Pack {
-        Pack { len: 150, born_s, ..Pack::example(serial, 100, live_bytes) }
+    fn pack(serial: u64, live_bytes: u32, born_s: u32) -> Pack {
+        Pack { len: 150, born_s, ..Pack::example(Serial(serial), 100, live_bytes) }
     }
 
     fn holding(packs: &[Pack]) -> Candidates {
@@ -170,12 +171,12 @@ mod tests {
     fn sparse_packs_stay_in_order_and_a_table_of_contents_is_not_dead() {
         let packs = [pack(1, 70, 0), pack(2, 40, 0), pack(200, 100, 0), pack(201, 10, 0)];
         let mut candidates = holding(&packs);
-        assert!(candidates.emptiest(&ALL, (0, 0)).eq([201, 2, 1]));
-        assert!(candidates.emptiest(&ALL, emptiness(&packs[1])).eq([2, 1]));
+        assert!(candidates.emptiest(&ALL, Rank::default()).eq([201, 2, 1].map(Serial)));
+        assert!(candidates.emptiest(&ALL, emptiness(&packs[1])).eq([2, 1].map(Serial)));
         assert_eq!([candidates.dead_bytes(&ALL), candidates.dead_bytes(&[2])], [180, 60]);
         candidates.update(Some(&packs[0]), Some(&pack(1, 20, 0)));
         candidates.update(Some(&packs[3]), None);
-        assert!(candidates.emptiest(&ALL, (0, 0)).eq([1, 2]));
+        assert!(candidates.emptiest(&ALL, Rank::default()).eq([1, 2].map(Serial)));
         assert_eq!(candidates.dead_bytes(&ALL), 140);
     }
 
@@ -184,19 +185,20 @@ mod tests {
         let volume = Pack { is_volume: true, ..pack(4, 100, 0) };
         let packs = [pack(1, 9, 85), pack(1100, 9, 80), pack(2, 9, 95), pack(3, 9, 999), volume];
         let mut candidates = holding(&packs);
-        assert!(candidates.aged(&ALL, 100, 10).eq([1100, 1, 3]));
+        assert!(candidates.aged(&ALL, 100, 10).eq([1100, 1, 3].map(Serial)));
         assert!(candidates.has_younger(&ALL, 100, 10) && !candidates.has_younger(&[1], 100, 10));
-        assert!(candidates.aged(&[1], 100, 10).eq([1100]));
+        assert!(candidates.aged(&[1], 100, 10).eq([1100].map(Serial)));
         [0, 3, 4].into_iter().for_each(|at| candidates.postpone(&packs[at], 100));
-        assert!(candidates.aged(&ALL, 109, 10).eq([1100, 2]));
+        assert!(candidates.aged(&ALL, 109, 10).eq([1100, 2].map(Serial)));
         candidates.update(Some(&packs[0]), None);
-        assert!(candidates.aged(&ALL, 110, 10).eq([1100, 2, 3]));
+        assert!(candidates.aged(&ALL, 110, 10).eq([1100, 2, 3].map(Serial)));
     }
 
     #[test]
     fn each_partition_has_one_worker_and_an_absent_servers_are_spread() {
-        let workers: Vec<_> = (1..25).collect();
-        let shares: Vec<_> = (0..25).map(|place| partitions_of(place, &workers, 25)).collect();
+        let workers: Vec<_> = (1..25).map(Place).collect();
+        let shares: Vec<_> =
+            (0..25).map(|place| partitions_of(Place(place), &workers, 25)).collect();
         let mut all = shares.concat();
         all.sort_unstable();
         assert!(all.into_iter().eq(0..PARTITIONS));

@@ -176,9 +176,10 @@ impl Scan {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::model::ids::Serial;
 
     fn percent_live(live_bytes: u32) -> SparsePack {
-        let pack = Pack::example(0, 100, live_bytes);
+        let pack = Pack::example(Serial(0), 100, live_bytes);
         SparsePack { id: PackId::from_bytes([0; 20]), pack, floor: 0 }
     }
 
@@ -214,7 +215,10 @@ mod tests {
         assert!(!scan.is_under_way());
 
         scan.advance(Some(half_dead), &[half_dead; ROUND_PACKS], &[]);
-        assert_eq!(scan, Scan { from: (1 << 15, 1), passed_bytes: 50 * ROUND_PACKS as u64 });
+        assert_eq!(
+            scan,
+            Scan { from: (1 << 15, Serial(1)), passed_bytes: 50 * ROUND_PACKS as u64 }
+        );
         scan.advance(None, &[percent_live(90)], &[fuller]);
         assert!(scan.from > candidates::emptiness(&fuller.pack));
         assert_eq!(scan.passed_bytes, 50 * ROUND_PACKS as u64, "the next page has the fullest");

@@ -192,7 +192,7 @@ mod tests {
     use shardwright_erasure::Shape;
 
     use super::*;
-    use crate::model::ids::SetId;
+    use crate::model::ids::{Serial, SetId};
     use crate::model::meta::ClusterMeta;
 
     const VOLUME_BYTES: u64 = 640;
@@ -202,7 +202,8 @@ mod tests {
     }
 
     fn chosen(sizes: &[u32]) -> (Vec<u32>, bool) {
-        let pack = |(&len, number)| (id(number), Pack::example(number.into(), len, len));
+        let pack =
+            |(&len, number)| (id(number), Pack::example(Serial(u64::from(number)), len, len));
         let sizes_of = |packs: Vec<(_, Pack)>| packs.iter().map(|(_, pack)| pack.len).collect();
         match round(sizes.iter().zip(0..).map(pack).collect(), VOLUME_BYTES, u64::MAX) {
             Round::Nothing => (Vec::new(), false),
@@ -215,7 +216,7 @@ mod tests {
     fn values(buckets: &[&str], count: u32) -> Vec<LiveExtent> {
         let value = |(bucket, number): (&&str, u32)| LiveExtent {
             name: Name::Key(Key { bucket: bucket.to_string(), key: number.to_string() }),
-            extent: Pack::example(0, 10, 10).extent(SetId::FIRST, id(number)),
+            extent: Pack::example(Serial(0), 10, 10).extent(SetId::FIRST, id(number)),
             modified_ms: 0,
         };
         buckets.iter().cycle().zip(0..count).map(value).collect()

@@ -2,9 +2,10 @@
 //! else.
 
 use std::fmt;
+use std::ops::{Add, Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
-use shardwright_erasure::Shape;
+use shardwright_erasure::{CodeRow, Shape};
 
 macro_rules! id {
     ($(#[$doc:meta])* $name:ident($inner:ty)) => {
@@ -42,13 +43,64 @@ id! {
     /// One run of a gateway, named by the Raft index of the record that opened it.
     SessionId(u64)
 }
+id! {
+    /// A pack's number among the committed packs of its set: 1, 2, 3… Serial 0 is before them all.
+    Serial(u64)
+}
+id! {
+    /// A server's number within its set, from 0 to N−1.
+    Place(u8)
+}
 
 /// A bound that no term, index, position or serial will reach. Messages with larger numbers are
 /// refused, so incrementing a number that was accepted cannot overflow.
 pub const COUNTER_LIMIT: u64 = 1 << 62;
 
-/// A pack's number among the committed packs of its set: 1, 2, 3…
-pub type Serial = u64;
+impl Serial {
+    /// The serial of a set's first pack.
+    pub const FIRST: Serial = Serial(1);
+    /// A serial above that of any pack, for use as the end of a range.
+    pub const MAX: Serial = Serial(u64::MAX);
+}
+
+impl Add<u64> for Serial {
+    type Output = Serial;
+
+    fn add(self, packs: u64) -> Serial {
+        Serial(self.0 + packs)
+    }
+}
+
+impl Place {
+    /// Every place in a set, in order.
+    pub fn all(shape: Shape) -> impl Iterator<Item = Place> + Clone {
+        (0..shape.servers()).map(Place::at)
+    }
+
+    /// Its index in a list that has an entry for each server of the set.
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+
+    /// A set has at most 171 servers, so every index fits.
+    fn at(index: usize) -> Place {
+        Place(index as u8)
+    }
+}
+
+impl<T> Index<Place> for Vec<T> {
+    type Output = T;
+
+    fn index(&self, place: Place) -> &T {
+        &self[place.index()]
+    }
+}
+
+impl<T> IndexMut<Place> for Vec<T> {
+    fn index_mut(&mut self, place: Place) -> &mut T {
+        &mut self[place.index()]
+    }
+}
 
 impl Incarnation {
     /// The incarnation of the servers that `format` creates.
@@ -62,8 +114,8 @@ impl ServerId {
     }
 
     /// Its place in that set, from 0 to N−1.
-    pub fn place(self, shape: Shape) -> usize {
-        usize::from(self.0) % shape.servers()
+    pub fn place(self, shape: Shape) -> Place {
+        Place::at(usize::from(self.0) % shape.servers())
     }
 }
 
@@ -77,13 +129,13 @@ impl SetId {
     }
 
     /// The server at a place in this set.
-    pub fn server(self, shape: Shape, place: usize) -> ServerId {
-        ServerId(self.0 * shape.servers() as u16 + place as u16)
+    pub fn server(self, shape: Shape, place: Place) -> ServerId {
+        ServerId(self.0 * shape.servers() as u16 + u16::from(place.0))
     }
 
     /// This set's servers, by place.
     pub fn servers(self, shape: Shape) -> impl Iterator<Item = ServerId> + Clone {
-        (0..shape.servers()).map(move |place| self.server(shape, place))
+        Place::all(shape).map(move |place| self.server(shape, place))
     }
 }
 
@@ -169,13 +221,13 @@ impl PackId {
 
     /// The row of the code that the server at `place` holds. Rows rotate from pack to pack, so that
     /// the plain fragments, which serve most reads, are spread evenly over the servers.
-    pub fn row(self, shape: Shape, place: usize) -> usize {
-        (place + self.rotation(shape)) % shape.servers()
+    pub fn row(self, shape: Shape, place: Place) -> CodeRow {
+        CodeRow((place.index() + self.rotation(shape)) % shape.servers())
     }
 
     /// The place of the server that holds `row`.
-    pub fn place(self, shape: Shape, row: usize) -> usize {
-        (row + shape.servers() - self.rotation(shape)) % shape.servers()
+    pub fn place(self, shape: Shape, row: CodeRow) -> Place {
+        Place::at((row.0 + shape.servers() - self.rotation(shape)) % shape.servers())
     }
 
     fn rotation(self, shape: Shape) -> usize {

@@ -146,7 +146,7 @@ impl ClusterMeta {
 
     /// A server's current incarnation and watermarks, if its set exists.
     pub fn member(&self, server: ServerId) -> Option<&Member> {
-        self.sets.get(&server.set(self.shape))?.members.get(server.place(self.shape))
+        self.sets.get(&server.set(self.shape))?.members.get(server.place(self.shape).index())
     }
 
     /// The Raft id of the newest incarnation of each server of the first set.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use shardwright_api::{Author, Change, Command, Name};
 use shardwright_erasure::Level;
 
-use crate::model::ids::{BatchId, Incarnation, PackId, ServerId, SessionId, SetId};
+use crate::model::ids::{BatchId, Incarnation, PackId, Place, ServerId, SessionId, SetId};
 use crate::model::retained::Caps;
 use crate::model::rows::{MAX_PACK_BYTES, MAX_VOLUME_BYTES};
 use crate::model::schedule::ExpiryRule;
@@ -133,7 +133,7 @@ pub struct Cover {
     /// L.
     pub level: Level,
     /// The places of the servers that did not acknowledge that level. There are at most L.
-    pub absent: Vec<u8>,
+    pub absent: Vec<Place>,
     /// A Raft index that was committed before the acknowledgements were asked for. A server that
     /// has rejoined or retracted since then no longer counts.
     pub as_of: u64,

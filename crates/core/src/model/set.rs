@@ -13,7 +13,9 @@ use shardwright_erasure::{Level, Shape};
 
 use crate::flaws::Flaw;
 use crate::model::catalog::Catalog;
-use crate::model::ids::{BatchId, COUNTER_LIMIT, Incarnation, Serial, ServerId, SessionId, SetId};
+use crate::model::ids::{
+    BatchId, COUNTER_LIMIT, Incarnation, Place, Serial, ServerId, SessionId, SetId,
+};
 use crate::model::retained::Retained;
 
 use crate::model::lineage::{Epoch, Lineage};
@@ -76,7 +78,7 @@ impl Set {
         let founder = Member { incarnation: Incarnation::FIRST, ..Member::default() };
         Set {
             members: Arc::new(vec![founder; shape.servers()]),
-            last_serial: 0,
+            last_serial: Serial(0),
             floors: Arc::default(),
             sessions: BTreeMap::new(),
             size: Size::default(),
@@ -89,7 +91,7 @@ impl Set {
         let is_current = |member: &Member| {
             member.since <= applied && (1..u32::MAX / 2).contains(&member.incarnation.0)
         };
-        let counters = [applied, self.last_serial, self.size.packs, self.size.live_bytes];
+        let counters = [applied, self.last_serial.0, self.size.packs, self.size.live_bytes];
         self.members.len() == shape.servers()
             && self.members.iter().all(is_current)
             && counters.iter().all(|&counter| counter < COUNTER_LIMIT)
@@ -112,9 +114,9 @@ impl Set {
 
     /// For each place, the cover's level if that server's acknowledgement still counts.
     fn still_acknowledged(&self, cover: &Cover) -> impl Iterator<Item = Option<Level>> {
-        self.members.iter().zip(0..).map(|(member, place): (&Member, u8)| {
+        self.members.iter().zip(0..).map(|(member, place)| {
             let stands = member.since <= cover.as_of || Flaw::CountLostDisk.is_planted();
-            (stands && !cover.absent.contains(&place)).then_some(cover.level)
+            (stands && !cover.absent.contains(&Place(place))).then_some(cover.level)
         })
     }
 }
@@ -175,7 +177,8 @@ impl SetView {
         };
         let held: Vec<_> = self.set.still_acknowledged(old).zip(answers).map(latest).collect();
         let level = self.shape.cover(&held)?;
-        let absent = held.iter().zip(0..).filter(|&(&held, _)| held < Some(level));
+        let absent =
+            held.iter().zip(Place::all(self.shape)).filter(|&(&held, _)| held < Some(level));
         Some(Cover { level, absent: absent.map(|(_, place)| place).collect(), as_of: self.applied })
     }
 

@@ -46,7 +46,8 @@ impl Watermarks {
     /// The serials after which the claim changes.
     pub(crate) fn edges(&self) -> impl Iterator<Item = Serial> {
         let gaps = self.gaps.iter().map(|gap| &gap.serials);
-        gaps.flat_map(|gap| [gap.start().saturating_sub(1), *gap.end()]).chain([self.through])
+        gaps.flat_map(|gap| [Serial(gap.start().0.saturating_sub(1)), *gap.end()])
+            .chain([self.through])
     }
 }
 
@@ -65,7 +66,7 @@ impl Floors {
 
     /// Whether the runs ascend, as they must. Floors that a peer sent may not.
     pub(crate) fn is_sound(&self) -> bool {
-        [0].into_iter().chain(self.edges()).is_sorted_by(|a, b| a < b)
+        [Serial(0)].into_iter().chain(self.edges()).is_sorted_by(|a, b| a < b)
     }
 
     pub(crate) fn at(&self, serial: Serial) -> Option<Level> {
@@ -81,7 +82,7 @@ impl Floors {
 pub(crate) fn runs(
     edges: impl Iterator<Item = Serial>,
 ) -> impl Iterator<Item = RangeInclusive<Serial>> {
-    let mut edges: Vec<Serial> = edges.chain([0]).collect();
+    let mut edges: Vec<Serial> = edges.chain([Serial(0)]).collect();
     edges.sort_unstable();
     edges.dedup();
     (1..edges.len()).map(move |at| edges[at - 1] + 1..=edges[at])

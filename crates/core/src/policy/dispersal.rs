@@ -11,6 +11,7 @@ use std::time::Duration;
 use shardwright_erasure::{Level, Shape};
 
 use crate::flaws::Flaw;
+use crate::model::ids::Place;
 
 /// The progress of one pack. Its vectors have an entry for each place in the set.
 #[derive(Debug)]
@@ -66,15 +67,15 @@ impl Dispersal {
     }
 
     /// The places of the servers that do not seem to be away.
-    pub fn present(&self) -> impl Iterator<Item = usize> {
-        (0..self.shape.servers()).filter(|&place| !self.away[place])
+    pub fn present(&self) -> impl Iterator<Item = Place> {
+        Place::all(self.shape).filter(|&place| !self.away[place])
     }
 
     /// The layers to send now, and to whom.
-    pub fn sends(&mut self) -> Vec<(usize, RangeInclusive<Level>)> {
-        let behind = |&place: &usize| self.sent[place] < Some(self.level);
-        let places: Vec<usize> = self.present().filter(behind).collect();
-        let send = |place: usize| {
+    pub fn sends(&mut self) -> Vec<(Place, RangeInclusive<Level>)> {
+        let behind = |&place: &Place| self.sent[place] < Some(self.level);
+        let places: Vec<Place> = self.present().filter(behind).collect();
+        let send = |place: Place| {
             let first = self.sent[place].replace(self.level).map_or(0, |sent| sent + 1);
             (place, first..=self.level)
         };
@@ -82,25 +83,26 @@ impl Dispersal {
     }
 
     /// Notes that a server has this level on disk.
-    pub fn acknowledged(&mut self, place: usize, level: Option<Level>) {
+    pub fn acknowledged(&mut self, place: Place, level: Option<Level>) {
         self.held[place] = self.held[place].max(level.min(Some(self.level)));
     }
 
     /// Notes that a server has refused its share or cannot be reached, and raises the level if need
     /// be.
-    pub fn failed(&mut self, place: usize) {
+    pub fn failed(&mut self, place: Place) {
         self.away[place] = true;
         self.raise(self.absent());
     }
 
     /// The level at which the pack is covered, and the places that do not hold it.
-    pub fn cover(&self) -> Option<(Level, Vec<u8>)> {
+    pub fn cover(&self) -> Option<(Level, Vec<Place>)> {
         if Flaw::CommitOnMajority.is_planted() && self.silent() <= self.shape.faults() {
             return Some((0, Vec::new()));
         }
         let level = self.shape.cover(&self.held)?;
-        let absent = self.held.iter().zip(0..).filter(|&(&held, _)| held < Some(level));
-        let absent: Vec<u8> = absent.map(|(_, place)| place).collect();
+        let absent =
+            self.held.iter().zip(Place::all(self.shape)).filter(|&(&held, _)| held < Some(level));
+        let absent: Vec<Place> = absent.map(|(_, place)| place).collect();
         assert!(absent.len() <= level.into(), "at most L servers lack a cover of level L");
         assert!(level <= self.level, "a cover counts only layers that were sent");
         Some((level, absent))
@@ -165,14 +167,14 @@ mod tests {
     fn late_servers_cost_further_layers_and_never_a_weaker_cover() {
         let mut dispersal = with_away(0);
         assert_eq!(dispersal.sends().len(), 25);
-        (4..25).for_each(|place| dispersal.acknowledged(place, Some(2)));
+        (4..25).for_each(|place| dispersal.acknowledged(Place(place), Some(2)));
         assert_eq!(dispersal.cover(), None, "21 servers at level 2 are not enough");
 
         dispersal.give_up_on_silent();
         assert!(dispersal.sends().iter().all(|(_, layers)| *layers == (3..=4)));
-        (5..25).for_each(|place| dispersal.acknowledged(place, Some(4)));
+        (5..25).for_each(|place| dispersal.acknowledged(Place(place), Some(4)));
         assert_eq!(dispersal.cover(), None, "nor are 20 at level 4");
-        dispersal.acknowledged(4, Some(4));
-        assert_eq!(dispersal.cover(), Some((4, vec![0, 1, 2, 3])));
+        dispersal.acknowledged(Place(4), Some(4));
+        assert_eq!(dispersal.cover(), Some((4, [0, 1, 2, 3].map(Place).into())));
     }
 }

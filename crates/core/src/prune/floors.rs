@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 
 use shardwright_erasure::{Level, Shape};
 
-use crate::model::ids::Serial;
+use crate::model::ids::{Place, Serial};
 use crate::model::watermarks::{Floors, Watermarks, runs};
 
 /// With this many runs, [`Floors::lower`] stops adding runs that are lower than their predecessors.
@@ -27,20 +27,20 @@ impl Floors {
     /// pruned further only after the repair.
     pub fn lower(&mut self, shape: Shape, watermarks: &[&Watermarks]) {
         assert_eq!(watermarks.len(), shape.servers(), "a cover counts each server of the set once");
-        let mut edges: Vec<(Serial, usize)> = Vec::new();
-        for (place, watermarks) in watermarks.iter().enumerate() {
+        let mut edges: Vec<(Serial, Place)> = Vec::new();
+        for (place, watermarks) in Place::all(shape).zip(watermarks) {
             edges.extend(watermarks.edges().map(|edge| (edge, place)));
         }
         edges.sort_unstable();
         let mut vouched: Vec<_> =
-            watermarks.iter().map(|watermarks| watermarks.at(shape, 1)).collect();
+            watermarks.iter().map(|watermarks| watermarks.at(shape, Serial::FIRST)).collect();
         let mut unpassed = edges.iter().peekable();
         let mut steps: Vec<(Serial, Option<Level>)> = Vec::new();
         let is_crowded = self.steps.len() >= CROWDED_STEPS;
         for run in runs(edges.iter().map(|&(edge, _)| edge).chain(self.edges())) {
             let last = *run.end();
             while let Some(&(_, place)) = unpassed.next_if(|&&(edge, _)| edge < last) {
-                vouched[place] = watermarks[place].at(shape, last);
+                vouched[place] = watermarks[place.index()].at(shape, last);
             }
             let cover = match self.at(last) {
                 Some(0) => Some(0),

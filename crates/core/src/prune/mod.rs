@@ -31,11 +31,12 @@
 //! level 0. Here are the same steps in code:
 //!
 //! ```
+//! use shardwright_core::model::ids::Serial;
 //! use shardwright_core::model::watermarks::{Floors, Watermarks};
 //! use shardwright_erasure::Shape;
 //!
 //! let shape = Shape::new(25)?;
-//! let pack = 1;
+//! let pack = Serial::FIRST;
 //! let committed_level = 2;
 //! let mut floors = Floors::default();
 //! let mut announced = vec![Watermarks::default(); 25];

@@ -150,15 +150,15 @@ impl Shortfall {
 
     /// What the server can vouch for, of the packs up to `through`.
     pub(crate) fn watermarks(&self, through: Serial) -> Watermarks {
-        let Some(whole) = self.gap_within(1..=through) else {
+        let Some(whole) = self.gap_within(Serial::FIRST..=through) else {
             return Watermarks::around(through, &[]);
         };
-        let (first, last) = whole.serials.into_inner();
+        let (Serial(first), Serial(last)) = whole.serials.into_inner();
         let equal = (first - 1..last).step_by((last - first + 1).div_ceil(RUNS) as usize);
         // The newest packs are always waiting for a few shares. Runs that double in length,
         // backwards from the newest, keep those apart from an old backlog.
-        let doubling = (0..Serial::BITS).map_while(|power| last.checked_sub(1 << power));
-        let runs = watermarks::runs(equal.chain(doubling).chain([last]));
+        let doubling = (0..u64::BITS).map_while(|power| last.checked_sub(1 << power));
+        let runs = watermarks::runs(equal.chain(doubling).chain([last]).map(Serial));
         let gaps: Vec<Gap> = runs.filter_map(|run| self.gap_within(run)).collect();
         Watermarks::around(through, &gaps)
     }

@@ -29,7 +29,7 @@ impl Watermarks {
     pub(crate) fn around(through: Serial, short: &[Gap]) -> Watermarks {
         let is_before = |a: &Gap, b: &Gap| a.serials.end() < b.serials.start();
         assert!(short.is_sorted_by(is_before), "gaps are given in order");
-        let space_before = |at: usize| short[at].serials.start() - short[at - 1].serials.end();
+        let space_before = |at: usize| short[at].serials.start().0 - short[at - 1].serials.end().0;
         let mut cuts: Vec<usize> = (1..short.len()).filter(|&at| space_before(at) > 1).collect();
         cuts.sort_by_key(|&at| std::cmp::Reverse(space_before(at)));
         cuts.truncate(CUTS);

@@ -70,14 +70,13 @@ mod tests {
     #[test]
     fn only_runs_with_too_few_holders_are_doubtful() {
         let shape = Shape::new(3).unwrap();
-        let lacking = |serials: &[Serial]| {
-            Watermarks::summarize(
-                9,
-                &serials.iter().map(|&serial| (serial, None)).collect::<Vec<_>>(),
-            )
+        let lacking = |serials: &[u64]| {
+            let short: Vec<_> = serials.iter().map(|&serial| (Serial(serial), None)).collect();
+            Watermarks::summarize(Serial(9), &short)
         };
+        let only = |serial| Serial(serial)..=Serial(serial);
         let watermarks = [lacking(&[2, 5]), lacking(&[5, 7]), lacking(&[])];
-        assert_eq!(doubtful_runs(shape, &watermarks, 9), [5..=5]);
-        assert_eq!(doubtful_runs(shape, &watermarks[1..], 10), [5..=5, 7..=7, 10..=10]);
+        assert_eq!(doubtful_runs(shape, &watermarks, Serial(9)), [only(5)]);
+        assert_eq!(doubtful_runs(shape, &watermarks[1..], Serial(10)), [5, 7, 10].map(only));
     }
 }

@@ -5,7 +5,7 @@ use shardwright_api::{
     BucketConfig, BucketSetting, Command, CorsRule, LifecycleRule, Lifetime, Policy, PrefixPattern,
 };
 use shardwright_core::model::ids::{
-    BatchId, Incarnation, Owner, PackId, ServerId, SessionId, SetId,
+    BatchId, Incarnation, Owner, PackId, Serial, ServerId, SessionId, SetId,
 };
 use shardwright_core::model::record::{Expiry, Record, Rejoin, ScannedRange, Unschedule};
 use shardwright_core::model::retained::Caps;
@@ -34,7 +34,11 @@ fn records_and_rows_are_encoded_as_they_always_were() {
         Record::CloseSession(SetId::FIRST, SessionId(4)),
         Record::Release(SetId::FIRST, SessionId(1), Release { below: 3, except: vec![2] }),
         Record::Rejoin(Rejoin { server: ServerId(1), nonce: 2, replaces: Incarnation(1) }),
-        Record::Watermarks(ServerId(2), Incarnation(1), Watermarks::summarize(9, &[(4, Some(1))])),
+        Record::Watermarks(
+            ServerId(2),
+            Incarnation(1),
+            Watermarks::summarize(Serial(9), &[(Serial(4), Some(1))]),
+        ),
         Record::Trim(Caps { history_bytes: 500, idempotency_keys: 6 }),
         Record::AddSet(SetId(2)),
         Record::RemoveSet(SetId(1)),

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use shardwright_core::model::ids::{Incarnation, PackId, ServerId, SetId};
+use shardwright_core::model::ids::{Incarnation, PackId, Serial, ServerId, SetId};
 use shardwright_core::model::record::{Batch, Record, Rejoin};
 use shardwright_core::model::rows::Pack;
 use shardwright_core::model::set::SetView;
@@ -70,7 +70,7 @@ impl Holder {
         self.apply(Record::Watermarks(
             ServerId(server),
             Incarnation::FIRST,
-            Watermarks::summarize(1, &[]),
+            Watermarks::summarize(Serial(1), &[]),
         ))
     }
 }
@@ -104,17 +104,17 @@ fn the_pack_that_the_fewest_hold_is_repaired_first() {
     let second = holder.story.batch(1, [put("other")]);
     holder.apply(Record::Batch(second));
     for server in 1..5 {
-        let short = if server == 1 { &[(1, None)][..] } else { &[] };
+        let short = if server == 1 { &[(Serial(1), None)][..] } else { &[] };
         holder.apply(Record::Watermarks(
             ServerId(server),
             Incarnation::FIRST,
-            Watermarks::summarize(2, short),
+            Watermarks::summarize(Serial(2), short),
         ));
     }
     // The first pack has floor 2 and is held by servers 2 to 4. The second has floor 1 and is held
     // by 1 to 4.
-    let wants = holder.planner.most_urgent(2, &[true, false, true, true, true], 2, 9);
-    assert_eq!(wants.iter().map(|want| want.pack.serial).collect::<Vec<_>>(), [2, 1]);
+    let wants = holder.planner.most_urgent(2, &[true, false, true, true, true], Serial(2), 9);
+    assert_eq!(wants.iter().map(|want| want.pack.serial.0).collect::<Vec<_>>(), [2, 1]);
 }
 
 #[test]
@@ -129,7 +129,7 @@ fn a_returning_server_fetches_only_what_will_be_kept_and_recovers_when_that_is_t
     let mut holder = Holder::holding(None);
     holder.commit();
     holder.planner.caught_up();
-    let want = holder.planner.most_urgent(0, &[true; 5], 1, 9)[0];
+    let want = holder.planner.most_urgent(0, &[true; 5], Serial(1), 9)[0];
     assert_eq!(want.level, 0);
 
     holder.held.0.set(Some(0));
@@ -145,7 +145,7 @@ fn a_state_that_cannot_follow_the_last_is_refused_and_frees_nothing() {
     let mut holder = Holder::holding(Some(2));
     holder.commit();
     let unpruned = holder.story.set_view();
-    let (id, pack) = holder.planner.packs_from(0).next().unwrap();
+    let (id, pack) = holder.planner.packs_from(Serial(0)).next().unwrap();
     assert_eq!([0, 1, 2, 3].map(|server| holder.vouch(server))[3], Some(1));
     let present = holder.story.set_view();
     let other = PackId { number: 1, ..id };
@@ -156,7 +156,7 @@ fn a_state_that_cannot_follow_the_last_is_refused_and_frees_nothing() {
         (&present, (id, Some(Pack { level: 0, ..pack }))),
         (&present, (id, Some(Pack { live_bytes: pack.len + 1, ..pack }))),
         (&present, (other, Some(pack))),
-        (&present, (other, Some(Pack { serial: 2, ..pack }))),
+        (&present, (other, Some(Pack { serial: Serial(2), ..pack }))),
     ] {
         assert!(
             holder.planner.follow(set_view.clone(), [change].into_iter()).is_err(),

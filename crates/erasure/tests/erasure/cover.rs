@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rand::prelude::*;
-use shardwright_erasure::{BadShape, Code, DecodeError, Level, Shape};
+use shardwright_erasure::{BadShape, Code, CodeRow, DecodeError, Level, Shape};
 
 use crate::common::{code, pack};
 
@@ -21,7 +21,9 @@ impl Twin {
 
     fn decodes(&self, held: &[Option<Level>]) -> bool {
         let shares: Vec<_> = (held.iter().enumerate())
-            .filter_map(|(row, &level)| Some((row, self.shares[row][..=level?.into()].to_vec())))
+            .filter_map(|(row, &level)| {
+                Some((CodeRow(row), self.shares[row][..=level?.into()].to_vec()))
+            })
             .collect();
         match self.code.decode(self.pack.len(), &shares) {
             Ok(pack) => assert_eq!(pack, self.pack, "{held:?}"),

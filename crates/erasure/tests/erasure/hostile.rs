@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use rand::prelude::*;
+use shardwright_erasure::CodeRow;
 use shardwright_erasure::DecodeError::*;
 
 use crate::common::{code, pack};
@@ -9,15 +10,15 @@ use crate::common::{code, pack};
 #[test]
 fn decode_names_what_is_wrong() {
     let code = code(5);
-    let good: Vec<_> = code.encode(&pack(30), 2).into_iter().enumerate().collect();
-    let spoiled = |spoil: fn(&mut (usize, Vec<Bytes>))| {
+    let good: Vec<_> = code.shape().rows().zip(code.encode(&pack(30), 2)).collect();
+    let spoiled = |spoil: fn(&mut (CodeRow, Vec<Bytes>))| {
         let mut shares = good.clone();
         spoil(&mut shares[4]);
         code.decode(30, &shares)
     };
-    assert_eq!(spoiled(|share| share.0 = 5), Err(NoSuchRow(5)));
-    assert_eq!(spoiled(|share| share.0 = usize::MAX), Err(NoSuchRow(usize::MAX)));
-    assert_eq!(spoiled(|share| share.0 = 1), Err(RepeatedRow(1)));
+    assert_eq!(spoiled(|share| share.0 = CodeRow(5)), Err(NoSuchRow(5)));
+    assert_eq!(spoiled(|share| share.0 = CodeRow(usize::MAX)), Err(NoSuchRow(usize::MAX)));
+    assert_eq!(spoiled(|share| share.0 = CodeRow(1)), Err(RepeatedRow(1)));
     assert_eq!(spoiled(|share| share.1.push(Bytes::new())), Err(TooManyLayers(4)));
     assert_eq!(
         spoiled(|share| share.1[0].truncate(9)),
@@ -36,14 +37,18 @@ fn decode_names_what_is_wrong() {
 #[test]
 fn rebuild_names_what_is_wrong() {
     let code = code(5);
-    let pieces = |rows: &[usize]| rows.iter().map(|&row| (row, pack(4))).collect::<Vec<_>>();
-    assert_eq!(code.rebuild(&[0], &[]), Err(TooFew));
-    assert_eq!(code.rebuild(&[0], &pieces(&[1, 2])), Err(TooFew));
-    assert_eq!(code.rebuild(&[0], &pieces(&[1, 2, 2])), Err(RepeatedRow(2)));
-    assert_eq!(code.rebuild(&[0], &pieces(&[1, 2, 5])), Err(NoSuchRow(5)));
-    assert_eq!(code.rebuild(&[3], &pieces(&[0, 1, 2])), Err(NotPlain(3)));
+    let pieces =
+        |rows: &[usize]| rows.iter().map(|&row| (CodeRow(row), pack(4))).collect::<Vec<_>>();
+    assert_eq!(code.rebuild(&[CodeRow(0)], &[]), Err(TooFew));
+    assert_eq!(code.rebuild(&[CodeRow(0)], &pieces(&[1, 2])), Err(TooFew));
+    assert_eq!(code.rebuild(&[CodeRow(0)], &pieces(&[1, 2, 2])), Err(RepeatedRow(2)));
+    assert_eq!(code.rebuild(&[CodeRow(0)], &pieces(&[1, 2, 5])), Err(NoSuchRow(5)));
+    assert_eq!(code.rebuild(&[CodeRow(3)], &pieces(&[0, 1, 2])), Err(NotPlain(3)));
     assert_eq!(
-        code.rebuild(&[0], &[(1, pack(4)), (2, pack(4)), (3, pack(5))]),
+        code.rebuild(
+            &[CodeRow(0)],
+            &[(CodeRow(1), pack(4)), (CodeRow(2), pack(4)), (CodeRow(3), pack(5))]
+        ),
         Err(WrongLength { row: 3, layer: 0, expected_bytes: 4, found_bytes: 5 })
     );
 }
@@ -61,7 +66,7 @@ fn random_nonsense_never_panics() {
                 pack(code.layer_len(pack_len, layer) + usize::from(rng.random_bool(0.05)))
             });
             let layers: Vec<_> = layers.collect();
-            shares.push((rng.random_range(0..=servers), layers));
+            shares.push((CodeRow(rng.random_range(0..=servers)), layers));
         }
         if let Ok(pack) = code.decode(pack_len, &shares) {
             assert_eq!(pack.len(), pack_len);
@@ -71,7 +76,7 @@ fn random_nonsense_never_panics() {
             .iter()
             .filter_map(|(row, layers)| Some((*row, layers.first()?.clone())))
             .collect();
-        if let Ok(rebuilt) = code.rebuild(&[rng.random_range(0..=servers)], &pieces) {
+        if let Ok(rebuilt) = code.rebuild(&[CodeRow(rng.random_range(0..=servers))], &pieces) {
             assert_eq!(rebuilt[0].len(), pieces[0].1.len());
         }
     }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use rand::prelude::*;
+use shardwright_erasure::CodeRow;
 
 use crate::common::{code, pack};
 
@@ -15,8 +16,8 @@ fn every_range_lies_in_its_located_pieces() {
                 for start in 0..=end {
                     let mut found = Vec::new();
                     for (row, columns) in code.locate(pack.len(), start..end) {
-                        assert!(row < code.shape().threshold() && !columns.is_empty());
-                        found.extend_from_slice(&shares[row][0][columns]);
+                        assert!(row < CodeRow(code.shape().threshold()) && !columns.is_empty());
+                        found.extend_from_slice(&shares[row.0][0][columns]);
                     }
                     assert_eq!(found, pack[start..end]);
                 }
@@ -45,10 +46,10 @@ fn any_columns_of_any_plain_rows_are_rebuilt_from_any_others() {
             let piece = |row: usize| shares[row][0].slice(start..end);
             rows.shuffle(&mut rng);
             let given = &rows[..rng.random_range(k..=servers)];
-            let pieces: Vec<_> = given.iter().map(|&row| (row, piece(row))).collect();
+            let pieces: Vec<_> = given.iter().map(|&row| (CodeRow(row), piece(row))).collect();
             let wanted: Vec<_> =
-                (0..rng.random_range(0..=k)).map(|_| rng.random_range(0..k)).collect();
-            let expected: Vec<Bytes> = wanted.iter().map(|&row| piece(row)).collect();
+                (0..rng.random_range(0..=k)).map(|_| CodeRow(rng.random_range(0..k))).collect();
+            let expected: Vec<Bytes> = wanted.iter().map(|row| piece(row.0)).collect();
             assert_eq!(code.rebuild(&wanted, &pieces), Ok(expected), "{wanted:?} from {given:?}");
         }
     }
@@ -73,7 +74,7 @@ fn any_columns_are_decoded_from_those_parts_of_the_fewest_shares_of_any_level() 
             let by_layer = code.columns_by_layer(pack.len(), columns.clone());
             let part = |&row: &usize| {
                 let layers = shares[row].iter().zip(&by_layer);
-                (row, layers.map(|(layer, range)| layer.slice(range.clone())).collect())
+                (CodeRow(row), layers.map(|(layer, range)| layer.slice(range.clone())).collect())
             };
             rows.shuffle(&mut rng);
             let parts: Vec<_> = rows[..k - usize::from(level)].iter().map(part).collect();

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rand::prelude::*;
-use shardwright_erasure::{Code, DecodeError, Level, Shape};
+use shardwright_erasure::{Code, CodeRow, DecodeError, Level, Shape};
 
 use crate::common::{code, pack};
 
@@ -19,8 +19,8 @@ fn packs(code: &Code) -> impl Iterator<Item = Bytes> {
         .map(pack)
 }
 
-fn survivors(shares: &[Vec<Bytes>], rows: &[usize], level: Level) -> Vec<(usize, Vec<Bytes>)> {
-    rows.iter().map(|&row| (row, shares[row][..=level.into()].to_vec())).collect()
+fn survivors(shares: &[Vec<Bytes>], rows: &[usize], level: Level) -> Vec<(CodeRow, Vec<Bytes>)> {
+    rows.iter().map(|&row| (CodeRow(row), shares[row][..=level.into()].to_vec())).collect()
 }
 
 #[test]
@@ -106,10 +106,16 @@ fn a_lower_level_is_a_prefix_and_one_row_matches_all() {
                     highest.iter().map(|share| &share[..=level.into()]).collect();
                 assert!(code.encode(&pack, level) == prefixes, "level {level}");
                 let row = rng.random_range(0..highest.len());
-                assert!(code.encode_row(&pack, row, level) == prefixes[row], "{row} at {level}");
+                assert!(
+                    code.encode_row(&pack, CodeRow(row), level) == prefixes[row],
+                    "{row} at {level}"
+                );
             }
             for (row, share) in highest.iter().enumerate() {
-                assert!(code.encode_row(&pack, row, code.shape().faults()) == *share, "row {row}");
+                assert!(
+                    code.encode_row(&pack, CodeRow(row), code.shape().faults()) == *share,
+                    "row {row}"
+                );
             }
         }
     }
@@ -171,7 +177,10 @@ fn plain_fragments_are_the_packs_own_memory() {
     let shares = code.encode(&pack, 2);
     for (row, fragment) in pack.chunks(500).enumerate() {
         assert_eq!(shares[row][0].as_ptr_range(), fragment.as_ptr_range());
-        assert_eq!(code.encode_row(&pack, row, 0)[0].as_ptr_range(), fragment.as_ptr_range());
+        assert_eq!(
+            code.encode_row(&pack, CodeRow(row), 0)[0].as_ptr_range(),
+            fragment.as_ptr_range()
+        );
     }
 }
 

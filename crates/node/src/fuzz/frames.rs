@@ -13,7 +13,7 @@ use futures::{FutureExt, TryStreamExt};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use shardwright_api::{Attributes, Command, Name, Result, Service};
-use shardwright_core::model::ids::{Generation, Incarnation, ServerId, SetId};
+use shardwright_core::model::ids::{Generation, Incarnation, Serial, ServerId, SetId};
 use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::membership::server_of;
 use shardwright_core::model::record::Rejoin;
@@ -170,8 +170,16 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
         let bytes = &layers[0].bytes;
         let (len, checksum) = (bytes.len() as u32, shardwright_core::model::seal::checksum(bytes));
         let (live_bytes, value_bytes, born_s, is_volume) = (len, len, 0, false);
-        let pack =
-            Pack { serial: 1, len, checksum, level: 1, live_bytes, value_bytes, born_s, is_volume };
+        let pack = Pack {
+            serial: Serial(1),
+            len,
+            checksum,
+            level: 1,
+            live_bytes,
+            value_bytes,
+            born_s,
+            is_volume,
+        };
         requests = vec![
             Request::Share { pack: *id, pack_len: len, start: 0, end: 1 },
             Request::FanOutPart { pack: *id, start: 0, bytes: bytes.clone() },

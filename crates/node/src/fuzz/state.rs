@@ -9,7 +9,7 @@ use shardwright_api::{
     LifecycleRule, Lifetime, ListRequest, LogRequest, Name, ObjectPartsRequest, PartsRequest,
     Right, Secret, Step, Terms, TokenRecord, UploadsRequest,
 };
-use shardwright_core::model::ids::{BatchId, Owner, PackId, ServerId, SessionId, SetId};
+use shardwright_core::model::ids::{BatchId, Owner, PackId, Place, ServerId, SessionId, SetId};
 use shardwright_core::model::index::Index;
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::{
@@ -142,7 +142,7 @@ fn any_batch(random: &mut StdRng, meta: &ClusterMeta, set: SetId, session: Sessi
         };
         Write { action, slices: vec![slice] }
     };
-    let cover = Cover { level: 1, absent: vec![2], as_of: meta.applied };
+    let cover = Cover { level: 1, absent: vec![Place(2)], as_of: meta.applied };
     Batch {
         id: BatchId { session, sequence: meta.applied },
         set,

@@ -63,7 +63,7 @@ impl LossSearch {
     /// The first page of lost values, or the one that an earlier page's `next` names.
     pub(crate) async fn lost_values(&self, after: Option<&str>) -> Result<LostPage> {
         let mut cursor = Some(match after {
-            None => Cursor::Packs { set: SetId::FIRST, from: 0, found: None },
+            None => Cursor::Packs { set: SetId::FIRST, from: Serial(0), found: None },
             Some(text) => Cursor::decode(text).ok_or(Error::from(Refusal::BadCursor))?,
         });
         let (started, mut values) = (self.context.env.now(), Vec::new());
@@ -103,7 +103,7 @@ impl LossSearch {
         let found = ids.iter().min().zip(ids.iter().max()).map(|(&first, &last)| first..=last);
         Some(match next {
             Some(from) => Cursor::Packs { set, from, found },
-            None => Cursor::Packs { set: SetId(set.0.saturating_add(1)), from: 0, found },
+            None => Cursor::Packs { set: SetId(set.0.saturating_add(1)), from: Serial(0), found },
         })
     }
 

@@ -67,7 +67,7 @@ pub(super) async fn run(holder: Arc<Holder>, order: Order) {
 }
 
 async fn follow_planner(holder: &Holder) {
-    let (env, mut written) = (holder.env(), (0, 0));
+    let (env, mut written) = (holder.env(), (0, Serial(0)));
     loop {
         while holder.step_planner(&mut written) {
             tracing::debug!("the planner's upkeep takes a further step");

@@ -75,7 +75,7 @@ impl Pace {
 
 pub(super) async fn run(holder: Arc<Holder>, order: Order) {
     // The last serial at each earlier look, back to one that is no longer young.
-    let (env, mut looks) = (holder.env(), VecDeque::from([(Moment::ZERO, 0)]));
+    let (env, mut looks) = (holder.env(), VecDeque::from([(Moment::ZERO, Serial(0))]));
     loop {
         let (started, newest) = (env.now(), holder.last_serial());
         while looks.get(1).is_some_and(|&(at, _)| at + YOUNG <= started) {

@@ -13,7 +13,7 @@ use futures::{FutureExt, Stream, StreamExt};
 use shardwright_core::model::rows::{Extent, MAX_PACK_BYTES};
 use shardwright_core::model::seal::checksum;
 use shardwright_env::Lane;
-use shardwright_erasure::{Code, Level};
+use shardwright_erasure::{Code, CodeRow, Level};
 use shardwright_runtime::rpc::message::{Reply, Request};
 
 use super::Reader;
@@ -25,7 +25,7 @@ use super::strip::Cut;
 const SHUFFLES: usize = 64;
 
 /// A row of the code, and the needed columns of its layers from 0 on.
-type Share = (usize, Vec<Bytes>);
+type Share = (CodeRow, Vec<Bytes>);
 
 impl Reader {
     /// The pieces of a cut, end to end, from the first shares to come.
@@ -84,7 +84,7 @@ impl Reader {
                     ranks.fill_with(|| context.env.random());
                 }
                 let decode = |(cut, shares): &mut (Cut, Vec<Share>)| {
-                    shares.sort_by_key(|&(row, _)| ranks[row]);
+                    shares.sort_by_key(|&(row, _)| ranks[row.0]);
                     decode_from_fewest(&context.code, extent.pack_len, cut, shares)
                 };
                 let bytes = gathered.iter_mut().map(decode).collect::<Option<Vec<_>>>()?.concat();
@@ -99,9 +99,9 @@ impl Reader {
 
     /// Tells the holders of these rows to check their shares. If no plain fragment was wrong, any other
     /// layer that was used may have been, so all are told.
-    fn raise_doubts(&self, extent: &Extent, rows: Vec<usize>) {
+    fn raise_doubts(&self, extent: &Extent, rows: Vec<CodeRow>) {
         let (shape, pack) = (self.context.identity.shape, extent.pack);
-        for row in (0..shape.servers()).filter(|row| rows.is_empty() || rows.contains(row)) {
+        for row in shape.rows().filter(|row| rows.is_empty() || rows.contains(row)) {
             let server = extent.set.server(shape, pack.place(shape, row));
             drop(self.context.peers.call(server, Lane::Background, Request::Doubt { pack }));
         }
@@ -148,14 +148,14 @@ fn decode_from_fewest(code: &Code, pack_len: u32, cut: &Cut, shares: &[Share]) -
     let Cut { columns, pieces } = cut;
     let decode = |count| code.decode_columns(pack_len as usize, columns.clone(), &shares[..count]);
     let decoded = (1..=shares.len()).find_map(|count| decode(count).ok())?;
-    let piece = |(row, range): &(usize, Range<usize>)| {
-        &decoded[row * columns.len() + range.start - columns.start..][..range.len()]
+    let piece = |(row, range): &(CodeRow, Range<usize>)| {
+        &decoded[row.0 * columns.len() + range.start - columns.start..][..range.len()]
     };
     Some(pieces.iter().map(piece).collect::<Vec<_>>().concat())
 }
 
 /// The plain rows whose pieces differ from the `right` bytes of all the cuts, end to end.
-fn contradicted(gathered: &[(Cut, Vec<Share>)], mut right: &[u8]) -> Vec<usize> {
+fn contradicted(gathered: &[(Cut, Vec<Share>)], mut right: &[u8]) -> Vec<CodeRow> {
     let mut rows = Vec::new();
     for (Cut { columns, pieces }, shares) in gathered {
         for (row, range) in pieces {

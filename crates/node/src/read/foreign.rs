@@ -11,6 +11,7 @@ use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::rows::Extent;
 use shardwright_core::model::seal::checksum;
 use shardwright_env::{Lane, Rank};
+use shardwright_erasure::CodeRow;
 use shardwright_runtime::rpc::message::{Reply, Request};
 
 use super::fetch::Reader;
@@ -23,7 +24,7 @@ impl Reader {
     pub(super) fn first_holder(&self, extent: &Extent) -> ServerId {
         let (shape, start) = (self.context.identity.shape, extent.offset as usize);
         let first = self.context.code.locate(extent.pack_len as usize, start..start + 1).next();
-        extent.set.server(shape, extent.pack.place(shape, first.map_or(0, |(row, _)| row)))
+        extent.set.server(shape, extent.pack.place(shape, first.map_or(CodeRow(0), |(row, _)| row)))
     }
 
     /// How many plain fragments an extent lies in.

@@ -80,7 +80,7 @@ impl Reader {
         let mut bytes = vec![0; extent.len as usize];
         while let Some((cut, pieces)) = reads.next().await {
             for ((row, range), piece) in cut.pieces.iter().zip(pieces?) {
-                let start = row * fragment_len + range.start - extent.offset as usize;
+                let start = row.0 * fragment_len + range.start - extent.offset as usize;
                 bytes[start..start + piece.len()].copy_from_slice(&piece);
             }
         }

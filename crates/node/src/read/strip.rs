@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt};
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::rows::Extent;
 use shardwright_env::Rank;
-use shardwright_erasure::Code;
+use shardwright_erasure::{Code, CodeRow};
 use shardwright_runtime::rpc::message::{Reply, Request};
 
 use super::Reader;
@@ -20,7 +20,7 @@ use super::fetch::{lane_of, transfer_time};
 pub(super) struct TooFew;
 
 /// A row of the code, and a range of its fragment.
-type Piece = (usize, Range<usize>);
+type Piece = (CodeRow, Range<usize>);
 
 /// Some pieces of plain fragments, and the columns that they all lie in.
 #[derive(Clone)]
@@ -61,7 +61,7 @@ pub(super) struct Strip<'a> {
     columns: Range<usize>,
     wanted: Vec<(Piece, Option<Bytes>)>,
     /// The rows whose whole `columns` have come.
-    rows: Vec<(usize, Bytes)>,
+    rows: Vec<(CodeRow, Bytes)>,
     /// By row: whether it has been asked for the whole `columns`, or has failed.
     asked: Vec<bool>,
     /// How many rows may yet come with the whole `columns`, not counting those given up as late.
@@ -118,7 +118,8 @@ impl<'a> Strip<'a> {
                 let is_urgent = env.since(started) > reader.longest_hedge(lane) * 2 + transfer;
                 self.ask_until(if is_urgent { self.asked.len() } else { self.threshold() });
                 last_wait = (0..self.asked.len())
-                    .all(|row| self.asked[row] || !self.is_worth_asking(row, false));
+                    .map(CodeRow)
+                    .all(|row| self.asked[row.0] || !self.is_worth_asking(row, false));
                 let wait = if last_wait { reader.patience(lane) } else { reader.hedge_after(lane) };
                 timer = env.sleep(wait + transfer);
             }
@@ -160,9 +161,9 @@ impl<'a> Strip<'a> {
     /// waited for: if the others are too few, the upper layers are needed too.
     fn ask_until(&mut self, rows: usize) {
         for sparing in [true, false] {
-            for row in 0..self.asked.len() {
+            for row in (0..self.asked.len()).map(CodeRow) {
                 let is_needed = self.rows.len() + self.expected < rows;
-                if is_needed && !self.asked[row] && self.is_worth_asking(row, sparing) {
+                if is_needed && !self.asked[row.0] && self.is_worth_asking(row, sparing) {
                     self.reader.context.peers.inbound.charge(self.columns.len() as u64);
                     self.ask((row, self.columns.clone()));
                 }
@@ -173,7 +174,7 @@ impl<'a> Strip<'a> {
     fn ask(&mut self, piece: Piece) {
         let (row, range) = &piece;
         if *range == self.columns {
-            self.asked[*row] = true;
+            self.asked[row.0] = true;
             self.expected += 1;
         }
         let request = Request::Fragment {
@@ -191,7 +192,7 @@ impl<'a> Strip<'a> {
         let is_whole = range == self.columns;
         self.expected = self.expected.saturating_sub(is_whole.into());
         let Some(bytes) = self.open(row, &range, reply) else {
-            self.asked[row] = true;
+            self.asked[row.0] = true;
             return false;
         };
         if let Some(((_, piece), found)) =
@@ -205,14 +206,14 @@ impl<'a> Strip<'a> {
         true
     }
 
-    fn open(&self, row: usize, range: &Range<usize>, reply: Reply) -> Option<Bytes> {
+    fn open(&self, row: CodeRow, range: &Range<usize>, reply: Reply) -> Option<Bytes> {
         let Reply::Fragment(sealed) = reply else { return None };
         self.reader.open(self.extent, self.server(row), 0, range, &sealed)
     }
 
     fn finish(self) -> Result<Vec<Bytes>, TooFew> {
         let missing = self.wanted.iter().filter(|(_, bytes)| bytes.is_none());
-        let missing: Vec<usize> = missing.map(|&((row, _), _)| row).collect();
+        let missing: Vec<CodeRow> = missing.map(|&((row, _), _)| row).collect();
         self.reader.context.counters.column_decodes.inc_by((!missing.is_empty()).into());
         let rebuilt = match missing.is_empty() {
             true => Vec::new(),
@@ -225,12 +226,12 @@ impl<'a> Strip<'a> {
         self.wanted.into_iter().map(piece).collect::<Option<_>>().ok_or(TooFew)
     }
 
-    fn is_worth_asking(&self, row: usize, sparing: bool) -> bool {
+    fn is_worth_asking(&self, row: CodeRow, sparing: bool) -> bool {
         let (peers, server) = (&self.reader.context.peers, self.server(row));
         if sparing { peers.is_healthy(server) } else { peers.is_serving(server) }
     }
 
-    fn server(&self, row: usize) -> ServerId {
+    fn server(&self, row: CodeRow) -> ServerId {
         let shape = self.reader.context.identity.shape;
         self.extent.set.server(shape, self.extent.pack.place(shape, row))
     }

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_core::model::effect::Effect;
-use shardwright_core::model::ids::{Incarnation, ServerId, SetId};
+use shardwright_core::model::ids::{Incarnation, Place, ServerId, SetId};
 use shardwright_core::model::record::Rejoin;
 use shardwright_core::recovery::Stage;
 use shardwright_env::Lane;
@@ -85,5 +85,5 @@ pub(super) async fn await_removal(context: &Context) {
 
 fn any_voter(context: &Context) -> ServerId {
     let shape = context.identity.shape;
-    SetId::FIRST.server(shape, context.env.random() as usize % shape.servers())
+    SetId::FIRST.server(shape, Place((context.env.random() % shape.servers() as u64) as u8))
 }

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use shardwright_api::{Error, Name, Phase, Result};
 use shardwright_core::maintenance::merging;
-use shardwright_core::model::ids::PackId;
+use shardwright_core::model::ids::{PackId, Place};
 use shardwright_core::model::record::{Action, Cover, NewPack};
 use shardwright_core::model::rows::{Extent, MAX_PACK_BYTES, MAX_VOLUME_BYTES};
 use shardwright_core::model::seal::{Sealed, checksum, seal_layers};
@@ -47,7 +47,7 @@ pub(super) struct Volumes {
 
 /// Some layers for the server at a place of the set.
 struct Shipment {
-    place: usize,
+    place: Place,
     first_layer: Level,
     layers: Vec<Sealed>,
 }
@@ -214,15 +214,15 @@ impl Gateway {
         pack: PackId,
         bytes: &Bytes,
         level: Level,
-        sends: Vec<(usize, RangeInclusive<Level>)>,
+        sends: Vec<(Place, RangeInclusive<Level>)>,
     ) -> Vec<Shipment> {
         let (context, bytes) = (self.context.clone(), bytes.clone());
         let code = move || {
             let (identity, shares) = (context.identity, context.code.encode(&bytes, level));
-            let seal = |(place, layers): (usize, RangeInclusive<Level>)| {
+            let seal = |(place, layers): (Place, RangeInclusive<Level>)| {
                 let owner = identity.owner_of(identity.set().server(identity.shape, place));
                 let (share, first_layer) =
-                    (&shares[pack.row(identity.shape, place)], *layers.start());
+                    (&shares[pack.row(identity.shape, place).0], *layers.start());
                 Shipment { place, first_layer, layers: seal_layers(pack, owner, share, layers) }
             };
             sends.into_iter().map(seal).collect()
@@ -237,7 +237,7 @@ impl Gateway {
         Shipment { place, first_layer, layers }: Shipment,
         recipients: &Recipients,
         set_view: &SetView,
-    ) -> (usize, Option<Level>) {
+    ) -> (Place, Option<Level>) {
         let (context, identity) = (&self.context, self.context.identity);
         let server = identity.set().server(identity.shape, place);
         let to = set_view.member(server).incarnation;

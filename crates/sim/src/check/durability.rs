@@ -93,9 +93,9 @@ impl Auditor {
         let holders =
             stores.iter().filter(|&(&id, _)| ServerId(id as u16).set(shape) == extent.set);
         let held: Survivors = holders.map(|(&id, store)| (store.level(pack), id)).collect();
-        let row = |id| pack.row(shape, id % shape.servers());
+        let row = |id| pack.row(shape, ServerId(id as u16).place(shape));
         let mut survivors = held.clone();
-        survivors.sort_by_key(|&(level, id)| (level, row(id).wrapping_neg()));
+        survivors.sort_by_key(|&(level, id)| (level, row(id).0.wrapping_neg()));
         survivors.truncate(shape.threshold());
         if self.rebuilt.get(&pack) == Some(&survivors) {
             return None;

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 use shardwright_client::{ClusterFile, ClusterNode, NodeState, Status};
-use shardwright_core::model::ids::{ServerId, SetId};
+use shardwright_core::model::ids::{Place, ServerId, SetId};
 use shardwright_erasure::Shape;
 use tokio::time::{sleep, timeout};
 
@@ -110,7 +110,7 @@ impl Addition<'_> {
         let Addition { dir, shape, set, .. } = self;
         let mut nodes = dir.read_cluster_file()?.nodes;
         let mut taken: Vec<_> = nodes.iter().map(|node| node.endpoint.clone()).collect();
-        for node in nodes.iter().filter(|node| ServerId(node.id).place(shape) == 0) {
+        for node in nodes.iter().filter(|node| ServerId(node.id).place(shape) == Place(0)) {
             taken.extend(dir.read_config(ServerId(node.id))?.peers);
         }
         let placements =

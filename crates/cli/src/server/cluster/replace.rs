@@ -54,7 +54,7 @@ pub fn run(args: Args) -> Result<()> {
     let placement = placed.context("--host")?.remove(0);
     for config in &mut configs {
         let list = match config.set() == id.set(shape) {
-            true => config.peers.get_mut(id.place(shape)),
+            true => config.peers.get_mut(id.place(shape).index()),
             false => config.voters.get_mut(usize::from(id.0)),
         };
         list.into_iter().for_each(|address| *address = placement.peer_address());

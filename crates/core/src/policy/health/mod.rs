@@ -11,6 +11,7 @@ use shardwright_api::Phase;
 use shardwright_erasure::{Level, Shape};
 
 use crate::maintenance::compaction::{self, SparsePack};
+use crate::model::ids::Place;
 use crate::model::set::Set;
 use crate::policy::dispersal::Dispersal;
 use crate::policy::placement::Fitness;
@@ -82,7 +83,7 @@ impl Recipients {
 
     /// The purpose to give one server. A server that was left out gets `Upkeep`, in case it has
     /// come back or found room since.
-    pub fn purpose(&self, place: usize) -> Purpose {
+    pub fn purpose(&self, place: Place) -> Purpose {
         self.purposes[place].unwrap_or(Purpose::Upkeep)
     }
 
@@ -124,7 +125,7 @@ impl SetHealth {
 
     /// The level up to which the server at `place` repairs: the number of other servers that cannot
     /// store and announce a share. That is the lowest level that can become a cover.
-    pub fn repair_level(&self, place: usize) -> Level {
+    pub fn repair_level(&self, place: Place) -> Level {
         let is_absent =
             |server: &PeerHealth| server.is_stranded || !server.takes(Purpose::Upkeep, 0);
         self.count(is_absent) - Level::from(is_absent(&self.servers[place]))
@@ -156,13 +157,13 @@ impl SetHealth {
 
     /// Starts dispersing a pack of moved values. No client waits for it, so it gets no slack.
     pub fn dispersal_of_move(&self, recipients: &Recipients, may_spare: bool) -> Dispersal {
-        let is_away = |(place, server): (usize, &PeerHealth)| match recipients.purposes[place] {
+        let is_away = |(place, server): (Place, &PeerHealth)| match recipients.purposes[place] {
             Some(purpose) => !server.takes(purpose, 0),
             // It may have been left out because its share did not fit, so it now needs plenty of
             // room.
             None => !server.is_serving || server.headroom.room() != Room::Plenty,
         };
-        let away = self.servers.iter().enumerate().map(is_away).collect();
+        let away = Place::all(self.shape).zip(&self.servers).map(is_away).collect();
         let most_left_out = recipients.top_level.min(self.shape.faults() / 2);
         self.dispersal_without(away, 0, if may_spare { most_left_out } else { 0 })
     }
@@ -194,15 +195,15 @@ impl SetHealth {
 /// Compaction and merging.
 impl SetHealth {
     /// The places of the servers that share the compactor's work.
-    pub fn workers(&self) -> Vec<usize> {
+    pub fn workers(&self) -> Vec<Place> {
         let works =
-            |&place: &usize| self.servers[place].is_serving && !self.servers[place].is_lagging;
-        (0..self.servers.len()).filter(works).collect()
+            |&place: &Place| self.servers[place].is_serving && !self.servers[place].is_lagging;
+        Place::all(self.shape).filter(works).collect()
     }
 
     /// The workers that compact. They are limited to as many as the free space allows a volume
     /// each, or they might use up the space on partial volumes and finish none.
-    pub fn compactors(&self, volume_bytes: u64) -> Vec<usize> {
+    pub fn compactors(&self, volume_bytes: u64) -> Vec<Place> {
         // A server whose disk something else has filled is left out of most moves, so it must not
         // limit them all.
         let counts = |server: &&PeerHealth| {
@@ -246,7 +247,7 @@ impl SetHealth {
         while sparse.is_worth_moving(shape, level) {
             let new_bytes = compaction::share_bytes(shape, pack.len.into(), level)
                 - compaction::share_bytes(shape, pack.dead_bytes(), level);
-            let purpose = |(place, server): (usize, &PeerHealth)| {
+            let purpose = |(place, server): (Place, &PeerHealth)| {
                 // Watermarks may understate what is held, but a floor of 0 means that all have
                 // held it.
                 let held =
@@ -263,7 +264,7 @@ impl SetHealth {
                 let has_room = server.takes(purpose, padded(new_bytes)) && !server.has_refused;
                 (is_wanted && has_room).then_some(purpose)
             };
-            let purposes = self.servers.iter().enumerate().map(purpose).collect();
+            let purposes = Place::all(self.shape).zip(&self.servers).map(purpose).collect();
             let recipients = Recipients { purposes, top_level: shape.faults() };
             if recipients.level() <= level {
                 return Some(recipients);

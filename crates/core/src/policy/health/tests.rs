@@ -31,13 +31,13 @@ fn set() -> Set {
     for (member, through) in
         Arc::make_mut(&mut set.members).iter_mut().zip([200, 200, 200, 100, 100])
     {
-        member.watermarks = Watermarks::summarize(through, &[]);
+        member.watermarks = Watermarks::summarize(Serial(through), &[]);
     }
     set
 }
 
 fn sparse(serial: Serial, live_bytes: u32) -> SparsePack {
-    let floor = if serial <= 100 { 0 } else { 2 };
+    let floor = if serial <= Serial(100) { 0 } else { 2 };
     SparsePack { id: PackId::FIRST, pack: Pack::example(serial, 600, live_bytes), floor }
 }
 
@@ -49,10 +49,10 @@ fn level_of(set_health: &SetHealth, sparse: SparsePack) -> Option<Level> {
 fn full_servers_are_absent_for_writes_and_repair_and_help_to_compact_only_what_they_hold() {
     let set_health = with_free(UNEQUAL);
     assert!(set_health.lack_room(Purpose::Write) && !set_health.lack_room(Purpose::Upkeep));
-    assert_eq!([set_health.repair_level(0), set_health.repair_level(4)], [2, 1]);
+    assert_eq!([set_health.repair_level(Place(0)), set_health.repair_level(Place(4))], [2, 1]);
     assert_eq!(set_health.recipients().level(), 2);
     assert_eq!(
-        [1, 101].map(|serial| level_of(&set_health, sparse(serial, 450))),
+        [1, 101].map(|serial| level_of(&set_health, sparse(Serial(serial), 450))),
         [Some(0), Some(2)]
     );
 }
@@ -60,27 +60,33 @@ fn full_servers_are_absent_for_writes_and_repair_and_help_to_compact_only_what_t
 #[test]
 fn a_pack_is_left_alone_if_servers_without_any_room_would_make_its_shares_larger() {
     let set_health = with_free([8000, 8000, 8000, 3000, 0]);
-    assert_eq!([450, 150].map(|live| level_of(&set_health, sparse(1, live))), [None, Some(2)]);
+    assert_eq!(
+        [450, 150].map(|live| level_of(&set_health, sparse(Serial(1), live))),
+        [None, Some(2)]
+    );
     // The fourth has room for a third of the values, but not for the half that the fifth's absence
     // makes it.
     let set_health = with_free([8000, 8000, 8000, 3130, 0]);
-    assert_eq!(level_of(&set_health, sparse(1, 300)), None);
+    assert_eq!(level_of(&set_health, sparse(Serial(1), 300)), None);
 }
 
 #[test]
 fn no_move_depends_on_a_server_that_refuses_shares_although_it_shows_free_space() {
     let mut set_health = with_free([30_000; 5]);
     set_health.servers[4].has_refused = true;
-    assert_eq!([450, 300].map(|live| level_of(&set_health, sparse(1, live))), [None, Some(1)]);
+    assert_eq!(
+        [450, 300].map(|live| level_of(&set_health, sparse(Serial(1), live))),
+        [None, Some(1)]
+    );
 }
 
 #[test]
 fn a_round_goes_to_one_group_of_servers_and_takes_a_quarter_of_the_least_room_among_them() {
-    let round = |serials: &[Serial]| {
-        let mut packs = serials.iter().map(|&serial| sparse(serial, 450)).collect();
+    let round = |serials: &[u64]| {
+        let mut packs = serials.iter().map(|&serial| sparse(Serial(serial), 450)).collect();
         let recipients = with_free(UNEQUAL).plan_round(&mut packs, &set(), 1);
-        let serials: Vec<_> = packs.iter().map(|sparse| sparse.pack.serial).collect();
-        (serials, recipients.purpose(4), recipients.top_level)
+        let serials: Vec<_> = packs.iter().map(|sparse| sparse.pack.serial.0).collect();
+        (serials, recipients.purpose(Place(4)), recipients.top_level)
     };
     assert_eq!(round(&[1, 101, 2, 3, 4]), (vec![1, 2, 3], Purpose::Replacement, 0));
     assert_eq!(round(&[101, 1, 102, 103]), (vec![101, 102], Purpose::Upkeep, 2));
@@ -97,7 +103,7 @@ fn fewer_servers_compact_when_room_is_short_unless_it_is_beyond_saving() {
 fn a_slow_server_is_not_spared_a_move_that_would_then_free_nothing() {
     let mut set_health = with_free([8000; 5]);
     set_health.servers[0].is_slow_or_leaving = true;
-    let recipients = set_health.plan_round(&mut vec![sparse(1, 450)], &set(), 1);
+    let recipients = set_health.plan_round(&mut vec![sparse(Serial(1), 450)], &set(), 1);
     assert_eq!(set_health.dispersal_of_move(&recipients, true).level(), 0);
     assert_eq!(set_health.dispersal_of_move(&set_health.recipients(), true).level(), 1);
 }

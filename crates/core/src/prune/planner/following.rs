@@ -5,7 +5,7 @@
 
 use super::{LocalShares, PrunePlanner};
 use crate::flaws::Flaw;
-use crate::model::ids::PackId;
+use crate::model::ids::{PackId, Serial};
 use crate::model::rows::{Pack, PackPage};
 use crate::model::set::SetView;
 
@@ -138,7 +138,7 @@ impl<S: LocalShares> PrunePlanner<S> {
 }
 
 fn check_row(set_view: &SetView, pack: &Pack) -> Result<(), Contradiction> {
-    let is_given_out = (1..=set_view.set.last_serial).contains(&pack.serial);
+    let is_given_out = (Serial::FIRST..=set_view.set.last_serial).contains(&pack.serial);
     ensure(is_given_out && pack.is_sound(set_view.shape), "a row is impossible")
 }
 

@@ -152,7 +152,7 @@ impl<S: LocalShares> PrunePlanner<S> {
             unclaimed_cursor: PackId::FIRST,
             search_cursor: Some(PackId::FIRST),
             lowered: VecDeque::new(),
-            owed_through: 0,
+            owed_through: Serial(0),
             acknowledgements: Acknowledgements::Sound,
         }
     }

@@ -12,6 +12,7 @@ use super::*;
 use crate::dense::visits;
 use crate::model::ids::{BatchId, SessionId};
 use crate::model::rows::PackPage;
+use crate::model::watermarks::Gap;
 
 const SERVERS: usize = 5;
 const ALL_UP: [bool; SERVERS] = [true; SERVERS];
@@ -74,11 +75,11 @@ impl World {
 
     fn commit(&mut self, skip: u64, level: Level, held: Option<Level>) -> PackId {
         let set = Arc::make_mut(&mut self.set_view.set);
-        set.last_serial += skip;
+        set.last_serial.0 += skip;
         let serial = set.last_serial;
-        let len = 100 + set.last_serial as u32 % 7;
+        let len = 100 + serial.0 as u32 % 7;
         let id = PackId {
-            batch: BatchId { session: SessionId(1 + serial % 3), sequence: serial },
+            batch: BatchId { session: SessionId(1 + serial.0 % 3), sequence: serial.0 },
             number: 0,
         };
         self.table.insert(id, Pack { level, ..Pack::example(serial, len, len) });
@@ -176,13 +177,12 @@ impl World {
                 self.planner.review(id);
             }
             (4, _) => {
-                let through = random.random_range(0..=self.set_view.set.last_serial);
+                let through = random.random_range(0..=self.set_view.set.last_serial.0);
                 let (start, level) = (random.random_range(0..=through), any_level(random));
-                let gap =
-                    crate::model::watermarks::Gap { serials: start..=(start + through) / 2, level };
+                let gap = Gap { serials: Serial(start)..=Serial((start + through) / 2), level };
                 self.vouch(
                     random.random_range(0..SERVERS),
-                    Watermarks { through, gaps: vec![gap] },
+                    Watermarks { through: Serial(through), gaps: vec![gap] },
                 );
             }
             _ => {
@@ -231,7 +231,7 @@ fn no_share_is_dropped_or_vouched_for_while_the_table_is_loading() {
     held.iter().for_each(|&id| world.planner.review(id));
     world.reload(|world| {
         world.settle();
-        assert_eq!(world.planner.watermarks().through, 0);
+        assert_eq!(world.planner.watermarks().through, Serial(0));
     });
     world.settle();
     assert_eq!(world.shares.packs_from(PackId::FIRST, usize::MAX), held);
@@ -244,7 +244,8 @@ fn new_packs_are_vouched_for_behind_a_backlog_of_any_length() {
     world.follow(&new);
     let watermarks = world.planner.watermarks();
     assert!(
-        (100_001..100_098).all(|serial| watermarks.at(world.set_view.shape, serial) == Some(2))
+        (100_001..100_098)
+            .all(|serial| watermarks.at(world.set_view.shape, Serial(serial)) == Some(2))
     );
 }
 
@@ -254,9 +255,9 @@ fn packs_that_cannot_be_rebuilt_take_turns_and_keep_no_other_waiting() {
     let (mut tries, mut rounds) = (BTreeMap::<Serial, u32>::new(), 0);
     let mut round = |world: &mut World| {
         // Only a part of each round gets done, and only the newer half can be rebuilt.
-        for want in world.planner.most_urgent(0, &ALL_UP, 2000, 1000).into_iter().take(80) {
+        for want in world.planner.most_urgent(0, &ALL_UP, Serial(2000), 1000).into_iter().take(80) {
             *tries.entry(want.pack.serial).or_default() += 1;
-            match want.pack.serial > 1000 {
+            match want.pack.serial > Serial(1000) {
                 true => world.shares.set(want.id, Some(0)),
                 false => world.planner.postpone(&want, None),
             }
@@ -269,7 +270,7 @@ fn packs_that_cannot_be_rebuilt_take_turns_and_keep_no_other_waiting() {
         assert!(rounds <= 2000_u32.div_ceil(70));
     }
     (0..50).for_each(|_| round(&mut world));
-    assert!(tries.range(..=1000).all(|(_, tries)| (5..=7).contains(tries)), "{tries:?}");
+    assert!(tries.range(..=Serial(1000)).all(|(_, tries)| (5..=7).contains(tries)), "{tries:?}");
 }
 
 /// The most entries that any one call visits, in each of the situations that involve every pack.
@@ -294,18 +295,18 @@ fn most_work(packs: u64) -> Vec<(&'static str, u64)> {
     let mut rounds = 0..2 * packs / 100;
     let fail_round = || {
         planner
-            .most_urgent(0, &ALL_UP, packs, 100)
+            .most_urgent(0, &ALL_UP, Serial(packs), 100)
             .iter()
             .for_each(|want| planner.postpone(want, None));
         rounds.next().is_some()
     };
     work.push(("a round that fails", most(fail_round)));
     let mut waiting = World::loaded(packs, Some(0)).planner;
-    let idle_round = || !waiting.most_urgent(0, &ALL_UP, packs, 100).is_empty();
+    let idle_round = || !waiting.most_urgent(0, &ALL_UP, Serial(packs), 100).is_empty();
     work.push(("a round while floors have yet to fall", most(idle_round)));
 
     let mut full = World::loaded(packs, Some(2));
-    (0..SERVERS).for_each(|place| full.vouch(place, Watermarks::summarize(packs, &[])));
+    (0..SERVERS).for_each(|place| full.vouch(place, Watermarks::summarize(Serial(packs), &[])));
     let prune = || {
         full.follow(&[]);
         full.step()
@@ -334,7 +335,7 @@ fn pruning_ahead_drops_only_what_is_dead_or_above_its_floor_and_leaves_the_plann
     let mut world = World::loaded(250, Some(2));
     let dead: Vec<_> = world.table.keys().copied().step_by(2).collect();
     dead.iter().for_each(|id| _ = world.table.remove(id));
-    (0..SERVERS).for_each(|place| world.vouch(place, Watermarks::around(250, &[])));
+    (0..SERVERS).for_each(|place| world.vouch(place, Watermarks::around(Serial(250), &[])));
     // Its session opens after the later state, so its batch may yet commit.
     let undecided = PackId { batch: BatchId { session: SessionId(99), sequence: 1 }, number: 0 };
     world.shares.set(undecided, Some(2));

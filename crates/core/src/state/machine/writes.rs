@@ -267,7 +267,7 @@ impl Machine {
         let born_s = u32::try_from(batch.time_ms.div_ceil(1000)).unwrap_or(u32::MAX);
         for ((new, live_bytes), number) in batch.packs.iter().zip(used).zip(0..) {
             let set = self.set(batch.set).expect("the batch's session is in it");
-            set.last_serial += 1;
+            set.last_serial.0 += 1;
             let pack = Pack {
                 serial: set.last_serial,
                 len: new.len,

@@ -79,7 +79,7 @@ pub(crate) async fn run(
         search: Search::default(),
         scan: Scan::default(),
         scanned: (None, 0),
-        drain_from: 0,
+        drain_from: Serial(0),
         short_since: None,
     };
     let has_more = |outcome: Result<bool>| {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use shardwright_core::maintenance::candidates::{self, PARTITIONS, Partition};
 use shardwright_core::maintenance::compaction;
 use shardwright_core::maintenance::merging::{self, ROUND_PACKS};
-use shardwright_core::model::ids::PackId;
+use shardwright_core::model::ids::{PackId, Place, Serial};
 use shardwright_core::model::rows::Pack;
 use shardwright_core::policy::health::Recipients;
 use shardwright_core::policy::room::{Purpose, Room};
@@ -98,7 +98,7 @@ impl Compactor {
         packs.retain(|(_, pack)| partitions.contains(&candidates::partition_of(pack.serial)));
         let count = fitting(packs.iter().map(|(_, pack)| pack));
         let next = packs.get(count).map(|(_, untaken)| untaken.serial).or(unseen_from);
-        self.drain_from = next.unwrap_or(0);
+        self.drain_from = next.unwrap_or(Serial(0));
         packs.truncate(count);
         // The copies go to other sets, which choose their recipients themselves.
         Round {
@@ -166,7 +166,7 @@ impl Compactor {
     }
 
     /// This server's part of the work that the servers at these places share.
-    fn partitions(&self, workers: &[usize]) -> Vec<Partition> {
+    fn partitions(&self, workers: &[Place]) -> Vec<Partition> {
         let identity = self.context.identity;
         candidates::partitions_of(
             identity.me.place(identity.shape),

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
-use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::ids::{Place, ServerId};
 use shardwright_env::{Lane, Rank};
 use tokio::sync::oneshot;
 
@@ -100,7 +100,7 @@ impl Peers {
     pub fn ask_own_set(
         self: &Arc<Self>,
         request: impl Fn() -> Request,
-    ) -> impl Stream<Item = (usize, Reply)> + Unpin {
+    ) -> impl Stream<Item = (Place, Reply)> + Unpin {
         let shape = self.identity.shape;
         let ask = |server: ServerId| {
             self.call(server, Lane::Read, request()).map(move |reply| (server.place(shape), reply))

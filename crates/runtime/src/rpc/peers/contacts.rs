@@ -64,7 +64,7 @@ impl Peers {
         let first = first.filter(|&first| self.is_handy(first));
         let (mut servers, contacts) =
             (set.servers(shape).collect::<Vec<_>>(), self.contacts.lock());
-        servers.rotate_left(self.identity.me.place(shape));
+        servers.rotate_left(self.identity.me.place(shape).index());
         servers.sort_by_key(|&server| {
             (contacts.is_suspected(server, now), Some(server) == spare, Some(server) != first)
         });

@@ -85,7 +85,7 @@ impl Peers {
         }
         let turns = intervals_between_pings(self.identity) as usize;
         for peer in self.identity.peers() {
-            let is_due = peer.place(self.identity.shape) % turns == interval % turns;
+            let is_due = peer.place(self.identity.shape).index() % turns == interval % turns;
             if is_due || has_news || !self.is_serving(peer) {
                 self.ping(peer);
             }
