@@ -2,7 +2,7 @@
 
 **What holds now.** The *rests* between rounds of Raft are gone, and [one round interval](beat.md) for writes and reads has
 replaced them. While packs are deleted soon after they are written, upper layers still go into the same file as layer 0, which
-saves a sync.
+saves a sync. [A later comparison](spare-segments.md#on-and-off) found that this takes 7 to 20 ms off the median write.
 
 ## The problem
 
