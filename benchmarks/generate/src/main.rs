@@ -118,7 +118,7 @@ fn main() -> Result<()> {
     for index in &voters {
         let mut levels = segments.levels(&IndexSizes::default());
         match levels.first_mut() {
-            Some(bottom) => bottom.stretches.extend(packs.table().stretches),
+            Some(bottom) => bottom.ranges.extend(packs.table().ranges),
             None => levels.push(packs.table()),
         }
         index.import(levels)?;

@@ -13,7 +13,7 @@ use shardwright_core::model::index::{Change, Row};
 use shardwright_core::model::rows::{self, Pack, Unlisted, Value};
 use shardwright_core::model::seal::{Sealed, checksum, seal_layers};
 use shardwright_erasure::{Code, Level};
-use shardwright_store::{Delivery, ImportedLevel, ShareStore, Stretch};
+use shardwright_store::{Delivery, ImportedLevel, RowRange, ShareStore};
 
 use crate::segments::FIRST_MS;
 
@@ -40,7 +40,7 @@ pub struct Packs {
 impl Packs {
     /// The pack table, in the order of its keys.
     pub fn table(&self) -> ImportedLevel<'_> {
-        let stretch = |turns: Range<u64>| -> Stretch<'_> {
+        let range = |turns: Range<u64>| -> RowRange<'_> {
             let of_writer =
                 move |writer| (turns.start + writer..turns.end).step_by(WRITERS as usize);
             Box::new((0..WRITERS).flat_map(of_writer).map(|turn| self.row(turn)))
@@ -48,7 +48,7 @@ impl Packs {
         let (key, row) = self.row(self.count);
         ImportedLevel {
             raw_bytes: self.count * (key.len() + row.len()) as u64,
-            stretches: self.runs(WRITERS * SESSION_PACKS).map(stretch).collect(),
+            ranges: self.runs(WRITERS * SESSION_PACKS).map(range).collect(),
         }
     }
 

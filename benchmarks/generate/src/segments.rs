@@ -11,7 +11,7 @@ use shardwright_core::model::ids::{BatchId, PackId, Place, SessionId, SetId};
 use shardwright_core::model::index::Row;
 use shardwright_core::model::rows::{self, Extent, MAX_PACK_BYTES, Value};
 use shardwright_erasure::Shape;
-use shardwright_store::{ImportedLevel, IndexSizes, Stretch};
+use shardwright_store::{ImportedLevel, IndexSizes, RowRange};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 /// When the first segment was written: the start of 2026.
@@ -21,9 +21,9 @@ const MINUTE_MS: u64 = 60_000;
 /// The MD5 of no bytes.
 const EMPTY_MD5: u128 = 0xd41d8cd9_8f00b204_e9800998_ecf8427e;
 const MOST_SEGMENT_BYTES: u32 = 640 << 10;
-/// A level is cut into this many stretches for the threads to share, unless that makes them too short.
-const STRETCHES: u64 = 128;
-const LEAST_STRETCH_ROWS: u64 = 1_000_000;
+/// A level is cut into this many ranges for the threads to share, unless that makes them too short.
+const RANGES: u64 = 128;
+const LEAST_RANGE_ROWS: u64 = 1_000_000;
 
 /// What a segment's row holds.
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -65,24 +65,24 @@ impl Segments {
             let newer = (left.end - left.start) / (sizes.level_ratio + 1);
             let end = if newer * self.streams < least_rows { left.end } else { left.end - newer };
             let raw_bytes = (end - left.start) * self.streams * row_bytes;
-            levels.push(ImportedLevel { raw_bytes, stretches: self.stretches(left.start..end) });
+            levels.push(ImportedLevel { raw_bytes, ranges: self.ranges(left.start..end) });
             left.start = end;
         }
         levels
     }
 
     /// These segments of every stream, in the order of their keys.
-    fn stretches(&self, numbers: Range<u64>) -> Vec<Stretch<'_>> {
-        let streams = LEAST_STRETCH_ROWS / (numbers.end - numbers.start);
-        let streams = streams.max(self.streams.div_ceil(STRETCHES));
-        let stretch = |first: u64| -> Stretch<'_> {
+    fn ranges(&self, numbers: Range<u64>) -> Vec<RowRange<'_>> {
+        let streams = LEAST_RANGE_ROWS / (numbers.end - numbers.start);
+        let streams = streams.max(self.streams.div_ceil(RANGES));
+        let range = |first: u64| -> RowRange<'_> {
             let numbers = numbers.clone();
             let names = (first..self.streams.min(first + streams))
                 .flat_map(move |stream| numbers.clone().map(move |number| (stream, number)))
                 .filter(|(stream, number)| number * self.streams + stream < self.count);
             Box::new(names.map(|(stream, number)| self.row(stream, number)))
         };
-        (0..self.streams).step_by(streams as usize).map(stretch).collect()
+        (0..self.streams).step_by(streams as usize).map(range).collect()
     }
 
     fn row(&self, stream: u64, number: u64) -> Row {

@@ -9,9 +9,9 @@ pub fn is_superseded(
     set_view: &SetView,
     me: ServerId,
     incarnation: Incarnation,
-    tenure: u64,
+    cert_version: u64,
 ) -> Result<bool, Stop> {
-    if set_view.catalog.addresses.get(&me).is_some_and(|known| known.tenure > tenure) {
+    if set_view.catalog.addresses.get(&me).is_some_and(|known| known.cert_version > cert_version) {
         return Err(Stop::Replaced);
     }
     Ok(set_view.member(me).incarnation > incarnation)
@@ -28,14 +28,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_machine_does_not_try_to_win_its_seat_back_from_a_later_tenure() {
+    fn a_machine_does_not_try_to_win_its_seat_back_from_a_later_cert_version() {
         let mut set_view = ClusterMeta::genesis(Shape::new(3).unwrap()).voters_set_view();
-        let address = Address { at: "new:1".into(), has_moved: true, tenure: 7 };
+        let address = Address { at: "new:1".into(), has_moved: true, cert_version: 7 };
         Arc::make_mut(&mut set_view.catalog).addresses.insert(ServerId(1), address);
         Arc::make_mut(&mut Arc::make_mut(&mut set_view.set).members)[1].incarnation =
             Incarnation(2);
-        let check = |me, incarnation, tenure| {
-            is_superseded(&set_view, ServerId(me), Incarnation(incarnation), tenure)
+        let check = |me, incarnation, cert_version| {
+            is_superseded(&set_view, ServerId(me), Incarnation(incarnation), cert_version)
         };
         assert_eq!(check(1, 1, 0), Err(Stop::Replaced));
         assert_eq!(check(1, 1, 7), Ok(true));

@@ -1,4 +1,4 @@
-//! How short of processor time a machine is.
+//! Measures how short of processor time the machine is, from Linux's pressure stall information.
 
 use std::time::Duration;
 
@@ -6,18 +6,18 @@ use parking_lot::Mutex;
 
 use crate::Moment;
 
-/// A reading covers about this much of the past. It is longer than the time between the bursts of a
-/// live stream, so that the pressure is already known when the next one comes.
+/// The average covers about this much of the past. It is longer than the time between the bursts of
+/// a live stream, so that the pressure is already known when the next burst comes.
 const MEMORY: Duration = Duration::from_secs(2);
 /// Up to this pressure, processors count as plentiful. Bursts of wake-ups cause some pressure even on
 /// a machine that is mostly idle.
 const PLENTIFUL: f64 = 0.2;
 /// From this pressure on they count as scarce. Requests begin to miss their limits a little above it.
 const SCARCE: f64 = 0.4;
-/// With plentiful processors, requests are gathered for this part of the longest time.
+/// With plentiful processors, requests are batched for a quarter of the longest batching time.
 const SHORTEST_BATCHING: f64 = 0.25;
 
-/// The part of the recent past in which some task on this machine was waiting for a processor.
+/// The fraction of the recent past in which some task on this machine was waiting for a processor.
 ///
 /// Batching saves processor time and costs latency. This tells a server which of the two is scarce.
 #[derive(Default)]

@@ -1,4 +1,5 @@
-//! A data directory. Every call may block, so tasks make them through [`crate::Env::blocking`].
+//! The interface to a data directory. Every call may block, so tasks make them through
+//! [`crate::Env::blocking`].
 //!
 //! A crash may drop or tear, in any combination, whatever has not been synced: a file's bytes and
 //! length until [`File::sync`], and a directory's names until [`Disk::sync_dir`].
@@ -12,9 +13,9 @@ pub trait Disk: Send + Sync + 'static {
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>>;
     /// Opens a file that exists, to read and write.
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>>;
-    /// A file's stamp. It takes none of the file's own blocks to be read.
+    /// A file's length and change number, as from `stat`. This reads none of the file's own blocks.
     fn stamp(&self, path: &str) -> io::Result<Stamp>;
-    /// Removes a name. Whoever has the file open can still read it.
+    /// Unlinks a file. Whoever has it open can still read it.
     fn remove(&self, path: &str) -> io::Result<()>;
     /// Renames a file within its directory, atomically, in place of any that has the new name.
     /// A directory at the top may be renamed too, to a name that is free.
@@ -25,7 +26,7 @@ pub trait Disk: Send + Sync + 'static {
     fn list(&self, path: &str) -> io::Result<Vec<String>>;
     /// Makes a directory's names durable.
     fn sync_dir(&self, path: &str) -> io::Result<()>;
-    /// How much room the file system has.
+    /// The size and the free space of the file system.
     fn space(&self) -> io::Result<Space>;
 }
 
@@ -42,7 +43,7 @@ pub trait File: Send + Sync + 'static {
     }
     /// Writes all of `parts`, end to end. After an error, any prefix of them may be there.
     fn write_at(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()>;
-    /// Cuts the file to `len` bytes.
+    /// Truncates the file to `len` bytes.
     fn truncate(&self, len: u64) -> io::Result<()>;
     /// Makes its bytes and length durable. After an error, what was not yet durable may never
     /// become so, although it can still be read and later syncs succeed, even in another process.
@@ -53,7 +54,7 @@ pub trait File: Send + Sync + 'static {
     fn drop_cache(&self) -> io::Result<()>;
 }
 
-/// What tells whether a file has been touched. Rot does not show in it.
+/// Metadata that shows whether a file has been modified. Silent corruption does not change it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamp {
     /// The file's length.
@@ -66,8 +67,8 @@ pub struct Stamp {
 /// The size of a file system.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Space {
-    /// All of it.
+    /// Its capacity.
     pub total_bytes: u64,
-    /// What can still be written.
+    /// The bytes that can still be written.
     pub free_bytes: u64,
 }

@@ -1,5 +1,5 @@
-//! Frames between servers. They may be lost, delayed, repeated or reordered, but a frame that
-//! arrives is whole, and comes from the server that it is said to come from.
+//! The interface for sending frames between servers. Frames may be lost, delayed, repeated or
+//! reordered. But a frame that arrives is whole, and its sender is authenticated.
 
 use bytes::Bytes;
 use shardwright_core::model::ids::ServerId;
@@ -23,7 +23,7 @@ pub enum Lane {
     Background,
 }
 
-/// The way out.
+/// Sends frames to other servers.
 pub trait Network: Send + Sync + 'static {
     /// Queues a frame for another server, and returns at once. Returns `false` if the frame was
     /// dropped here, because the server is known to be unreachable or too much waits for it.
@@ -37,21 +37,23 @@ pub trait Network: Send + Sync + 'static {
         true
     }
 
-    /// What tells this machine from those that have had its seat before. Theirs were lower.
-    fn tenure(&self) -> u64 {
+    /// The version of this machine's certificate. Machines that had its server id before had lower
+    /// ones.
+    fn cert_version(&self) -> u64 {
         0
     }
 
-    /// Shuts out the machines that had a server's seat before the one with this tenure.
-    fn supersede(&self, _server: ServerId, _tenure: u64) {}
+    /// Refuses connections from machines that have this server's id and a lower certificate
+    /// version.
+    fn supersede(&self, _server: ServerId, _cert_version: u64) {}
 }
 
-/// The way in. Both calls return at once.
+/// Receives frames from other servers. Both calls return at once.
 pub trait Inbox: Send + Sync + 'static {
     /// A frame has arrived.
     fn receive(&self, from: ServerId, lane: Lane, frame: Bytes);
 
-    /// A connection has broken or been refused, so frames may have been lost. This is only a
-    /// hint: it spares a wait for a server that has died.
+    /// A connection has broken or been refused, so frames may have been lost. This is only a hint:
+    /// it saves waiting for a server that has died.
     fn broken(&self, peer: ServerId, lane: Lane);
 }

@@ -1,8 +1,8 @@
 //! Time, tasks and randomness.
 //!
-//! For a run to replay from its seed, code above this must take nothing else from its
-//! surroundings: no unbiased `select!`, no `tokio::sync::watch` (it wakes in a random order), no
-//! iteration over a randomly seeded hash map.
+//! For a run to replay from its seed, code above this must have no other source of nondeterminism:
+//! no unbiased `select!`, no `tokio::sync::watch` (it wakes in a random order), no iteration over a
+//! randomly seeded hash map.
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -17,7 +17,7 @@ pub type Moment = Duration;
 /// Work that may wait for the disk.
 pub type Work = Box<dyn FnOnce() + Send>;
 
-/// What runs a server.
+/// The clock, the scheduler and the randomness that a server runs on.
 pub trait Runtime: Send + Sync + 'static {
     /// The monotonic clock.
     fn now(&self) -> Moment;
@@ -28,7 +28,7 @@ pub trait Runtime: Send + Sync + 'static {
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     /// Runs a task until it ends or the process does.
     fn spawn(&self, task: BoxFuture<'static, ()>);
-    /// The same, on a thread that runs nothing else, if the runtime has threads.
+    /// Like [`Runtime::spawn`], but on a thread that runs nothing else, if the runtime has threads.
     fn spawn_alone(&self, _name: &str, task: BoxFuture<'static, ()>) {
         self.spawn(task);
     }

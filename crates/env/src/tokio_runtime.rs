@@ -45,7 +45,8 @@ impl Runtime for TokioRuntime {
     }
 
     fn spawn_alone(&self, name: &str, task: BoxFuture<'static, ()>) {
-        // The runtime drops its tasks before its timers, and so ends the thread in time.
+        // At shutdown Tokio drops its tasks before its timers. Dropping this task ends the thread,
+        // before the thread can use a timer that is gone.
         let (running, ended) = oneshot::channel::<()>();
         self.handle.spawn(async move {
             let _running = running;

@@ -1,4 +1,5 @@
-//! Shares come from other machines. This is what is checked before any arithmetic trusts them.
+//! Validation of shares. They come from other machines, so their rows and lengths are checked
+//! before decoding.
 
 use std::ops::Range;
 
@@ -6,13 +7,13 @@ use bytes::Bytes;
 
 use crate::{Code, CodeRow, Level};
 
-/// Why shares did not give their pack back. Only [`TooFew`](Self::TooFew) is cured by fetching more.
+/// Why shares could not be decoded. Only [`TooFew`](Self::TooFew) is cured by fetching more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
-    /// For no L are there K−L shares of level L.
+    /// There is no level L at which K−L shares are present.
     #[error("too few shares to rebuild the pack")]
     TooFew,
-    /// No pack has length zero.
+    /// The pack's length is zero, which no real pack has.
     #[error("a pack cannot be empty")]
     EmptyPack,
     /// The code has no such row.
@@ -21,7 +22,7 @@ pub enum DecodeError {
     /// Two shares claim the same row.
     #[error("row {0} was given twice")]
     RepeatedRow(usize),
-    /// A row was asked for that holds no plain fragment.
+    /// A parity row was asked for, where only the K data rows can be rebuilt.
     #[error("row {0} is not a plain fragment")]
     NotPlain(usize),
     /// This row's share goes beyond level F.

@@ -12,7 +12,8 @@ use rusty_erasure::gf;
 const ORDER: usize = 255;
 
 const POWERS: [u8; ORDER] = {
-    let (mut powers, mut exponent) = ([1; ORDER], 1);
+    let mut powers = [1; ORDER];
+    let mut exponent = 1;
     while exponent < ORDER {
         powers[exponent] = gf::mul(powers[exponent - 1], 2);
         exponent += 1;
@@ -21,7 +22,8 @@ const POWERS: [u8; ORDER] = {
 };
 
 const LOGARITHMS: [u8; ORDER + 1] = {
-    let (mut logarithms, mut exponent) = ([0; ORDER + 1], 0);
+    let mut logarithms = [0; ORDER + 1];
+    let mut exponent = 0;
     while exponent < ORDER {
         logarithms[POWERS[exponent] as usize] = exponent as u8;
         exponent += 1;

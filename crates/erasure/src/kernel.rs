@@ -10,15 +10,16 @@ use rusty_erasure::kernel::Kernels;
 
 static KERNELS: LazyLock<Kernels> = LazyLock::new(rusty_erasure::best_kernels);
 
-/// The widest vector that the kernels use. What is left over they do a byte at a time, which for
-/// a small pack takes longer than all the rest.
+/// The widest vector that the kernels use. They process any remainder a byte at a time, which for a
+/// small pack takes longer than all the rest.
 const VECTOR_BYTES: usize = 32;
 
 /// Given more outputs at once, the GFNI kernel takes a path that is about 15% slower.
 const OUTPUTS_PER_PASS: usize = 4;
 
-/// Every pass reads all the inputs. Working in strips keeps them in the cache.
-const STRIP_BYTES: usize = 16 * 1024;
+/// Every pass reads all the inputs. Working on 16 KiB of each at a time keeps them in the
+/// processor's cache.
+const TILE_BYTES: usize = 16 * 1024;
 
 /// A matrix with a row for each output and a column for each input, in the kernels' own form.
 pub(crate) struct Weights {
@@ -57,13 +58,8 @@ impl Weights {
             return self.sum_short(tables, inputs, outputs);
         }
         let whole_vectors = len - len % VECTOR_BYTES;
-        for start in (0..whole_vectors).step_by(STRIP_BYTES) {
-            self.sum_columns(
-                tables,
-                inputs,
-                outputs,
-                start..whole_vectors.min(start + STRIP_BYTES),
-            );
+        for start in (0..whole_vectors).step_by(TILE_BYTES) {
+            self.sum_columns(tables, inputs, outputs, start..whole_vectors.min(start + TILE_BYTES));
         }
         if whole_vectors < len {
             // One last vector, overlapping columns that are already done.
@@ -87,7 +83,7 @@ impl Weights {
         }
     }
 
-    /// Widens pieces that are shorter than a vector.
+    /// Computes the sums for pieces that are shorter than a vector, by padding them to one.
     fn sum_short(&self, tables: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
         let mut scratch = vec![0; (inputs.len() + outputs.len()) * VECTOR_BYTES];
         let mut vectors: Vec<_> = scratch.chunks_exact_mut(VECTOR_BYTES).collect();
@@ -119,7 +115,7 @@ mod tests {
         assert!(all.iter().any(|kernels| kernels.name == KERNELS.name));
         let mut rng = StdRng::seed_from_u64(1);
         for (inputs, outputs) in [(1, 1), (2, 2), (3, 3), (4, 5), (5, 9), (13, 14), (86, 3)] {
-            for len in (0..=8 * VECTOR_BYTES + 1).chain([STRIP_BYTES, 2 * STRIP_BYTES + 33]) {
+            for len in (0..=8 * VECTOR_BYTES + 1).chain([TILE_BYTES, 2 * TILE_BYTES + 33]) {
                 check(&all, inputs, outputs, len, &mut rng);
             }
         }

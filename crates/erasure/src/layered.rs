@@ -94,11 +94,11 @@ impl Code {
 
     /// For each layer, the range of it that is needed to decode these columns of layer 0.
     ///
-    /// A stand-in must supply the same range of each lower layer as the servers do. Those bytes are
-    /// spread over the columns of the layer that codes it, so the ranges widen towards the top.
+    /// A stand-in must supply the same range of each lower layer as the servers do. A stand-in's
+    /// bytes are spread over the columns of the layer that codes it, so the ranges widen towards
+    /// the top.
     ///
-    /// # Panics
-    /// If `columns` is empty, or ends beyond layer 0.
+    /// # Panics If `columns` is empty, or ends beyond layer 0.
     pub fn columns_by_layer(&self, pack_len: usize, columns: Range<usize>) -> Vec<Range<usize>> {
         let spans: Vec<_> = self.spans(pack_len).collect();
         assert!(!columns.is_empty() && columns.end <= spans[0].len(), "the columns are in layer 0");
@@ -133,12 +133,13 @@ impl Code {
         let columns = self.columns_by_layer(pack_len, columns);
         let level = usize::from(self.check_shares(&columns, shares)?);
         let spans: Vec<_> = self.spans(pack_len).collect();
-        // Each stand-in with the layer that codes it, and the decoded columns of that layer.
+        // For each stand-in decoded so far: the layer that codes it, and its decoded columns.
         let mut stand_ins: Vec<(usize, Bytes)> = Vec::with_capacity(level + 1);
         for layer in (0..=level).rev() {
             let start = spans[layer].start + columns[layer].start;
             let worked_out = stand_ins.iter().map(|(above, decoded)| {
-                let (len, kept) = (spans[*above].len(), &columns[*above]);
+                let len = spans[*above].len();
+                let kept = &columns[*above];
                 let at = start / len * kept.len() + start % len - kept.start;
                 (self.stand_in_row(*above), &decoded[at..at + columns[layer].len()])
             });
@@ -148,7 +149,8 @@ impl Code {
         Ok(stand_ins.pop().expect("layer 0 is decoded last").1)
     }
 
-    /// The message that `layer` codes, from the servers that hold it and the stand-ins above it.
+    /// Decodes the message that `layer` codes, from the servers that hold that layer and the
+    /// stand-ins that are decoded already.
     fn decode_layer<'a>(
         &self,
         layer: usize,
@@ -215,8 +217,10 @@ impl Code {
 
     /// Where each layer lies in a share whose layers are put end to end.
     fn spans(&self, pack_len: usize) -> impl Iterator<Item = Range<usize>> {
-        // No share fits a length as absurd as this, and sums of it do not overflow.
-        let (mut message_len, mut end) = (pack_len.min(usize::MAX / 4), 0);
+        // The length may come from a peer. Capping it keeps the sums from overflowing, and no real
+        // share matches the capped length.
+        let mut message_len = pack_len.min(usize::MAX / 4);
+        let mut end = 0;
         self.layers.iter().map(move |code| {
             let start = end;
             end += message_len.div_ceil(code.threshold());

@@ -1,8 +1,9 @@
-//! Pack to shares to pack; levels and the cover rule.
+//! The layered erasure code, which turns a pack into shares and back, and the rule for when a pack
+//! is safe.
 //!
-//! A set has N = 2F+1 servers, and a pack is cut into K = F+1 plain fragments. Each server takes
-//! one *row* of the code, and its *share* is a list of *layers*. A share of *level* L has layers
-//! 0 through L. The code keeps three promises:
+//! A set has N = 2F+1 servers, and a pack is split into K = F+1 data fragments, which this crate
+//! calls *plain*. Each server takes one *row* of the code, and its *share* is a list of *layers*. A
+//! share of *level* L has layers 0 through L. The code keeps three promises:
 //!
 //! - Any K−L shares of level L rebuild the pack. [`Shape::cover`] rests on this.
 //! - A lower level is a prefix of a higher one, so a server prunes by dropping layers, and a share

@@ -1,8 +1,8 @@
 //! Reading part of a pack without decoding the rest.
 //!
-//! Layer 0 is an ordinary Reed-Solomon code. A range of the pack therefore lies, as it is, in one
-//! or a few plain fragments; and each column of bytes is a codeword by itself, so when a fragment's
-//! holder is away, the same columns of any K others stand in for it.
+//! Layer 0 is an ordinary Reed-Solomon code. It is systematic, so a range of the pack lies
+//! unchanged in one or a few plain fragments. Each column of bytes is a codeword by itself. So when
+//! a fragment's holder is down, the same columns of any K other fragments rebuild the range.
 
 use std::ops::Range;
 

@@ -15,7 +15,7 @@ use crate::kernel::Weights;
 /// A piece's index must be an element of the field.
 pub(crate) const MAX_PIECES: usize = 256;
 
-/// A piece, after its index.
+/// A piece's index, and its bytes.
 pub(crate) type Piece<'a> = (usize, &'a [u8]);
 
 pub(crate) struct ReedSolomon {
@@ -31,13 +31,13 @@ impl ReedSolomon {
         ReedSolomon { threshold, pieces, parity: OnceLock::new() }
     }
 
-    /// k: the pieces that give a message back.
+    /// k, the number of pieces that rebuild a message.
     pub(crate) fn threshold(&self) -> usize {
         self.threshold
     }
 
-    /// The plain pieces: slices of `message`, but for those that its end leaves short, which are
-    /// copied and filled up with zeros.
+    /// Splits `message` into its k plain pieces. They are slices of it, except those that reach
+    /// beyond its end, which are copied and padded with zeros.
     pub(crate) fn split(&self, message: &Bytes) -> Vec<Bytes> {
         (0..self.threshold).map(|index| self.plain(message, index)).collect()
     }
@@ -104,10 +104,10 @@ pub(crate) fn recover(known: &[Piece], wanted: &[usize], outputs: &mut [&mut [u8
 
 /// The matrix that turns the k `known` pieces into the `wanted` ones.
 ///
-/// Survivors differ from call to call, so this must be cheap, and it inverts no matrix. The pieces
-/// are scaled values of one polynomial, and Lagrange's formula gives the weight of known piece a in
-/// wanted piece w as `scale(a) / (scale(w) · (w xor a))`. Plain pieces that are known cancel out of
-/// the scale; when they all are, it is 1 and this is the Cauchy matrix.
+/// The known pieces differ from call to call, so this must be cheap, and it inverts no matrix. The
+/// pieces are scaled values of one polynomial, and Lagrange's formula gives the weight of known
+/// piece a in wanted piece w as `scale(a) / (scale(w) · (w xor a))`. Plain pieces that are known
+/// cancel out of the scale; when they all are, it is 1 and this is the Cauchy matrix.
 fn weights(known: &[usize], wanted: &[usize]) -> Weights {
     let threshold = known.len();
     let missing: Vec<_> = (0..threshold).filter(|index| !known.contains(index)).collect();

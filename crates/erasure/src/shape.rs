@@ -53,7 +53,7 @@ impl Shape {
         }
     }
 
-    /// N.
+    /// N, the number of servers in the set.
     pub fn servers(self) -> usize {
         self.servers.into()
     }
@@ -86,7 +86,7 @@ impl Shape {
         self.lowest_level_with(self.threshold(), held)
     }
 
-    /// Each level stands in for one missing holder.
+    /// The lowest level L that at least `needed` − L of these shares reach.
     fn lowest_level_with(self, needed: usize, held: &[Option<Level>]) -> Option<Level> {
         let mut holders = 0;
         let mut at_level = [0u16; 1 << Level::BITS];

@@ -1,7 +1,7 @@
 //! Each cluster has a certificate authority of its own, and trusts no other.
 //!
-//! A certificate names a server's id rather than its address, and the machine's tenure if it has
-//! replaced another. Certificates do not expire: no promise may rest on a clock.
+//! A certificate names a server's id rather than its address, and has a version above 0 if its
+//! machine replaced another. Certificates do not expire: no promise may rest on a clock.
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
@@ -28,10 +28,10 @@ pub struct Credentials {
 }
 
 impl Credentials {
-    /// The machine's tenure, unless its certificate is not a server's.
-    pub fn tenure(&self) -> Option<u64> {
+    /// The certificate's version, or `None` if it is not a server's certificate.
+    pub fn cert_version(&self) -> Option<u64> {
         let cert = CertificateDer::from_pem_slice(self.cert_pem.as_bytes()).ok()?;
-        certified(&cert).map(|(_, tenure)| tenure)
+        certified(&cert).map(|(_, cert_version)| cert_version)
     }
 }
 
@@ -68,22 +68,27 @@ impl Authority {
 
     /// A fresh key and certificate for one server.
     pub fn issue(&self, server: ServerId) -> Result<Credentials, Error> {
-        self.issue_for_tenure(server, 0)
+        self.issue_with_version(server, 0)
     }
 
-    /// The same for a machine that replaces the holder of `old_pem`, and must shut it out. The time
-    /// is used too, in case that certificate is itself out of date.
+    /// A fresh key and certificate for a machine that replaces the holder of `old_pem`. Its version
+    /// is above the old one's, and at least `unix_s`, in case `old_pem` has itself been replaced.
     pub fn issue_to_successor(&self, old_pem: &str, unix_s: u64) -> Result<Credentials, Error> {
         let old = CertificateDer::from_pem_slice(old_pem.as_bytes()).ok();
         let unreadable = || Error::Credentials("not a server's certificate".into());
-        let (server, tenure) = old.as_ref().and_then(certified).ok_or_else(unreadable)?;
-        self.issue_for_tenure(server, unix_s.max(tenure + 1))
+        let (server, cert_version) = old.as_ref().and_then(certified).ok_or_else(unreadable)?;
+        self.issue_with_version(server, unix_s.max(cert_version + 1))
     }
 
-    fn issue_for_tenure(&self, server: ServerId, tenure: u64) -> Result<Credentials, Error> {
+    fn issue_with_version(
+        &self,
+        server: ServerId,
+        cert_version: u64,
+    ) -> Result<Credentials, Error> {
         let name = certified_name(server);
-        let tenure = (tenure > 0).then(|| format!("tenure-{tenure}.shardwright.internal"));
-        let names: Vec<_> = std::iter::once(name.clone()).chain(tenure).collect();
+        let cert_version =
+            (cert_version > 0).then(|| format!("tenure-{cert_version}.shardwright.internal"));
+        let names: Vec<_> = std::iter::once(name.clone()).chain(cert_version).collect();
         let mut params = CertificateParams::new(names)?;
         params.distinguished_name.push(DnType::CommonName, name);
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -126,7 +131,7 @@ impl HttpsAuthority {
         params.distinguished_name.push(DnType::CommonName, "Shardwright server");
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
-        // Python insists on it.
+        // Python's TLS client refuses certificates without this extension.
         params.use_authority_key_identifier_extension = true;
         let key = KeyPair::generate()?;
         Ok((params.signed_by(&key, &self.0)?.pem(), key.serialize_pem()))
@@ -138,12 +143,12 @@ pub(crate) fn certified_name(server: ServerId) -> String {
     format!("server-{server}.shardwright.internal")
 }
 
-/// The server that a certificate names, and its tenure.
+/// The server that a certificate names, and the certificate's version.
 pub(crate) fn certified(cert: &CertificateDer) -> Option<(ServerId, u64)> {
     let cert = webpki::EndEntityCert::try_from(cert).ok()?;
-    let tenure = |name: &str| name.strip_prefix("tenure-")?.split('.').next()?.parse().ok();
+    let cert_version = |name: &str| name.strip_prefix("tenure-")?.split('.').next()?.parse().ok();
     let server = cert.valid_dns_names().find_map(certified_server)?;
-    Some((server, cert.valid_dns_names().find_map(tenure).unwrap_or(0)))
+    Some((server, cert.valid_dns_names().find_map(cert_version).unwrap_or(0)))
 }
 
 /// The inverse of [`certified_name`].

@@ -19,7 +19,8 @@ const WAKING: Duration = Duration::from_micros(175);
 pub(crate) struct Delay {
     one_way: Duration,
     first_tick: Instant,
-    /// One for each frame that waits, so the links' bounds hold here too.
+    /// The due time and the link of each waiting frame. The links' queues are bounded, so this is
+    /// too.
     alarms: mpsc::Sender<(Instant, Arc<Link>)>,
 }
 

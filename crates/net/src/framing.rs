@@ -1,5 +1,5 @@
-//! Inside TLS, a frame is its length, as four little-endian bytes, and then its bytes.
-//! In place of a length there may be a farewell, which asks the other end to close too.
+//! Inside TLS, a frame is its length, as four little-endian bytes, and then its bytes. The length
+//! `0xffff_ffff` is a close marker, which asks the other end to close too.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, Write};
@@ -10,7 +10,7 @@ use shardwright_env::{Frame, MAX_FRAME_BYTES};
 
 const HEADER_BYTES: usize = 4;
 
-pub(crate) const FAREWELL: [u8; HEADER_BYTES] = [0xff; HEADER_BYTES];
+pub(crate) const CLOSE_MARKER: [u8; HEADER_BYTES] = [0xff; HEADER_BYTES];
 
 /// A frame on its way out.
 pub(crate) struct Outgoing {
@@ -29,7 +29,7 @@ impl Outgoing {
         HEADER_BYTES + u32::from_le_bytes(self.header) as usize
     }
 
-    /// What it costs to keep waiting. Even an empty frame costs something.
+    /// The memory that it takes while it is queued. Even an empty frame takes some.
     pub fn memory_bytes(&self) -> usize {
         size_of::<Outgoing>() + size_of_val(self.pieces.as_slice()) + self.wire_bytes()
     }
@@ -73,7 +73,7 @@ pub(crate) struct Decoder {
     header: [u8; HEADER_BYTES],
     header_filled: usize,
     body: Vec<u8>,
-    pub heard_farewell: bool,
+    pub heard_close_marker: bool,
 }
 
 impl Decoder {
@@ -86,8 +86,8 @@ impl Decoder {
             if self.header_filled < HEADER_BYTES {
                 break;
             }
-            if self.header == FAREWELL {
-                (self.header_filled, self.heard_farewell) = (0, true);
+            if self.header == CLOSE_MARKER {
+                (self.header_filled, self.heard_close_marker) = (0, true);
                 continue;
             }
             let len = u32::from_le_bytes(self.header) as usize;

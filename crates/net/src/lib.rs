@@ -1,21 +1,21 @@
 //! Framed, authenticated, batched connections between servers.
 //!
-//! A [`Mesh`] is the [`Network`](shardwright_env::Network) of a real server. For each peer and
-//! lane in use it keeps a *link*: a bounded queue, and at most one connection that *carries* it.
-//! Connections are mutual TLS 1.3, are dialled on demand, and serve both directions. Any server
+//! A [`Mesh`] is the [`Network`](shardwright_env::Network) of a real server. For each peer and lane
+//! in use it keeps a *link*: a bounded queue, and at most one *active* connection that sends from
+//! it. Connections are mutual TLS 1.3, are dialled on demand, and serve both directions. Any server
 //! with a certificate of the cluster's authority may call, and is answered on the lane it called.
 //!
 //! Nothing is ever sent twice: when a connection breaks, what waited for it is dropped, and the
 //! [`Inbox`](shardwright_env::Inbox) gets a hint.
 
 mod authority;
+mod cert_versions;
 mod connection;
 mod delay;
 mod framing;
 mod link;
 mod links;
 mod mesh;
-mod tenures;
 mod tls;
 
 pub use authority::{Authority, Credentials, HttpsAuthority};

@@ -16,17 +16,17 @@ use crate::link::Link;
 use crate::tls::LANES;
 
 pub(crate) struct Links {
-    /// The servers whose connections are never closed to save room.
+    /// The servers whose connections are never closed for being idle or too many.
     kept: BTreeSet<ServerId>,
-    /// What all links hold.
+    /// The bytes queued by all links.
     pooled_bytes: Arc<AtomicUsize>,
     table: RwLock<Table>,
 }
 
 struct Table {
-    /// The latest word on where each server is.
+    /// The latest known address of each server.
     addresses: FxHashMap<ServerId, Arc<str>>,
-    /// What the configuration says, which is never forgotten.
+    /// The configured address of each server, which is tried if the latest one fails.
     configured: FxHashMap<ServerId, Arc<str>>,
     links: FxHashMap<(ServerId, Lane), Arc<Link>>,
 }
@@ -44,7 +44,8 @@ impl Links {
         self.kept.contains(&peer)
     }
 
-    /// Uses a link, and makes it first if need be. A new link is returned too, and must be tended.
+    /// Calls `act` on a link, and creates the link first if need be. A new link is returned too,
+    /// and the caller must start a task to manage it.
     pub fn with<T>(
         &self,
         peer: ServerId,
@@ -97,7 +98,8 @@ impl Links {
     }
 
     /// Closes the least recently used connections to servers that are not kept, until at most
-    /// `limit` are left. A scan will do, since each follows a handshake, which costs more.
+    /// `limit` are left. Scanning all links is cheap enough, since this is called once for each
+    /// handshake, which costs more.
     pub fn trim(&self, limit: usize) {
         let table = self.table.read();
         if table.links.len() <= limit {
@@ -107,7 +109,7 @@ impl Links {
         let mut open: Vec<_> = others.filter_map(|link| Some((link.last_use()?, link))).collect();
         if let Some(last) = open.len().checked_sub(limit + 1) {
             open.select_nth_unstable_by_key(last, |((used_at, _), _)| *used_at);
-            open[..=last].iter().for_each(|((_, serial), link)| link.close(*serial));
+            open[..=last].iter().for_each(|((_, id), link)| link.close(*id));
         }
     }
 

@@ -18,13 +18,14 @@ use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 use crate::authority::{certified, certified_name};
-use crate::tenures::{Doorkeeper, Tenure, Tenures};
+use crate::cert_versions::{CertVersions, PeerCert, RevocationVerifier};
 use crate::{Credentials, Error};
 
 /// Every lane, each at the index `lane as usize`.
 pub(crate) const LANES: [Lane; 4] = [Lane::Order, Lane::Write, Lane::Read, Lane::Background];
 
-/// The version of the wire format, and of what applying a record does: all voters must do the same.
+/// The version of the wire format. It also covers the effect of applying a record, since all voters
+/// must agree on that.
 const VERSION: u32 = 7;
 
 /// Why a handshake failed.
@@ -42,20 +43,21 @@ pub(crate) enum Refusal {
 pub(crate) struct Secured {
     pub socket: TcpStream,
     pub tls: rustls::Connection,
-    pub tenure: Tenure,
+    pub peer_cert: PeerCert,
 }
 
 /// Both ends of the handshake, for one server.
 pub(crate) struct Tls {
     connector: TlsConnector,
     server: Arc<ServerConfig>,
-    /// This server's own.
-    pub tenure: u64,
-    pub tenures: Arc<Tenures>,
+    /// The version of this server's own certificate.
+    pub cert_version: u64,
+    pub cert_versions: Arc<CertVersions>,
 }
 
 impl Tls {
-    /// Refuses credentials that the peers would refuse, since here the mistake can be named.
+    /// Checks this server's credentials as its peers would, so that a mistake gets a clear error at
+    /// start-up.
     pub fn new(me: ServerId, credentials: &Credentials) -> Result<Tls, Error> {
         let ca = CertificateDer::from_pem_slice(credentials.ca_pem.as_bytes())
             .map_err(bad("the authority's certificate"))?;
@@ -65,7 +67,8 @@ impl Tls {
             .map_err(bad("the server's key"))?;
         let mut roots = RootCertStore::empty();
         roots.add(ca).map_err(bad("the authority's certificate"))?;
-        let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
+        let roots = Arc::new(roots);
+        let provider = Arc::new(provider());
 
         let of_servers =
             WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
@@ -75,9 +78,12 @@ impl Tls {
         of_servers
             .verify_server_cert(&cert, &[], &server_name(me), &[], UnixTime::now())
             .map_err(bad(&format!("not a certificate of server {me} of this cluster")))?;
-        let tenure = certified(&cert).map_or(0, |(_, tenure)| tenure);
-        let tenures = Arc::<Tenures>::default();
-        let of_clients = Arc::new(Doorkeeper { inner: of_clients, tenures: tenures.clone() });
+        let cert_version = certified(&cert).map_or(0, |(_, cert_version)| cert_version);
+        let cert_versions = Arc::<CertVersions>::default();
+        let of_clients = Arc::new(RevocationVerifier {
+            inner: of_clients,
+            cert_versions: cert_versions.clone(),
+        });
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
@@ -96,7 +102,12 @@ impl Tls {
         server.alpn_protocols = LANES.map(protocol).into();
         server.send_tls13_tickets = 0;
 
-        Ok(Tls { connector: Arc::new(client).into(), server: Arc::new(server), tenure, tenures })
+        Ok(Tls {
+            connector: Arc::new(client).into(),
+            server: Arc::new(server),
+            cert_version,
+            cert_versions,
+        })
     }
 
     /// Succeeds only if `peer` itself answers.
@@ -127,17 +138,18 @@ impl Tls {
             _ => error.into(),
         });
         let (socket, tls) = stream?.into_inner();
-        let (lane, secured) = (agreed_lane(&tls)?, self.secure(socket, tls.into())?);
-        Ok((secured.tenure.server, lane, secured))
+        let lane = agreed_lane(&tls)?;
+        let secured = self.secure(socket, tls.into())?;
+        Ok((secured.peer_cert.server, lane, secured))
     }
 
     /// Reads the certificate that the handshake has verified.
     fn secure(&self, socket: TcpStream, tls: rustls::Connection) -> io::Result<Secured> {
         let cert = tls.peer_certificates().and_then(<[_]>::first);
-        match self.tenures.admit(cert.expect("the verifiers demand a certificate")) {
+        match self.cert_versions.admit(cert.expect("the verifiers demand a certificate")) {
             None => Err(io::Error::other("the certificate names no server")),
-            Some(tenure) if tenure.is_over() => Err(replaced()),
-            Some(tenure) => Ok(Secured { socket, tls, tenure }),
+            Some(peer_cert) if peer_cert.is_outdated() => Err(replaced()),
+            Some(peer_cert) => Ok(Secured { socket, tls, peer_cert }),
         }
     }
 }
@@ -146,7 +158,7 @@ pub(crate) fn replaced() -> io::Error {
     io::Error::other("that machine has been replaced")
 }
 
-/// A server that speaks two versions will offer both.
+/// The ALPN name for a lane. It includes the version, so that a later release can offer two.
 fn protocol(lane: Lane) -> Vec<u8> {
     let lane = match lane {
         Lane::Order => "order",
@@ -171,7 +183,8 @@ fn server_name(server: ServerId) -> ServerName<'static> {
 }
 
 fn provider() -> CryptoProvider {
-    // AES-128 takes ten rounds where the default, AES-256, takes fourteen.
+    // AES-128 comes first because it is faster: it takes 10 rounds, where the default AES-256 takes
+    // 14.
     let cipher_suites = vec![
         aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
         aws_lc_rs::cipher_suite::TLS13_AES_256_GCM_SHA384,

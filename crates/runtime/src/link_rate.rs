@@ -81,7 +81,7 @@ async fn until_next_probe(context: &Context) {
     let (env, link) = (&context.env, &context.peers.outbound);
     for _ in 0..IDLE_INTERVALS {
         env.sleep(INTERVAL / 2 + INTERVAL.mul_f64((env.random() % 1000) as f64 / 1000.)).await;
-        if link.backlog() > context.settings.queue_delay() / 10 {
+        if link.queue_delay() > context.settings.queue_delay() / 10 {
             return;
         }
     }

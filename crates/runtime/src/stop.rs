@@ -25,7 +25,7 @@ pub enum Stop {
     /// Its set has been drained and removed, so it has nothing more to do, ever.
     #[error("this server's set has been removed from the cluster")]
     Removed,
-    /// A machine with a later tenure has its seat.
+    /// A machine with a later certificate version has its seat.
     #[error("another machine has replaced this one, which stops")]
     Replaced,
 }

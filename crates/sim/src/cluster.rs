@@ -50,7 +50,7 @@ pub struct Server {
     pub timing: Arc<Mutex<Timing>>,
     pub process: Option<(Pid, Arc<Node>)>,
     /// How many machines have had its seat before it. All have the same address.
-    pub tenure: u64,
+    pub cert_version: u64,
     /// The highest incarnation that it has been seen to have.
     pub incarnation: u32,
     /// The incarnation whose disk was wiped, until a later one says that it is up.
@@ -137,7 +137,7 @@ impl Cluster {
             disk: MemoryDisk::new(dice.bits()),
             timing: Arc::default(),
             process: None,
-            tenure: 0,
+            cert_version: 0,
             incarnation: 1,
             lost: None,
             forgotten: None,
@@ -273,7 +273,7 @@ impl Cluster {
             env: Env::new(ServerRuntime { world, pid, server: id, cluster, timing, started }),
             disk: disk.shared(),
             index: Arc::new(self.index_on(id, &disk)),
-            network: self.wires.port(id, server.tenure),
+            network: self.wires.port(id, server.cert_version),
             address: format!("s{id}"),
             generation: Generation(0),
         };
@@ -334,7 +334,9 @@ impl Cluster {
             }
             Stop::Fatal(_) | Stop::Full => (self.server(id).may_stop, "stop: fatal", 1000),
             Stop::Removed => return self.retire(id),
-            Stop::Replaced => panic!("stopped: server {id} gave way, but has the latest tenure"),
+            Stop::Replaced => {
+                panic!("stopped: server {id} gave way, but has the latest certificate version")
+            }
         };
         let justified = justified || self.wires.is_garbling();
         assert!(justified, "stopped: nothing was done to server {id} to cause {stop:?}");

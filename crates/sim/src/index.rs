@@ -29,7 +29,7 @@ pub struct Rows(pub BTreeMap<Bytes, Bytes>);
 pub fn random_sizes(dice: &mut Dice) -> IndexSizes {
     IndexSizes {
         block_bytes: dice.pick(&[1, 200, 1000]),
-        chapter_blocks: dice.pick(&[1, 3, 32]),
+        group_blocks: dice.pick(&[1, 3, 32]),
         table_bytes: dice.pick(&[300, 1000, 5000]),
         table_growth: 4,
         table_tombstones: dice.pick(&[3, 30]),

@@ -81,8 +81,8 @@ struct State {
     /// For each process, the servers that it has been told of or has heard from. Its configuration
     /// names only its own set and the voters.
     located: Vec<BTreeSet<usize>>,
-    /// For each seat, the tenure of the last machine to start in it.
-    tenures: Vec<u64>,
+    /// For each seat, the certificate version of the last machine to start in it.
+    cert_versions: Vec<u64>,
 }
 
 impl State {
@@ -135,14 +135,14 @@ impl Wires {
             sent_bytes: 0,
             listeners: vec![None; servers],
             located: vec![BTreeSet::new(); servers],
-            tenures: vec![0; servers],
+            cert_versions: vec![0; servers],
         };
         Arc::new(Wires { world, shape, state: Mutex::new(state) })
     }
 
     /// A server's way out.
-    pub fn port(self: &Arc<Self>, server: usize, tenure: u64) -> Arc<dyn Network> {
-        self.state.lock().tenures[server] = tenure;
+    pub fn port(self: &Arc<Self>, server: usize, cert_version: u64) -> Arc<dyn Network> {
+        self.state.lock().cert_versions[server] = cert_version;
         Arc::new(Port { wires: self.clone(), server })
     }
 
@@ -289,13 +289,13 @@ impl Network for Port {
         self.wires.state.lock().bytes_per_s.is_none()
     }
 
-    fn tenure(&self) -> u64 {
-        self.wires.state.lock().tenures[self.server]
+    fn cert_version(&self) -> u64 {
+        self.wires.state.lock().cert_versions[self.server]
     }
 
     /// A replaced machine never runs again, so there is nobody to shut out.
-    fn supersede(&self, server: ServerId, tenure: u64) {
-        let present = self.wires.state.lock().tenures[usize::from(server.0)];
-        assert!(tenure <= present, "the machine that has the seat of {server} is shut out");
+    fn supersede(&self, server: ServerId, cert_version: u64) {
+        let present = self.wires.state.lock().cert_versions[usize::from(server.0)];
+        assert!(cert_version <= present, "the machine that has the seat of {server} is shut out");
     }
 }

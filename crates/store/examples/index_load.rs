@@ -94,7 +94,7 @@ fn list(index: &LsmIndex) -> Duration {
 fn shrunk_sizes(shrink: u64) -> IndexSizes {
     let sizes = IndexSizes::default();
     IndexSizes {
-        chapter_blocks: (sizes.chapter_blocks / shrink as usize).max(4),
+        group_blocks: (sizes.group_blocks / shrink as usize).max(4),
         table_bytes: sizes.table_bytes / shrink,
         table_tombstones: sizes.table_tombstones / shrink,
         level_bytes: sizes.level_bytes / shrink,

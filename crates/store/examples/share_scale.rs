@@ -75,7 +75,7 @@ fn measure(store: &ShareStore, disk: &CountingDisk, shares: u64) -> Vec<(&'stati
     });
     let names = disk.take_counts().names;
     let deleting_s = cpu_seconds(|| {
-        (0..DELETED_SEGMENTS * SHARES_IN_SEGMENT).for_each(|it| store.keep(pack(it), None));
+        (0..DELETED_SEGMENTS * SHARES_IN_SEGMENT).for_each(|it| store.prune_to(pack(it), None));
         while store.reclaim(true).expect("a sound disk") {}
     });
     vec![

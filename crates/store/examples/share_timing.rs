@@ -59,7 +59,9 @@ fn read_restart_and_settle(store: ShareStore, dir: &Path, share_bytes: usize) {
     drop(store);
     let (store, restart) = time(|| open(dir));
     println!("restart: {restart:?} for {} packs, {:?}", packs.len(), store.usage());
-    packs.iter().for_each(|&pack| store.keep(pack, (pack.batch.sequence % 2 == 0).then_some(0)));
+    packs
+        .iter()
+        .for_each(|&pack| store.prune_to(pack, (pack.batch.sequence % 2 == 0).then_some(0)));
     let settling = time(|| while store.reclaim(true).expect("room") {}).1;
     println!("settling after every other pack died: {settling:?}, {:?}", store.usage());
 }

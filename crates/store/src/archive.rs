@@ -1,12 +1,12 @@
 //! The archive: old Raft entries, kept on disk for voters that have yet to get them.
 //!
-//! Every entry here is committed and checkpointed, so its own server does not depend on it, and it
-//! never changes. A file is a row of [frames](crate::frame) with consecutive entries of one term. Its
-//! name says which entry comes before them, and what the term is. So a restart lists the directory
-//! and reads nothing, and no file stays open.
+//! Every entry here is committed and checkpointed, so this server does not depend on it, and it
+//! never changes. A file is a sequence of [frames](crate::frame) with consecutive entries of one
+//! term. Its name gives that term, and the index and term of the entry before its first. So a
+//! restart only lists the directory, and no file stays open.
 //!
-//! A file is expected to reach as far as the next one begins. A reader finds out if it does not,
-//! whether through rot or a crash, and what is missing then costs a snapshot.
+//! A file should end where the next one begins. If corruption or a crash has left a gap, a reader
+//! finds that out, and the voter that needs those entries has to copy a snapshot instead.
 
 use std::io::ErrorKind;
 
@@ -46,7 +46,7 @@ pub struct Bookmark {
 
 #[derive(Serialize, Deserialize)]
 struct Body {
-    /// The two terms in the file's name, which has no checksum of its own.
+    /// The terms in the file's name, repeated here because a name has no checksum.
     terms: (u64, u64),
     first_index: u64,
     /// The kind and data of each entry.
@@ -64,7 +64,8 @@ pub fn open(disk: &dyn Disk, owner: Owner, base: Base) -> Result<Vec<ArchiveFile
     let (mut files, later): (Vec<_>, Vec<_>) = found.partition(|f| f.after.index < base.index);
     remove(disk, &later)?;
     for file in &mut files {
-        // One that cannot be opened counts as empty, and its reader gives it up.
+        // A file that cannot be opened counts as empty. The first read of it then reports it as
+        // damaged.
         file.bytes = disk.open(&file.path()).and_then(|opened| opened.size()).unwrap_or(0);
     }
     Ok(files)
@@ -75,7 +76,8 @@ pub fn clear(disk: &dyn Disk, owner: Owner) -> Result<()> {
     open(disk, owner, Base::default()).map(drop)
 }
 
-/// Removes files durably, so that a power cut cannot bring them back onto a disk that has filled since.
+/// Removes files and syncs the directory. Otherwise a power cut could bring them back onto a disk
+/// that has filled since.
 pub fn remove(disk: &dyn Disk, files: &[ArchiveFile]) -> Result<()> {
     if files.is_empty() {
         return Ok(());
@@ -96,7 +98,8 @@ impl ArchiveFile {
     /// # Panics
     /// If an entry is of another term.
     pub fn append(&mut self, disk: &dyn Disk, mut entries: &[Entry]) -> Result<()> {
-        let (path, is_new) = (self.path(), self.bytes == 0);
+        let path = self.path();
+        let is_new = self.bytes == 0;
         let failed = |error| StoreError::io(&path, error);
         let file = match is_new {
             true => disk.create_dir(DIR).and_then(|()| disk.create(&path)),
@@ -123,7 +126,8 @@ impl ArchiveFile {
     }
 
     /// Reads entries from index `from` on: at least one, and then whole frames until they amount to
-    /// `page_bytes`. It starts at the bookmark if it can, and moves that on.
+    /// `page_bytes`. It starts at the bookmark if that applies, and leaves it at the last frame
+    /// read.
     pub fn read(
         &self,
         disk: &dyn Disk,
@@ -135,7 +139,8 @@ impl ArchiveFile {
         let file = disk.open(&path).map_err(|error| StoreError::io(&path, error))?;
         let is_marked = bookmark.file == self.after.index && bookmark.index <= from;
         let mut offset = if is_marked { bookmark.offset } else { 0 };
-        let (mut entries, mut read_bytes) = (Vec::new(), 0);
+        let mut entries = Vec::new();
+        let mut read_bytes = 0;
         while read_bytes < page_bytes.max(1) {
             let Some(frame) = frame::read(&*file, &path, self.bytes, self.place(offset))? else {
                 break;

@@ -1,7 +1,7 @@
-//! Ballast: a file that holds nothing but its room, so that the Raft log can have that room when
-//! something else has filled the disk.
+//! Ballast: a file that only reserves disk space. When something else has filled the disk, the
+//! server shrinks this file so that the Raft log can still be written.
 //!
-//! Nothing reads it, so its loss or damage costs no more than that room.
+//! Nothing reads it, so losing it loses only that reserve.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -19,21 +19,22 @@ pub fn len(disk: &dyn Disk) -> io::Result<u64> {
 pub fn refill(disk: &dyn Disk, bytes: u64) -> io::Result<()> {
     let file = open(disk)?.map_or_else(|| disk.create(NAME), Ok)?;
     let start = file.size()?;
-    // Zeros would take no room on a file system that compresses.
+    // Zeros would reserve no space on a file system that compresses.
     let noise: Vec<u8> = (start..bytes).map(scramble).collect();
     file.write_at(start, &[&noise])?;
     file.sync()?;
     disk.sync_dir("")
 }
 
-/// Gives up to `bytes` back to the file system, but keeps `kept_bytes`. Returns `false` if it has no
-/// more than that.
+/// Shrinks the ballast by up to `bytes`, but not below `kept_bytes`. Returns `false` if it was that
+/// small already.
 pub fn release(disk: &dyn Disk, bytes: u64, kept_bytes: u64) -> io::Result<bool> {
     let Some(file) = open(disk)? else { return Ok(false) };
     let len = file.size()?;
     if len > kept_bytes {
         file.truncate(len.saturating_sub(bytes).max(kept_bytes))?;
-        // Otherwise a power cut could bring back bytes whose room has been used.
+        // Without a sync, a power cut could undo the truncation after the freed space has been
+        // used.
         file.sync()?;
     }
     Ok(len > kept_bytes)

@@ -10,10 +10,10 @@ pub type Result<T, E = StoreError> = std::result::Result<T, E>;
 /// Why work on a disk failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
-    /// Stored bytes are wrong or missing. They must be got again from other servers.
+    /// Stored bytes are wrong or missing. They must be fetched again from other servers.
     #[error("stored data is damaged: {0}")]
     Damaged(String),
-    /// There is no room. Nothing was lost, and the call may be repeated.
+    /// The disk is full. Nothing was lost, and the call may be repeated.
     #[error("the disk is full")]
     Full,
     /// A sync or some other call failed, so what is on the disk is unknown. The server stops.
@@ -44,8 +44,8 @@ impl StoreError {
         }
     }
 
-    /// The error for a failed sync of `path`. Even lack of room is final here: the kernel may
-    /// have dropped the pages that it could not write, and a second sync would report success.
+    /// The error for a failed sync of `path`. Even a full disk is final here: the kernel may have
+    /// dropped the pages that it could not write, and a second sync would report success.
     pub fn sync(path: &str, error: io::Error) -> StoreError {
         StoreError::Failed(format!("syncing {path}: {error}"))
     }

@@ -4,12 +4,12 @@
 //! header sum: u32 | version: u8 | kind: u8 | body length: u32 | body sum: u32 | owner | body
 //! ```
 //!
-//! Numbers are little-endian and sums are CRC-32C. The header's sum also covers the frame's file
-//! and offset, which are not stored. So a frame is valid only where it was written, a length is
-//! never believed before it is checked, and a reader that meets damage can search for the next
-//! frame. The [`Owner`] is stored, so that another server's file is told from rot. Every later
-//! version must keep the sum, the version and the owner where they are, in a header of the same
-//! size: that is how a newer format is told from rot.
+//! Numbers are little-endian, and the sums are CRC-32C checksums. The header's sum also covers the
+//! frame's file and offset, which are not stored. So a frame is valid only where it was written, a
+//! length is never trusted before it is checked, and a reader that meets damage can search for the
+//! next frame. The [`Owner`] is stored, so that another server's file is not mistaken for
+//! corruption. Every later version must keep the sum, the version and the owner where they are, in
+//! a header of the same size: that is how a newer format is told apart from corruption.
 
 use crc_fast::{CrcAlgorithm, Digest};
 use shardwright_core::model::ids::Owner;
@@ -105,7 +105,8 @@ impl Header {
         }
         let owner = Owner::from_bytes(std::array::from_fn(|i| header[OWNER_OFFSET + i]));
         if owner != place.owner {
-            // Anywhere but at the start of a file, these could be bytes that a client chose.
+            // Only a file's first frame proves whose it is. Anywhere else, these could be bytes of
+            // a client's value that imitate a frame.
             let is_first = place.offset == 0;
             return if is_first {
                 Err(StoreError::Foreign { path: path.into(), owner })

@@ -16,7 +16,7 @@ mod raft_log;
 mod shares;
 
 pub use error::{Result, StoreError};
-pub use index::{COPY_OVERHEAD_BYTES, ImportedLevel, IndexSizes, IndexStats, LsmIndex, Stretch};
+pub use index::{COPY_OVERHEAD_BYTES, ImportedLevel, IndexSizes, IndexStats, LsmIndex, RowRange};
 pub use os_disk::OsDisk;
 pub use raft_log::{Base, DeadSegments, Entry, HardState, LogWrite, RaftLog, Recovered};
 pub use shares::{Delivery, Rechecked, ScrubPace, ShareOptions, ShareStore, Usage, WouldBlock};

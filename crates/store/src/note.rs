@@ -57,13 +57,13 @@ mod tests {
     fn a_note_is_replaced_and_rot_is_reported() {
         let dir = tempfile::tempdir().unwrap();
         let disk = OsDisk::open(dir.path()).unwrap();
-        assert_eq!(load::<u64>(&disk, TEST_OWNER, "seat"), Ok(None));
-        save(&disk, TEST_OWNER, "seat", &1u64).unwrap();
-        save(&disk, TEST_OWNER, "seat", &2u64).unwrap();
-        assert_eq!(load(&disk, TEST_OWNER, "seat"), Ok(Some(2u64)));
-        assert_eq!(disk.list("").unwrap(), ["seat"]);
+        assert_eq!(load::<u64>(&disk, TEST_OWNER, "identity"), Ok(None));
+        save(&disk, TEST_OWNER, "identity", &1u64).unwrap();
+        save(&disk, TEST_OWNER, "identity", &2u64).unwrap();
+        assert_eq!(load(&disk, TEST_OWNER, "identity"), Ok(Some(2u64)));
+        assert_eq!(disk.list("").unwrap(), ["identity"]);
 
-        disk.open("seat").unwrap().write_at(frame::HEADER_BYTES as u64, &[&[3]]).unwrap();
-        assert!(matches!(load::<u64>(&disk, TEST_OWNER, "seat"), Err(StoreError::Damaged(_))));
+        disk.open("identity").unwrap().write_at(frame::HEADER_BYTES as u64, &[&[3]]).unwrap();
+        assert!(matches!(load::<u64>(&disk, TEST_OWNER, "identity"), Err(StoreError::Damaged(_))));
     }
 }

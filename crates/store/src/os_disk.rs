@@ -43,7 +43,7 @@ impl OsDisk {
     }
 }
 
-/// Tmpfs has no device to wait for, and so refuses to be asked not to wait.
+/// Whether the directory is on tmpfs, which refuses `RWF_NOWAIT` although its reads never block.
 fn is_tmpfs(dir: &fs::File) -> bool {
     const TMPFS_MAGIC: i128 = 0x0102_1994;
     rustix::fs::fstatfs(dir).is_ok_and(|stat| i128::from(stat.f_type) == TMPFS_MAGIC)
@@ -72,8 +72,8 @@ impl Disk for OsDisk {
         self.file(path, &mut OpenOptions::new())
     }
 
-    /// Unlike the time of modification, that of the last change cannot be set by a copying tool.
-    /// It also moves when the file's permissions do.
+    /// The stamp uses ctime, because a copying tool can set mtime but not ctime. A change of
+    /// permissions also moves ctime.
     fn stamp(&self, path: &str) -> io::Result<Stamp> {
         let stat = fs::metadata(self.root.join(path))?;
         let change = stat.ctime().wrapping_mul(1_000_000_000).wrapping_add(stat.ctime_nsec());
@@ -196,7 +196,8 @@ mod tests {
     fn what_is_read_after_the_cache_is_dropped_comes_from_the_device() {
         let file = tempfile::tempfile().unwrap();
         let file = OsFile { is_in_memory: is_tmpfs(&file), file };
-        // A read that does not wait still sends for the page, and now and then gets it in time.
+        // A non-blocking read starts read-ahead, which now and then finishes in time. So this tries
+        // many times.
         let was_dropped = (0..100).any(|_| {
             file.write_at(0, &[&[1; 4096]]).unwrap();
             file.sync().unwrap();

@@ -33,7 +33,7 @@ const OPENING_TIMEOUT: Duration = Duration::from_secs(3);
 const OPENING_POLL: Duration = Duration::from_millis(20);
 
 /// A server that restarts itself passes its certificate version to its next run in this variable.
-const FORMER_TENURE: &str = "SHARDWRIGHT_FORMER_TENURE";
+const FORMER_CERT_VERSION: &str = "SHARDWRIGHT_FORMER_CERT_VERSION";
 
 /// The options of `node`.
 #[derive(clap::Args)]
@@ -47,13 +47,13 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let config = Config::load(&args.config)?;
     let mesh_options = config.mesh_options()?;
-    let tenure = mesh_options.credentials.tenure().unwrap_or_default();
+    let cert_version = mesh_options.credentials.cert_version().unwrap_or_default();
     // Find the executable now. Once an upgrade has replaced the file, the kernel reports a deleted
     // path.
     let program = env::current_exe().context("cannot find this program")?;
     process::keep_files_private();
     logging::start(config.log_format, config.log_level);
-    if has_successors_files(tenure) {
+    if has_successors_files(cert_version) {
         warn!("{}: its files are now its successor's", Stop::Replaced);
         return Ok(());
     }
@@ -91,7 +91,7 @@ pub fn run(args: Args) -> Result<()> {
         Some(stop @ (Stop::Restart(_) | Stop::Superseded)) => {
             warn!("{stop}");
             let mut again = Command::new(program);
-            again.args(env::args_os().skip(1)).env(FORMER_TENURE, tenure.to_string());
+            again.args(env::args_os().skip(1)).env(FORMER_CERT_VERSION, cert_version.to_string());
             Err(again.exec()).context("cannot restart")
         }
     }
@@ -100,9 +100,9 @@ pub fn run(args: Args) -> Result<()> {
 /// Whether the configuration now belongs to the machine that replaces this one. `cluster replace`
 /// may rewrite the files that a server runs from. If that server then restarts itself, it must not
 /// start with its successor's certificate.
-fn has_successors_files(tenure: u64) -> bool {
-    let former = env::var(FORMER_TENURE).ok().and_then(|former| former.parse::<u64>().ok());
-    former.is_some_and(|former| former < tenure)
+fn has_successors_files(cert_version: u64) -> bool {
+    let former = env::var(FORMER_CERT_VERSION).ok().and_then(|former| former.parse::<u64>().ok());
+    former.is_some_and(|former| former < cert_version)
 }
 
 /// Returns why the server stopped itself, or `None` if it was asked to.

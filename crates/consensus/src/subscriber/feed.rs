@@ -167,8 +167,8 @@ pub(super) async fn run(
 ) -> Result<(), Stop> {
     let (context, mut urgent) = (&subscriber.context, Vec::new());
     let check_incarnation = |set_view: &SetView| {
-        let tenure = context.network.tenure();
-        match is_superseded(set_view, context.identity.me, incarnation, tenure)? {
+        let cert_version = context.network.cert_version();
+        match is_superseded(set_view, context.identity.me, incarnation, cert_version)? {
             true => Err(Stop::Superseded),
             false => Ok(()),
         }

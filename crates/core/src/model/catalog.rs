@@ -59,7 +59,7 @@ pub struct Address {
     pub has_moved: bool,
     /// The version of its certificate: 0 for the first machine with this server id, and higher for
     /// each replacement.
-    pub tenure: u64,
+    pub cert_version: u64,
 }
 
 impl Catalog {

@@ -129,9 +129,9 @@ fn only_the_current_incarnation_of_a_server_sets_its_address() {
 #[test]
 fn a_replaced_machine_cannot_take_its_address_back() {
     let mut story = Story::new();
-    for (at, tenure) in [("old:1", 0), ("new:1", 7), ("old:1", 0)] {
-        story.apply(Record::SetAddress(ServerId(1), Incarnation(1), at.into(), tenure));
+    for (at, cert_version) in [("old:1", 0), ("new:1", 7), ("old:1", 0)] {
+        story.apply(Record::SetAddress(ServerId(1), Incarnation(1), at.into(), cert_version));
     }
     let address = &story.state.meta.catalog.addresses[&ServerId(1)];
-    assert_eq!((&*address.at, address.tenure), ("new:1", 7));
+    assert_eq!((&*address.at, address.cert_version), ("new:1", 7));
 }

@@ -1,12 +1,12 @@
 //! One direction of a server's network link, as a queue that the server orders by itself.
 //!
 //! Left to the kernel, some fifty connections share a link equally, so in a burst every request
-//! finishes late. A [`LinkQueue`] lets bytes go no faster than the link carries them, which keeps the
-//! network's own queue at a few milliseconds, and it lets the oldest request's bytes go first. On the way
-//! out it holds back the bytes themselves, and on the way in the requests for them.
+//! finishes late. A [`LinkQueue`] lets bytes go no faster than the link carries them, which keeps
+//! the network's own queue at a few milliseconds, and it lets the oldest request's bytes go first.
+//! On the way out it holds back the bytes themselves, and on the way in the requests for them.
 //!
-//! - Whatever waits has a [`Rank`]. Bulk work goes only when no live work waits, apart from a
-//!   guaranteed tenth of the link.
+//! - Every waiting message has a [`Rank`]. Bulk work goes only when no live work waits, apart from
+//!   a guaranteed tenth of the link.
 //! - Small messages do not wait, and nor can bytes that arrive unasked. They are
 //!   [charged](LinkQueue::charge) to the link, and so delay the rest.
 //! - While the link's rate is unknown, nothing waits at all.
@@ -28,13 +28,13 @@ use tokio::sync::{Notify, oneshot};
 use self::schedule::{QUANTUM_BYTES, Schedule};
 use crate::{Env, Moment};
 
-/// A request is ranked as if it were no older than this, or a client that has stalled would go before
-/// everybody when it wakes.
+/// A request is ranked as if it were no older than this. Otherwise a client that had stalled would
+/// go before everybody when it resumed.
 const OLDEST: Duration = Duration::from_millis(250);
-/// A transfer may have been granted this much of the link's time and not have used it.
-const MOST_CREDIT: Duration = Duration::from_millis(3);
+/// A transfer may be granted this much of the link's time before it uses it.
+const MAX_CREDIT: Duration = Duration::from_millis(3);
 
-/// Whether somebody is waiting for some work, or only its throughput matters.
+/// Whether a client is waiting for some work, or only its throughput matters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
     /// A client's ordinary request.
@@ -55,8 +55,9 @@ pub struct Rank {
     pub bytes: u64,
 }
 
-/// What goes when its turn comes. It returns `false` if it is no longer wanted, and then costs nothing.
-/// It is called with the queue locked, so that bytes leave in order, and must not use that queue.
+/// The action that sends a message when its turn comes. It returns `false` if the message is no
+/// longer wanted, and the link is then not charged. It is called with the queue locked, so that
+/// bytes leave in order, and must not use that queue.
 type Job = Box<dyn FnOnce() -> bool + Send>;
 
 /// One direction of a link.
@@ -65,14 +66,15 @@ pub struct LinkQueue {
     /// The link's rate, or 0 while that is unknown.
     bytes_per_s: AtomicU64,
     schedule: Mutex<Schedule<Job>>,
-    /// Something has begun to wait.
+    /// Wakes [`LinkQueue::run`] when the queue stops being empty.
     wake: Notify,
 }
 
 impl LinkQueue {
     /// A queue for a link of unknown rate. Something must [`run`](LinkQueue::run) it.
     pub fn new(env: Env) -> Arc<LinkQueue> {
-        let (bytes_per_s, schedule) = (AtomicU64::new(0), Mutex::default());
+        let bytes_per_s = AtomicU64::new(0);
+        let schedule = Mutex::default();
         Arc::new(LinkQueue { env, bytes_per_s, schedule, wake: Notify::new() })
     }
 
@@ -103,9 +105,9 @@ impl LinkQueue {
     }
 
     /// How long a live request that began now would wait.
-    pub fn backlog(&self) -> Duration {
+    pub fn queue_delay(&self) -> Duration {
         let Some(rate) = self.bytes_per_s() else { return Duration::ZERO };
-        self.schedule.lock().backlog(self.env.now(), rate)
+        self.schedule.lock().queue_delay(self.env.now(), rate)
     }
 
     /// The bytes of one class that are waiting.
@@ -169,8 +171,8 @@ impl LinkQueue {
     }
 }
 
-/// A stream's claim on a link. It asks for its turns a little ahead, so that it keeps its place between
-/// two pieces. It asks for no more than that, so a client that stalls wastes little of the link.
+/// Paces one stream. It asks for its turns up to 3 ms ahead, so that it keeps its place between two
+/// pieces. It asks for no more than that, so a client that stalls wastes little of the link.
 pub struct Transfer {
     queue: Arc<LinkQueue>,
     rank: Rank,
@@ -188,7 +190,7 @@ impl Transfer {
     /// Waits until `bytes` more may cross the link. Those beyond the transfer's length never wait.
     pub async fn take(&mut self, bytes: u64) {
         let Some(rate) = self.queue.bytes_per_s() else { return };
-        let ahead_turns = (MOST_CREDIT.as_secs_f64() * rate as f64) as u64 / QUANTUM_BYTES + 1;
+        let ahead_turns = (MAX_CREDIT.as_secs_f64() * rate as f64) as u64 / QUANTUM_BYTES + 1;
         while self.credit < bytes {
             while self.unasked > 0 && self.turns.len() as u64 <= ahead_turns {
                 let piece = self.unasked.min(QUANTUM_BYTES);

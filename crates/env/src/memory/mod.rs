@@ -19,8 +19,8 @@ use crate::{Disk, File, Space, Stamp};
 
 const UNLIMITED_BYTES: u64 = 1 << 40;
 
-/// A handle on a disk in memory. Clones are handles on the same disk. One that belongs to a
-/// process also has the life of the disk in which it works.
+/// A handle on a disk in memory. Clones are handles on the same disk. A handle from
+/// [`MemoryDisk::for_process`] also records the count of restarts, and fails after the next one.
 #[derive(Clone)]
 pub struct MemoryDisk(Arc<Mutex<State>>, Option<u64>);
 
@@ -31,7 +31,7 @@ pub struct DiskImage(Tree);
 /// Calls that fail although nothing is wrong with what is stored.
 #[derive(Clone, Copy, Debug)]
 pub struct ReadFault {
-    /// It strikes the files whose paths start with this.
+    /// The fault affects the files whose paths start with this.
     pub under: &'static str,
     /// The chance that opening one fails, as it would with the wrong permissions.
     pub open_chance: f64,
@@ -47,17 +47,17 @@ struct State {
     open_handles: BTreeMap<Inode, usize>,
     next_inode: Inode,
     operations: u64,
-    /// The count of operations at which the next one dies.
+    /// The disk dies in the operation that begins when `operations` has this value.
     dies_at: Option<u64>,
     dead: bool,
     syncs_before_failure: Option<u64>,
-    /// It dies in the next sync of a file whose path starts with this.
+    /// The disk dies in the next sync of a file whose path starts with this.
     fatal_sync: Option<&'static str>,
     capacity_bytes: u64,
     read_fault: Option<ReadFault>,
     /// The bytes that can never be read.
     bad_sectors: Vec<(Inode, u64)>,
-    /// What other programs keep on the file system.
+    /// The space that other programs use on the file system.
     other_bytes: u64,
 }
 
@@ -79,7 +79,7 @@ impl State {
         if left == Some(0) { Err(io::Error::other("fsync failed")) } else { Ok(()) }
     }
 
-    /// Whether the read fault strikes this call, of which it gives the `chance`.
+    /// Whether the read fault fails this call. `chance` picks the probability that applies.
     fn strikes(&mut self, path: &str, chance: fn(ReadFault) -> f64) -> bool {
         let fault = self.read_fault.filter(|fault| path.starts_with(fault.under));
         fault.is_some_and(|fault| self.rng.random_bool(chance(fault)))
@@ -100,8 +100,8 @@ impl State {
         self.tree.used_bytes() + self.other_bytes > self.capacity_bytes
     }
 
-    /// A file that has been removed keeps its room for as long as it is open. Only a disk with a
-    /// limit takes the trouble to count that.
+    /// The space of files that are unlinked but still open. It is counted only if the disk has a
+    /// capacity.
     fn unnamed_bytes(&self) -> u64 {
         if self.capacity_bytes == UNLIMITED_BYTES {
             return 0;
@@ -158,8 +158,9 @@ impl MemoryDisk {
 
     /// Cuts the power and restarts: whatever is unsynced is kept, lost or torn.
     ///
-    /// A file system makes the freeing of blocks durable before it uses them again. So removed bytes do
-    /// not come back if their room has been taken, which would leave the disk more than full.
+    /// A file system makes the freeing of blocks durable before it uses them again. So removed
+    /// bytes do not come back if their space has been reused, which would leave the disk more than
+    /// full.
     pub fn crash(&self) {
         let state = &mut *self.0.lock();
         let is_limited = state.capacity_bytes != UNLIMITED_BYTES && !state.is_overfull();
@@ -213,12 +214,12 @@ impl MemoryDisk {
         self.0.lock().capacity_bytes = bytes.unwrap_or(UNLIMITED_BYTES);
     }
 
-    /// Has other programs take this much of its capacity.
+    /// Sets how much of the disk's capacity other programs use.
     pub fn set_other_bytes(&self, bytes: u64) {
         self.0.lock().other_bytes = bytes;
     }
 
-    /// How much that is.
+    /// How much of the disk's capacity other programs use.
     pub fn other_bytes(&self) -> u64 {
         self.0.lock().other_bytes
     }
@@ -254,7 +255,7 @@ impl MemoryDisk {
         state.tamper(directory, Naming { remove: Some(name.into()), add: None });
     }
 
-    /// Renames a file within its directory in the same way. Panics if there is no such file.
+    /// Renames a file durably, behind the process's back. Panics if there is no such file.
     pub fn move_file(&self, from: &str, to: &str) {
         let mut state = self.0.lock();
         let inode = state.tree.inode(from).expect("a file to move");
@@ -263,10 +264,11 @@ impl MemoryDisk {
         state.tamper(directory, Naming { remove: Some(old.into()), add });
     }
 
-    /// Makes a file in the same way. Panics if there is no directory for it.
+    /// Creates a file durably, behind the process's back. Panics if there is no directory for it.
     pub fn plant_file(&self, path: &str, bytes: &[u8]) {
         let mut state = self.0.lock();
-        let (inode, mut content) = (state.next_inode, Content::default());
+        let inode = state.next_inode;
+        let mut content = Content::default();
         content.change(0..bytes.len()).extend(bytes);
         content.sync();
         state.next_inode += 1;
@@ -283,12 +285,12 @@ impl MemoryDisk {
         Some(state.content(inode).bytes().to_vec())
     }
 
-    /// Has opens and reads fail, through any restarts, until this is called with `None`.
+    /// Makes opens and reads fail, even after restarts, until this is called with `None`.
     pub fn set_read_fault(&self, fault: Option<ReadFault>) {
         self.0.lock().read_fault = fault;
     }
 
-    /// Has every read of the byte at `offset` fail, for as long as the file exists. A copy of the
+    /// Makes every read of the byte at `offset` fail, for as long as the file exists. A copy of the
     /// disk can read it. Panics if there is no such file.
     pub fn break_sector(&self, path: &str, offset: u64) {
         let mut state = self.0.lock();

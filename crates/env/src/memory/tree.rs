@@ -20,7 +20,7 @@ pub struct Content {
     links: u64,
     /// Counts its writes, and the power cuts that may have undone some.
     pub changes: u64,
-    /// The durable bytes, set aside only once `bytes` no longer begins with them.
+    /// A copy of the durable bytes, made only once an unsynced write has changed them.
     overwritten: Option<Arc<Vec<u8>>>,
     /// By offset, what the device has where a failed sync left it different from the cache. Linux
     /// marks such pages as clean, so no later sync writes them.
@@ -156,7 +156,7 @@ pub struct Directory {
     pub names: BTreeMap<String, Target>,
     synced: BTreeMap<String, Target>,
     unsynced: Vec<Naming>,
-    /// The files to which a power cut may give a name back.
+    /// The files whose unlinking is not synced yet, so that a power cut may bring them back.
     unlinked: BTreeSet<Inode>,
 }
 
@@ -283,7 +283,7 @@ impl Tree {
         contents.filter(|it| it.bytes.len() < it.synced_len).for_each(Content::sync);
     }
 
-    /// Leaves what a power cut might.
+    /// Simulates a power cut: each unsynced change is kept, lost or torn.
     pub fn tear(&mut self, rng: &mut impl Rng) {
         self.directories.values_mut().for_each(|directory| directory.settle(|| rng.random()));
         self.contents.values_mut().for_each(|content| content.tear(rng));
@@ -291,7 +291,7 @@ impl Tree {
         self.collect(|_| false);
     }
 
-    /// Leaves only what every power cut would.
+    /// Drops every unsynced change.
     pub fn drop_unsynced(&mut self) {
         self.directories.values_mut().for_each(|directory| directory.settle(|| false));
         self.contents.values_mut().for_each(Content::drop_unsynced);

@@ -1,4 +1,5 @@
-//! The cover rule, against a twin that tries every failure and really decodes what is left.
+//! The cover rule, against a brute-force version that tries every failure and really decodes what
+//! is left.
 
 use bytes::Bytes;
 use rand::prelude::*;

@@ -1,4 +1,5 @@
-//! The format, against a slow twin that follows its description and shares none of its arithmetic.
+//! The format, against a slow reference implementation that follows its description and shares none
+//! of its arithmetic.
 
 use std::sync::LazyLock;
 
@@ -49,7 +50,7 @@ fn every_size_of_set_encodes_as_described() {
     for servers in (1..=Shape::MAX_SERVERS).step_by(2) {
         let code = code(servers);
         let k = code.shape().threshold();
-        // The twin takes too long over many vectors of a large set.
+        // The reference implementation is too slow for long packs in a large set.
         let vectors = (servers <= 25).then_some(70 * k - 1);
         for pack in [1, k + 1].into_iter().chain(vectors).map(pack) {
             let encoded = code.encode(&pack, code.shape().faults());

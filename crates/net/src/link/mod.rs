@@ -1,14 +1,15 @@
-//! A link is the way to one peer on one lane: a bounded queue, and the connection that carries it.
+//! A link is the way to one peer on one lane: a bounded queue, and the connection that sends from
+//! it.
 //!
-//! The newest connection is the carrier, whoever dialled it, so a peer that has restarted is
-//! answered at once. An older one stops sending and reads on until the peer leaves it too, so a
-//! change of carrier loses nothing. If both ends dial together, each may pick the other's
-//! connection. That works, but TCP's acknowledgements then travel alone, so the lower id dials
+//! The newest connection is the *active* one, whoever dialled it, so a peer that has restarted is
+//! answered at once. An older one stops sending, but is read until the peer stops too, so switching
+//! loses nothing. If both ends dial at once, each may pick the other's connection. That works, but
+//! TCP's acknowledgements then need packets of their own, so the server with the lower id dials
 //! once more.
 //!
-//! Either end may *close* the carrier without a successor. It sends what is queued, says farewell
-//! and reads on. The other end then does the same, so closing loses nothing either, and a frame
-//! that comes later finds no carrier and causes a dial.
+//! Either end may also *close* the active connection without replacing it. It sends what is queued,
+//! then a close marker, and goes on reading. The other end then does the same, so closing loses
+//! nothing either. A later frame finds no active connection, and causes a dial.
 
 #[cfg(test)]
 mod tests;
@@ -26,33 +27,33 @@ use tokio::sync::Notify;
 
 use crate::framing::Outgoing;
 
-/// What all the links of a server may hold between them.
+/// The most bytes that all the links of a server may queue in total.
 const POOL_BYTES: usize = 192 << 20;
 
-/// What a link may hold even when the pool is spent.
+/// A link may queue this many bytes even when that pool is used up.
 const GUARANTEED_BYTES: usize = 512 << 10;
 
 /// An unreachable peer is redialled for this long after the last attempt to send to it. Then the
-/// link forgets that it was unreachable, since that knowledge is going stale.
-const PERSISTENCE: Duration = Duration::from_secs(2);
+/// link forgets that it was unreachable, since that may no longer be true.
+const REDIAL_FOR: Duration = Duration::from_secs(2);
 
 fn limit_bytes(lane: Lane) -> usize {
     match lane {
         Lane::Order => 4 << 20,
         Lane::Write => 16 << 20,
         Lane::Read => 12 << 20,
-        // Small replies must get through behind two shares of volumes.
+        // This is large enough for small replies to be queued behind two shares of volumes.
         Lane::Background => 24 << 20,
     }
 }
 
 /// Tells a link's connections apart.
-pub(crate) type Serial = u64;
+pub(crate) type ConnectionId = u64;
 
-/// What a connection is to its link.
+/// Whether a connection is its link's active one, and if not, why.
 #[derive(Debug, PartialEq)]
-pub(crate) enum Standing {
-    Carrier,
+pub(crate) enum Role {
+    Active,
     Replaced,
     Closed,
 }
@@ -60,11 +61,11 @@ pub(crate) enum Standing {
 pub(crate) struct Link {
     pub peer: ServerId,
     pub lane: Lane,
-    /// Tells the task that tends the link to look at it again.
+    /// Wakes the task that manages the link.
     pub changed: Notify,
-    /// Tells that task to give up a dial, or the pause after one.
+    /// The peer has a new address, so that task should give up its dial, or the pause after one.
     pub moved: Notify,
-    /// What all links hold.
+    /// The bytes queued by all the server's links.
     pooled_bytes: Arc<AtomicUsize>,
     state: Mutex<State>,
 }
@@ -73,36 +74,38 @@ pub(crate) struct Link {
 struct State {
     /// Each frame with the time that it is held back until, if any.
     queue: VecDeque<(Option<Instant>, Outgoing)>,
-    /// The queue, and what connections have taken from it but not yet encrypted.
+    /// The bytes in the queue, plus those that connections have taken from it but not yet
+    /// encrypted.
     held_bytes: usize,
     address: Option<Arc<str>>,
-    carrier: Option<Carrier>,
-    /// The last carrier that was closed, and not replaced.
-    closed: Option<Serial>,
-    last_serial: Serial,
-    /// The carrier, and the older ones that are still read.
+    active: Option<ActiveConnection>,
+    /// The last connection that was closed while it was active, as opposed to replaced.
+    closed: Option<ConnectionId>,
+    last_id: ConnectionId,
+    /// How many connections are open: the active one, and older ones that are still read.
     connections: usize,
-    /// The carrier's task, when it has found nothing to take.
+    /// The waker of the active connection's task, when it has found the queue empty.
     waiting: Option<Waker>,
-    /// The last attempt to send without a carrier.
+    /// When somebody last tried to send while there was no active connection.
     wanted_at: Option<Instant>,
     unreachable: bool,
 }
 
-struct Carrier {
-    serial: Serial,
+struct ActiveConnection {
+    id: ConnectionId,
     dialled_here: bool,
     /// When a frame last went either way.
     used_at: Instant,
     /// It is to be closed as soon as the queue is empty.
     closing: bool,
-    /// It works, but one dial should be tried for a better one.
-    doubtful: bool,
+    /// The connection works, but it may be one of a crossed pair or come from an old address, so
+    /// one dial is tried to replace it.
+    wants_redial: bool,
 }
 
 impl State {
-    fn carrier(&mut self, serial: Serial) -> Option<&mut Carrier> {
-        self.carrier.as_mut().filter(|carrier| carrier.serial == serial)
+    fn active(&mut self, id: ConnectionId) -> Option<&mut ActiveConnection> {
+        self.active.as_mut().filter(|active| active.id == id)
     }
 
     fn wake(&mut self) {
@@ -125,7 +128,7 @@ impl Link {
     /// frame's own size is not counted, so any frame fits in an empty queue.
     pub fn push(&self, frame: Outgoing, due: Option<Instant>) -> bool {
         let mut state = self.state.lock();
-        if state.carrier.is_none() {
+        if state.active.is_none() {
             if state.address.is_none() {
                 return false;
             }
@@ -144,32 +147,28 @@ impl Link {
         true
     }
 
-    /// No link may hold more than the pool has left. So however many peers are stuck, they leave
-    /// about as much free as each of them holds.
+    /// The most that this link may queue, which is no more than the pool has left. So however many
+    /// peers are stuck, the pool keeps about as much free as each of them holds.
     fn allowance_bytes(&self) -> usize {
         let free_bytes = POOL_BYTES.saturating_sub(self.pooled_bytes.load(Relaxed));
         free_bytes.clamp(GUARANTEED_BYTES, limit_bytes(self.lane))
     }
 
     /// Moves about `bytes` of frames to `batch`; if there are none, `waker` is woken when there
-    /// are. Only the carrier gets any.
+    /// are. Only the active connection gets any.
     pub fn take(
         &self,
-        serial: Serial,
+        id: ConnectionId,
         bytes: usize,
         batch: &mut VecDeque<Outgoing>,
         waker: &Waker,
-    ) -> Standing {
+    ) -> Role {
         let mut state = self.state.lock();
-        if state.queue.is_empty() && state.carrier(serial).is_some_and(|carrier| carrier.closing) {
-            (state.carrier, state.closed) = (None, Some(serial));
+        if state.queue.is_empty() && state.active(id).is_some_and(|active| active.closing) {
+            (state.active, state.closed) = (None, Some(id));
         }
-        if state.carrier(serial).is_none() {
-            return if state.closed == Some(serial) {
-                Standing::Closed
-            } else {
-                Standing::Replaced
-            };
+        if state.active(id).is_none() {
+            return if state.closed == Some(id) { Role::Closed } else { Role::Replaced };
         }
         let is_due = |due: Option<Instant>| due.is_none_or(|due| due <= Instant::now());
         let mut taken_bytes = 0;
@@ -182,119 +181,127 @@ impl Link {
         if taken_bytes == 0 {
             state.waiting = Some(waker.clone());
             state.queue.shrink_to(64);
-        } else if let Some(carrier) = &mut state.carrier {
-            carrier.used_at = Instant::now();
+        } else if let Some(active) = &mut state.active {
+            active.used_at = Instant::now();
         }
-        Standing::Carrier
+        Role::Active
     }
 
-    /// Bytes have come in.
+    /// Notes that bytes have arrived, so the connection is not idle.
     pub fn heard(&self) {
-        if let Some(carrier) = &mut self.state.lock().carrier {
-            carrier.used_at = Instant::now();
+        if let Some(active) = &mut self.state.lock().active {
+            active.used_at = Instant::now();
         }
     }
 
-    /// Frames that were taken have left memory.
+    /// Gives back the memory of frames that have been encrypted or dropped.
     pub fn release(&self, bytes: usize) {
         self.state.lock().held_bytes -= bytes;
         self.pooled_bytes.fetch_sub(bytes, Relaxed);
     }
 
-    /// Has the carrier look at the queue again.
+    /// Wakes the active connection, to look at the queue again.
     pub fn wake(&self) {
         let waiting = self.state.lock().waiting.take();
         waiting.into_iter().for_each(Waker::wake);
     }
 
-    /// Makes a new connection the carrier.
-    pub fn adopt(&self, dialled_here: bool) -> Serial {
+    /// Makes a new connection the active connection.
+    pub fn adopt(&self, dialled_here: bool) -> ConnectionId {
         let mut state = self.state.lock();
-        state.last_serial += 1;
+        state.last_id += 1;
         state.connections += 1;
-        let (serial, used_at) = (state.last_serial, Instant::now());
-        state.carrier =
-            Some(Carrier { serial, dialled_here, used_at, closing: false, doubtful: false });
+        let id = state.last_id;
+        let used_at = Instant::now();
+        state.active = Some(ActiveConnection {
+            id,
+            dialled_here,
+            used_at,
+            closing: false,
+            wants_redial: false,
+        });
         (state.unreachable, state.wanted_at) = (false, None);
         state.wake();
-        serial
+        id
     }
 
-    /// Has a connection closed once it has carried the queue, if it is still the carrier.
-    pub fn close(&self, serial: Serial) {
+    /// Marks a connection to be closed once it has sent the queue, if it is still the active one.
+    pub fn close(&self, id: ConnectionId) {
         let mut state = self.state.lock();
-        if let Some(carrier) = state.carrier(serial) {
-            (carrier.closing, carrier.doubtful) = (true, false);
+        if let Some(active) = state.active(id) {
+            (active.closing, active.wants_redial) = (true, false);
             state.wake();
         }
     }
 
-    /// Closes the carrier if it has not been used for `idle`, and says when to look again. Only the
-    /// end that dialled does so: it is sure to be able to dial again, should a request be crossing
-    /// its farewell.
+    /// Closes the active connection if it has not been used for `idle`, and otherwise returns when
+    /// to look again. Only the end that dialled does so, because it is sure to be able to dial
+    /// again if a request crosses its close marker.
     pub fn close_if_idle(&self, idle: Duration) -> Option<Instant> {
         let state = self.state.lock();
-        let carrier = state.carrier.as_ref().filter(|carrier| carrier.dialled_here)?;
-        let (serial, idle_at) = (carrier.serial, carrier.used_at.checked_add(idle)?);
+        let active = state.active.as_ref().filter(|active| active.dialled_here)?;
+        let id = active.id;
+        let idle_at = active.used_at.checked_add(idle)?;
         drop(state);
         if Instant::now() < idle_at {
             return Some(idle_at);
         }
-        self.close(serial);
+        self.close(id);
         None
     }
 
-    /// When the carrier was last used, unless there is none or it is being closed.
-    pub fn last_use(&self) -> Option<(Instant, Serial)> {
+    /// When the active connection was last used, unless there is none or it is being closed.
+    pub fn last_use(&self) -> Option<(Instant, ConnectionId)> {
         let state = self.state.lock();
-        let carrier = state.carrier.as_ref().filter(|carrier| !carrier.closing)?;
-        Some((carrier.used_at, carrier.serial))
+        let active = state.active.as_ref().filter(|active| !active.closing)?;
+        Some((active.used_at, active.id))
     }
 
     /// The peer has stopped sending on a connection.
-    pub fn peer_left(&self, serial: Serial, me: ServerId) {
-        if let Some(carrier) = self.state.lock().carrier(serial)
-            && !carrier.closing
+    pub fn peer_left(&self, id: ConnectionId, me: ServerId) {
+        if let Some(active) = self.state.lock().active(id)
+            && !active.closing
             && me < self.peer
         {
-            carrier.doubtful = true;
+            active.wants_redial = true;
             self.changed.notify_one();
         }
     }
 
-    /// A connection has ended. Returns whether it was the carrier.
-    pub fn ended(&self, serial: Serial) -> bool {
+    /// A connection has ended. Returns whether it was the active connection.
+    pub fn ended(&self, id: ConnectionId) -> bool {
         let mut state = self.state.lock();
         state.connections -= 1;
-        let was_carrier = state.carrier.take_if(|carrier| carrier.serial == serial).is_some();
-        if was_carrier {
+        let was_active = state.active.take_if(|active| active.id == id).is_some();
+        if was_active {
             self.drop_queue(&mut state);
         }
         self.changed.notify_one();
-        was_carrier
+        was_active
     }
 
     pub fn connections(&self) -> usize {
         self.state.lock().connections
     }
 
-    /// Whether a new link would do just as well.
+    /// Whether the link has no state worth keeping, so that it can be removed.
     pub fn is_unused(&self) -> bool {
         let state = self.state.lock();
         state.connections == 0 && state.queue.is_empty() && !state.unreachable
     }
 
-    /// The peer has a new address. The machine at the old one may still be running, so a carrier
-    /// that was dialled there is closed at once. One that came in may be from either machine.
+    /// The peer has a new address. The machine at the old one may still be running, so a connection
+    /// that was dialled there is closed at once. An incoming one may be from either machine, so it
+    /// stays until a dial replaces it.
     pub fn locate(&self, address: Arc<str>) {
         let mut state = self.state.lock();
         let had_address = state.address.replace(address).is_some();
         state.unreachable = false;
-        if let Some(carrier) = state.carrier.take_if(|carrier| carrier.dialled_here) {
-            state.closed = Some(carrier.serial);
+        if let Some(active) = state.active.take_if(|active| active.dialled_here) {
+            state.closed = Some(active.id);
             state.wake();
-        } else if let Some(carrier) = &mut state.carrier {
-            carrier.doubtful |= had_address;
+        } else if let Some(active) = &mut state.active {
+            active.wants_redial |= had_address;
         }
         self.moved.notify_waiters();
         self.changed.notify_one();
@@ -303,9 +310,9 @@ impl Link {
     /// The address to dial now, if a dial is needed. The dialler asks until none is.
     pub fn needs_dial(&self) -> Option<Arc<str>> {
         let mut state = self.state.lock();
-        state.unreachable &= state.wanted_at.is_some_and(|at| at.elapsed() < PERSISTENCE);
-        let needed = match &state.carrier {
-            Some(carrier) => carrier.doubtful,
+        state.unreachable &= state.wanted_at.is_some_and(|at| at.elapsed() < REDIAL_FOR);
+        let needed = match &state.active {
+            Some(active) => active.wants_redial,
             None => state.unreachable || !state.queue.is_empty(),
         };
         state.address.clone().filter(|_| needed)
@@ -314,8 +321,8 @@ impl Link {
     /// A dial has failed. Returns whether that makes the peer newly unreachable.
     pub fn dial_failed(&self) -> bool {
         let mut state = self.state.lock();
-        if let Some(carrier) = &mut state.carrier {
-            carrier.doubtful = false;
+        if let Some(active) = &mut state.active {
+            active.wants_redial = false;
             return false;
         }
         if state.unreachable {

@@ -50,11 +50,11 @@ fn the_largest_frame_fits_an_empty_queue_when_the_pool_is_spent() {
 }
 
 #[test]
-fn only_the_end_of_the_carrier_drops_the_queue() {
+fn only_the_end_of_the_active_connection_drops_the_queue() {
     let links = links(1);
     let (old, new) = (links[0].adopt(true), links[0].adopt(true));
     fill(&links);
-    assert_eq!(links[0].take(old, 1, &mut VecDeque::new(), Waker::noop()), Standing::Replaced);
+    assert_eq!(links[0].take(old, 1, &mut VecDeque::new(), Waker::noop()), Role::Replaced);
     assert!(!links[0].ended(old));
     assert_eq!(fill(&links), 0);
     assert!(links[0].ended(new));

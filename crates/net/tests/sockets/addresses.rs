@@ -101,7 +101,7 @@ async fn a_stale_address_does_not_lock_out_the_configured_one() {
     let (a, mut b) = (cluster.start(A).await, cluster.start(B).await);
     let mut far = Server::start(cluster.newcomer(FAR)).await;
     a.mesh.introduce(FAR, &far.mesh.local_addr().to_string());
-    // Nobody listens at the one, and another server at the other.
+    // Nothing listens at one of the addresses, and the wrong server listens at the other.
     a.mesh.locate(B, &cluster.addresses[&C].to_string());
     a.locate(FAR, &b);
     assert_heard((A, &a), (B, &mut b)).await;

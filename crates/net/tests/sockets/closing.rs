@@ -38,9 +38,9 @@ async fn idle_links_go_away_except_within_the_set() {
     assert!([a, b, far].iter().all(Server::has_heard_nothing));
 }
 
-/// The farewell's bytes are spelled out in order to pin them.
+/// The close marker's bytes are spelled out in order to pin them.
 #[tokio::test]
-async fn a_frame_that_crosses_a_farewell_arrives() {
+async fn a_frame_that_crosses_a_close_marker_arrives() {
     let cluster = Cluster::new();
     let limits = Limits { connections: 0, ..Limits::default() };
     let mut a = Server::start(Options { limits, ..cluster.options(A) }).await;
@@ -55,7 +55,7 @@ async fn a_frame_that_crosses_a_farewell_arrives() {
 }
 
 #[tokio::test]
-async fn what_is_queued_when_a_farewell_comes_is_still_sent() {
+async fn what_is_queued_when_a_close_marker_comes_is_still_sent() {
     let cluster = Cluster::new();
     let mut a =
         Server::start(Options { delay: Duration::from_millis(200), ..cluster.options(A) }).await;

@@ -60,7 +60,7 @@ async fn a_caller_needs_another_servers_certificate_and_a_known_protocol() {
         (ours(B), "shardwright/2/write"),
         (ours(B), ""),
     ] {
-        // In TLS 1.3 a caller finishes its handshake before it has been judged.
+        // In TLS 1.3 a caller finishes its handshake before its certificate has been checked.
         if let Ok(mut stream) = cluster.call(credentials, protocol).await {
             stream.write_all(b"\x04\0\0\0evil").await.ok();
             closed(stream).await;

@@ -17,7 +17,7 @@ use shardwright_env::{Inbox, MemoryDisk};
 use shardwright_erasure::Shape;
 use shardwright_runtime::rpc::message::{Body, Envelope, Reply, Request, SnapshotRequest};
 use shardwright_runtime::settings::Settings;
-use shardwright_store::{ImportedLevel, IndexSizes, LsmIndex, Stretch};
+use shardwright_store::{ImportedLevel, IndexSizes, LsmIndex, RowRange};
 use tokio::sync::mpsc;
 
 use super::frames::{PATIENCE, Sent, round_trip, start};
@@ -80,13 +80,13 @@ impl Forgery {
         let owner = Owner { cluster: 1, server: ServerId(0) };
         let sizes = IndexSizes {
             block_bytes: 500,
-            chapter_blocks: 2,
+            group_blocks: 2,
             table_bytes: 1000,
             ..IndexSizes::default()
         };
         let index = LsmIndex::create(MemoryDisk::new(1).shared(), owner, sizes).unwrap();
-        let stretches: Vec<Stretch> = vec![Box::new(rows.into_iter())];
-        index.import(vec![ImportedLevel { raw_bytes: 0, stretches }]).unwrap();
+        let ranges: Vec<RowRange> = vec![Box::new(rows.into_iter())];
+        index.import(vec![ImportedLevel { raw_bytes: 0, ranges }]).unwrap();
         let export = index.export().unwrap();
         let mut tables = export.tables().to_vec();
         let read = |at: usize| export.read(at, 0, tables[at].bytes as usize).unwrap();

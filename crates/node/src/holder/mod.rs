@@ -82,7 +82,7 @@ impl LocalShares for Shares {
     }
 
     fn prune_to(&self, pack: PackId, level: Option<Level>) {
-        self.0.keep(pack, level);
+        self.0.prune_to(pack, level);
     }
 }
 

@@ -42,7 +42,7 @@ pub(crate) async fn learn(
         let catalog = order.set_view().catalog;
         for (&peer, address) in &catalog.addresses {
             // A voter that is catching up passes through catalogs that are older than its note.
-            if moves.get(&peer).is_some_and(|noted| noted.tenure > address.tenure) {
+            if moves.get(&peer).is_some_and(|noted| noted.cert_version > address.cert_version) {
                 continue;
             }
             // The configuration may know a better way than the server itself does.
@@ -67,21 +67,21 @@ pub(crate) async fn learn(
 }
 
 fn direct(context: &Context, peer: ServerId, address: &Address) {
-    context.network.supersede(peer, address.tenure);
+    context.network.supersede(peer, address.cert_version);
     context.network.locate(peer, &address.at);
 }
 
 pub(crate) async fn announce(context: Arc<Context>, order: Order, incarnation: Incarnation) {
     let me = context.identity.me;
-    let (at, tenure) = (&context.address, context.network.tenure());
+    let (at, cert_version) = (&context.address, context.network.cert_version());
     loop {
         let catalog = order.set_view().catalog;
         let is_known = catalog
             .addresses
             .get(&me)
-            .is_some_and(|known| (&known.at, known.tenure) == (at, tenure));
+            .is_some_and(|known| (&known.at, known.cert_version) == (at, cert_version));
         if !is_known {
-            order.propose_once(Record::SetAddress(me, incarnation, at.clone(), tenure));
+            order.propose_once(Record::SetAddress(me, incarnation, at.clone(), cert_version));
         }
         context.env.tick(if is_known { INTERVAL } else { INTERVAL / 4 }).await;
     }

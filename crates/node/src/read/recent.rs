@@ -67,7 +67,7 @@ impl Reader {
     /// Answers such a request with the bytes that this server has, if any.
     pub(crate) fn serve_recent(&self, bytes: Option<Bytes>, responder: Responder) {
         let is_reader = responder.lane == Lane::Read && responder.asker != self.context.identity.me;
-        let is_busy = || is_reader && self.context.peers.outbound.backlog() > BUSY;
+        let is_busy = || is_reader && self.context.peers.outbound.queue_delay() > BUSY;
         responder.reply(match bytes {
             Some(bytes) if bytes.len() > ALWAYS_BYTES && is_busy() => Reply::Busy,
             Some(bytes) => Reply::Recent(bytes),

@@ -190,7 +190,7 @@ impl Snapshot {
         let help = "The rate at which this server sends at most, or 0 if it is not paced.";
         self.gauge("link_bytes_per_second", help, link.bytes_per_s().unwrap_or(0));
         let help = "How long a request that began now would wait for the link.";
-        self.gauges("link_backlog_seconds", help, [], [([], link.backlog().as_secs_f64())]);
+        self.gauges("link_backlog_seconds", help, [], [([], link.queue_delay().as_secs_f64())]);
     }
 
     fn of_work(&mut self, Server { gateway, reader, holder, .. }: &Server) {

@@ -105,13 +105,13 @@ fn first_set_is_drained(cluster: &Cluster, meta: &ClusterMeta) -> bool {
 fn machines_are_known(cluster: &Cluster) -> Result<(), String> {
     let meta = cluster.meta().ok_or("no voter runs")?;
     cluster.present().into_iter().try_for_each(|id| {
-        let (known, tenure) =
-            (meta.catalog.addresses.get(&ServerId(id as u16)), cluster.server(id).tenure);
-        match known.is_some_and(|known| known.tenure == tenure) {
+        let (known, cert_version) =
+            (meta.catalog.addresses.get(&ServerId(id as u16)), cluster.server(id).cert_version);
+        match known.is_some_and(|known| known.cert_version == cert_version) {
             true => Ok(()),
-            false => {
-                Err(format!("server {id} has tenure {tenure}, and the catalog says {known:?}"))
-            }
+            false => Err(format!(
+                "server {id} has certificate version {cert_version}, and the catalog says {known:?}"
+            )),
         }
     })
 }

@@ -246,7 +246,7 @@ impl Saboteur {
                 );
                 let wipe = |cluster: &Cluster, id| {
                     replace_disk(cluster, id, &DiskImage::default());
-                    cluster.server(id).tenure += u64::from(is_new_machine);
+                    cluster.server(id).cert_version += u64::from(is_new_machine);
                 };
                 self.outage(&victims, End::PowerCut, wipe).await;
             }

@@ -1,8 +1,9 @@
 //! Blocks: a few kilobytes of sorted entries, which are read, checked and cached as one.
 //!
-//! A stored block is the LZ4 compression of its keys and then its values, since each compresses better
-//! next to its like. The keys come first, with their total length in front. Each is the Postcard encoding
-//! of how many bytes it shares with the key before it, the rest of it, and its value's length if it has one.
+//! A stored block is the LZ4 compression of its keys and then its values, since similar bytes
+//! compress better together. The keys come first, with their total length in front. Each is the
+//! Postcard encoding of how many bytes it shares with the key before it, the rest of it, and its
+//! value's length if it has one.
 
 use std::ops::Range;
 
@@ -12,10 +13,10 @@ use serde::de::DeserializeOwned;
 
 use super::Entry;
 
-/// About what an entry takes beside its key and its value.
+/// About how many bytes an entry takes in addition to its key and its value.
 const ENTRY_OVERHEAD_BYTES: usize = 3;
 
-/// A block in the making.
+/// Builds one block.
 #[derive(Default)]
 pub struct BlockBuilder {
     keys: Vec<u8>,
@@ -38,7 +39,8 @@ impl BlockBuilder {
         self.raw_bytes += key.len() + value.map_or(0, <[u8]>::len) + ENTRY_OVERHEAD_BYTES;
     }
 
-    /// Adds an entry for [`Block::listed`].
+    /// Adds an entry whose value is a record of the table's own structure. [`Block::listed`]
+    /// decodes it.
     pub fn list(&mut self, key: &[u8], value: &impl Serialize) {
         let value = postcard::to_stdvec(value).expect("a table's own records can be encoded");
         self.add(key, Some(&value));
@@ -84,7 +86,8 @@ impl Block {
         let mut raw = Vec::with_capacity(encoded.len() * 2);
         raw.extend_from_slice(values);
         let mut spans = Vec::with_capacity(64);
-        let (mut key, mut value_end) = (0..0, 0usize);
+        let mut key = 0..0;
+        let mut value_end = 0usize;
         while !keys.is_empty() {
             let (shared, rest, value_bytes): (usize, &[u8], Option<usize>);
             ((shared, rest, value_bytes), keys) = postcard::take_from_bytes(keys).ok()?;
@@ -110,7 +113,7 @@ impl Block {
         self.raw.len() + size_of_val(&*self.spans)
     }
 
-    /// The place of the first entry whose key is not below `key`.
+    /// The index of the first entry whose key is not below `key`.
     pub fn seek(&self, key: &[u8]) -> usize {
         self.spans.partition_point(|span| &self.raw[widen(&span.key)] < key)
     }
@@ -123,7 +126,8 @@ impl Block {
         self.spans[at].value.as_ref().map(|value| self.raw.slice(widen(value)))
     }
 
-    /// The decoded value of an entry, if there is such an entry and it has such a value.
+    /// Decodes the value of an entry that [`BlockBuilder::list`] added. Returns `None` if there is
+    /// no such entry, or its value does not decode.
     pub fn listed<T: DeserializeOwned>(&self, at: usize) -> Option<T> {
         postcard::from_bytes(&self.raw[widen(self.spans.get(at)?.value.as_ref()?)]).ok()
     }

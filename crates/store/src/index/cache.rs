@@ -1,7 +1,8 @@
-//! All that is kept of tables between reads: some open files, and some of their parts. Each cache has
-//! a fixed size, whatever the size of the index.
+//! The caches of open table files, and of the parts read from them. Each has a fixed size, whatever
+//! the size of the index.
 //!
-//! The hash has no random seed, so that a simulation evicts the same things each time that it is run.
+//! The hash has no random seed, so that a simulation evicts the same things each time that it is
+//! run.
 
 use std::sync::Arc;
 
@@ -15,7 +16,7 @@ use super::block::Block;
 use super::files::Directory;
 use crate::Result;
 
-/// What it costs to keep anything in a cache.
+/// The memory that a cache spends on each item, in addition to the item's bytes.
 const OVERHEAD_BYTES: usize = 192;
 
 /// Parts of tables, by the table's id and their offset.
@@ -47,7 +48,8 @@ impl<T: Part + ?Sized> Weighter<(u64, u64), Arc<T>> for ByMemory {
     }
 }
 
-/// Filters and sections are kept apart from blocks, so that a long listing cannot push them out.
+/// Filters and sections have caches of their own, so that the blocks of a long listing cannot evict
+/// them.
 pub struct Caches {
     directory: Directory,
     files: quick_cache::sync::Cache<u64, Arc<dyn File>, UnitWeighter, FxBuildHasher>,
@@ -60,7 +62,8 @@ pub struct Caches {
 
 impl Caches {
     pub fn new(directory: Directory, sizes: &IndexSizes) -> Caches {
-        let (files, lifecycle) = (sizes.open_files, DefaultLifecycle::default());
+        let files = sizes.open_files;
+        let lifecycle = DefaultLifecycle::default();
         Caches {
             directory,
             files: quick_cache::sync::Cache::with(
@@ -76,7 +79,8 @@ impl Caches {
         }
     }
 
-    /// A table's file. Its header is not read, since every other read is verified anyway.
+    /// Opens a table's file through the cache. Its header is not read, since every later read is
+    /// verified anyway.
     pub fn file(&self, id: u64) -> Result<Arc<dyn File>> {
         match self.files.get(&id) {
             Some(file) => Ok(file),

@@ -1,16 +1,17 @@
-//! Compaction: merging tables downwards.
+//! Compaction: merging tables into the level below.
 //!
 //! A compaction takes two steps. The first writes the merged tables, and the second commits them.
-//! Flushes and installs go on meanwhile, and since the simulator never interrupts a step, it needs
-//! that break to put them in between.
+//! Flushes and snapshot installs go on meanwhile. The simulator never interrupts a step, so the
+//! break between the two is what lets it test those races.
 //!
-//! Deep in a large index the first step would take so long that flushes had to wait for it. So it
-//! pauses between tables, and the fresh runs are compacted meanwhile.
+//! In the lower levels of a large index the first step would take so long that flushes had to wait
+//! for it. So it pauses between tables, and the fresh runs are compacted meanwhile.
 //!
-//! The old tables are freed only after the new ones are committed, and a full disk has no room for
-//! both. So a compaction that would take much of the free space goes in slices, from one end of the
-//! level to the other, and commits each. A table that it merges from hides its own copy below until
-//! it goes, so the tree has the same rows throughout, and a crash merely begins another compaction.
+//! The old tables are freed only after the new ones are committed, and a nearly full disk has no
+//! room for both. So a compaction that would take much of the free space goes through the level in
+//! *slices* of its key range, and commits each. Until an upper table is removed, it shadows the
+//! equal rows that were merged from it. So the tree has the same rows throughout, and after a crash
+//! the compaction simply begins again.
 
 use std::sync::{Arc, Weak};
 
@@ -22,21 +23,22 @@ use super::merge::Merge;
 use super::plan::{self, Job};
 use super::run::{self, Run};
 use super::shared::Shared;
-use super::table::{Reading, Table};
+use super::table::{CachePolicy, Table};
 use super::tree::Tree;
 use crate::{Result, StoreError};
 
-/// A slice writes about this part of the free space, and takes in no more than that from above.
+/// A slice writes about a quarter of the free space, and reads no more than that from the upper
+/// runs.
 const SLICE_DIVISOR: u64 = 4;
-/// A step pauses once it has rewritten as much as this many of the smallest tables hold.
+/// A step pauses once it has rewritten this many times [`super::IndexSizes::table_bytes`].
 const TABLES_IN_STEP: u64 = 4;
 
-/// Where compaction stands between two steps.
+/// The state of compaction between two steps.
 #[derive(Default)]
 pub struct Compactor {
     /// The compaction that is under way.
     pass: Option<Pass>,
-    /// The compaction that has paused for that one.
+    /// A long compaction that has paused, so that `pass` can compact the fresh runs.
     waiting: Option<Pass>,
     /// The last tree that needed no compaction, so that an idle index is not planned for again.
     settled: Weak<Tree>,
@@ -47,18 +49,18 @@ struct Pass {
     job: Job,
     /// The keys before this have been merged and committed.
     from: Bytes,
-    /// What has been written since.
+    /// The slice that has been written since then, and not yet committed.
     slice: Option<Slice>,
 }
 
 struct Slice {
-    /// The level from its start, with the slice rewritten.
+    /// The level's new run: its unchanged tables, and those that the slice has rewritten.
     builder: RunBuilder,
     progress: Progress,
 }
 
 enum Progress {
-    /// It has got as far as this key from above, and this table of the level.
+    /// The slice continues at this key of the upper runs, and this table of the level.
     Paused { from: Bytes, table: usize },
     /// It is ready to be committed. The next slice begins at this key, unless this is the last.
     Written { next: Option<Bytes> },
@@ -75,10 +77,11 @@ impl Compactor {
     pub fn step(&mut self, shared: &Shared) -> Result<bool> {
         shared.free_retired();
         let stepped = self.advance(shared);
-        // The paused slice may hold the room that is lacking. Its compaction will be planned again.
+        // On a full disk, drop the paused compaction to free the space of its tables. It will be
+        // planned again.
         let has_made_room = stepped == Err(StoreError::Full) && self.waiting.take().is_some();
         let mut state = shared.state.lock();
-        // Tables that views have pinned will soon give their room back.
+        // Replaced tables that views still use will soon be removed, which frees space.
         let is_pinned = !state.retired.is_empty() || !state.retired_tables.is_empty();
         let may_find_room = stepped == Err(StoreError::Full) && (is_pinned || has_made_room);
         state.is_compacting = stepped == Ok(true) || may_find_room;
@@ -92,7 +95,8 @@ impl Compactor {
 
     fn advance(&mut self, shared: &Shared) -> Result<bool> {
         let (epoch, tree) = shared.basis().map(|basis| (basis.epoch, basis.tree))?;
-        let (shelf, free_bytes) = (&shared.shelf, shared.shelf.free_bytes()?);
+        let table_dir = &shared.table_dir;
+        let free_bytes = shared.table_dir.free_bytes()?;
         self.pass = self.pass.take().or_else(|| self.waiting.take());
         if self.pass.take_if(|pass| pass.epoch != epoch).is_some() {
             tracing::debug!("a snapshot overtook a flush or a compaction of the index");
@@ -100,7 +104,7 @@ impl Compactor {
         }
         if self.pass.is_none() && self.settled.as_ptr() != Arc::as_ptr(&tree) {
             self.pass =
-                plan::next(&tree, &shelf.sizes, free_bytes).map(|job| Pass::new(epoch, job));
+                plan::next(&tree, &table_dir.sizes, free_bytes).map(|job| Pass::new(epoch, job));
         }
         let Some(pass) = &mut self.pass else {
             self.settled = Arc::downgrade(&tree);
@@ -111,7 +115,7 @@ impl Compactor {
             pass.job.narrow(slice_bytes);
             let level_bytes = tree.levels[pass.job.level].totals().raw_bytes;
             let progress = Progress::Paused { from: pass.from.clone(), table: 0 };
-            Slice { builder: RunBuilder::for_level(shelf, level_bytes), progress }
+            Slice { builder: RunBuilder::for_level(table_dir, level_bytes), progress }
         });
         let (from, table) = match progress {
             Progress::Written { next } => return self.commit(shared, builder, next).map(|()| true),
@@ -119,10 +123,10 @@ impl Compactor {
         };
         let rewrite = Rewrite::new(&tree, &pass.job, from, builder, slice_bytes);
         let lower = &tree.levels[pass.job.level];
-        let step_bytes = TABLES_IN_STEP * shelf.sizes.table_bytes;
+        let step_bytes = TABLES_IN_STEP * table_dir.sizes.table_bytes;
         let slice = pass.slice.insert(rewrite.run(lower, table, &pass.from, step_bytes)?);
         if matches!(slice.progress, Progress::Paused { .. })
-            && let Some(job) = plan::meanwhile(&shared.basis()?.tree, &shelf.sizes, &pass.job)
+            && let Some(job) = plan::meanwhile(&shared.basis()?.tree, &table_dir.sizes, &pass.job)
         {
             tracing::debug!("a long compaction of the index lets the fresh runs go first");
             self.waiting = self.pass.replace(Pass::new(epoch, job));
@@ -173,9 +177,10 @@ struct Rewrite<'a> {
     builder: RunBuilder,
     older: &'a [Run],
     slice_bytes: u64,
-    /// Whether it has taken an entry from above. Every slice takes one at least, so the pass ends.
+    /// Whether the slice has taken an entry from the upper runs. Each takes at least one, so that
+    /// the pass ends.
     has_begun: bool,
-    /// The first entry from above that is left to the next slice.
+    /// The first key of the upper runs that is left to the next slice.
     stopped_at: Option<Bytes>,
 }
 
@@ -187,7 +192,8 @@ impl<'a> Rewrite<'a> {
         builder: RunBuilder,
         slice_bytes: u64,
     ) -> Self {
-        let scan = |run: &'a Run| run::scan(run.tables_from(&from), from.clone(), Reading::Once);
+        let scan =
+            |run: &'a Run| run::scan(run.tables_from(&from), from.clone(), CachePolicy::Bypass);
         Rewrite {
             upper: Merge::new(job.upper.iter().map(scan)),
             builder,
@@ -236,13 +242,14 @@ impl<'a> Rewrite<'a> {
         Ok(self.upper.peek()?.is_some_and(|key| &key[..] <= table.last_key()))
     }
 
-    /// Whether a new table is being written just before this point, or will be before `next`.
+    /// Whether a new table is being written just before this point, or will be before `next`. A
+    /// small table is then merged into it.
     fn adjoins(&mut self, next: Option<&Arc<Table>>) -> Result<bool> {
         let before_next = |key: &Bytes| next.is_none_or(|next| &key[..] < next.first_key());
         Ok(self.builder.is_open() || self.upper.peek()?.is_some_and(before_next))
     }
 
-    /// Whether the slice has written enough. It then takes no more entries from above.
+    /// Whether the slice has reached its size. It then takes no more entries from the upper runs.
     fn has_stopped(&mut self) -> Result<bool> {
         if self.stopped_at.is_none()
             && self.has_begun
@@ -267,7 +274,7 @@ impl<'a> Rewrite<'a> {
     }
 
     fn merge(&mut self, table: &Table) -> Result<()> {
-        for entry in table.scan(Bytes::new(), Reading::Once) {
+        for entry in table.scan(Bytes::new(), CachePolicy::Bypass) {
             let entry = entry?;
             self.copy_upper(|key| key < &entry.0[..])?;
             let newer = self.next_upper_if(|key| key == &entry.0[..])?;

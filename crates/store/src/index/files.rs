@@ -6,8 +6,9 @@
 //! index/0000000013.manifest  the manifest of an index that has been replaced
 //! ```
 //!
-//! The directory may be a volume of its own, which can be mounted late, or be the wrong one. So no
-//! table is ever overwritten, nor removed without a look at its owner. Other names are left alone.
+//! The directory may be a file system of its own, which can be mounted late, or be the wrong one.
+//! So no table is ever overwritten, nor removed without checking its owner. Other names are left
+//! alone.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -42,7 +43,7 @@ impl Numbered {
 
     fn parse(name: &str) -> Option<Numbered> {
         let (number, "table" | "manifest") = name.split_once('.')? else { return None };
-        // Half the range, so that counting on from any name cannot overflow.
+        // Accept only half the range of a `u64`, so that counting up from any name cannot overflow.
         let id = u64::try_from(number.parse::<i64>().ok()?).ok()?;
         Some(Numbered { id, path: format!("{DIR}/{name}") })
     }
@@ -56,7 +57,7 @@ pub struct Directory {
 }
 
 impl Directory {
-    /// Makes it, durably, unless it exists.
+    /// Creates the directory durably, unless it exists.
     pub fn create(&self) -> Result<()> {
         self.disk.create_dir(DIR).map_err(|error| StoreError::io(DIR, error))?;
         self.disk.sync_dir("").map_err(|error| StoreError::sync(DIR, error))
@@ -99,7 +100,8 @@ impl Directory {
 
     /// Opens a table whose header is sound.
     pub fn open_table(&self, id: u64) -> Result<Arc<dyn File>> {
-        let (file, path) = (self.find_table(id)?, table_path(id));
+        let file = self.find_table(id)?;
+        let path = table_path(id);
         match frame::read(&*file, &path, TABLE_HEADER_BYTES, self.place(id))? {
             Some(frame) if frame.kind == TABLE_KIND => Ok(file),
             _ => Err(StoreError::Damaged(format!("{path}: its header is wrong"))),
@@ -115,7 +117,8 @@ impl Directory {
         }
     }
 
-    /// Durably gives the manifest a number, if there is one, so that a new one does not replace it.
+    /// Durably renames the manifest to a numbered name, if there is one, so that a new one does not
+    /// overwrite it.
     pub fn set_manifest_aside(&self, id: u64) -> Result<()> {
         match self.disk.rename(MANIFEST, &format!("{DIR}/{id:010}.manifest")) {
             Ok(()) => self.sync_names(),

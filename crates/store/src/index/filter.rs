@@ -2,7 +2,7 @@
 //!
 //! A filter is a plain bit array, so it is searched in the form in which it is stored.
 
-/// With six probes, this makes about one false "maybe" in 120.
+/// With six probes, 10 bits a key give about one false positive in 120.
 const BITS_PER_KEY: usize = 10;
 const PROBES: u32 = 6;
 

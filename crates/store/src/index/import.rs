@@ -14,15 +14,15 @@ use super::shared::State;
 use super::tree::{LEVELS, Tree};
 use crate::Result;
 
-/// Rows in the order of their keys, which one thread writes.
-pub type Stretch<'a> = Box<dyn Iterator<Item = Row> + Send + 'a>;
+/// A range of rows, sorted by key, which one thread writes.
+pub type RowRange<'a> = Box<dyn Iterator<Item = Row> + Send + 'a>;
 
 /// The rows of one level.
 pub struct ImportedLevel<'a> {
     /// About the size of all their keys and values, which decides the size of the tables.
     pub raw_bytes: u64,
-    /// The keys ascend from each to the next.
-    pub stretches: Vec<Stretch<'a>>,
+    /// The level's rows, in ranges that do not overlap.
+    pub ranges: Vec<RowRange<'a>>,
 }
 
 impl LsmIndex {
@@ -32,17 +32,18 @@ impl LsmIndex {
         let runs = levels.into_iter().map(|level| self.write_run(level));
         let runs = runs.collect::<Result<Vec<_>>>()?;
         let place = |tree: &mut Tree, _| tree.replace(runs);
-        let mut builder = RunBuilder::new(&self.shared.shelf);
+        let mut builder = RunBuilder::new(&self.shared.table_dir);
         Ok(self.shared.commit(None, &mut builder, place, State::begin_epoch)?)
     }
 
-    fn write_run(&self, ImportedLevel { raw_bytes, stretches }: ImportedLevel<'_>) -> Result<Run> {
-        let (queue, tables) = (Mutex::new(stretches.into_iter()), Mutex::new(Vec::new()));
+    fn write_run(&self, ImportedLevel { raw_bytes, ranges }: ImportedLevel<'_>) -> Result<Run> {
+        let queue = Mutex::new(ranges.into_iter());
+        let tables = Mutex::new(Vec::new());
         let next = || queue.lock().next();
         let work = || -> Result<()> {
-            while let Some(mut stretch) = next() {
-                let mut builder = RunBuilder::for_level(&self.shared.shelf, raw_bytes);
-                stretch.try_for_each(|(key, value)| builder.add((key, Some(value)), 0))?;
+            while let Some(mut range) = next() {
+                let mut builder = RunBuilder::for_level(&self.shared.table_dir, raw_bytes);
+                range.try_for_each(|(key, value)| builder.add((key, Some(value)), 0))?;
                 let run = builder.finish()?;
                 builder.adopt();
                 tables.lock().extend_from_slice(&run);
@@ -57,7 +58,7 @@ impl LsmIndex {
         let mut tables = tables.into_inner();
         tables.sort_by(|a, b| a.first_key().cmp(b.first_key()));
         let are_apart = tables.is_sorted_by(|a, b| a.last_key() < b.first_key());
-        assert!(are_apart, "the stretches of a level do not overlap");
+        assert!(are_apart, "the ranges of a level do not overlap");
         Ok(Run::new(tables))
     }
 }

@@ -3,8 +3,8 @@
 //! Each write makes a new version, and a key keeps every value that it has had. So a view needs
 //! only a version number.
 //!
-//! Every voter applies every write, so this is laid out for few trips to memory: the bytes lie end
-//! to end in one buffer, a hash table finds a key, and keys are sorted only when a scan needs it.
+//! Every voter applies every write, so this is laid out for few cache misses: the bytes lie end to
+//! end in one buffer, a hash table finds a key, and keys are sorted only when a scan needs it.
 
 use std::ops::Range;
 
@@ -16,13 +16,13 @@ use shardwright_core::model::index::Change;
 use super::filter::KeyHash;
 use super::{Entries, Entry};
 
-/// How many keys a scan visits before it lets the writer in.
+/// A scan releases its locks after this many keys, so that it does not hold up the writer.
 const SCAN_STEP_KEYS: usize = 32;
 
-/// A place in [`Writes::values`] or [`Writes::keys`].
+/// An index into [`Writes::values`] or [`Writes::keys`].
 type Number = u32;
 
-/// The locks are taken in this order.
+/// The two locks are taken in the order of the fields.
 #[derive(Default)]
 pub struct Memtable {
     /// The keys that there were at the last scan, in ascending order.
@@ -34,7 +34,7 @@ pub struct Memtable {
 struct Writes {
     version: u64,
     bytes: Vec<u8>,
-    /// In the order in which they were first written.
+    /// The distinct keys, in the order in which they were first written.
     keys: Vec<Key>,
     values: Vec<Value>,
     by_hash: HashTable<Number>,
@@ -77,7 +77,8 @@ impl Memtable {
         self.sort();
         let mut start = from.to_vec();
         let steps = std::iter::from_fn(move || {
-            let (sorted, writes) = (self.sorted.lock(), self.writes.read());
+            let sorted = self.sorted.lock();
+            let writes = self.writes.read();
             let rest = &sorted[sorted.partition_point(|&key| writes.key(key) < &start[..])..];
             let step = &rest[..rest.len().min(SCAN_STEP_KEYS)];
             start = [writes.key(*step.last()?), &[0]].concat();
@@ -88,7 +89,8 @@ impl Memtable {
 
     /// Merges the new keys into the sorted ones, from the back, so that each moves only once.
     fn sort(&self) {
-        let (mut sorted, writes) = (self.sorted.lock(), self.writes.read());
+        let mut sorted = self.sorted.lock();
+        let writes = self.writes.read();
         let mut unmoved = sorted.len();
         let numbers = unmoved as Number..writes.keys.len() as Number;
         let mut new: Vec<_> = numbers.map(|number| (writes.key(number), number)).collect();
@@ -110,7 +112,8 @@ impl Writes {
         let earlier = match self.find(key, hash) {
             Some(known) => Some(std::mem::replace(&mut self.keys[known as usize].latest, latest)),
             None => {
-                let (number, bytes) = (self.keys.len() as Number, self.keep(key));
+                let number = self.keys.len() as Number;
+                let bytes = self.keep(key);
                 self.keys.push(Key { bytes, hash, latest });
                 let rehash = |&number: &Number| self.keys[number as usize].hash.bits();
                 self.by_hash.insert_unique(hash.bits(), number, rehash);

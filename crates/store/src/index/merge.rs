@@ -8,9 +8,11 @@ use crate::Result;
 /// The merged entries. They end at the first error, since anything later could be stale.
 pub struct Merge<'a> {
     sources: Vec<Entries<'a>>,
-    /// Each source's next entry, sorted so that the lowest key of the newest source is last.
+    /// Each source's next entry and the source's number, sorted so that the lowest key is last.
+    /// Among equal keys, the newest source's is last.
     heads: Vec<(Entry, usize)>,
-    /// The sources whose heads have been taken. They are read only when more is asked for.
+    /// The sources whose next entries have been taken. They are read again only when another entry
+    /// is asked for.
     spent: Vec<usize>,
 }
 

@@ -1,17 +1,19 @@
-//! The index on disk: a log-structured merge tree with no journal of its own.
+//! The index on disk: a log-structured merge tree with no write-ahead log of its own, since the
+//! Raft log serves as one.
 //!
 //! Writes go to a [`memtable`]. A checkpoint seals it, and a flush turns the sealed ones into
-//! immutable [`table`]s. The [`tree`] says which tables there are, and replacing its [`manifest`] is
-//! the only step that changes what a crash leaves. Tables are [`compact`]ed as [`plan`] directs,
-//! a step at a time, on the caller's thread. No lock that a read, a write or a seal takes is ever
-//! held across a call to the disk.
+//! immutable [`table`]s. The [`tree`] says which tables there are, and replacing its [`manifest`]
+//! is the only step that changes what a crash leaves. Tables are [`compact`]ed as [`plan`] directs,
+//! a step at a time, on the caller's thread. Reads, writes and seals never wait for a lock that is
+//! held across I/O.
 //!
-//! Memory holds a summary of each table, of about 250 bytes, and [`cache`]s of a fixed size. A flush, a
-//! read and a step of the [`scrub`] never go through all the tables.
+//! Memory holds a summary of each table, of about 250 bytes, and [`cache`]s of a fixed size. A
+//! flush, a read and a step of the [`scrub`] never go through all the tables.
 //!
 //! Every pointer carries the checksum of what it points to, from the manifest down to each block,
 //! so no stored byte is parsed before it has been verified, and a table from another copy of the
-//! index does not pass for the one whose name it has. The [`files`] say whose they are.
+//! index is detected even if it has the right name. Each of the [`files`] names the server that
+//! owns it.
 
 mod block;
 mod builder;
@@ -27,8 +29,8 @@ mod plan;
 mod run;
 mod scrub;
 mod shared;
-mod shelf;
 mod table;
+mod table_dir;
 #[cfg(test)]
 mod tests;
 mod transfer;
@@ -47,12 +49,12 @@ use shardwright_env::Disk;
 use self::builder::RunBuilder;
 use self::compact::Compactor;
 use self::files::{Directory, Numbered};
-pub use self::import::{ImportedLevel, Stretch};
+pub use self::import::{ImportedLevel, RowRange};
 use self::merge::Merge;
 use self::run::{PAGE_BYTES, Totals};
 use self::scrub::Scrubber;
 use self::shared::Shared;
-use self::shelf::Shelf;
+use self::table_dir::TableDir;
 pub use self::transfer::COPY_OVERHEAD_BYTES;
 use self::transfer::{Copies, Export, Replacement};
 use self::tree::Tree;
@@ -70,32 +72,34 @@ type Entries<'a> = Box<dyn Iterator<Item = Result<Entry>> + 'a>;
 pub struct IndexSizes {
     /// The unit of reading and caching.
     pub block_bytes: usize,
-    /// How many blocks share a filter and a directory.
-    pub chapter_blocks: usize,
+    /// How many blocks form a group, which shares one Bloom filter and one directory.
+    pub group_blocks: usize,
     /// The size at which a table ends.
     pub table_bytes: u64,
-    /// In a large level, that size and the next are multiplied by up to this.
+    /// In a large level, `table_bytes` and `table_tombstones` are multiplied by up to this.
     pub table_growth: u64,
-    /// Ends a table early, so that a stretch of deletes can be compacted by itself.
+    /// A table also ends at this many tombstones, so that a range of deletes can be compacted by
+    /// itself.
     pub table_tombstones: u64,
-    /// No level is used that would have to be kept smaller than this.
+    /// A level stays empty if its target size would be below this.
     pub level_bytes: u64,
     /// Each level is kept this many times smaller than the one below it.
     pub level_ratio: u64,
-    /// Garbage that is not worth a compaction.
+    /// This much garbage is not worth a compaction.
     pub slack_bytes: u64,
-    /// With this many fresh runs, a flush first compacts them, or reads would grow ever slower.
+    /// With this many fresh runs, a flush compacts them first. Otherwise reads would grow ever
+    /// slower.
     pub max_fresh_runs: usize,
-    /// How many tables the manifest may name. Beyond that they are listed in other files. In an index
-    /// of very many tables, the limit grows with the square root of their number.
+    /// How many tables the manifest may list itself. Beyond that they are listed in an inventory.
+    /// In an index of very many tables, the limit grows with the square root of their number.
     pub manifest_edits: usize,
     /// How many tables are kept open.
     pub open_files: usize,
-    /// The memory for the parts of tables that say where their chapters are.
+    /// The size of the cache for sections and roots, which say where a table's block groups are.
     pub section_cache_bytes: u64,
-    /// The memory for blocks.
+    /// The size of the cache for blocks.
     pub block_cache_bytes: u64,
-    /// The memory for filters.
+    /// The size of the cache for Bloom filters.
     pub filter_cache_bytes: u64,
 }
 
@@ -103,7 +107,7 @@ impl Default for IndexSizes {
     fn default() -> IndexSizes {
         IndexSizes {
             block_bytes: 4 << 10,
-            chapter_blocks: 32,
+            group_blocks: 32,
             table_bytes: 16 << 20,
             table_growth: 16,
             table_tombstones: 32 << 10,
@@ -136,12 +140,13 @@ pub struct IndexStats {
 /// The index, in the directory `index/` of a disk.
 pub struct LsmIndex {
     shared: Arc<Shared>,
-    /// Tables that a crash left unfinished or unremoved. They go at the first step of compaction,
-    /// since by then the server has accepted this manifest.
+    /// Tables that a crash left unfinished, or that it kept from being removed. The first step of
+    /// compaction removes them, since by then the server has accepted this manifest.
     orphans: Mutex<Vec<Numbered>>,
     /// The files of the indexes that this one has replaced.
     replaced: Mutex<Vec<Numbered>>,
-    /// What has been copied of a snapshot that is not under way at present.
+    /// The tables copied so far by an interrupted snapshot transfer, which the next attempt can
+    /// reuse.
     copies: Arc<Copies>,
     flushing: Mutex<()>,
     compactor: Mutex<Compactor>,
@@ -152,17 +157,17 @@ impl LsmIndex {
     /// Makes an empty, durable index, in place of any that is there. The old one's files stay until
     /// [`Index::remove_replaced`]. If any of them is another server's, nothing is changed.
     pub fn create(disk: Arc<dyn Disk>, owner: Owner, sizes: IndexSizes) -> index::Result<LsmIndex> {
-        let shelf = Shelf::new(Directory { disk, owner }, sizes);
-        let (tree, unnamed) = Tree::create(&shelf)?;
-        Ok(LsmIndex::new(shelf, tree, unnamed))
+        let table_dir = TableDir::new(Directory { disk, owner }, sizes);
+        let (tree, unnamed) = Tree::create(&table_dir)?;
+        Ok(LsmIndex::new(table_dir, tree, unnamed))
     }
 
     /// Opens the index at its last flushed checkpoint. A missing one is damaged. Whatever the
     /// outcome, no file is changed.
     pub fn open(disk: Arc<dyn Disk>, owner: Owner, sizes: IndexSizes) -> index::Result<LsmIndex> {
-        let shelf = Shelf::new(Directory { disk, owner }, sizes);
-        let (tree, unnamed) = Tree::open(&shelf)?;
-        Ok(LsmIndex::new(shelf, tree, unnamed))
+        let table_dir = TableDir::new(Directory { disk, owner }, sizes);
+        let (tree, unnamed) = Tree::open(&table_dir)?;
+        Ok(LsmIndex::new(table_dir, tree, unnamed))
     }
 
     /// Its shape, and its write amplification.
@@ -176,28 +181,28 @@ impl LsmIndex {
         }
     }
 
-    fn new(shelf: Shelf, tree: Tree, unnamed: Vec<Numbered>) -> LsmIndex {
+    fn new(table_dir: TableDir, tree: Tree, unnamed: Vec<Numbered>) -> LsmIndex {
         let (replaced, orphans) = unnamed.into_iter().partition(|file| file.id < tree.first_id);
         LsmIndex {
             orphans: Mutex::new(orphans),
             replaced: Mutex::new(replaced),
             scrubber: Mutex::new(Scrubber::resume(&tree)),
-            shared: Arc::new(Shared::new(shelf, tree)),
+            shared: Arc::new(Shared::new(table_dir, tree)),
             copies: Arc::default(),
             flushing: Mutex::default(),
             compactor: Mutex::default(),
         }
     }
 
-    /// Finds the orphans that are finished copies of a snapshot's tables, if that has not been done.
+    /// Moves the orphans that are finished copies of a snapshot's tables to `copies`.
     fn recover_copies(&self) {
-        self.copies.recover(&self.shared.shelf, &self.orphans);
+        self.copies.recover(&self.shared.table_dir, &self.orphans);
     }
 
     /// Backpressure: compacts for as long as there are too many fresh runs. It gives up when the
     /// disk is full, since the flush may be what lets the Raft log make room.
     fn catch_up_on_compaction(&self) -> Result<()> {
-        let max_runs = self.shared.shelf.sizes.max_fresh_runs;
+        let max_runs = self.shared.table_dir.sizes.max_fresh_runs;
         let is_behind = || self.shared.state.lock().tree.fresh.len() >= max_runs;
         if is_behind() {
             tracing::debug!("a flush of the index waits for compaction");
@@ -209,14 +214,14 @@ impl LsmIndex {
 
     fn flush_sealed(&self) -> Result<()> {
         let _flushing = self.flushing.lock();
-        // A long compaction would let the memtables of earlier flushes pile up.
+        // Free old memtables here too, or they would pile up during a long compaction.
         self.shared.free_retired();
         self.catch_up_on_compaction()?;
         let basis = self.shared.basis()?;
         if basis.sealed.is_empty() {
             return Ok(());
         }
-        let mut builder = RunBuilder::new(&self.shared.shelf);
+        let mut builder = RunBuilder::new(&self.shared.table_dir);
         for entry in Merge::new(basis.sealed.iter().map(|sealed| sealed.scan(&[], u64::MAX))) {
             builder.add_above(entry?, basis.tree.runs())?;
         }
@@ -264,7 +269,7 @@ impl Index for LsmIndex {
         }
         let tree = state.tree.clone();
         drop(state);
-        let free_bytes = self.shared.shelf.free_bytes()?;
+        let free_bytes = self.shared.table_dir.free_bytes()?;
         Ok(Totals::of_runs(&tree.fresh).file_bytes > free_bytes / 4
             || plan::garbage_bytes(&tree) > free_bytes)
     }
@@ -292,7 +297,7 @@ impl Index for LsmIndex {
 
     fn discard_copies(&self) {
         self.recover_copies();
-        self.copies.discard(&self.shared.shelf);
+        self.copies.discard(&self.shared.table_dir);
     }
 
     fn scrub(&self, bytes: u64) -> index::Result<()> {

@@ -1,6 +1,6 @@
 //! Runs: tables that do not overlap, in the order of their keys.
 //!
-//! A run never changes, and carries its totals. So a tree is copied and weighed in a time that
+//! A run never changes, and carries its totals. So a tree is copied and measured in a time that
 //! depends on the number of its runs, not of its tables.
 
 use std::collections::BTreeSet;
@@ -11,12 +11,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::Entries;
-use super::table::{Reading, Table};
+use super::table::{CachePolicy, Table};
 
-/// The unit in which a file system gives out room.
+/// The unit in which a file system allocates space.
 pub const PAGE_BYTES: u64 = 4096;
 /// How many of a run's tables are candidates for a compaction of their deletes.
-const MOST_CANDIDATES: usize = 64;
+const MAX_CANDIDATES: usize = 64;
 
 /// Sums over some tables.
 #[derive(Clone, Copy, Default)]
@@ -79,12 +79,12 @@ impl Run {
     pub fn new(tables: Vec<Arc<Table>>) -> Run {
         let deletes = |table: &&Arc<Table>| table.contents.hidden_bytes > 0;
         let mut most_deleting: Vec<_> = tables.iter().filter(deletes).cloned().collect();
-        if most_deleting.len() > MOST_CANDIDATES {
+        if most_deleting.len() > MAX_CANDIDATES {
             let share =
                 |table: &Table| table.contents.hidden_bytes as f64 / table.weight_bytes() as f64;
             most_deleting
-                .select_nth_unstable_by(MOST_CANDIDATES, |a, b| share(b).total_cmp(&share(a)));
-            most_deleting.truncate(MOST_CANDIDATES);
+                .select_nth_unstable_by(MAX_CANDIDATES, |a, b| share(b).total_cmp(&share(a)));
+            most_deleting.truncate(MAX_CANDIDATES);
             most_deleting.shrink_to_fit();
         }
         Run(Arc::new(Inner { totals: Totals::of_tables(&tables), tables, most_deleting }))
@@ -99,7 +99,7 @@ impl Run {
         &self.0.most_deleting
     }
 
-    /// Whether one is a clone of the other.
+    /// Whether one run is a clone of the other.
     pub fn is(&self, other: &Run) -> bool {
         Arc::ptr_eq(&self.0, &other.0)
     }
@@ -108,8 +108,8 @@ impl Run {
         self.table_for(table.last_key()).is_some_and(|found| found.id() == table.id())
     }
 
-    /// Its tables that `other` lacks. A compaction changes one stretch of a run, so only the tables
-    /// between the start and the end that both have in common are searched for.
+    /// Its tables that `other` lacks. A compaction changes one range of a run, so the prefix and
+    /// the suffix that both runs share are skipped without a search.
     pub fn without<'a>(&'a self, other: &'a Run) -> impl Iterator<Item = &'a Arc<Table>> {
         let same = |(a, b): &(&Arc<Table>, &Arc<Table>)| Arc::ptr_eq(a, b);
         let own = if self.is(other) { &[] } else { &self[..] };
@@ -154,6 +154,6 @@ impl Deref for Run {
 }
 
 /// The entries of some consecutive tables of a run, from `from` on.
-pub fn scan(tables: &[Arc<Table>], from: Bytes, reading: Reading) -> Entries<'_> {
-    Box::new(tables.iter().flat_map(move |table| table.scan(from.clone(), reading)))
+pub fn scan(tables: &[Arc<Table>], from: Bytes, policy: CachePolicy) -> Entries<'_> {
+    Box::new(tables.iter().flat_map(move |table| table.scan(from.clone(), policy)))
 }

@@ -1,8 +1,8 @@
-//! Reading the tables back, a few at a time, to find rot.
+//! The scrub reads the tables back, a few at a time, to find corruption.
 //!
-//! A round goes through the runs from the bottom up, and through each run by key. It passes over the
-//! tables that were written after it began, so it ends however fast new ones come. Its place is saved
-//! in the manifest now and then, because a round of a large index outlasts many restarts.
+//! A round goes through the runs from the bottom up, and through each run by key. It skips the
+//! tables that were written after it began, so it ends however fast new ones come. Its position is
+//! saved in the manifest now and then, because a round of a large index outlasts many restarts.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -13,10 +13,10 @@ use super::shared::Shared;
 use super::tree::Tree;
 use crate::{Result, StoreError};
 
-/// The place is saved after this many tables' worth of bytes.
+/// The position is saved after this many tables' worth of bytes.
 const TABLES_BETWEEN_SAVES: u64 = 4;
 
-/// A place in a round. The default is the start of a new one.
+/// A position in a round. The default is the start of a new one.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
     /// The round leaves out the tables from this id on.
@@ -50,12 +50,12 @@ impl Scrubber {
             None => *self = Scrubber { cursor: Cursor::default(), unsaved_bytes: 0 },
         }
         drop(tree);
-        if self.unsaved_bytes < TABLES_BETWEEN_SAVES * shared.shelf.sizes.table_bytes {
+        if self.unsaved_bytes < TABLES_BETWEEN_SAVES * shared.table_dir.sizes.table_bytes {
             return Ok(());
         }
         self.unsaved_bytes = 0;
         let place = |tree: &mut Tree, _| tree.scrubbed = self.cursor.clone();
-        match shared.commit(None, &mut RunBuilder::new(&shared.shelf), place, |_| ()) {
+        match shared.commit(None, &mut RunBuilder::new(&shared.table_dir), place, |_| ()) {
             Err(StoreError::Full) => Ok(()),
             outcome => outcome,
         }
@@ -68,10 +68,10 @@ impl Scrubber {
         let mut checked_bytes = 0;
         for run in runs(tree).skip(*done_runs) {
             for table in run.tables_from(from).iter().filter(|table| table.id() < end_id) {
-                for chapter in table.scrub(from.clone())? {
-                    let (last_key, chapter_bytes) = chapter?;
+                for group in table.scrub(from.clone())? {
+                    let (last_key, group_bytes) = group?;
                     *from = [&last_key[..], &[0]].concat().into();
-                    checked_bytes += chapter_bytes;
+                    checked_bytes += group_bytes;
                     if checked_bytes >= bytes {
                         return Ok(Some(checked_bytes));
                     }
@@ -84,7 +84,8 @@ impl Scrubber {
     }
 }
 
-/// A fresh run moves forward in this order only when older ones are compacted. It may then miss a round.
+/// The runs in the order in which they are scrubbed. When older fresh runs are compacted, a newer
+/// one moves earlier in this order, and may be skipped until the next round.
 fn runs(tree: &Tree) -> impl Iterator<Item = &Run> {
     [&tree.inventory].into_iter().chain(tree.runs().rev())
 }

@@ -11,15 +11,15 @@ use super::files::Numbered;
 use super::manifest::Manifest;
 use super::memtable::Memtable;
 use super::run::Run;
-use super::shelf::Shelf;
 use super::table::Table;
+use super::table_dir::TableDir;
 use super::tree::Tree;
 use super::view::LsmView;
 use crate::{Result, StoreError};
 
 pub struct Shared {
-    pub shelf: Shelf,
-    /// Never held across a call to the disk.
+    pub table_dir: TableDir,
+    /// This lock is never held across I/O.
     pub state: Mutex<State>,
     /// Held while the manifest and the tree in memory may differ.
     committing: Mutex<()>,
@@ -31,21 +31,24 @@ pub struct State {
     /// Newest first.
     sealed: Vec<Arc<Memtable>>,
     pub tree: Arc<Tree>,
-    /// Counts installs. Work that was begun before one is void after it.
+    /// Counts the snapshots installed. A flush or compaction that began before an install is
+    /// discarded.
     epoch: u64,
     /// Memtables that only views still need. Freeing them can take a while, so it is left to the
     /// compactor and the flusher, not to whoever drops the last view.
     pub retired: Vec<Arc<Memtable>>,
-    /// The same for tables. Their files keep their names, since a view may have to open them again.
+    /// Tables that only views still need. Their files are not unlinked yet, since a view may have
+    /// to open them again.
     pub retired_tables: Vec<Arc<Table>>,
     /// The size of the tables that flushes have added since the start.
     pub flushed_bytes: u64,
-    /// The same for compactions.
+    /// The size of the tables that compactions have added since the start.
     pub compacted_bytes: u64,
-    /// Whether compaction may have work, and room to do it in now or soon. That is assumed after a
-    /// flush, since the step that finds out can take a long time.
+    /// Whether compaction may have work, and has or will soon have the space for it. That is
+    /// assumed after a flush, since the step that finds out can take a long time.
     pub is_compacting: bool,
-    /// What left the manifest in doubt.
+    /// The error of a failed write of the manifest. After one, it is unknown which manifest is on
+    /// disk, so nothing more is committed.
     pub fault: Option<StoreError>,
 }
 
@@ -63,7 +66,7 @@ impl State {
         }
     }
 
-    /// Lets go of the oldest `count` sealed memtables.
+    /// Retires the oldest `count` sealed memtables.
     pub fn release_sealed(&mut self, count: usize) {
         let released = self.sealed.drain(self.sealed.len() - count..);
         self.retired.extend(released);
@@ -77,9 +80,9 @@ impl State {
 }
 
 impl Shared {
-    pub fn new(shelf: Shelf, tree: Tree) -> Shared {
+    pub fn new(table_dir: TableDir, tree: Tree) -> Shared {
         Shared {
-            shelf,
+            table_dir,
             state: Mutex::new(State { tree: Arc::new(tree), ..State::default() }),
             committing: Mutex::default(),
         }
@@ -87,8 +90,9 @@ impl Shared {
 
     pub fn view(&self) -> LsmView {
         let state = self.state.lock();
-        let (active, sealed, tree) =
-            (state.active.clone(), state.sealed.clone(), state.tree.clone());
+        let active = state.active.clone();
+        let sealed = state.sealed.clone();
+        let tree = state.tree.clone();
         drop(state);
         LsmView { version: active.version(), active, sealed, tree }
     }
@@ -99,8 +103,9 @@ impl Shared {
         Ok(Basis { epoch: state.epoch, sealed: state.sealed.clone(), tree: state.tree.clone() })
     }
 
-    /// Makes a new run durable and has `place` put it in the tree, unless `epoch` has passed.
-    /// `then` runs as the new tree becomes visible. After [`StoreError::Full`] nothing has changed.
+    /// Makes a new run durable and has `place` put it in the tree, unless a snapshot has been
+    /// installed since `epoch`. `then` runs as the new tree becomes visible. After
+    /// [`StoreError::Full`] nothing has changed.
     pub fn commit(
         &self,
         epoch: Option<u64>,
@@ -115,13 +120,14 @@ impl Shared {
             tracing::debug!("a snapshot overtook a flush or a compaction of the index");
             return Ok(());
         }
-        // A manifest in the wrong directory would be lost when the right one returns, and by then
-        // the Raft log would have forgotten the entries behind it.
-        old.tree.check_manifest(&self.shelf)?;
+        // Check that the right directory is still mounted. A manifest saved in another would be
+        // lost when the right one returned, and by then the Raft log would have dropped the entries
+        // that it covers.
+        old.tree.check_manifest(&self.table_dir)?;
         let mut tree = Tree::clone(&old.tree);
         place(&mut tree, run);
         tree.fresh.retain(|run| !run.is_empty());
-        match Manifest::save(&self.shelf, &old.tree, &mut tree) {
+        match Manifest::save(&self.table_dir, &old.tree, &mut tree) {
             Err(StoreError::Full) => return Err(StoreError::Full),
             saved => {
                 builder.adopt();
@@ -151,19 +157,22 @@ impl Shared {
         if tables.is_empty() {
             return;
         }
-        // An older copy of the directory may have taken its place, and need these. The next commit or
-        // step of the scrub reports that.
+        // If an older copy of the directory has been mounted in its place, that may need these
+        // tables. So they stay, and the next commit or scrub reports the wrong manifest.
         match self.check_manifest() {
-            Ok(()) => self.shelf.remove(&tables.iter().map(|table| table.id()).collect::<Vec<_>>()),
+            Ok(()) => {
+                self.table_dir.remove(&tables.iter().map(|table| table.id()).collect::<Vec<_>>())
+            }
             Err(_) => self.state.lock().retired_tables.extend(tables),
         }
     }
 
-    /// Removes files that were found at the start, unless the directory is another one by now.
+    /// Removes unused files that were found at start-up, unless another directory has been mounted
+    /// since.
     pub fn remove_found(&self, files: &[Numbered]) -> Result<()> {
         if !files.is_empty() {
             self.check_files()?;
-            files.iter().for_each(|file| self.shelf.directory.remove(file));
+            files.iter().for_each(|file| self.table_dir.directory.remove(file));
         }
         Ok(())
     }
@@ -172,13 +181,13 @@ impl Shared {
     pub fn check_files(&self) -> Result<()> {
         let _committing = self.committing.lock();
         let tree = self.basis()?.tree;
-        tree.check_manifest(&self.shelf)?;
-        tree.check_found(&self.shelf.directory.list()?)
+        tree.check_manifest(&self.table_dir)?;
+        tree.check_found(&self.table_dir.directory.list()?)
     }
 
     pub fn check_manifest(&self) -> Result<()> {
         let _committing = self.committing.lock();
-        self.basis()?.tree.check_manifest(&self.shelf)
+        self.basis()?.tree.check_manifest(&self.table_dir)
     }
 }
 

@@ -1,16 +1,17 @@
 //! Tables: immutable files of sorted entries.
 //!
 //! ```text
-//! table   = header | chapter... | contents | root
-//! chapter = block... | directory | filter | section, after every so many chapters
+//! table = header | group... | contents | root
+//! group = block... | directory | filter | section, after every so many groups
 //! ```
 //!
-//! Directories, sections and the root are blocks that map the last key of a part to where that part
-//! is. A directory lists the blocks of its chapter, a section lists [`Chapter`]s, and the root lists the
-//! sections. A table with few chapters has no sections, and its root lists the chapters.
+//! Directories, sections and the root form a three-level index within the file. Each is a block
+//! that maps the last key of a part to where that part is. A directory lists the blocks of its
+//! group, a section lists [`BlockGroup`]s, and the root lists the sections. A table with few groups
+//! has no sections, and its root lists the groups.
 //!
-//! Only the [`Contents`] and the last key stay in memory, however large the table is. The rest, and
-//! the open file, come and go through the [`Caches`].
+//! Only the [`Contents`] and the last key stay in memory, however large the table is. Everything
+//! else, including the open file, goes through the [`Caches`].
 
 use std::iter;
 use std::sync::Arc;
@@ -28,7 +29,7 @@ use super::filter::{self, KeyHash};
 use super::{Entries, Entry};
 use crate::{Result, StoreError};
 
-/// Some bytes of a table, and what they must add up to.
+/// The position and the checksum of a part of a table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pointer {
     pub offset: u64,
@@ -38,13 +39,13 @@ pub struct Pointer {
 
 /// How the manifest names a table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Label {
+pub struct TableRef {
     pub id: u64,
-    /// Its contents and its root, with which its file ends.
+    /// Where its [`Contents`] and its root are. They are the last bytes of the file.
     pub contents: Pointer,
 }
 
-/// What a table holds.
+/// A table's first key, and its statistics.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Contents {
     pub first_key: Bytes,
@@ -55,11 +56,11 @@ pub struct Contents {
     pub has_sections: bool,
 }
 
-/// All that is kept in memory of a table.
-pub type Summary = (Label, Contents, Bytes);
+/// All that is kept in memory of a table. The last field is its last key.
+pub type Summary = (TableRef, Contents, Bytes);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Chapter {
+pub struct BlockGroup {
     pub mean_entry_bytes: u64,
     pub directory: Pointer,
     pub filter: Pointer,
@@ -67,28 +68,28 @@ pub struct Chapter {
 
 /// Whether a read goes through the cache.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Reading {
+pub enum CachePolicy {
     Cached,
     /// For blocks that will not be wanted again.
-    Once,
+    Bypass,
 }
 
 /// A table. It is never empty.
 pub struct Table {
-    pub label: Label,
+    pub table_ref: TableRef,
     pub contents: Contents,
     last_key: Bytes,
     caches: Arc<Caches>,
 }
 
 impl Table {
-    pub fn new((label, contents, last_key): Summary, caches: Arc<Caches>) -> Table {
-        Table { label, contents, last_key, caches }
+    pub fn new((table_ref, contents, last_key): Summary, caches: Arc<Caches>) -> Table {
+        Table { table_ref, contents, last_key, caches }
     }
 
-    pub fn open(label: Label, caches: Arc<Caches>) -> Result<Table> {
-        caches.reopen(label.id)?;
-        let table = Table::new((label, Contents::default(), Bytes::new()), caches);
+    pub fn open(table_ref: TableRef, caches: Arc<Caches>) -> Result<Table> {
+        caches.reopen(table_ref.id)?;
+        let table = Table::new((table_ref, Contents::default(), Bytes::new()), caches);
         let (contents, root) = table.read_contents()?;
         let last_key = root.len().checked_sub(1).and_then(|last| root.key(last));
         let last_key = Bytes::copy_from_slice(last_key.ok_or_else(|| table.malformed())?);
@@ -96,18 +97,19 @@ impl Table {
     }
 
     pub fn id(&self) -> u64 {
-        self.label.id
+        self.table_ref.id
     }
 
     pub fn summary(&self) -> Summary {
-        (self.label, self.contents.clone(), self.last_key.clone())
+        (self.table_ref, self.contents.clone(), self.last_key.clone())
     }
 
     pub fn file_bytes(&self) -> u64 {
-        self.label.contents.offset + u64::from(self.label.contents.len)
+        self.table_ref.contents.offset + u64::from(self.table_ref.contents.len)
     }
 
-    /// Its bytes and those that it hides: the most garbage that compacting it could free.
+    /// Its own bytes, plus those that its tombstones delete. That bounds the garbage that
+    /// compacting it could free.
     pub fn weight_bytes(&self) -> u64 {
         self.contents.raw_bytes + self.contents.hidden_bytes
     }
@@ -120,31 +122,34 @@ impl Table {
         &self.last_key
     }
 
-    /// The chapter that may hold `key`, unless the table surely does not.
-    pub fn probe(&self, key: &[u8], hash: KeyHash) -> Result<Option<Chapter>> {
+    /// The block group that may hold `key`. Returns `None` if the key range or the Bloom filter
+    /// rules it out.
+    pub fn probe(&self, key: &[u8], hash: KeyHash) -> Result<Option<BlockGroup>> {
         if key < self.first_key() || key > self.last_key() {
             return Ok(None);
         }
-        let mut section = self.root(Reading::Cached)?;
+        let mut section = self.root(CachePolicy::Cached)?;
         if self.contents.has_sections {
-            section = self.section(self.listed(&section, section.seek(key))?, Reading::Cached)?;
+            section =
+                self.section(self.listed(&section, section.seek(key))?, CachePolicy::Cached)?;
         }
-        let chapter: Chapter = self.listed(&section, section.seek(key))?;
-        let load = || self.read(chapter.filter).map(Arc::from);
-        let filter = self.fetch(&self.caches.filters, chapter.filter, Reading::Cached, load)?;
-        Ok(filter::may_hold(&filter, hash).then_some(chapter))
+        let group: BlockGroup = self.listed(&section, section.seek(key))?;
+        let load = || self.read(group.filter).map(Arc::from);
+        let filter = self.fetch(&self.caches.filters, group.filter, CachePolicy::Cached, load)?;
+        Ok(filter::may_hold(&filter, hash).then_some(group))
     }
 
     /// The key's value or tombstone, if it has one here.
     pub fn get(&self, key: &[u8], hash: KeyHash) -> Result<Option<Option<Bytes>>> {
-        let Some(chapter) = self.probe(key, hash)? else { return Ok(None) };
-        let directory = self.block(chapter.directory, Reading::Cached)?;
-        let block = self.block(self.listed(&directory, directory.seek(key))?, Reading::Cached)?;
+        let Some(group) = self.probe(key, hash)? else { return Ok(None) };
+        let directory = self.block(group.directory, CachePolicy::Cached)?;
+        let block =
+            self.block(self.listed(&directory, directory.seek(key))?, CachePolicy::Cached)?;
         let at = block.seek(key);
         Ok((block.key(at) == Some(key)).then(|| block.value(at)))
     }
 
-    /// What [`Table::get`] would find, unless that takes a part that is not cached.
+    /// What [`Table::get`] would find, or `None` if that needs a part that is not cached.
     pub fn get_cached(&self, key: &[u8], hash: KeyHash) -> Option<Option<Option<Bytes>>> {
         if key < self.first_key() || key > self.last_key() {
             return Some(None);
@@ -152,54 +157,54 @@ impl Table {
         let Caches { sections, filters, blocks, .. } = &*self.caches;
         let place = |pointer: Pointer| (self.id(), pointer.offset);
         let below = |listing: &Block| listing.listed(listing.seek(key)).map(place);
-        let mut section = sections.get(&place(self.label.contents))?;
+        let mut section = sections.get(&place(self.table_ref.contents))?;
         if self.contents.has_sections {
             section = sections.get(&below(&section)?)?;
         }
-        let chapter: Chapter = section.listed(section.seek(key))?;
-        if !filter::may_hold(&filters.get(&place(chapter.filter))?, hash) {
+        let group: BlockGroup = section.listed(section.seek(key))?;
+        if !filter::may_hold(&filters.get(&place(group.filter))?, hash) {
             return Some(None);
         }
-        let directory = blocks.get(&place(chapter.directory))?;
+        let directory = blocks.get(&place(group.directory))?;
         let block = blocks.get(&below(&directory)?)?;
         let at = block.seek(key);
         Some((block.key(at) == Some(key)).then(|| block.value(at)))
     }
 
     /// The entries from `from` on.
-    pub fn scan(&self, from: Bytes, reading: Reading) -> Entries<'_> {
+    pub fn scan(&self, from: Bytes, policy: CachePolicy) -> Entries<'_> {
         let directories =
-            each_from(self.sections(&from, reading), from.clone(), move |section, at| {
-                self.block(self.listed::<Chapter>(section, at)?.directory, reading)
+            each_from(self.sections(&from, policy), from.clone(), move |section, at| {
+                self.block(self.listed::<BlockGroup>(section, at)?.directory, policy)
             });
         let blocks = each_from(directories, from.clone(), move |directory, at| {
-            self.block(self.listed(directory, at)?, reading)
+            self.block(self.listed(directory, at)?, policy)
         });
         Box::new(each_from(blocks, from, |block, at| Ok::<Entry, _>(block.entry(at))))
     }
 
-    /// Checks the stored bytes of the chapters from the key `from` on, one at each step, after checking
-    /// that the file still has its name. Yields each chapter's last key and about its size.
+    /// Checks the stored bytes of the block groups from the key `from` on, one at each step, after checking
+    /// that the file still has its name. Yields each block group's last key and about its size.
     pub fn scrub(&self, from: Bytes) -> Result<impl Iterator<Item = Result<(Bytes, u64)>>> {
         self.caches.reopen(self.id())?;
-        Ok(each_from(self.sections(&from, Reading::Once), from, |section, at| {
-            let Chapter { directory, filter, .. } = self.listed(section, at)?;
-            let listing = self.block(directory, Reading::Once)?;
+        Ok(each_from(self.sections(&from, CachePolicy::Bypass), from, |section, at| {
+            let BlockGroup { directory, filter, .. } = self.listed(section, at)?;
+            let listing = self.block(directory, CachePolicy::Bypass)?;
             let parts = (0..listing.len()).map(|at| self.listed(&listing, at)).chain([Ok(filter)]);
             let sizes = parts.map(|pointer| Ok(self.read(pointer?)?.len() as u64));
             Ok((section.entry(at).0, sizes.sum::<Result<u64>>()?))
         }))
     }
 
-    /// Checks every byte of a table that another server built, and all that a read takes for
-    /// granted of its form. Returns whether every entry `is_sound`.
+    /// Verifies a table that another server built: every checksum, and the order and structure that
+    /// reads rely on. Returns whether every entry passes `is_sound`.
     pub fn verify(&self, is_sound: RowCheck) -> Result<bool> {
         let height = if self.contents.has_sections { 3 } else { 2 };
-        self.verify_below(&*self.root(Reading::Once)?, height, &mut None, is_sound)
+        self.verify_below(&*self.root(CachePolicy::Bypass)?, height, &mut None, is_sound)
     }
 
     /// Verifies a part and all that it lists. Its height is 0 if it is a block of entries, 1 if it is a
-    /// directory, and 2 if it lists chapters. `last_key` is that of the last entry before it.
+    /// directory, and 2 if it lists block groups. `last_key` is that of the last entry before it.
     fn verify_below(
         &self,
         part: &Block,
@@ -224,9 +229,9 @@ impl Table {
                 continue;
             }
             let pointer = if height == 2 {
-                let chapter: Chapter = self.listed(part, at)?;
-                self.read(inside(chapter.filter)?)?;
-                chapter.directory
+                let group: BlockGroup = self.listed(part, at)?;
+                self.read(inside(group.filter)?)?;
+                group.directory
             } else {
                 self.listed(part, at)?
             };
@@ -249,17 +254,17 @@ impl Table {
         bytes.map_err(|error| StoreError::io(&table_path(self.id()), error))
     }
 
-    /// The blocks that list its chapters, from the one that lists the key `from` on.
+    /// The blocks that list its block groups, from the one that lists the key `from` on.
     fn sections(
         &self,
         from: &Bytes,
-        reading: Reading,
+        policy: CachePolicy,
     ) -> Box<dyn Iterator<Item = Result<Arc<Block>>> + '_> {
-        let root = iter::once_with(move || self.root(reading));
+        let root = iter::once_with(move || self.root(policy));
         if !self.contents.has_sections {
             return Box::new(root);
         }
-        let section = move |root: &Block, at| self.section(self.listed(root, at)?, reading);
+        let section = move |root: &Block, at| self.section(self.listed(root, at)?, policy);
         Box::new(each_from(root, from.clone(), section))
     }
 
@@ -267,27 +272,27 @@ impl Table {
         listing.listed(at).ok_or_else(|| self.malformed())
     }
 
-    fn root(&self, reading: Reading) -> Result<Arc<Block>> {
+    fn root(&self, policy: CachePolicy) -> Result<Arc<Block>> {
         let load = || self.read_contents().map(|(_, root)| Arc::new(root));
-        self.fetch(&self.caches.sections, self.label.contents, reading, load)
+        self.fetch(&self.caches.sections, self.table_ref.contents, policy, load)
     }
 
-    fn section(&self, pointer: Pointer, reading: Reading) -> Result<Arc<Block>> {
-        self.fetch(&self.caches.sections, pointer, reading, || self.read_block(pointer))
+    fn section(&self, pointer: Pointer, policy: CachePolicy) -> Result<Arc<Block>> {
+        self.fetch(&self.caches.sections, pointer, policy, || self.read_block(pointer))
     }
 
-    fn block(&self, pointer: Pointer, reading: Reading) -> Result<Arc<Block>> {
-        self.fetch(&self.caches.blocks, pointer, reading, || self.read_block(pointer))
+    fn block(&self, pointer: Pointer, policy: CachePolicy) -> Result<Arc<Block>> {
+        self.fetch(&self.caches.blocks, pointer, policy, || self.read_block(pointer))
     }
 
     fn fetch<T: Part + ?Sized>(
         &self,
         cache: &Cache<T>,
         pointer: Pointer,
-        reading: Reading,
+        policy: CachePolicy,
         load: impl FnOnce() -> Result<Arc<T>>,
     ) -> Result<Arc<T>> {
-        if reading == Reading::Once {
+        if policy == CachePolicy::Bypass {
             return load();
         }
         let place = (self.id(), pointer.offset);
@@ -298,7 +303,7 @@ impl Table {
     }
 
     fn read_contents(&self) -> Result<(Contents, Block)> {
-        let bytes = self.read(self.label.contents)?;
+        let bytes = self.read(self.table_ref.contents)?;
         let (contents, root) = postcard::take_from_bytes(&bytes).map_err(|_| self.malformed())?;
         Ok((contents, Block::decode(root).ok_or_else(|| self.malformed())?))
     }
@@ -313,7 +318,8 @@ impl Table {
             Ok(_) => self.damaged(pointer),
             Err(error) => error,
         };
-        // Another server's file is not damage, and only its header can tell.
+        // Another server's file must be reported as that and not as damage, and only its header
+        // shows which it is.
         match self.caches.reopen(self.id()) {
             Err(foreign @ (StoreError::Foreign { .. } | StoreError::Unsupported(_))) => {
                 Err(foreign)
@@ -323,7 +329,7 @@ impl Table {
     }
 
     fn malformed(&self) -> StoreError {
-        self.damaged(self.label.contents)
+        self.damaged(self.table_ref.contents)
     }
 
     fn damaged(&self, pointer: Pointer) -> StoreError {

@@ -5,12 +5,13 @@
 //! another, so a copy is verified exactly as the original would be.
 //!
 //! ```text
-//! copied table = header | the original's chapters and contents | receipt
+//! copied table = header | the original's block groups and contents | receipt
 //! ```
 //!
-//! The receipt is a frame that says whose table this was. It is written only after the copy has
-//! been verified and synced. So a file that no manifest names, and that ends in a receipt, is worth
-//! keeping after a crash, and no other record of the transfer is needed. Installing cuts the receipts off.
+//! The receipt is a frame that names the server and the table that this is a copy of. It is written
+//! only after the copy has been verified and synced. So a file that no manifest names, and that
+//! ends in a receipt, is worth keeping after a crash, and no other record of the transfer is
+//! needed. Installing the snapshot truncates the receipts away.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -27,8 +28,8 @@ use super::builder::RunBuilder;
 use super::files::{Numbered, table_path};
 use super::run::Run;
 use super::shared::{Shared, State};
-use super::shelf::Shelf;
-use super::table::{Label, Pointer, Table};
+use super::table::{Pointer, Table, TableRef};
+use super::table_dir::TableDir;
 use super::tree::Tree;
 use super::view::LsmView;
 use crate::frame::{self, Place};
@@ -45,7 +46,8 @@ pub const COPY_OVERHEAD_BYTES: u64 = 2 * HEADER_BYTES + RECEIPT_BODY_BYTES as u6
 pub struct Export {
     shared: Arc<Shared>,
     tree: Arc<Tree>,
-    /// The oldest run first. Its tables are the least likely to be replaced while others are copied.
+    /// The tables, oldest run first. Old tables are the least likely to be replaced during the
+    /// transfer.
     tables: Vec<Arc<Table>>,
     list: Vec<TableInfo>,
 }
@@ -53,10 +55,11 @@ pub struct Export {
 impl Export {
     pub fn new(shared: &Arc<Shared>) -> Result<Export> {
         let tree = shared.basis()?.tree;
-        let (mut tables, mut list) = (Vec::new(), Vec::new());
+        let mut tables = Vec::new();
+        let mut list = Vec::new();
         for (run, number) in tree.runs().rev().zip(0..) {
             tables.extend(run.iter().cloned());
-            list.extend(run.iter().map(|table| listed(table.label, number)));
+            list.extend(run.iter().map(|table| listed(table.table_ref, number)));
         }
         Ok(Export { shared: shared.clone(), tree, tables, list })
     }
@@ -81,22 +84,23 @@ impl Exported for Export {
     }
 }
 
-fn listed(Label { id, contents }: Label, run: u32) -> TableInfo {
+fn listed(TableRef { id, contents }: TableRef, run: u32) -> TableInfo {
     let bytes = contents.offset + u64::from(contents.len) - HEADER_BYTES;
     TableInfo { run, id, bytes, contents_bytes: contents.len, sum: contents.sum }
 }
 
 /// The label of a copy of `table` that has this id.
-fn label(table: &TableInfo, id: u64) -> Label {
+fn table_ref(table: &TableInfo, id: u64) -> TableRef {
     let offset = HEADER_BYTES + table.bytes - u64::from(table.contents_bytes);
-    Label { id, contents: Pointer { offset, len: table.contents_bytes, sum: table.sum } }
+    TableRef { id, contents: Pointer { offset, len: table.contents_bytes, sum: table.sum } }
 }
 
 fn view_of(tree: Arc<Tree>) -> Arc<dyn View> {
     Arc::new(LsmView { active: Arc::default(), version: 0, sealed: Vec::new(), tree })
 }
 
-/// Whose table a copy is of. Its run is left at 0, since a table may sink without being rewritten.
+/// The server and the table that a copy was made from. The run is set to 0, since a table may move
+/// to another level without being rewritten.
 type Original = (ServerId, TableInfo);
 
 fn original(source: ServerId, table: &TableInfo) -> Original {
@@ -108,66 +112,69 @@ fn original(source: ServerId, table: &TableInfo) -> Original {
 pub struct Copies(Mutex<BTreeMap<Original, Arc<Table>>>);
 
 impl Copies {
-    /// Takes over those of the files that a crash left which are whole copies.
-    pub fn recover(&self, shelf: &Shelf, orphans: &Mutex<Vec<Numbered>>) {
+    /// Takes from `orphans` the files that are finished copies, so that a transfer can resume after
+    /// a crash.
+    pub fn recover(&self, table_dir: &TableDir, orphans: &Mutex<Vec<Numbered>>) {
         orphans.lock().retain(|file| {
-            let Some((original, table)) = reopen(shelf, file.id) else { return true };
+            let Some((original, table)) = reopen(table_dir, file.id) else { return true };
             self.0.lock().entry(original).or_insert(table).id() != file.id
         });
     }
 
-    pub fn discard(&self, shelf: &Shelf) {
+    pub fn discard(&self, table_dir: &TableDir) {
         let copies = mem::take(&mut *self.0.lock());
-        remove(shelf, copies.into_values());
+        remove(table_dir, copies.into_values());
     }
 }
 
-fn remove(shelf: &Shelf, copies: impl Iterator<Item = Arc<Table>>) {
-    shelf.remove(&copies.map(|table| table.id()).collect::<Vec<_>>());
+fn remove(table_dir: &TableDir, copies: impl Iterator<Item = Arc<Table>>) {
+    table_dir.remove(&copies.map(|table| table.id()).collect::<Vec<_>>());
 }
 
-fn receipt_place(shelf: &Shelf, id: u64, offset: u64) -> Place {
-    Place { owner: shelf.directory.owner, file: id, offset }
+fn receipt_place(table_dir: &TableDir, id: u64, offset: u64) -> Place {
+    Place { owner: table_dir.directory.owner, file: id, offset }
 }
 
-/// An installed copy must take no more room than its original, which may have had little to spare. A
-/// receipt that stays does no other harm.
-fn cut_receipt(shelf: &Shelf, table: &Table) {
-    if let Ok(file) = shelf.directory.open_table(table.id()) {
+/// Truncates a copy's receipt, because an installed index must fit wherever its original did. If
+/// that fails, the receipt only wastes a few bytes.
+fn cut_receipt(table_dir: &TableDir, table: &Table) {
+    if let Ok(file) = table_dir.directory.open_table(table.id()) {
         let _ = file.truncate(table.file_bytes());
     }
 }
 
-/// A copy that cannot be read for any reason is simply fetched again.
-fn reopen(shelf: &Shelf, id: u64) -> Option<(Original, Arc<Table>)> {
-    let file = shelf.directory.open_table(id).ok()?;
+/// Opens a finished copy. One that cannot be read, for any reason, is simply fetched again.
+fn reopen(table_dir: &TableDir, id: u64) -> Option<(Original, Arc<Table>)> {
+    let file = table_dir.directory.open_table(id).ok()?;
     let len = file.size().ok()?;
     let offset = len.checked_sub(HEADER_BYTES + RECEIPT_BODY_BYTES as u64)?;
-    let receipt = frame::read(&*file, &table_path(id), len, receipt_place(shelf, id, offset));
+    let receipt = frame::read(&*file, &table_path(id), len, receipt_place(table_dir, id, offset));
     let receipt = receipt.ok()?.filter(|frame| frame.kind == RECEIPT_KIND)?;
     let original: Original = postcard::from_bytes(&receipt.body).ok()?;
-    Some((original, shelf.open(label(&original.1, id)).ok()?))
+    Some((original, table_dir.open(table_ref(&original.1, id)).ok()?))
 }
 
-/// The copy of one checkpoint after another, until one is installed.
+/// A snapshot being received. It may follow several of the source's checkpoints before one is
+/// installed.
 pub struct Replacement {
     shared: Arc<Shared>,
     /// Where its copies go when it is dropped, so that the next attempt finds them.
-    spare: Arc<Copies>,
+    saved: Arc<Copies>,
     copies: Arc<Copies>,
     plan: Mutex<Option<(ServerId, Vec<TableInfo>)>>,
 }
 
 impl Replacement {
-    pub fn new(shared: &Arc<Shared>, spare: &Arc<Copies>) -> Replacement {
-        let copies = Arc::new(Copies(Mutex::new(mem::take(&mut *spare.0.lock()))));
-        Replacement { shared: shared.clone(), spare: spare.clone(), copies, plan: Mutex::default() }
+    pub fn new(shared: &Arc<Shared>, saved: &Arc<Copies>) -> Replacement {
+        let copies = Arc::new(Copies(Mutex::new(mem::take(&mut *saved.0.lock()))));
+        Replacement { shared: shared.clone(), saved: saved.clone(), copies, plan: Mutex::default() }
     }
 
     /// The planned checkpoint's runs, from the bottom up.
     fn runs(&self) -> index::Result<Vec<Run>> {
         let invalid = |why: &str| IndexError::Invalid(why.into());
-        let (plan, copies) = (self.plan.lock(), self.copies.0.lock());
+        let plan = self.plan.lock();
+        let copies = self.copies.0.lock();
         let (source, list) = plan.as_ref().ok_or_else(|| invalid("no copy was planned"))?;
         let mut runs = Vec::new();
         for tables in list.chunk_by(|a, b| a.run == b.run) {
@@ -199,7 +206,7 @@ impl Staged for Replacement {
         let lacks = |&at: &usize| !copies.contains_key(&original(source, &tables[at]));
         let missing = (0..tables.len()).filter(lacks).collect();
         drop(copies);
-        remove(&self.shared.shelf, outdated.into_iter().map(|(_, table)| table));
+        remove(&self.shared.table_dir, outdated.into_iter().map(|(_, table)| table));
         missing
     }
 
@@ -208,11 +215,13 @@ impl Staged for Replacement {
         source: ServerId,
         table: &TableInfo,
     ) -> index::Result<Box<dyn IncomingTable>> {
-        let shelf = self.shared.shelf.clone();
-        let id = shelf.new_id();
-        let (file, header) = (shelf.directory.create_table(id)?, shelf.directory.table_header(id));
-        let (original, copies) = (original(source, table), self.copies.clone());
-        let mut copy = TableCopy { shelf, copies, original, id, file, len: 0, is_kept: false };
+        let table_dir = self.shared.table_dir.clone();
+        let id = table_dir.new_id();
+        let file = table_dir.directory.create_table(id)?;
+        let header = table_dir.directory.table_header(id);
+        let original = original(source, table);
+        let copies = self.copies.clone();
+        let mut copy = TableCopy { table_dir, copies, original, id, file, len: 0, is_kept: false };
         copy.append(&header)?;
         Ok(Box::new(copy))
     }
@@ -224,30 +233,33 @@ impl Staged for Replacement {
     }
 
     fn install(&self) -> index::Result<()> {
-        let (runs, shelf) = (self.runs()?, &self.shared.shelf);
+        let runs = self.runs()?;
+        let table_dir = &self.shared.table_dir;
         if let Err(error) = self.shared.check_files() {
-            // Unless that was an I/O error, the directory is not this index's, and must be left as it was.
+            // Unless that was an I/O error, another directory has been mounted here, and our copies
+            // must not stay in it.
             if !matches!(error, StoreError::Failed(_)) {
-                self.copies.discard(shelf);
+                self.copies.discard(table_dir);
             }
             return Err(error.into());
         }
         // A killed process may have left the name of its last copy in place but not yet durable.
-        shelf.directory.sync_names()?;
-        // The directory may have been another one when some of them were written.
+        table_dir.directory.sync_names()?;
+        // Check that every table is there, in case `index/` was remounted during the transfer.
         for table in runs.iter().flat_map(|run| run.iter()) {
-            shelf.directory.open_table(table.id())?;
+            table_dir.directory.open_table(table.id())?;
         }
         let tables: Vec<_> = runs.iter().flat_map(|run| run.iter()).cloned().collect();
         let replace = |tree: &mut Tree, _| tree.replace(runs);
         let outcome =
-            self.shared.commit(None, &mut RunBuilder::new(shelf), replace, State::begin_epoch);
+            self.shared.commit(None, &mut RunBuilder::new(table_dir), replace, State::begin_epoch);
         if outcome != Err(StoreError::Full) {
-            // Even after a failure a manifest may name them, so they must never be discarded.
+            // Even after a failure the manifest on disk may name the copies, so they must never be
+            // discarded.
             self.copies.0.lock().clear();
         }
         outcome?;
-        tables.iter().for_each(|table| cut_receipt(shelf, table));
+        tables.iter().for_each(|table| cut_receipt(table_dir, table));
         Ok(())
     }
 }
@@ -255,13 +267,13 @@ impl Staged for Replacement {
 impl Drop for Replacement {
     fn drop(&mut self) {
         let mut copies = mem::take(&mut *self.copies.0.lock());
-        self.spare.0.lock().append(&mut copies);
+        self.saved.0.lock().append(&mut copies);
     }
 }
 
 /// A table that is arriving. Dropping it removes its file, unless it was finished.
 struct TableCopy {
-    shelf: Shelf,
+    table_dir: TableDir,
     copies: Arc<Copies>,
     original: Original,
     id: u64,
@@ -286,20 +298,20 @@ impl IncomingTable for TableCopy {
 
     fn finish(mut self: Box<Self>, is_sound: RowCheck) -> index::Result<()> {
         assert_eq!(self.len, HEADER_BYTES + self.original.1.bytes, "a table is copied whole");
-        let table = self.shelf.open(label(&self.original.1, self.id))?;
+        let table = self.table_dir.open(table_ref(&self.original.1, self.id))?;
         if !table.verify(is_sound)? {
             return Err(IndexError::Invalid("a row is malformed".into()));
         }
         self.sync()?;
         let mut body = [0; RECEIPT_BODY_BYTES];
         postcard::to_slice(&self.original, &mut body).expect("a receipt fits");
-        let place = receipt_place(&self.shelf, self.id, self.len);
+        let place = receipt_place(&self.table_dir, self.id, self.len);
         self.append(&frame::encode(place, RECEIPT_KIND, &body))?;
         self.sync()?;
-        self.shelf.directory.sync_names()?;
+        self.table_dir.directory.sync_names()?;
         self.is_kept = true;
         let twin = self.copies.0.lock().insert(self.original, table);
-        remove(&self.shelf, twin.into_iter());
+        remove(&self.table_dir, twin.into_iter());
         Ok(())
     }
 }
@@ -307,7 +319,7 @@ impl IncomingTable for TableCopy {
 impl Drop for TableCopy {
     fn drop(&mut self) {
         if !self.is_kept {
-            self.shelf.remove(&[self.id]);
+            self.table_dir.remove(&[self.id]);
         }
     }
 }

@@ -1,7 +1,8 @@
 //! Which tables make up the index.
 //!
-//! Each flush adds a fresh run on top. Beneath the fresh runs lie a few levels of one run each,
-//! larger and older on the way down. A key's newest entry is the first one met from the top.
+//! Each flush adds a *fresh* run on top, like a file of level 0 in LevelDB. Beneath the fresh runs
+//! lie a few levels of one run each, larger and older on the way down. A key's newest entry is the
+//! first one met from the top.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,11 +11,11 @@ use super::files::{MANIFEST, Numbered, table_path};
 use super::manifest::Manifest;
 use super::run::{Run, Totals};
 use super::scrub::Cursor;
-use super::shelf::Shelf;
 use super::table::Table;
+use super::table_dir::TableDir;
 use crate::{Result, StoreError};
 
-/// Enough for 280 TB of rows. The upper ones stay empty until they are needed.
+/// Nine levels are enough for 280 TB of rows. The upper ones stay empty until they are needed.
 pub const LEVELS: usize = 9;
 
 #[derive(Clone, Default)]
@@ -29,12 +30,12 @@ pub struct Tree {
     pub first_id: u64,
     /// Where the scrub resumes after a restart.
     pub scrubbed: Cursor,
-    /// How the tree was saved.
+    /// The manifest with which this tree was saved.
     pub manifest: Arc<Manifest>,
 }
 
 impl Tree {
-    /// Puts these runs in the place of all. They come from the bottom up, and may be empty.
+    /// Replaces all runs with these, which are given from the bottom up, and may be empty.
     pub fn replace(&mut self, runs: Vec<Run>) {
         let mut runs = runs.into_iter();
         self.levels.iter_mut().rev().for_each(|level| *level = runs.next().unwrap_or_default());
@@ -42,29 +43,29 @@ impl Tree {
     }
 
     /// Saves an empty tree. Returns it, and the files of the index that it replaces, which all stay.
-    pub fn create(shelf: &Shelf) -> Result<(Tree, Vec<Numbered>)> {
-        let directory = &shelf.directory;
+    pub fn create(table_dir: &TableDir) -> Result<(Tree, Vec<Numbered>)> {
+        let directory = &table_dir.directory;
         directory.create()?;
-        match Manifest::load(shelf) {
+        match Manifest::load(table_dir) {
             Ok(_) | Err(StoreError::Damaged(_)) => {}
             Err(error) => return Err(error),
         }
         let old = directory.list()?;
         old.iter().try_for_each(|file| directory.refuse_foreign(file))?;
         if let Some(last) = old.iter().map(|file| file.id).max() {
-            shelf.skip_to(last + 1);
-            directory.set_manifest_aside(shelf.new_id())?;
+            table_dir.skip_to(last + 1);
+            directory.set_manifest_aside(table_dir.new_id())?;
         }
-        let mut tree = Tree { first_id: shelf.next_id(), ..Tree::default() };
-        Manifest::save(shelf, &Tree::default(), &mut tree)?;
+        let mut tree = Tree { first_id: table_dir.next_id(), ..Tree::default() };
+        Manifest::save(table_dir, &Tree::default(), &mut tree)?;
         Ok((tree, directory.list()?))
     }
 
     /// Loads the tree, and changes nothing. Returns it, and the files that it does not name.
-    pub fn open(shelf: &Shelf) -> Result<(Tree, Vec<Numbered>)> {
-        let directory = &shelf.directory;
+    pub fn open(table_dir: &TableDir) -> Result<(Tree, Vec<Numbered>)> {
+        let directory = &table_dir.directory;
         let mut unnamed = directory.list()?;
-        let tree = Manifest::load(shelf).and_then(|manifest| manifest.open(shelf));
+        let tree = Manifest::load(table_dir).and_then(|manifest| manifest.open(table_dir));
         let tree = tree.and_then(|tree| tree.check_found(&unnamed).map(|()| tree));
         match &tree {
             Ok(tree) => {
@@ -74,18 +75,20 @@ impl Tree {
             Err(StoreError::Damaged(_)) => {}
             Err(error) => return Err(error.clone()),
         }
-        // Damage is cured by a rejoin, which would be the wrong cure for the wrong volume.
+        // Look for another server's files before reporting damage. Damage leads to a rejoin, which
+        // is the wrong remedy if the wrong file system is mounted.
         unnamed.iter().try_for_each(|file| directory.refuse_foreign(file))?;
         let tree = tree?;
         // A killed process may have left this manifest in place but not yet durable.
         directory.sync_names()?;
-        shelf.skip_to(unnamed.iter().map(|file| file.id + 1).fold(tree.manifest.next_id, u64::max));
+        table_dir
+            .skip_to(unnamed.iter().map(|file| file.id + 1).fold(tree.manifest.next_id, u64::max));
         Ok((tree, unnamed))
     }
 
     /// Checks that the directory still holds this tree's manifest.
-    pub fn check_manifest(&self, shelf: &Shelf) -> Result<()> {
-        if Manifest::load(shelf)? != *self.manifest {
+    pub fn check_manifest(&self, table_dir: &TableDir) -> Result<()> {
+        if Manifest::load(table_dir)? != *self.manifest {
             return Err(StoreError::Damaged(format!("{MANIFEST} is not the last one written")));
         }
         Ok(())

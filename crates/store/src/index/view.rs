@@ -12,7 +12,7 @@ use super::filter::KeyHash;
 use super::memtable::Memtable;
 use super::merge::Merge;
 use super::run;
-use super::table::{Reading, Table};
+use super::table::{CachePolicy, Table};
 use super::tree::Tree;
 
 pub struct LsmView {
@@ -64,7 +64,7 @@ impl View for LsmView {
         let in_memory = self.memtables().map(|(table, version)| table.scan(&from, version));
         let tables = self.tree.runs().map(|run| run.overlapping(&from, &to));
         let tables = tables.filter(|tables| !tables.is_empty());
-        let on_disk = tables.map(|tables| run::scan(tables, from.clone(), Reading::Cached));
+        let on_disk = tables.map(|tables| run::scan(tables, from.clone(), CachePolicy::Cached));
         let mut merge = Merge::new(in_memory.chain(on_disk));
         let entries = iter::from_fn(move || merge.next_if(|key| key < &to[..]).transpose());
         Box::new(entries.filter_map(|entry| match entry {

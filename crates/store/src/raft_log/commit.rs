@@ -17,9 +17,10 @@ pub struct State {
     pub hard_state: HardState,
     pub base: Base,
     pub last_index: u64,
-    /// Older segments are dead. A crash may bring back any of those that were removed.
+    /// The first segment that is still needed. A crash may bring back older ones that were removed.
     pub first_segment: u64,
-    /// How long the segment's file was before this commit. It never gets shorter.
+    /// The length of the segment's file before this commit. A file never shrinks, so a shorter one
+    /// is damaged.
     pub file_bytes: u64,
 }
 
@@ -75,7 +76,8 @@ impl Commit {
         }
     }
 
-    /// Earlier commits' entries above this index are replaced.
+    /// The last index that this commit keeps from earlier commits. Their later entries are
+    /// replaced.
     fn kept_index(&self) -> u64 {
         self.state.last_index - self.entries.len() as u64
     }
@@ -85,7 +87,7 @@ impl Commit {
         top_index.min(self.kept_index()) > self.state.base.index
     }
 
-    /// Notes what the commit, which is stored in `home`, means for each segment's top index.
+    /// Updates each segment's `top_index` for this commit, which is stored in the segment `home`.
     pub fn update_tops<'a>(
         &self,
         older: impl Iterator<Item = &'a mut Segment>,

@@ -1,14 +1,20 @@
 //! The Raft log: a chain of [`segment`] files with one frame for each group [`commit`].
 //!
 //! A commit is one write and one sync, and the next starts only after that. So only the last frame
-//! can be torn, and a bad frame with a good one after it is damage. Each commit repeats the little
-//! state that there is beside the entries, so old segments are removed without copying anything.
+//! can be torn, and a bad frame with a good one after it is damage. Each commit repeats the hard
+//! state and the other few fields of the log, so old segments are removed without copying anything.
 //!
-//! Three things keep a lost end from passing for a torn write. After each sync the log writes an empty
-//! frame, so a bad last commit has a good frame after it; that frame is not synced, and a power cut
-//! may lose it. Each commit also records how long its file already was, which shows a file that has
-//! been cut short. And [`RaftLog::progress`] goes backwards, which this server and the others notice
-//! once they have saved it. What is left is an old disk, which `shardwright_core::recovery` allows for.
+//! Losing synced commits at the end of the log must not be mistaken for a torn write. Three things
+//! detect it:
+//!
+//! - After each sync the log writes an empty frame, so a corrupt last commit has a good frame after
+//!   it. That frame is not synced, and a power cut may lose it.
+//! - Each commit records how long its file already was, which shows a file that has been truncated.
+//! - [`RaftLog::progress`] goes backwards, which this server and its peers notice once they have
+//!   saved it.
+//!
+//! A loss that escapes all three looks like an old copy of the disk, which
+//! `shardwright_core::recovery` allows for.
 
 mod commit;
 mod recover;
@@ -31,7 +37,8 @@ use crate::{Result, StoreError};
 const SEGMENT_BYTES: u64 = 256 << 10;
 /// A long log has longer segments, since starting one takes two more syncs.
 const MAX_SEGMENT_GROWTH: u64 = 64;
-/// Segments grow to this fraction of the log, which bounds what compaction leaves behind.
+/// Segments grow to an eighth of the log. That bounds the compacted entries that stay on disk in a
+/// partly live segment.
 const SEGMENTS_PER_LOG: u64 = 8;
 
 /// An entry of the Raft log.
@@ -41,7 +48,7 @@ pub struct Entry {
     pub index: u64,
     /// The term of the leader that made it.
     pub term: u64,
-    /// What its data is. The log does not look.
+    /// A tag that says what its data is. The log does not interpret it.
     pub kind: u8,
     /// Its data.
     pub data: Bytes,
@@ -96,7 +103,7 @@ pub enum LogWrite {
 pub struct RaftLog {
     disk: Arc<dyn Disk>,
     state: State,
-    /// The segments before the tip, oldest first.
+    /// The closed segments, oldest first. `tip` is the open one that follows them.
     linked: VecDeque<Segment>,
     tip: Tip,
     segment_bytes: u64,
@@ -142,7 +149,8 @@ impl RaftLog {
         for number in segment::list(&*disk)? {
             segment::remove(&*disk, number)?;
         }
-        // This makes the removals durable too, before there is a commit for old files to confuse.
+        // This syncs the directory, so the old files are durably gone before the new log has a
+        // commit.
         let mut tip = Tip::create(&*disk, owner, 0)?;
         let state = State { incarnation, base, last_index: base.index, ..State::default() };
         tip.append(COMMIT, &Commit::after(state).encode(), 0)?;
@@ -180,8 +188,9 @@ impl RaftLog {
         self.commit_without_removing(writes).map(DeadSegments::remove)
     }
 
-    /// The same, but leaves it to the caller to remove the files that have become dead. Freeing blocks
-    /// can take far longer than a sync, as on a file system that discards them at once.
+    /// Like [`RaftLog::commit`], but leaves it to the caller to remove the files that have become
+    /// dead. Freeing blocks can take far longer than a sync, as on a file system that discards them
+    /// at once.
     pub fn commit_without_removing(&mut self, writes: &[LogWrite]) -> Result<DeadSegments> {
         self.fault.clone().map_or(Ok(()), Err)?;
         let mut commit = Commit::after(self.state);
@@ -205,7 +214,8 @@ impl RaftLog {
             .clamp(self.segment_bytes, self.segment_bytes * MAX_SEGMENT_GROWTH);
         if self.tip.segment.end >= limit_bytes {
             match self.start_segment() {
-                // The commit may fit even so, and be the one that makes room.
+                // On a full disk the commit may still fit in the old segment, and may be the one
+                // that frees space.
                 Ok(()) | Err(StoreError::Full) => {}
                 Err(error) => return Err(error),
             }
@@ -221,8 +231,9 @@ impl RaftLog {
         Ok(())
     }
 
-    /// The new file's name is durable before the link to it, and the link before any commit in it.
-    /// So a link to nothing, or a commit that no link leads to, can only be damage.
+    /// Starts the next segment. Its name is durable before the link to it, and the link before any
+    /// commit in it. So a link to a missing file, or a commit that no link leads to, can only be
+    /// damage.
     fn start_segment(&mut self) -> Result<()> {
         let Segment { owner, number, .. } = self.tip.segment;
         let next = Tip::create(&*self.disk, owner, number + 1)?;
@@ -245,7 +256,8 @@ impl RaftLog {
         self.state.progress
     }
 
-    /// Checks that every segment is there, and about `bytes` more of them, going round for ever.
+    /// Checks that every segment's file exists, and verifies about `bytes` more of them. Rounds
+    /// repeat for ever.
     pub fn scrub(&mut self, mut bytes: u64) -> Result<()> {
         let present = segment::list(&*self.disk)?;
         if let Some(lost) = self.segments().find(|s| present.binary_search(&s.number).is_err()) {

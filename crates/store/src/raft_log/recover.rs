@@ -1,6 +1,6 @@
-//! Reading the log back, and telling what a crash can do from what only damage can.
+//! Reading the log at start-up, and telling a write torn by a crash from real damage.
 //!
-//! Nothing on the disk is touched until the whole log has been found sound.
+//! Nothing on the disk is changed until the whole log has been verified.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -86,7 +86,8 @@ fn find_tip(disk: &dyn Disk, owner: Owner, newest: u64) -> Result<(u64, State)> 
     if let Some(last) = scan(disk, owner, newest)?.commits.last() {
         return Ok((newest, last.state));
     }
-    // A crash came before its first commit, and perhaps before the link to it.
+    // The newest segment is empty. A crash came before its first commit, and perhaps before the
+    // link to it.
     let empty = || damaged(newest, "it has no commit, nor a segment before it that has");
     let previous = scan(disk, owner, newest.checked_sub(1).ok_or_else(empty)?)?;
     let state = previous.commits.last().ok_or_else(empty)?.state;
@@ -99,9 +100,11 @@ fn scan(disk: &dyn Disk, owner: Owner, number: u64) -> Result<Scanned> {
     let file_bytes = file.size().map_err(segment::failed(number))?;
     let bytes = file.read_at(0, file_bytes as usize).map_err(segment::failed(number))?;
     let mut segment = Segment { file_bytes, ..Segment::empty(owner, number) };
-    let (mut commits, mut linked) = (Vec::new(), false);
+    let mut commits = Vec::new();
+    let mut linked = false;
     loop {
-        let (rest, place) = (&bytes[segment.end as usize..], segment.place(segment.end));
+        let rest = &bytes[segment.end as usize..];
+        let place = segment.place(segment.end);
         let bad = || damaged(number, &format!("a bad frame at {}", place.offset));
         let frame = frame::parse(rest, &segment::path(number), place)?;
         let Some(frame) = frame.filter(|frame| frame.kind != SYNCED) else {

@@ -1,4 +1,4 @@
-//! The log's files. Each is a row of [frames](crate::frame): commits, and then, in all but the
+//! The log's files. Each is a sequence of [frames](crate::frame): commits, and then, in all but the
 //! newest, a link that says that another file follows.
 //!
 //! The newest is filled with zeros some way ahead. Most commits then overwrite blocks that exist,
@@ -88,7 +88,8 @@ impl Segment {
             let place = self.place(start + at as u64);
             let body_len = match frame::parse(&chunk[at..], &path(self.number), place)? {
                 Some(frame) => Some(frame.body.len()),
-                // It may only have run off the end of the chunk.
+                // The frame may only extend beyond the chunk, so read it whole before calling it
+                // bad.
                 None => frame::read(&*file, &path(self.number), self.end, place)?
                     .map(|frame| frame.body.len()),
             };
@@ -121,8 +122,8 @@ impl Tip {
         Ok(tip)
     }
 
-    /// Adds a frame, durably. If that lengthens the file, zeros follow it up to `zeros_end`, unless
-    /// that is 0, and leave room for [`Tip::mark_synced`] in any case.
+    /// Appends a frame and syncs it. If that lengthens the file and `zeros_end` is not 0, the file
+    /// is padded with zeros up to `zeros_end`, and at least far enough for [`Tip::mark_synced`].
     pub fn append(&mut self, kind: u8, body: &[u8], zeros_end: u64) -> Result<()> {
         let Segment { number, end: start, file_bytes, .. } = self.segment;
         let header = frame::header(self.segment.place(start), kind, &[body]);
@@ -149,7 +150,8 @@ impl Tip {
         Ok(())
     }
 
-    /// Says that the last commit is durable, unless that would make the file longer.
+    /// Writes the empty frame that shows that the last commit was synced, unless that would
+    /// lengthen the file.
     pub fn mark_synced(&self) -> Result<()> {
         let Segment { number, end, file_bytes, .. } = self.segment;
         if end + HEADER_BYTES as u64 > file_bytes {

@@ -22,17 +22,18 @@ use crate::{Result, StoreError};
 pub struct Files {
     pub disk: Arc<dyn Disk>,
     pub owner: Owner,
-    /// The tag in the names of the segments that this run begins.
+    /// A random number, drawn at each start, that goes in the name of every new segment.
     run: u64,
     options: ShareOptions,
-    /// Where new segments go. Its own name is durable.
+    /// The directory in which new segments are created. Its entry in `shares/` has been synced.
     filling: Mutex<Option<Directory>>,
     names: Mutex<Names>,
     cache: Mutex<Cache>,
 }
 
-/// The names of the segments that the store knows of. A name is entered before its file is made,
-/// and leaves after that is removed, so any other file has come from elsewhere.
+/// The names of the segments that the store knows of. A name is added before its file is created,
+/// and dropped after the file is removed. So a file that is not listed here was put there by
+/// somebody else.
 #[derive(Default)]
 struct Names {
     by_id: DenseMap<SegmentId, Name>,
@@ -41,16 +42,18 @@ struct Names {
     last_number: u64,
 }
 
-/// Closing a removed file frees its blocks, which is I/O: entries are dropped outside the lock.
+/// An LRU cache of open segments. Closing a removed file frees its blocks, which is I/O, so evicted
+/// segments are dropped after the lock is released.
 #[derive(Default)]
 struct Cache {
-    /// Each with the count of uses at its latest.
+    /// Each open segment, with the value that `uses` had when it was last used.
     segments: BTreeMap<SegmentId, (u64, Segment)>,
     uses: u64,
     removals: u64,
 }
 
-/// Whether an error speaks of this process's resources, and not of what is stored.
+/// Whether an error means that this process is out of descriptors or memory. Such an error says
+/// nothing about the stored bytes.
 pub fn is_transient(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
 }
@@ -61,7 +64,7 @@ impl Files {
         Files { disk, owner, run, options, filling, names, cache }
     }
 
-    /// Gives an id to a file that has been found.
+    /// Records the name of a segment.
     pub fn enter(&self, id: SegmentId, name: Name) {
         let mut names = self.names.lock();
         names.by_id.insert(id, name);
@@ -91,7 +94,7 @@ impl Files {
         self.names.lock().last_number
     }
 
-    /// The path of a segment or of its marker, unless the segment has been removed.
+    /// The path of a segment or of its `.suspect` marker, unless the segment has been removed.
     pub fn path(&self, id: SegmentId, kind: Kind) -> Option<String> {
         Some(self.name(id)?.path(self.owner, kind))
     }
@@ -110,12 +113,13 @@ impl Files {
     }
 
     fn directory_with_room(&self) -> Result<Directory> {
-        let (filling, most) = (&mut *self.filling.lock(), self.options.directory_segments);
+        let filling = &mut *self.filling.lock();
+        let limit = self.options.directory_segments;
         let count = |directory| self.names.lock().counts.get(&directory).copied().unwrap_or(0);
-        if let Some(directory) = filling.filter(|&directory| count(directory) < most) {
+        if let Some(directory) = filling.filter(|&directory| count(directory) < limit) {
             return Ok(directory);
         }
-        let roomy = (0..).map(Directory).find(|&directory| count(directory) <= most / 2);
+        let roomy = (0..).map(Directory).find(|&directory| count(directory) <= limit / 2);
         let directory = roomy.expect("some directory is empty");
         if directory != Directory::TOP {
             let path = directory.path();
@@ -133,13 +137,14 @@ impl Files {
         Ok(Segment { id, owner: self.owner, name, file })
     }
 
-    /// Makes a file whose name says everything. The caller syncs the names.
+    /// Creates an empty file, whose name carries the information. The caller syncs the directory.
     pub fn create_empty(&self, path: &str) -> Result<()> {
         let file = self.disk.create(path).map_err(|error| StoreError::io(path, error))?;
         file.sync().map_err(|error| StoreError::sync(path, error))
     }
 
-    /// Opens a segment by its name, which shows whether the name is still there.
+    /// Opens a segment by its name, bypassing the cache, so this fails if the file has gone
+    /// missing.
     pub fn open(&self, id: SegmentId) -> io::Result<Segment> {
         let name = self.name(id).ok_or(ErrorKind::NotFound)?;
         let file = self.disk.open(&name.path(self.owner, Kind::Segment))?;
@@ -150,7 +155,7 @@ impl Files {
         self.disk.stamp(&self.path(id, Kind::Segment).ok_or(ErrorKind::NotFound)?)
     }
 
-    /// A segment, if it is open already. In memory.
+    /// A segment, if it is open already. This does no I/O.
     pub fn cached(&self, id: SegmentId) -> Option<Segment> {
         let cache = &mut *self.cache.lock();
         let (used, segment) = cache.segments.get_mut(&id)?;
@@ -159,7 +164,7 @@ impl Files {
         Some(segment.clone())
     }
 
-    /// A segment, which is then kept open for a while.
+    /// Opens a segment through the cache.
     pub fn get(&self, id: SegmentId) -> io::Result<Segment> {
         if let Some(segment) = self.cached(id) {
             return Ok(segment);
@@ -167,7 +172,8 @@ impl Files {
         let removals = self.cache.lock().removals;
         let segment = self.open(id)?;
         let mut cache = self.cache.lock();
-        // If it was removed meanwhile, keeping it open would keep its blocks.
+        // If a segment was removed meanwhile it may be this one, and caching it would keep its
+        // blocks allocated.
         let evicted =
             (cache.removals == removals).then(|| cache.insert(&segment, self.options.open_files));
         drop(cache);
@@ -190,10 +196,12 @@ impl Files {
         }
     }
 
-    /// Gives a dead segment's file to a new one, unless the file cannot be opened.
+    /// Renames a dead segment's file so that a new segment can overwrite it. Returns `None` if the
+    /// file cannot be opened.
     ///
-    /// The new name is durable before a byte is written. Under the old one, the old footer would
-    /// vouch for layers that are no longer there; under the new, no old frame is valid.
+    /// The rename is synced before any byte is written. If a crash brought the old name back, the
+    /// old footer would list layers that had been overwritten. Under the new name no old frame
+    /// passes its checksum.
     pub fn reuse(&self, dead: SegmentId, id: SegmentId) -> Result<Option<Segment>> {
         let Ok(spare) = self.open(dead) else { return self.remove(dead).map(|()| None) };
         let segment =
@@ -217,7 +225,7 @@ impl Files {
         self.evict(id);
     }
 
-    /// Has the next read open the segment afresh.
+    /// Drops a segment from the cache, so that the next read opens it again.
     pub fn evict(&self, id: SegmentId) {
         let mut cache = self.cache.lock();
         cache.removals += 1;
@@ -231,7 +239,7 @@ impl Files {
         self.disk.sync_dir(&path).map_err(|error| StoreError::sync(&path, error))
     }
 
-    /// Makes the name of a file that was put there by someone else durable, with its directory's.
+    /// Syncs a directory and its parent, for a file that an operator has put there.
     pub fn sync_path(&self, directory: Directory) -> Result<()> {
         self.sync_names(directory)?;
         if directory == Directory::TOP { Ok(()) } else { self.sync_names(Directory::TOP) }
@@ -239,7 +247,7 @@ impl Files {
 }
 
 impl Cache {
-    /// Returns the entry that had to make way.
+    /// Returns the segment that was replaced or evicted, for the caller to drop outside the lock.
     fn insert(&mut self, segment: &Segment, capacity: usize) -> Option<(u64, Segment)> {
         self.uses += 1;
         let replaced = self.segments.insert(segment.id, (self.uses, segment.clone()));

@@ -5,12 +5,13 @@
 //! hints = for each segment: frame(its name, its file's stamp, its listing)
 //! ```
 //!
-//! A hint only ever stands in for reading the footer that it was copied from:
+//! A hint only saves reading the footer that it was copied from, and is never the only record:
 //!
 //! - The directories say which segments exist. A segment without a hint is examined as usual, and a
 //!   hint without a segment means nothing. So hints may be lost, torn, rotten or old at any time.
-//! - A closed segment never changes, and a hint is believed only while the file has the same name,
-//!   length and time of last change. So a file that was cut, replaced or copied back is examined.
+//! - A closed segment never changes, and a hint is trusted only while the file has the same name,
+//!   length and time of last change. So a file that was truncated, replaced or copied back is
+//!   examined.
 //! - Before a segment that is known by a hint is removed, its own footer is compared with the hint.
 //!
 //! Hints are appended in the background. A file of which over half is outdated is removed, and its
@@ -32,34 +33,34 @@ use crate::{Result, StoreError};
 
 const HINT: u8 = b'H';
 
-/// A segment with more extents gets no hint. That bounds the size of a file of hints, and such
-/// segments cost a start only one seek for this many shares.
-const MAX_EXTENTS: usize = 1024;
+/// A segment with more entries than this gets no hint. That bounds the size of a hint file, and
+/// reading such a segment's footer costs only one seek for over 1,024 layers.
+const MAX_ENTRIES: usize = 1024;
 
-/// One step writes hints for this fraction of a directory. As many of the newest segments go
-/// without, since most of them die soon.
+/// One step writes hints for a sixteenth of a directory's segments. The same number of the newest
+/// segments get no hint yet, since most of them are deleted soon.
 const STEP_DIVISOR: usize = 16;
 
 /// A hint that has been read.
 pub struct Hint {
     pub stamp: Stamp,
     pub listing: Listing,
-    pub entry: Entry,
+    pub info: HintInfo,
 }
 
-/// What is remembered of a segment's hint.
+/// What is kept in memory about a segment's hint.
 #[derive(Clone, Copy)]
-pub struct Entry {
+pub struct HintInfo {
     directory: Directory,
     bytes: u32,
-    /// The checksum of the listing, if the catalog was built from it.
-    believed_sum: Option<u32>,
+    /// The checksum of the hint's listing, if start-up used the hint instead of the footer.
+    trusted_sum: Option<u32>,
 }
 
 #[derive(Clone, Copy, Default)]
 struct FileUse {
     size: u64,
-    /// The hints of the segments that still exist.
+    /// The bytes taken by hints whose segments still exist.
     live_bytes: u64,
 }
 
@@ -68,7 +69,7 @@ struct FileUse {
 pub struct HintTable {
     /// The closed segments that have no hint yet.
     wanted: BTreeSet<SegmentId>,
-    entries: DenseMap<SegmentId, Entry>,
+    infos: DenseMap<SegmentId, HintInfo>,
     files: BTreeMap<Directory, FileUse>,
     outdated: BTreeSet<Directory>,
     pub disk_bytes: u64,
@@ -77,26 +78,27 @@ pub struct HintTable {
 impl HintTable {
     /// Notes that a segment has been closed with this listing.
     pub fn want(&mut self, id: SegmentId, listing: &Listing) {
-        if listing.extents.len() <= MAX_EXTENTS {
+        if listing.entries.len() <= MAX_ENTRIES {
             self.wanted.insert(id);
         }
     }
 
-    pub fn enter(&mut self, id: SegmentId, entry: Entry) {
-        self.entries.insert(id, entry);
-        self.files.entry(entry.directory).or_default().live_bytes += u64::from(entry.bytes);
+    pub fn enter(&mut self, id: SegmentId, info: HintInfo) {
+        self.infos.insert(id, info);
+        self.files.entry(info.directory).or_default().live_bytes += u64::from(info.bytes);
     }
 
     /// Notes that a segment is gone.
     pub fn forget(&mut self, id: SegmentId) {
         self.wanted.remove(&id);
-        if let Some(Entry { directory, bytes, .. }) = self.entries.remove(id) {
+        if let Some(HintInfo { directory, bytes, .. }) = self.infos.remove(id) {
             self.files.entry(directory).or_default().live_bytes -= u64::from(bytes);
             self.review(directory);
         }
     }
 
-    /// Books the length of a file. If it is not sound to its end, it is not added to.
+    /// Records the length of a hint file. A file with a damaged end is marked for removal, since
+    /// anything appended to it could not be read.
     pub fn resize(&mut self, directory: Directory, size: u64, is_sound: bool) {
         let file = self.files.entry(directory).or_default();
         self.disk_bytes = self.disk_bytes - std::mem::replace(&mut file.size, size) + size;
@@ -109,20 +111,21 @@ impl HintTable {
         self.outdated.extend((size > 2 * live_bytes).then_some(directory));
     }
 
-    /// Notes that a file has been removed, given the segments in its directory.
+    /// Notes that a directory's hint file has been removed, and queues its `segments` for new
+    /// hints.
     fn clear(&mut self, directory: Directory, segments: impl Iterator<Item = SegmentId>) {
         self.disk_bytes -= self.files.remove(&directory).map_or(0, |file| file.size);
         self.outdated.remove(&directory);
         for id in segments {
-            if let Some(entry) = self.entries.get(id).filter(|entry| entry.bytes > 0) {
-                self.entries.insert(id, Entry { bytes: 0, ..entry });
+            if let Some(info) = self.infos.get(id).filter(|info| info.bytes > 0) {
+                self.infos.insert(id, HintInfo { bytes: 0, ..info });
                 self.wanted.insert(id);
             }
         }
     }
 
-    fn believed_sum(&self, id: SegmentId) -> Option<u32> {
-        self.entries.get(id)?.believed_sum
+    fn trusted_sum(&self, id: SegmentId) -> Option<u32> {
+        self.infos.get(id)?.trusted_sum
     }
 
     fn take_wanted(&mut self, step: usize) -> Vec<SegmentId> {
@@ -131,7 +134,7 @@ impl HintTable {
     }
 }
 
-/// A directory's file of hints, as a start finds it.
+/// A directory's hint file, as it was read at start-up.
 #[derive(Default)]
 pub struct HintFile {
     pub hints: BTreeMap<Name, Hint>,
@@ -147,9 +150,11 @@ fn place(files: &Files, directory: Directory, offset: u64) -> Place {
     Place { owner: files.owner, file: directory.0.into(), offset }
 }
 
-/// The hints up to the first that is unsound. It fails only for another server's or a newer format.
+/// Reads a directory's hints, up to the first damaged one. It fails only if the file is another
+/// server's, or has a newer format.
 pub fn load(files: &Files, directory: Directory) -> Result<HintFile> {
-    let (path, mut loaded) = (path(files, directory), HintFile::default());
+    let path = path(files, directory);
+    let mut loaded = HintFile::default();
     let Ok(file) = files.disk.open(&path) else { return Ok(loaded) };
     loaded.size = file.size().unwrap_or(0);
     let Ok(bytes) = file.read_at(0, loaded.size as usize) else { return Ok(loaded) };
@@ -159,7 +164,7 @@ pub fn load(files: &Files, directory: Directory) -> Result<HintFile> {
         && frame.kind == HINT
         && let Some((name, hint)) = decode(directory, frame.body)
     {
-        offset += hint.entry.bytes as usize;
+        offset += hint.info.bytes as usize;
         loaded.hints.insert(name, hint);
     }
     Ok(HintFile { is_sound: offset == bytes.len(), ..loaded })
@@ -176,24 +181,24 @@ fn decode(directory: Directory, body: &[u8]) -> Option<(Name, Hint)> {
     let hint = Hint {
         stamp: Stamp { size, change },
         listing: postcard::from_bytes(listing).ok()?,
-        entry: Entry { directory, bytes, believed_sum: Some(checksum(listing)) },
+        info: HintInfo { directory, bytes, trusted_sum: Some(checksum(listing)) },
     };
     Some((Name { directory, number, tag }, hint))
 }
 
 impl ShareStore {
-    /// Does a bounded step of writing the hints that make the next start quick, or of removing
-    /// outdated ones, and tells whether it found anything to do. Nothing else depends on it.
+    /// Does a bounded step of writing hints or removing outdated hint files, and returns whether it
+    /// found anything to do. Hints only make the next start faster, so this need never be called.
     pub fn write_hints(&self) -> Result<bool> {
-        // No segment is removed meanwhile.
+        // This lock keeps segments from being removed while their hints are written.
         let _reclaimer = self.reclaimer.lock();
         self.unless_failed(|| {
-            let outdated = self.catalog.lock().hints.outdated.first().copied();
+            let outdated = self.index.lock().hints.outdated.first().copied();
             if let Some(directory) = outdated {
                 return self.remove_hints(directory).map(|()| true);
             }
             let step = self.options.directory_segments.div_ceil(STEP_DIVISOR);
-            let wanted = self.catalog.lock().hints.take_wanted(step);
+            let wanted = self.index.lock().hints.take_wanted(step);
             let mut named: Vec<_> =
                 wanted.iter().filter_map(|&id| Some((self.files.name(id)?, id))).collect();
             named.sort_unstable();
@@ -207,15 +212,16 @@ impl ShareStore {
     fn remove_hints(&self, directory: Directory) -> Result<()> {
         self.files.unlink(&path(&self.files, directory))?;
         let segments = self.files.known_in(directory).into_iter().map(|(_, id)| id);
-        self.catalog.lock().hints.clear(directory, segments);
+        self.index.lock().hints.clear(directory, segments);
         Ok(())
     }
 
-    /// A segment whose footer cannot be read, or for whose hint there is no room, goes without one
-    /// until the next start.
+    /// If a segment's footer cannot be read, or the disk is full, the segment has no hint until the
+    /// next start.
     fn append_hints(&self, directory: Directory, segments: &[(Name, SegmentId)]) -> Result<()> {
-        let size = self.catalog.lock().hints.files.get(&directory).map_or(0, |file| file.size);
-        let (mut bytes, mut added) = (Vec::new(), Vec::new());
+        let size = self.index.lock().hints.files.get(&directory).map_or(0, |file| file.size);
+        let mut bytes = Vec::new();
+        let mut added = Vec::new();
         for &(name, id) in segments {
             if let Some((stamp, listing)) = self.stamp_and_footer(id)? {
                 let place = place(&self.files, directory, size + bytes.len() as u64);
@@ -227,10 +233,12 @@ impl ShareStore {
         if added.is_empty() {
             return Ok(());
         }
-        let (disk, path) = (&self.files.disk, path(&self.files, directory));
+        let disk = &self.files.disk;
+        let path = path(&self.files, directory);
         let Ok(file) = (if size == 0 { disk.create(&path) } else { disk.open(&path) }) else {
-            // The file is made afresh, and these segments are among the first to be in it.
-            let hints = &mut self.catalog.lock().hints;
+            // An existing file that cannot be opened is replaced, and these segments are queued
+            // again.
+            let hints = &mut self.index.lock().hints;
             hints.wanted.extend(added.iter().filter(|_| size > 0).map(|&(id, _)| id));
             hints.resize(directory, size, size == 0);
             return Ok(());
@@ -248,15 +256,16 @@ impl ShareStore {
             self.files.sync_names(directory)?;
         }
         tracing::debug!(path, segments = added.len(), "wrote hints of segments");
-        let hints = &mut self.catalog.lock().hints;
+        let hints = &mut self.index.lock().hints;
         for (id, bytes) in added {
-            hints.enter(id, Entry { directory, bytes, believed_sum: hints.believed_sum(id) });
+            hints.enter(id, HintInfo { directory, bytes, trusted_sum: hints.trusted_sum(id) });
         }
         hints.resize(directory, size + bytes.len() as u64, true);
         Ok(())
     }
 
-    /// The stamp is taken first, so any change to the file from then on outdates the hint.
+    /// Reads a segment's stamp and footer. The stamp is taken first, so that any later change to
+    /// the file invalidates the hint.
     fn stamp_and_footer(&self, id: SegmentId) -> Result<Option<(Stamp, Listing)>> {
         let (Ok(stamp), Ok(segment)) = (self.files.stamp(id), self.files.open(id)) else {
             return Ok(None);
@@ -264,20 +273,20 @@ impl ShareStore {
         Ok(segment.read_footer(stamp.size)?.map(|listing| (stamp, listing)))
     }
 
-    /// Reads a segment's footer if a hint stood in for it, and compares the two. A footer that has
-    /// since become unreadable contradicts nothing, just as if it had been read at the start.
+    /// If start-up used a segment's hint, reads the footer now and compares the two. An unreadable
+    /// footer is no error, since it does not show that the hint was wrong.
     pub(super) fn confirm_hint(&self, id: SegmentId) -> Result<()> {
-        if self.catalog.lock().hints.believed_sum(id).is_none() {
+        if self.index.lock().hints.trusted_sum(id).is_none() {
             return Ok(());
         }
         self.stamp_and_footer(id)?.map_or(Ok(()), |(_, footer)| self.compare_hint(id, &footer))
     }
 
-    /// Fails if a segment's footer differs from the hint that stood in for it.
+    /// Fails if a segment's footer differs from the hint that start-up used for it.
     pub(super) fn compare_hint(&self, id: SegmentId, footer: &Listing) -> Result<()> {
-        let Some(believed_sum) = self.catalog.lock().hints.believed_sum(id) else { return Ok(()) };
+        let Some(trusted_sum) = self.index.lock().hints.trusted_sum(id) else { return Ok(()) };
         let sum = checksum(&postcard::to_stdvec(footer).expect("a listing can be encoded"));
-        let Some(name) = self.files.name(id).filter(|_| sum != believed_sum) else { return Ok(()) };
+        let Some(name) = self.files.name(id).filter(|_| sum != trusted_sum) else { return Ok(()) };
         self.files.unlink(&path(&self.files, name.directory))?;
         self.files.sync_names(name.directory)?;
         Err(StoreError::Failed(format!(

@@ -1,26 +1,24 @@
 //! A server's shares, in append-only segment files under `shares/`.
 //!
-//! - [`segment`] is the format. Layer 0 and the upper layers lie in different segments, so that
-//!   pruning does not rewrite layer 0, except while packs are dying young anyway.
-//! - [`catalog`] says in memory where each held layer lies. Forgetting a layer changes only that.
-//! - [`writer`] makes a group commit durable, and only then enters it in the catalog.
-//! - [`ledger`] counts each segment's waste, and [`reclaim`] frees it: by removing segments in
-//!   which nothing is held, after copying out the remainder if need be.
-//! - [`read`] and [`scrub`] verify blocks, and put the layers that fail in [`quarantine`].
-//! - [`recheck`] takes back those that can be read again, and files that have returned.
-//! - [`recover`] rebuilds the catalog after a restart, from the footers or the [`hints`] of them.
+//! - [`segment`] is the file format. Layer 0 and the upper layers go to different segments, so that
+//!   pruning does not cause layer 0 to be copied. They share one while most packs are short-lived.
+//! - [`share_index`] says in memory where each held layer is. Pruning a layer changes only that.
+//! - [`writer`] makes a group commit durable, and only then adds it to the index.
+//! - [`space`] counts each segment's garbage, and [`reclaim`] frees it by removing whole segments,
+//!   after copying out any layers that are still held.
+//! - [`read`] and [`scrub`] verify checksums, and put the layers that fail in [`quarantine`].
+//! - [`recheck`] restores quarantined layers that can be read again, and files that have come back.
+//! - [`recover`] rebuilds the index after a restart, from the footers or their copies in [`hints`].
 //!
-//! A pack's id always means the same bytes, so all sound copies of a layer are equal. That is why
-//! there are no tombstones or versions: a forgotten layer that returns after a restart is merely
-//! surplus.
+//! A pack's id always means the same bytes, so all intact copies of a layer are equal. That is why
+//! there are no tombstones or versions: a pruned layer that reappears after a restart only wastes
+//! space until it is pruned again.
 //!
-//! The catalog's lock is never held across I/O. The others are, and are taken in the order in
-//! which [`ShareStore`] lists them.
+//! The index's lock is never held across I/O. The other locks are, and they are taken in the order
+//! in which [`ShareStore`] lists them.
 
-mod catalog;
 mod files;
 mod hints;
-mod ledger;
 mod names;
 mod progress;
 mod quarantine;
@@ -30,6 +28,8 @@ mod reclaim;
 mod recover;
 mod scrub;
 mod segment;
+mod share_index;
+mod space;
 mod writer;
 
 use std::collections::BTreeMap;
@@ -42,17 +42,17 @@ use shardwright_core::model::seal::Sealed;
 use shardwright_env::Disk;
 use shardwright_erasure::Level;
 
-use self::catalog::Catalog;
 use self::files::Files;
-use self::progress::Mark;
+use self::progress::ProgressMark;
 pub use self::read::WouldBlock;
 pub use self::recheck::Rechecked;
 use self::recheck::Rechecker;
 use self::reclaim::Reclaimer;
 pub use self::scrub::ScrubPace;
 use self::scrub::Scrubber;
-use self::segment::Extent;
-use self::writer::{Piece, Writer};
+use self::segment::LayerEntry;
+use self::share_index::ShareIndex;
+use self::writer::{NewLayer, Writer};
 use crate::{Result, StoreError};
 
 const DIR: &str = "shares";
@@ -62,7 +62,7 @@ const DIR: &str = "shares";
 pub struct Delivery {
     /// The pack.
     pub pack: PackId,
-    /// Which layer comes first.
+    /// The number of the first of `layers`.
     pub first_layer: Level,
     /// Whole layers. Any may be empty.
     pub layers: Vec<Sealed>,
@@ -75,7 +75,7 @@ pub struct ShareOptions {
     pub segment_bytes: u64,
     /// About how much one call of [`ShareStore::reclaim`] copies.
     pub step_bytes: u64,
-    /// Waste that is never worth copying for.
+    /// This much waste is tolerated on top of the proportional limits.
     pub slack_bytes: u64,
     /// How many segments are kept open for reading.
     pub open_files: usize,
@@ -96,7 +96,7 @@ impl Default for ShareOptions {
 }
 
 impl ShareOptions {
-    /// Sizes at which a few small packs exercise everything, for tests and simulations.
+    /// Sizes at which a few small packs exercise every code path, for tests and simulations.
     pub fn tiny() -> ShareOptions {
         ShareOptions {
             segment_bytes: 16 << 10,
@@ -108,24 +108,24 @@ impl ShareOptions {
     }
 }
 
-/// What the shares take up.
+/// The disk space that the shares use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
     /// The length of all segments and hints.
     pub disk_bytes: u64,
     /// The length of all layers that are held.
     pub held_bytes: u64,
-    /// What thorough reclaiming would still act on: 0 when settled.
+    /// The bytes that thorough reclaiming would still act on. It is 0 when the store has settled.
     pub reclaim_bytes: u64,
-    /// What copying could free.
+    /// The garbage in live segments, which copying could free.
     pub waste_bytes: u64,
-    /// What appending and copying have written since the store was opened.
+    /// The bytes that appending and copying have written since the store was opened.
     pub written_bytes: u64,
-    /// The segments that are missing or give I/O errors, and may have shares that are needed.
+    /// How many segments are missing or give I/O errors, and may contain shares that are needed.
     pub unreadable_files: u64,
 }
 
-/// The shares that one server holds. Methods said to work in memory never wait for the disk.
+/// The shares that one server holds. Methods marked "No I/O" never wait for the disk.
 pub struct ShareStore {
     options: ShareOptions,
     files: Files,
@@ -135,18 +135,19 @@ pub struct ShareStore {
     reclaimer: Mutex<Reclaimer>,
     volume_appender: Mutex<Writer>,
     appender: Mutex<Writer>,
-    mark: Mutex<Mark>,
-    catalog: Mutex<Catalog>,
+    mark: Mutex<ProgressMark>,
+    index: Mutex<ShareIndex>,
     damaged_layers: AtomicU64,
-    /// The last number that an append of volumes has taken. It may not be durable yet.
+    /// The last sequence number that an append of volumes has taken. It may not be durable yet.
     taken_number: AtomicU64,
 }
 
 impl ShareStore {
-    /// Opens the store, or creates it. All that it then holds is durable. A share that is
-    /// rotten, missing or unreadable is just not held, but this fails if many files are unreadable.
+    /// Opens the store, or creates it. Every layer that it then holds is durable. A share that is
+    /// corrupt, missing or unreadable is simply not held, but opening fails if 16 files are
+    /// unreadable.
     ///
-    /// `run` is a random number, drawn anew for each call.
+    /// `run` must be a random number, drawn anew for each call. It makes segment names unique.
     pub fn open(
         disk: Arc<dyn Disk>,
         owner: Owner,
@@ -155,7 +156,7 @@ impl ShareStore {
     ) -> Result<Self> {
         assert!(options.segment_bytes <= 1 << 30, "offsets in a segment must fit in 32 bits");
         let files = Files::new(disk, owner, run, options);
-        let (catalog, mark, scrubber) = recover::recover(&files, options)?;
+        let (index, mark, scrubber) = recover::recover(&files, options)?;
         let store = ShareStore {
             options,
             files,
@@ -166,7 +167,7 @@ impl ShareStore {
             volume_appender: Mutex::default(),
             appender: Mutex::default(),
             mark: Mutex::new(mark),
-            catalog: Mutex::new(catalog),
+            index: Mutex::new(index),
             damaged_layers: AtomicU64::new(0),
             taken_number: AtomicU64::new(0),
         };
@@ -174,8 +175,8 @@ impl ShareStore {
         Ok(store)
     }
 
-    /// Fails if the first directory that has any files has those of anyone but `owner`. It changes
-    /// nothing. Opening the store checks all directories.
+    /// Fails if the first non-empty directory has files of another server than `owner`. This is a
+    /// quick check that changes nothing. Opening the store checks all directories.
     pub fn check_owner(disk: &dyn Disk, owner: Owner) -> Result<()> {
         match names::list_all(disk, owner, |listed| !listed.files.is_empty()) {
             // There is no such directory.
@@ -193,37 +194,40 @@ impl ShareStore {
         }
     }
 
-    /// One group commit, of under 2 GiB: durable on return, and visible no sooner. Layers that are
-    /// held already are skipped, as are those that would leave a gap.
+    /// Stores layers in one group commit, of under 2 GiB. They are durable on return, and not
+    /// visible to reads before that. Layers that are held already are skipped, as are those that
+    /// would leave a gap.
     pub fn append(&self, deliveries: &[Delivery]) -> Result<()> {
         let mut writer = self.appender.lock();
         self.unless_failed(|| {
-            let pieces = self.new_pieces(deliveries);
-            if pieces.is_empty() {
+            let new_layers = self.new_layers(deliveries);
+            if new_layers.is_empty() {
                 return Ok(());
             }
             let progress = self.next_number(&writer);
-            writer.commit(self, &pieces, progress, |catalog, _, extent| catalog.add(extent))
+            writer.commit(self, &new_layers, progress, |index, _, entry| index.add(entry))
         })
     }
 
-    /// The same for shares of volumes. They have a writer of their own, so [`ShareStore::append`]
-    /// does not wait for them, and they are not copied when the young packs around them die.
+    /// Like [`ShareStore::append`], for shares of volumes. They have a writer of their own, so
+    /// ordinary appends do not wait for them, and they do not share segments with short-lived
+    /// packs.
     ///
-    /// A copy of the disk that lacks them must show less progress. Other appends may overtake this
-    /// one, so it takes its number only when its bytes are durable, and saves that in the mark. It
-    /// does so even if all was held already, since a crash may have come between those two steps.
+    /// An old copy of the disk that lacks them must show a lower [`ShareStore::progress`]. Other
+    /// appends may overtake this one, so it takes its sequence number only when its bytes are
+    /// durable, and saves that in the progress mark. It does so even if every layer was held
+    /// already, since a crash may have come between those two steps.
     pub fn append_volumes(&self, deliveries: &[Delivery]) -> Result<()> {
         let mut writer = self.volume_appender.lock();
         self.unless_failed(|| {
-            let pieces = self.new_pieces(deliveries);
-            writer.commit(self, &pieces, 0, |catalog, _, extent| catalog.add(extent))?;
+            let new_layers = self.new_layers(deliveries);
+            writer.commit(self, &new_layers, 0, |index, _, entry| index.add(entry))?;
             let appender = self.appender.lock();
             let number = self.next_number(&appender);
             self.taken_number.store(number, Ordering::Relaxed);
             drop(appender);
             self.mark.lock().reach(&self.files, number, number)?;
-            self.catalog.lock().ledger.reach(number);
+            self.index.lock().space.reach(number);
             Ok(())
         })
     }
@@ -234,87 +238,91 @@ impl ShareStore {
     pub fn replace(&self, pack: PackId, layers: &[(Level, Sealed)]) -> Result<()> {
         let mut writer = self.volume_appender.lock();
         self.unless_failed(|| {
-            let (mut wrong, mut pieces) = (Vec::new(), Vec::new());
+            let mut wrong = Vec::new();
+            let mut new_layers = Vec::new();
             for &(layer, ref sealed) in layers {
-                let fits = |it: &Extent| (it.layer, it.len as usize) == (layer, sealed.bytes.len());
-                if let Some(extent) = self.catalog.lock().find(pack, layer).filter(fits) {
-                    pieces.push(Piece { pack, layer, top: extent.top, sealed });
-                    wrong.push(extent);
+                let fits =
+                    |it: &LayerEntry| (it.layer, it.len as usize) == (layer, sealed.bytes.len());
+                if let Some(entry) = self.index.lock().find(pack, layer).filter(fits) {
+                    new_layers.push(NewLayer { pack, layer, top: entry.top, sealed });
+                    wrong.push(entry);
                 }
             }
-            writer.commit(self, &pieces, 0, |catalog, number, copy| {
-                catalog.relocate(&wrong[number], copy);
-                catalog.ledger.doom(wrong[number].segment);
+            writer.commit(self, &new_layers, 0, |index, number, copy| {
+                index.relocate(&wrong[number], copy);
+                index.space.evacuate(wrong[number].segment);
             })
         })
     }
 
-    /// Appends are numbered under the lock of the `appender`.
+    /// The next append's sequence number. The argument shows that the `appender`'s lock is held.
     fn next_number(&self, _appender: &Writer) -> u64 {
         self.progress().max(self.taken_number.load(Ordering::Relaxed)) + 1
     }
 
-    /// The longest durable prefix of a pack's layers. In memory.
+    /// The highest layer of a pack that is held, with all those below it. No I/O.
     pub fn level(&self, pack: PackId) -> Option<Level> {
-        self.catalog.lock().level(pack)
+        self.index.lock().level(pack)
     }
 
-    /// The highest layer of a pack that is set aside. In memory.
+    /// The highest quarantined layer of a pack. No I/O.
     pub fn highest_set_aside(&self, pack: PackId) -> Option<Level> {
-        self.catalog.lock().quarantine.extents_of(pack).map(|extent| extent.top).max()
+        self.index.lock().quarantine.entries_of(pack).map(|entry| entry.top).max()
     }
 
-    /// The packs of which anything is held, sorted. In memory.
+    /// The packs of which any layer is held, sorted. No I/O.
     pub fn packs(&self) -> Vec<PackId> {
-        self.sweep(|extent| (extent.layer == 0).then_some(extent.pack))
+        self.scan_index(|entry| (entry.layer == 0).then_some(entry.pack))
     }
 
-    /// The first `limit` of them, from this id on. In memory.
+    /// The first `limit` such packs, from the id `first` on. No I/O.
     pub fn packs_from(&self, first: PackId, limit: usize) -> Vec<PackId> {
-        self.catalog.lock().packs_from(first).take(limit).collect()
+        self.index.lock().packs_from(first).take(limit).collect()
     }
 
-    /// The packs of which anything is set aside, sorted. In memory.
+    /// The packs of which any layer is quarantined, sorted. No I/O.
     pub fn packs_set_aside(&self) -> Vec<PackId> {
-        let catalog = self.catalog.lock();
-        let mut packs: Vec<_> = catalog.quarantine.extents_after(None).map(|it| it.pack).collect();
+        let index = self.index.lock();
+        let mut packs: Vec<_> = index.quarantine.entries_after(None).map(|it| it.pack).collect();
         packs.dedup();
         packs
     }
 
-    /// Forgets a pack's layers above `level`, or all of them, even if they are set aside. In
-    /// memory: they may be held again after a restart, until the caller repeats this.
-    pub fn keep(&self, pack: PackId, level: Option<Level>) {
-        self.catalog.lock().keep(pack, level);
+    /// Drops a pack's layers above `level`, or all of them for `None`, including quarantined ones.
+    /// No I/O: the layers may be held again after a restart, until the caller repeats this.
+    pub fn prune_to(&self, pack: PackId, level: Option<Level>) {
+        self.index.lock().prune_to(pack, level);
     }
 
-    /// The packs that have had layers set aside since the last call, sorted. In memory.
+    /// The packs that have had layers quarantined since the last call, sorted. No I/O.
     pub fn take_damaged(&self) -> Vec<PackId> {
-        self.catalog.lock().quarantine.take_damaged()
+        self.index.lock().quarantine.take_damaged()
     }
 
-    /// A count that rises with every append that stores something. No honest crash lowers it. In memory.
+    /// A count that rises with every append that stores something. A crash does not lower it, so a
+    /// lower value shows that the disk has been rolled back. No I/O.
     pub fn progress(&self) -> u64 {
-        self.catalog.lock().ledger.progress()
+        self.index.lock().space.progress()
     }
 
-    /// What the shares take up. In memory.
+    /// The disk space that the shares use. No I/O.
     pub fn usage(&self) -> Usage {
-        let Catalog { ledger, quarantine, hints, .. } = &mut *self.catalog.lock();
-        let mut usage = ledger.usage();
+        let ShareIndex { space, quarantine, hints, .. } = &mut *self.index.lock();
+        let mut usage = space.usage();
         usage.disk_bytes += hints.disk_bytes;
-        let damaged = quarantine.damaged_segments().filter_map(|id| ledger.account(id));
+        let damaged = quarantine.damaged_segments().filter_map(|id| space.account(id));
         usage.reclaim_bytes += damaged.map(|account| account.size.max(1)).sum::<u64>();
-        usage.unreadable_files = quarantine.count_failing(ledger) as u64;
+        usage.unreadable_files = quarantine.count_failing(space) as u64;
         usage
     }
 
-    /// The layers that extend what is held. An empty layer rides on the piece before it.
-    fn new_pieces<'a>(&self, deliveries: &'a [Delivery]) -> Vec<Piece<'a>> {
+    /// The delivered layers that extend what is held. An empty layer gets no entry of its own, and
+    /// only raises the `top` of the one before it.
+    fn new_layers<'a>(&self, deliveries: &'a [Delivery]) -> Vec<NewLayer<'a>> {
         let mut deliveries: Vec<_> = deliveries.iter().collect();
         deliveries.sort_by_key(|delivery| delivery.first_layer);
         let mut levels = BTreeMap::new();
-        let mut pieces: Vec<Piece> = Vec::new();
+        let mut new_layers: Vec<NewLayer> = Vec::new();
         for &Delivery { pack, first_layer, ref layers } in deliveries {
             let level = levels.entry(pack).or_insert_with(|| self.level(pack));
             for (sealed, layer) in layers.iter().zip(first_layer..=Level::MAX) {
@@ -322,28 +330,29 @@ impl ShareStore {
                     continue;
                 }
                 *level = Some(layer);
-                match pieces.last_mut() {
+                match new_layers.last_mut() {
                     Some(last) if last.pack == pack && sealed.bytes.is_empty() => last.top = layer,
-                    _ => pieces.push(Piece { pack, layer, top: layer, sealed }),
+                    _ => new_layers.push(NewLayer { pack, layer, top: layer, sealed }),
                 }
             }
         }
-        pieces
+        new_layers
     }
 
-    /// Goes over the whole catalog, a little at a time so as not to hold up reads.
-    fn sweep<T>(&self, mut pick: impl FnMut(Extent) -> Option<T>) -> Vec<T> {
-        let (mut picked, mut last) = (Vec::new(), None);
+    /// Goes over the whole index, 1,024 entries at a time so as not to hold up reads.
+    fn scan_index<T>(&self, mut pick: impl FnMut(LayerEntry) -> Option<T>) -> Vec<T> {
+        let mut picked = Vec::new();
+        let mut last = None;
         loop {
-            let page: Vec<_> = self.catalog.lock().extents_after(last).take(1024).collect();
+            let page: Vec<_> = self.index.lock().entries_after(last).take(1024).collect();
             let Some(&end) = page.last() else { return picked };
             last = Some(end);
             picked.extend(page.into_iter().filter_map(&mut pick));
         }
     }
 
-    /// Does work that changes the disk. After one failure nothing is known of the disk, and a
-    /// later sync could succeed falsely, so all such work fails from then on.
+    /// Runs work that changes the disk. After one I/O failure the state of the disk is unknown, and
+    /// a later sync could falsely report success, so all such work fails from then on.
     fn unless_failed<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
         if let Some(failure) = self.failure.get() {
             return Err(failure.clone());

@@ -6,12 +6,12 @@
 //! CLUSTER-SERVER-0-0.hints             copies of the footers in its directory: see `hints`
 //! CLUSTER-SERVER-COUNT-!COUNT.progress an empty file: see the `progress` module
 //! CLUSTER-SERVER-NUMBER-LAST.scrub     an empty file: see the `scrub` module
-//! 0001/, 0002/, …                      more segments, once `shares/` itself has its fill
+//! 0001/, 0002/, …                      more segments, once `shares/` itself is full
 //! ```
 //!
 //! Each name starts with its [`Owner`], so that another server's directory is recognised without
-//! reading a byte of it. A segment's name ends with a random number that is drawn at each start.
-//! So a new segment never gets the name of one that is missing, and may yet come back. A segment is
+//! reading a byte of it. A segment's name ends with a random number that is drawn at each start. So
+//! a new segment never gets the name of one that is missing, and may yet come back. A segment is
 //! valid in any of the directories, so whoever puts one back need not know where it was.
 
 use shardwright_core::model::ids::{Owner, ServerId};
@@ -20,7 +20,7 @@ use shardwright_env::Disk;
 use super::DIR;
 use crate::{Result, StoreError};
 
-/// What a file is.
+/// The kinds of file under `shares/`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Segment,
@@ -60,13 +60,13 @@ impl Directory {
         (directory.path() == format!("{DIR}/{name}")).then_some(directory)
     }
 
-    /// The name that sorts first in it, which is that of its hints.
+    /// The name that sorts first in this directory. Its hint file has that name.
     pub fn first_name(self) -> Name {
         Name { directory: self, number: 0, tag: 0 }
     }
 }
 
-/// Where a file is, and the two numbers that tell it from its owner's others of the same kind.
+/// A file's directory, and the two numbers in its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Name {
     pub directory: Directory,
@@ -101,11 +101,11 @@ fn parse(directory: Directory, file_name: &str) -> Option<(Owner, Kind, Name)> {
     (name.file_name(owner, kind) == file_name).then_some((owner, kind, name))
 }
 
-/// What one directory has. Names of any other form are passed over.
+/// The contents of one directory. Names that the store would not have made are ignored.
 #[derive(Default)]
 pub struct Listed {
     pub files: Vec<(Kind, Name)>,
-    /// In order. Only those in the top directory are used.
+    /// Its numbered subdirectories, sorted. Only those of `shares/` itself are used.
     pub directories: Vec<Directory>,
 }
 
@@ -116,7 +116,8 @@ impl Listed {
 }
 
 pub fn list(disk: &dyn Disk, owner: Owner, directory: Directory) -> Result<Listed> {
-    let (path, mut listed) = (directory.path(), Listed::default());
+    let path = directory.path();
+    let mut listed = Listed::default();
     for file_name in disk.list(&path).map_err(|error| StoreError::io(&path, error))? {
         match parse(directory, &file_name) {
             Some((found, kind, name)) if found == owner => listed.files.push((kind, name)),

@@ -1,7 +1,8 @@
-//! The count of appends must outlive the segments that record it.
+//! Keeps the count of appends when the segments that record it are removed.
 //!
-//! Each batch bears its append's number. Before a segment is removed, the count is saved in the
-//! *name* of an empty file. That takes no blocks, so a full disk can still be emptied.
+//! Each batch in a segment carries its append's sequence number. Before a segment is removed, the
+//! count is saved in the *name* of an empty file. That takes no blocks, so segments can be removed
+//! even when the disk is full.
 
 use std::io::ErrorKind;
 
@@ -9,25 +10,25 @@ use super::files::Files;
 use super::names::{Directory, Kind, Name};
 use crate::{Result, StoreError};
 
-/// The count that is saved. While it is 0 there is no file.
+/// The saved count of appends. While it is 0 there is no file.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Mark(pub u64);
+pub struct ProgressMark(pub u64);
 
-impl Mark {
-    /// The name has the count twice, once inverted, so that a rotten one is not believed.
+impl ProgressMark {
+    /// The name has the count twice, once inverted, so that a corrupt name is detected.
     fn path(self, files: &Files) -> String {
         Name { directory: Directory::TOP, number: self.0, tag: !self.0 }
             .path(files.owner, Kind::Progress)
     }
 
-    pub fn from_name(name: Name) -> Option<Mark> {
-        (name.tag == !name.number).then_some(Mark(name.number))
+    pub fn from_name(name: Name) -> Option<ProgressMark> {
+        (name.tag == !name.number).then_some(ProgressMark(name.number))
     }
 
-    /// Durably saves `latest`, unless `needed` is saved already.
+    /// Durably saves the count `latest`, unless the saved count is at least `needed` already.
     pub fn reach(&mut self, files: &Files, needed: u64, latest: u64) -> Result<()> {
         if self.0 < needed {
-            let mark = Mark(latest);
+            let mark = ProgressMark(latest);
             let path = mark.path(files);
             match files.disk.rename(&self.path(files), &path) {
                 Err(error) if error.kind() == ErrorKind::NotFound => files.create_empty(&path)?,

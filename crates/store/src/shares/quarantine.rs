@@ -1,13 +1,14 @@
-//! What is neither trusted nor destroyed. No I/O.
+//! Layers and segments that cannot be trusted, but must not be destroyed. No I/O.
 //!
-//! A failed read says nothing about the bytes, and the same fault may strike every server at once.
-//! So a layer that cannot be read, or that fails its checksum, is *set aside*. It is no longer held,
-//! so the server stops vouching for it and has it repaired. But it pins its segment until it has
-//! been taken back, a replacement is durable, or the layer is no longer wanted.
+//! A failed read may be temporary, and the same fault may strike every server at once. So a layer
+//! that cannot be read, or that fails its checksum, is quarantined, or *set aside*. It is no longer
+//! held, so the server stops reporting it and has it repaired. But it pins its segment until it can
+//! be read again, a replacement is durable, or the layer is no longer wanted.
 //!
-//! A segment whose listing is incomplete is pinned too, since nobody knows what else is in it. If it
-//! is damaged, that lasts until the server lacks nothing. If it is unreadable, it lasts until it has
-//! been read: it may have sound shares of packs that have yet to commit.
+//! A segment that could not be listed completely is pinned too, since it may contain other layers.
+//! If it is damaged, the pin lasts until the server lacks nothing. If it is unreadable, the pin
+//! lasts until it has been read, because it may have intact shares of packs that have yet to
+//! commit.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,78 +17,85 @@ use std::ops::Bound::{Excluded, Unbounded};
 use shardwright_core::model::ids::PackId;
 use shardwright_erasure::Level;
 
-use super::ledger::Ledger;
-use super::segment::{Doubt, Extent, SegmentId};
+use super::segment::{LayerEntry, ReadFailure, SegmentId};
+use super::space::SpaceAccounting;
 
-/// Lower layers come first, and of several copies the newest.
+/// Sorts a pack's lower layers first, and the newest of several copies first.
 type Key = (PackId, Level, Reverse<(SegmentId, u32)>);
 
-fn key(extent: &Extent) -> Key {
-    (extent.pack, extent.layer, Reverse((extent.segment, extent.offset)))
+fn key(entry: &LayerEntry) -> Key {
+    (entry.pack, entry.layer, Reverse((entry.segment, entry.offset)))
 }
 
-/// A segment whose listing is incomplete.
+/// A segment that could not be listed completely.
 pub struct Incomplete {
-    pub doubt: Doubt,
-    /// The extents that have been found in it so far. An offset alone would not tell them apart,
-    /// since an empty extent has the offset of the next.
+    pub failure: ReadFailure,
+    /// The pack, layer and offset of each entry found so far. An offset alone would not tell them
+    /// apart, since an empty entry has the same offset as the next.
     pub found: BTreeSet<(PackId, Level, u32)>,
 }
 
 #[derive(Default)]
 pub struct Quarantine {
-    extents: BTreeMap<Key, Extent>,
+    entries: BTreeMap<Key, LayerEntry>,
     incomplete: BTreeMap<SegmentId, Incomplete>,
     /// The segments that have given I/O errors. Each counts for as long as it is pinned.
     failing: BTreeSet<SegmentId>,
-    /// The segments that have failed a read, and have no marker on the disk yet.
+    /// The segments that have failed a read, and have no `.suspect` marker on the disk yet.
     unmarked: BTreeSet<SegmentId>,
     /// The packs that have lost layers since the holder last asked.
     damaged: BTreeSet<PackId>,
 }
 
-/// Layers.
+/// Quarantined layers.
 impl Quarantine {
-    pub fn insert(&mut self, ledger: &mut Ledger, extent: Extent) {
-        if self.extents.insert(key(&extent), extent).is_none() {
-            ledger.pin(extent.segment);
+    pub fn insert(&mut self, space: &mut SpaceAccounting, entry: LayerEntry) {
+        if self.entries.insert(key(&entry), entry).is_none() {
+            space.pin(entry.segment);
         }
     }
 
-    /// This extent as it is now, if it is still set aside.
-    pub fn current(&self, extent: &Extent) -> Option<Extent> {
-        self.extents.get(&key(extent)).copied()
+    /// The current version of this entry, if it is still quarantined.
+    pub fn current(&self, entry: &LayerEntry) -> Option<LayerEntry> {
+        self.entries.get(&key(entry)).copied()
     }
 
-    pub fn extents_after(&self, last: Option<Extent>) -> impl Iterator<Item = Extent> {
+    pub fn entries_after(&self, last: Option<LayerEntry>) -> impl Iterator<Item = LayerEntry> {
         let start = last.map_or(Unbounded, |last| Excluded(key(&last)));
-        self.extents.range((start, Unbounded)).map(|(_, &extent)| extent)
+        self.entries.range((start, Unbounded)).map(|(_, &entry)| entry)
     }
 
-    pub fn extents_of(&self, pack: PackId) -> impl Iterator<Item = Extent> {
+    pub fn entries_of(&self, pack: PackId) -> impl Iterator<Item = LayerEntry> {
         let first = (pack, 0, Reverse((SegmentId(u32::MAX), u32::MAX)));
-        self.extents.range(first..).map(|(_, &extent)| extent).take_while(move |it| it.pack == pack)
+        self.entries.range(first..).map(|(_, &entry)| entry).take_while(move |it| it.pack == pack)
     }
 
-    /// Lets go of a pack's extents that add nothing to the `level` that is held.
-    pub fn release_replaced(&mut self, ledger: &mut Ledger, pack: PackId, level: Level) {
-        let replaced: Vec<_> = self.extents_of(pack).filter(|it| it.top <= level).collect();
-        replaced.iter().for_each(|extent| self.release(ledger, extent));
+    /// Releases a pack's quarantined entries up to `level`, since good copies of them are held.
+    pub fn release_replaced(&mut self, space: &mut SpaceAccounting, pack: PackId, level: Level) {
+        let replaced: Vec<_> = self.entries_of(pack).filter(|it| it.top <= level).collect();
+        replaced.iter().for_each(|entry| self.release(space, entry));
     }
 
-    /// Lets go of a pack's layers above `level`, which are no longer wanted.
-    pub fn release_above(&mut self, ledger: &mut Ledger, pack: PackId, level: Option<Level>) {
-        for extent in self.extents_of(pack).collect::<Vec<_>>() {
-            match level.filter(|&level| level >= extent.layer) {
-                Some(level) => self.insert(ledger, Extent { top: extent.top.min(level), ..extent }),
-                None => self.release(ledger, &extent),
+    /// Releases a pack's quarantined layers above `level`, which are no longer wanted.
+    pub fn release_above(
+        &mut self,
+        space: &mut SpaceAccounting,
+        pack: PackId,
+        level: Option<Level>,
+    ) {
+        for entry in self.entries_of(pack).collect::<Vec<_>>() {
+            match level.filter(|&level| level >= entry.layer) {
+                Some(level) => {
+                    self.insert(space, LayerEntry { top: entry.top.min(level), ..entry })
+                }
+                None => self.release(space, &entry),
             }
         }
     }
 
-    fn release(&mut self, ledger: &mut Ledger, extent: &Extent) {
-        self.extents.remove(&key(extent));
-        ledger.unpin(extent.segment);
+    fn release(&mut self, space: &mut SpaceAccounting, entry: &LayerEntry) {
+        self.entries.remove(&key(entry));
+        space.unpin(entry.segment);
     }
 
     pub fn note_damaged(&mut self, pack: PackId) {
@@ -99,15 +107,15 @@ impl Quarantine {
     }
 }
 
-/// Segments.
+/// Suspect and incompletely listed segments.
 impl Quarantine {
-    /// Notes that a read of a segment has failed. What is sound in it will be moved out.
-    pub fn suspect(&mut self, ledger: &mut Ledger, id: SegmentId, doubt: Doubt) {
-        ledger.doom(id);
-        if ledger.mark_suspect(id) {
+    /// Notes that a read of a segment has failed, and has its intact layers copied out.
+    pub fn suspect(&mut self, space: &mut SpaceAccounting, id: SegmentId, failure: ReadFailure) {
+        space.evacuate(id);
+        if space.mark_suspect(id) {
             self.unmarked.insert(id);
         }
-        if doubt == Doubt::Unreadable {
+        if failure == ReadFailure::Unreadable {
             self.failing.insert(id);
         }
     }
@@ -116,22 +124,23 @@ impl Quarantine {
         self.unmarked.pop_first()
     }
 
-    /// How many segments have given I/O errors that nothing has made up for yet.
-    pub fn count_failing(&mut self, ledger: &Ledger) -> usize {
-        self.failing.retain(|&id| ledger.is_pinned(id));
+    /// How many segments have given I/O errors, and are still pinned by layers that await repair.
+    pub fn count_failing(&mut self, space: &SpaceAccounting) -> usize {
+        self.failing.retain(|&id| space.is_pinned(id));
         self.failing.len()
     }
 
     /// Pins a segment of which nothing has been read yet.
-    pub fn begin_listing(&mut self, ledger: &mut Ledger, id: SegmentId) {
-        self.incomplete.insert(id, Incomplete { doubt: Doubt::Unreadable, found: BTreeSet::new() });
-        ledger.pin(id);
+    pub fn begin_listing(&mut self, space: &mut SpaceAccounting, id: SegmentId) {
+        self.incomplete
+            .insert(id, Incomplete { failure: ReadFailure::Unreadable, found: BTreeSet::new() });
+        space.pin(id);
     }
 
     /// Notes that a segment's listing is complete, or that the rest of it is not needed.
-    pub fn end_listing(&mut self, ledger: &mut Ledger, id: SegmentId) {
+    pub fn end_listing(&mut self, space: &mut SpaceAccounting, id: SegmentId) {
         if self.incomplete.remove(&id).is_some() {
-            ledger.unpin(id);
+            space.unpin(id);
         }
     }
 
@@ -145,6 +154,9 @@ impl Quarantine {
 
     /// The segments whose listings are incomplete because they are damaged.
     pub fn damaged_segments(&self) -> impl Iterator<Item = SegmentId> {
-        self.incomplete.iter().filter(|(_, it)| it.doubt == Doubt::Damaged).map(|(&id, _)| id)
+        self.incomplete
+            .iter()
+            .filter(|(_, it)| it.failure == ReadFailure::Damaged)
+            .map(|(&id, _)| id)
     }
 }

@@ -1,4 +1,5 @@
-//! Reading layers. Whatever is returned has been verified, and whatever fails is set aside.
+//! Reading layers. Every byte that is returned has passed its checksum, and a layer that fails is
+//! quarantined.
 
 use std::io;
 use std::ops::Range;
@@ -11,11 +12,11 @@ use shardwright_erasure::Level;
 
 use super::files::is_transient;
 use super::names::Kind;
-use super::segment::{Doubt, Extent, Segment, SegmentId};
+use super::segment::{LayerEntry, ReadFailure, Segment, SegmentId};
 use super::{DIR, ShareStore};
 use crate::{Result, StoreError};
 
-/// The bytes are not in memory. [`ShareStore::read`] will wait for them.
+/// The bytes are not in the page cache. [`ShareStore::read`] will wait for them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the read would have to wait for the disk")]
 pub struct WouldBlock;
@@ -29,36 +30,37 @@ impl ShareStore {
     /// damaged or unreadable, the layer and those above it are set aside, and the pack is noted as damaged.
     pub fn read(&self, pack: PackId, layer: Level, range: Range<usize>) -> Option<Sealed> {
         loop {
-            let (extent, blocks) = self.locate(pack, layer, range.clone())?;
+            let (entry, blocks) = self.locate(pack, layer, range.clone())?;
             if blocks.is_empty() {
                 return Some(no_blocks());
             }
-            let read = self.files.get(extent.segment).and_then(|segment| {
-                segment.read_blocks(&extent, blocks, |file, at, len| file.read_at(at, len))
+            let read = self.files.get(entry.segment).and_then(|segment| {
+                segment.read_blocks(&entry, blocks, |file, at, len| file.read_at(at, len))
             });
             match read {
                 Ok(sealed) => return Some(sealed),
                 Err(error) if is_transient(&error) => return None,
-                // The next turn finds it set aside, or in the place to which it has been moved.
-                Err(error) => self.set_aside(&extent, &error),
+                // The next pass of the loop finds that the layer is quarantined, or has been moved.
+                Err(error) => self.set_aside(&entry, &error),
             }
         }
     }
 
-    /// Like [`ShareStore::read`], but in memory: for tasks to try before they hand the read to a
-    /// thread. Any trouble is left for that thread to look into.
+    /// Like [`ShareStore::read`], but only from the page cache. Tasks try this before they hand the
+    /// read to a blocking thread. Any error is reported as [`WouldBlock`], for the blocking read to
+    /// handle.
     pub fn read_cached(
         &self,
         pack: PackId,
         layer: Level,
         range: Range<usize>,
     ) -> Result<Option<Sealed>, WouldBlock> {
-        let Some((extent, blocks)) = self.locate(pack, layer, range) else { return Ok(None) };
+        let Some((entry, blocks)) = self.locate(pack, layer, range) else { return Ok(None) };
         if blocks.is_empty() {
             return Ok(Some(no_blocks()));
         }
-        let segment = self.files.cached(extent.segment).ok_or(WouldBlock)?;
-        let read = segment.read_blocks(&extent, blocks, |file, at, len| file.read_cached(at, len));
+        let segment = self.files.cached(entry.segment).ok_or(WouldBlock)?;
+        let read = segment.read_blocks(&entry, blocks, |file, at, len| file.read_cached(at, len));
         read.map(Some).map_err(|_| WouldBlock)
     }
 
@@ -67,66 +69,77 @@ impl ShareStore {
         pack: PackId,
         layer: Level,
         range: Range<usize>,
-    ) -> Option<(Extent, Range<usize>)> {
-        let extent = self.catalog.lock().find(pack, layer)?;
-        let len = if extent.layer == layer { extent.len as usize } else { 0 };
-        Some((extent, whole_blocks(range, len)))
+    ) -> Option<(LayerEntry, Range<usize>)> {
+        let entry = self.index.lock().find(pack, layer)?;
+        let len = if entry.layer == layer { entry.len as usize } else { 0 };
+        Some((entry, whole_blocks(range, len)))
     }
 
-    fn set_aside(&self, extent: &Extent, error: &io::Error) {
-        if !self.catalog.lock().set_aside(extent, Doubt::from(error)) {
+    fn set_aside(&self, entry: &LayerEntry, error: &io::Error) {
+        if !self.index.lock().set_aside(entry, ReadFailure::from(error)) {
             return;
         }
-        // A rotten disk has millions, so after the first few they are logged ever more rarely.
+        // A failing disk may have millions, so after the first 15 only every power of two is
+        // logged.
         let so_far = self.damaged_layers.fetch_add(1, Ordering::Relaxed) + 1;
         if so_far < 16 || so_far.is_power_of_two() {
-            let (pack, layer, path) =
-                (extent.pack, extent.layer, self.files.path(extent.segment, Kind::Segment));
+            let pack = entry.pack;
+            let layer = entry.layer;
+            let path = self.files.path(entry.segment, Kind::Segment);
             tracing::warn!(%pack, layer, path, %error, so_far, "a stored layer is set aside");
         }
     }
 
-    /// Opens a segment to go through it. If that fails, all that was held in it is set aside.
+    /// Opens a segment for the scrub or for reclaiming. If that fails, all its layers are
+    /// quarantined.
     pub(super) fn visit(&self, id: SegmentId) -> Result<Option<Segment>> {
         self.check_health()?;
         match self.files.open(id) {
             Ok(segment) => Ok(Some(segment)),
             Err(error) if is_transient(&error) => Err(StoreError::io(DIR, error)),
             Err(error) => {
-                self.doom_and_list(id).iter().for_each(|extent| self.set_aside(extent, &error));
+                self.evacuate_and_list(id).iter().for_each(|entry| self.set_aside(entry, &error));
                 Ok(None)
             }
         }
     }
 
-    /// At least the extents that are held in a segment, last first. They come from its own
-    /// listings, which saves keeping a second index in memory, and checks those listings too.
-    pub(super) fn list(&self, segment: &Segment) -> Result<Vec<Extent>> {
-        let account = self.catalog.lock().ledger.account(segment.id);
+    /// A segment's entries, last first, including those that are no longer held. They are read from
+    /// the segment's own listings, which saves keeping a second index in memory, and verifies the
+    /// listings too.
+    pub(super) fn list(&self, segment: &Segment) -> Result<Vec<LayerEntry>> {
+        let account = self.index.lock().space.account(segment.id);
         let listing = match account {
             Some(account) if account.open => segment.read_batches(account.size)?,
             Some(account) => segment.read_footer(account.size)?,
             None => return Ok(Vec::new()),
         };
         listing.iter().try_for_each(|listing| self.compare_hint(segment.id, listing))?;
-        let mut extents = listing.map_or_else(|| self.doom_and_list(segment.id), |it| it.extents);
-        extents.sort_by_key(|extent| std::cmp::Reverse(extent.offset));
-        Ok(extents)
+        let mut entries =
+            listing.map_or_else(|| self.evacuate_and_list(segment.id), |it| it.entries);
+        entries.sort_by_key(|entry| std::cmp::Reverse(entry.offset));
+        Ok(entries)
     }
 
-    /// The slow way to list a segment, for one that cannot speak for itself and so has to go.
-    fn doom_and_list(&self, id: SegmentId) -> Vec<Extent> {
-        self.catalog.lock().ledger.doom(id);
-        if !self.catalog.lock().ledger.holds_any(id) {
+    /// Lists a segment by scanning the whole index, which is slow. This is for a segment whose own
+    /// listings cannot be read, so it is also marked for evacuation.
+    fn evacuate_and_list(&self, id: SegmentId) -> Vec<LayerEntry> {
+        self.index.lock().space.evacuate(id);
+        if !self.index.lock().space.holds_any(id) {
             return Vec::new();
         }
-        self.sweep(|extent| (extent.segment == id).then_some(extent))
+        self.scan_index(|entry| (entry.segment == id).then_some(entry))
     }
 
-    /// A listed extent as it is now and its bytes, if it is still held and proves sound.
-    pub(super) fn check(&self, segment: &Segment, listed: &Extent) -> Option<(Extent, Sealed)> {
-        let extent = self.catalog.lock().current(listed)?;
-        let read = segment.read_extent(&extent).inspect_err(|error| self.set_aside(&extent, error));
-        Some((extent, read.ok()?))
+    /// Reads and verifies a listed entry, if it is still held. Returns its current version and its
+    /// bytes.
+    pub(super) fn check(
+        &self,
+        segment: &Segment,
+        listed: &LayerEntry,
+    ) -> Option<(LayerEntry, Sealed)> {
+        let entry = self.index.lock().current(listed)?;
+        let read = segment.read_entry(&entry).inspect_err(|error| self.set_aside(&entry, error));
+        Some((entry, read.ok()?))
     }
 }

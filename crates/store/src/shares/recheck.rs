@@ -1,33 +1,32 @@
-//! Taking back what was set aside, and files that have come back.
+//! Restoring quarantined layers that can be read again, and files that have come back.
 //!
-//! A round first lists `shares/` and the next few of the directories in it, then looks again at each
-//! segment whose listing is incomplete, and then reads each layer that is set aside.
-//! A layer is held again only once it has been verified
-//! and synced, since whoever copied its file back may not have done that.
+//! A round first lists `shares/` and a few of its subdirectories, then examines each incompletely
+//! listed segment again, and then reads each quarantined layer. A layer is held again only once it
+//! has been verified and synced, since whoever copied its file back may not have synced it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use shardwright_core::model::ids::PackId;
 
-use super::catalog::Catalog;
 use super::names::{self, Directory, Kind, Listed};
 use super::recover::examine;
-use super::segment::{Doubt, Extent, Segment, SegmentId};
+use super::segment::{LayerEntry, ReadFailure, Segment, SegmentId};
+use super::share_index::ShareIndex;
 use super::{DIR, ShareStore};
 use crate::{Result, StoreError};
 
-/// With I/O errors in this many segments at once, the fault is in the disk and not in the files.
-/// The server then stops, since it could not keep its word on the shares that it has yet to try.
+/// With I/O errors in this many segments at once, the disk itself is taken to be failing. The
+/// server then stops, since the shares that it still reports are probably unreadable too.
 const MAX_FAILING_SEGMENTS: usize = 16;
 
-/// The most extents that one step looks at, and the most files that it has open.
-const STEP_EXTENTS: usize = 4096;
+/// The most entries that one step looks at, and the most files that it has open.
+const STEP_ENTRIES: usize = 4096;
 const STEP_FILES: usize = 8;
 
-/// A round lists further directories until they have had this many names. Each counts for at
-/// least the second number, so that empty ones are bounded too.
+/// A round stops listing directories once it has seen this many names. Each directory counts as at
+/// least [`MIN_NAMES`], so that the number of empty ones is bounded too.
 const ROUND_NAMES: usize = 1024;
-const LEAST_NAMES: usize = 8;
+const MIN_NAMES: usize = 8;
 
 #[derive(Default)]
 pub struct Rechecker {
@@ -42,20 +41,20 @@ enum Stage {
     #[default]
     Directory,
     SegmentAfter(SegmentId),
-    LayersAfter(Option<Extent>),
+    LayersAfter(Option<LayerEntry>),
 }
 
 /// The outcome of a step of [`ShareStore::recheck`].
 #[derive(Debug, Default)]
 pub struct Rechecked {
-    /// The packs of which more may be held or set aside than before.
+    /// The packs that may have gained held or quarantined layers.
     pub packs: Vec<PackId>,
     /// Whether the step was the last of its round.
     pub ends_round: bool,
 }
 
-pub fn check_failing(catalog: &mut Catalog) -> Result<()> {
-    match catalog.quarantine.count_failing(&catalog.ledger) {
+pub fn check_failing(index: &mut ShareIndex) -> Result<()> {
+    match index.quarantine.count_failing(&index.space) {
         ..MAX_FAILING_SEGMENTS => Ok(()),
         files => Err(StoreError::Failed(format!(
             "{files} files under {DIR}/ are missing or cannot be read; none was removed, so check \
@@ -65,8 +64,8 @@ pub fn check_failing(catalog: &mut Catalog) -> Result<()> {
 }
 
 impl ShareStore {
-    /// Does a bounded step of looking for shares that can be held again, going round for ever. It
-    /// fails if many files cannot be read, or if another server's have appeared.
+    /// Does a bounded step of looking for shares that can be held again. Rounds repeat for ever. It
+    /// fails if 16 files cannot be read, or if another server's files have appeared.
     pub fn recheck(&self) -> Result<Rechecked> {
         let Rechecker { stage, listed } = &mut *self.rechecker.lock();
         self.unless_failed(|| {
@@ -90,19 +89,19 @@ impl ShareStore {
         })
     }
 
-    /// Lets go of the damaged segments that were kept for what they might contain. The caller
-    /// knows that it holds all that it should. In memory.
+    /// Unpins the damaged segments that were kept in case they contained unlisted layers. Call this
+    /// only when the server holds every share that it should. No I/O.
     pub fn release_damaged(&self) {
-        let Catalog { quarantine, ledger, .. } = &mut *self.catalog.lock();
+        let ShareIndex { quarantine, space, .. } = &mut *self.index.lock();
         let damaged: Vec<_> = quarantine.damaged_segments().collect();
-        damaged.into_iter().for_each(|id| quarantine.end_listing(ledger, id));
+        damaged.into_iter().for_each(|id| quarantine.end_listing(space, id));
     }
 
     pub(super) fn check_health(&self) -> Result<()> {
-        check_failing(&mut self.catalog.lock())
+        check_failing(&mut self.index.lock())
     }
 
-    /// Holds whatever is set aside and can be held.
+    /// Restores every quarantined layer that can be read and verified.
     pub(super) fn take_back_all(&self) -> Result<()> {
         let mut last = None;
         loop {
@@ -114,8 +113,8 @@ impl ShareStore {
         }
     }
 
-    /// Enters the segments that have appeared, and sets aside what is in those that have vanished.
-    /// The scrub would notice the latter too, but on a large disk only after weeks.
+    /// Adds the segments that have appeared, and quarantines the layers of those that have
+    /// vanished. The scrub would notice a missing file too, but on a large disk only after weeks.
     fn discover(&self, last: &mut Directory) -> Result<()> {
         let Some(top) = self.try_list(Directory::TOP)? else { return Ok(()) };
         self.compare(Directory::TOP, &top)?;
@@ -130,7 +129,7 @@ impl ShareStore {
                 Err(_) => Some(Listed::default()),
             };
             listed.iter().try_for_each(|listed| self.compare(directory, listed))?;
-            names += listed.map_or(0, |listed| listed.files.len()).max(LEAST_NAMES);
+            names += listed.map_or(0, |listed| listed.files.len()).max(MIN_NAMES);
             *last = directory;
             if names >= ROUND_NAMES {
                 break;
@@ -143,7 +142,8 @@ impl ShareStore {
         match names::list(&*self.files.disk, self.files.owner, directory) {
             // The directory is missing, and so is every file that was in it.
             Err(StoreError::Damaged(_)) => Ok(Some(Listed::default())),
-            // A later round tries again, and meanwhile the scrub sets aside what is out of reach.
+            // A later round tries again. Meanwhile the scrub quarantines any layer that it cannot
+            // read.
             Err(StoreError::Failed(_)) => Ok(None),
             listed => listed.map(Some),
         }
@@ -152,14 +152,14 @@ impl ShareStore {
     fn compare(&self, directory: Directory, listed: &Listed) -> Result<()> {
         let present: BTreeSet<_> = listed.named(Kind::Segment).collect();
         for &name in present.iter().filter(|&&name| !self.files.is_known(name)) {
-            let mut catalog = self.catalog.lock();
-            let id = catalog.ledger.next_id();
+            let mut index = self.index.lock();
+            let id = index.space.next_id();
             self.files.enter(id, name);
-            catalog.enter_segment(id);
+            index.enter_segment(id);
         }
         for (name, id) in self.files.known_in(directory) {
-            // One that was begun after the listing opens without trouble.
-            if !present.contains(&name) && self.catalog.lock().ledger.holds_any(id) {
+            // The segment may only have been created after the listing. Opening it tells which.
+            if !present.contains(&name) && self.index.lock().space.holds_any(id) {
                 self.visit(id)?;
             }
         }
@@ -167,68 +167,72 @@ impl ShareStore {
     }
 
     fn next_incomplete(&self, last: SegmentId) -> Option<SegmentId> {
-        self.catalog.lock().quarantine.incomplete_after(last)
+        self.index.lock().quarantine.incomplete_after(last)
     }
 
-    /// Sets aside the extents that a segment now turns out to have, and returns their packs.
+    /// Examines a segment again, quarantines any new entries until they are verified, and returns
+    /// their packs.
     fn examine_again(&self, id: SegmentId) -> Result<Vec<PackId>> {
         let mut examined = examine(&self.files, id)?;
-        // A file without a footer may still be being copied, however cleanly it ends.
+        // Somebody may still be copying a file that has no footer, even if its last batch is whole.
         if !examined.has_footer {
-            examined.doubt.get_or_insert(Doubt::Damaged);
+            examined.failure.get_or_insert(ReadFailure::Damaged);
         }
-        let mut catalog = self.catalog.lock();
-        let found = catalog.enter_listing(id, &examined);
-        if examined.has_footer && catalog.ledger.account(id).is_some() {
-            catalog.hints.want(id, &examined.listing);
+        let mut index = self.index.lock();
+        let found = index.enter_listing(id, &examined);
+        if examined.has_footer && index.space.account(id).is_some() {
+            index.hints.want(id, &examined.listing);
         }
-        found.iter().for_each(|&extent| catalog.enter_unverified(extent));
-        Ok(found.iter().map(|extent| extent.pack).collect())
+        found.iter().for_each(|&entry| index.enter_unverified(entry));
+        Ok(found.iter().map(|entry| entry.pack).collect())
     }
 
-    /// Tries the extents after `last`, and returns the packs that gained. It leaves `last` at the
-    /// last extent that it tried, or `None` if that was the last of all.
-    fn take_back_some(&self, last: &mut Option<Extent>) -> Result<Vec<PackId>> {
+    /// Tries to restore the quarantined entries after `last`, and returns the packs that gained
+    /// layers. It leaves `last` at the last entry that it tried, or at `None` if there are no more.
+    fn take_back_some(&self, last: &mut Option<LayerEntry>) -> Result<Vec<PackId>> {
         let page: Vec<_> =
-            self.catalog.lock().quarantine.extents_after(*last).take(STEP_EXTENTS).collect();
-        let (mut packs, mut read_bytes, mut opened) = (Vec::new(), 0, BTreeMap::new());
-        for extent in &page {
+            self.index.lock().quarantine.entries_after(*last).take(STEP_ENTRIES).collect();
+        let mut packs = Vec::new();
+        let mut read_bytes = 0;
+        let mut opened = BTreeMap::new();
+        for entry in &page {
             if read_bytes > self.options.step_bytes || opened.len() == STEP_FILES {
                 return Ok(packs);
             }
-            *last = Some(*extent);
-            if !self.catalog.lock().could_take_back(extent) {
+            *last = Some(*entry);
+            if !self.index.lock().could_take_back(entry) {
                 continue;
             }
-            let id = extent.segment;
+            let id = entry.segment;
             let reopen = || Reopened { segment: self.files.open(id).ok(), is_synced: false };
             let reopened = opened.entry(id).or_insert_with(reopen);
-            read_bytes += reopened.segment.as_ref().map_or(0, |_| extent.stored_bytes());
-            if self.verify(reopened, extent)? && self.catalog.lock().take_back(extent) {
-                packs.push(extent.pack);
+            read_bytes += reopened.segment.as_ref().map_or(0, |_| entry.stored_bytes());
+            if self.verify(reopened, entry)? && self.index.lock().take_back(entry) {
+                packs.push(entry.pack);
             }
         }
-        last.take_if(|_| page.len() < STEP_EXTENTS);
+        last.take_if(|_| page.len() < STEP_ENTRIES);
         Ok(packs)
     }
 
-    /// Whether an extent is sound and durable.
-    fn verify(&self, reopened: &mut Reopened, extent: &Extent) -> Result<bool> {
-        let doubt = match reopened.segment.as_ref().map(|it| (it, it.read_extent(extent))) {
-            None => Doubt::Unreadable,
-            Some((_, Err(error))) => Doubt::from(&error),
+    /// Verifies an entry's checksums and syncs its file. Returns whether the entry is intact.
+    fn verify(&self, reopened: &mut Reopened, entry: &LayerEntry) -> Result<bool> {
+        let failure = match reopened.segment.as_ref().map(|it| (it, it.read_entry(entry))) {
+            None => ReadFailure::Unreadable,
+            Some((_, Err(error))) => ReadFailure::from(&error),
             Some((segment, Ok(_))) => {
                 if !std::mem::replace(&mut reopened.is_synced, true) {
                     segment.sync()?;
                     self.files.sync_path(segment.name.directory)?;
-                    // The name may now belong to a copy of the file that readers have open.
+                    // The file may have been replaced by a copy, while readers still have the old
+                    // one open.
                     self.files.evict(segment.id);
                 }
                 return Ok(true);
             }
         };
-        let Catalog { quarantine, ledger, .. } = &mut *self.catalog.lock();
-        quarantine.suspect(ledger, extent.segment, doubt);
+        let ShareIndex { quarantine, space, .. } = &mut *self.index.lock();
+        quarantine.suspect(space, entry.segment, failure);
         Ok(false)
     }
 }

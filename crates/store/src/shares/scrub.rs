@@ -1,8 +1,9 @@
-//! Looking for rot in what nobody reads: segment by segment, oldest first, each from front to back.
+//! The scrub verifies every stored layer, to find corruption in data that nobody reads. It goes
+//! segment by segment, oldest first.
 //!
-//! A round of a large disk takes weeks, so its place is saved now and then, in the *name* of an
-//! empty file. That takes no blocks, so it works on a full disk. The place only decides what is read
-//! next: if it is lost or wrong, some segments are checked early or one round late.
+//! A round of a large disk takes weeks, so its position is saved now and then, in the *name* of an
+//! empty file. That takes no blocks, so it works on a full disk. The position only decides what is
+//! read next: if it is lost or wrong, some segments are checked early or one round late.
 
 use std::io::ErrorKind;
 use std::time::Duration;
@@ -11,22 +12,24 @@ use shardwright_core::model::seal::BLOCK_BYTES;
 
 use super::ShareStore;
 use super::files::Files;
-use super::ledger::Ledger;
 use super::names::{Directory, Kind, Name};
-use super::segment::{Extent, SegmentId};
+use super::segment::{LayerEntry, SegmentId};
+use super::space::SpaceAccounting;
 use crate::{Result, StoreError};
 
-/// The place is saved after this many segments' worth of bytes, which a restart checks again.
+/// The position is saved after this many segments' worth of bytes, so a restart repeats at most
+/// that much.
 const SAVE_SEGMENTS: u64 = 8;
-/// Time that the scrub has lost is made up for only this far, so that it never reads in long bursts.
-const MAX_ARREARS: Duration = Duration::from_secs(10);
+/// A scrub that has fallen behind catches up on at most this much time, so that it never reads in
+/// long bursts.
+const MAX_CATCH_UP: Duration = Duration::from_secs(10);
 
 /// How fast to scrub.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ScrubPace {
-    /// The rate for a store that is small enough.
+    /// The lowest rate.
     pub least_bytes_per_s: u64,
-    /// A larger store is read as fast as it takes to finish a round in this time.
+    /// The scrub reads faster than the lowest rate if it must, to finish a round in this time.
     pub longest_round: Duration,
 }
 
@@ -34,23 +37,27 @@ pub struct ScrubPace {
 pub struct Scrubber {
     /// The segment being checked, or 0 between rounds.
     segment: SegmentId,
-    /// The round's last segment. Appends may outrun the scrub, and must not keep it from old data.
+    /// The last segment of this round. Without a fixed end, fast appends would keep the scrub from
+    /// ever returning to old data.
     last: SegmentId,
-    /// What is left to check in it, last first.
-    to_check: Vec<Extent>,
-    /// The file with the place. Its numbers are those of the next segment and of the round's last.
+    /// The entries still to be checked in the current segment, last first.
+    to_check: Vec<LayerEntry>,
+    /// The name of the file with the saved position. Its numbers are those of the next segment to
+    /// check and of the round's last segment.
     saved: Option<Name>,
     /// The number in the name of the round's last segment, or a higher one.
     last_number: u64,
     unsaved_bytes: u64,
-    /// The most that the store has had in this round. Deleting what was checked must not slow it.
+    /// The store's largest size during this round. The rate is based on this, so that deleting data
+    /// that has been checked does not slow the scrub of the rest.
     round_bytes: u64,
-    /// What was read beyond the pace, since a layer is checked whole.
+    /// The bytes read ahead of schedule, because a layer is always checked whole.
     ahead_bytes: u64,
 }
 
 impl Scrubber {
-    /// Goes on from a saved place, given the segments' names in the order of their ids, from 1.
+    /// Resumes from a saved position. `segments` are the names of the segments with ids 1, 2, 3 and
+    /// so on.
     pub fn resume(saved: Option<Name>, segments: &[Name]) -> Scrubber {
         let Some(Name { number, tag: last_number, .. }) = saved else { return Scrubber::default() };
         let last_of = |count: usize| SegmentId(count as u32);
@@ -60,16 +67,17 @@ impl Scrubber {
     }
 
     /// Moves on to the next segment, and returns false at the end of a round.
-    fn advance(&mut self, ledger: &Ledger, last_number: u64) -> bool {
+    fn advance(&mut self, space: &SpaceAccounting, last_number: u64) -> bool {
         if self.segment == SegmentId::default() {
-            (self.last, self.last_number) = (ledger.last_id(), last_number);
+            (self.last, self.last_number) = (space.last_id(), last_number);
         }
-        let next = ledger.segment_after(self.segment).filter(|&next| next <= self.last);
+        let next = space.segment_after(self.segment).filter(|&next| next <= self.last);
         self.segment = next.unwrap_or_default();
         next.is_some()
     }
 
-    /// A file that came back late has a low number and a late turn, and does not move the place back.
+    /// Saves the position. It never moves back, although a file that was restored after start-up is
+    /// checked late and has a low number.
     fn save(&mut self, files: &Files) -> Result<()> {
         let Some(segment) = files.name(self.segment) else { return Ok(()) };
         let number = segment.number.max(self.saved.map_or(0, |saved| saved.number));
@@ -97,22 +105,23 @@ impl Scrubber {
 }
 
 impl ShareStore {
-    /// Scrubs what is due for the time that has `elapsed` since the last such call began.
+    /// Scrubs as many bytes as `pace` calls for in the time `elapsed` since the previous call
+    /// began.
     pub fn scrub_at(&self, pace: ScrubPace, elapsed: Duration) -> Result<()> {
         let scrubber = &mut *self.scrubber.lock();
         scrubber.round_bytes = scrubber.round_bytes.max(self.usage().disk_bytes);
         let needed_bytes_per_s = scrubber.round_bytes.div_ceil(pace.longest_round.as_secs().max(1));
         let bytes_per_s = pace.least_bytes_per_s.max(needed_bytes_per_s);
-        let due_bytes = (bytes_per_s as f64 * elapsed.min(MAX_ARREARS).as_secs_f64()) as u64;
+        let due_bytes = (bytes_per_s as f64 * elapsed.min(MAX_CATCH_UP).as_secs_f64()) as u64;
         let ahead_bytes = scrubber.ahead_bytes;
         let checked_bytes = self.scrub_some(scrubber, due_bytes.saturating_sub(ahead_bytes))?;
         scrubber.ahead_bytes = (ahead_bytes + checked_bytes).saturating_sub(due_bytes);
         Ok(())
     }
 
-    /// Checks about this many more bytes, going round for ever. A call ends with the round at the
-    /// latest. Layers that are rotten, unreadable or missing are set aside as in
-    /// [`ShareStore::read`]; a segment with a rotten listing is left for reclaiming to rewrite.
+    /// Checks about this many more bytes, but stops at the end of a round. The next call then
+    /// begins another. Layers that are corrupt, unreadable or missing are quarantined as in
+    /// [`ShareStore::read`]. A segment with a corrupt listing is marked for evacuation.
     pub fn scrub(&self, bytes: u64) -> Result<()> {
         self.scrub_some(&mut self.scrubber.lock(), bytes).map(drop)
     }
@@ -122,7 +131,7 @@ impl ShareStore {
         while checked_bytes < bytes {
             let last_number = self.files.last_number();
             if scrubber.to_check.is_empty()
-                && !scrubber.advance(&self.catalog.lock().ledger, last_number)
+                && !scrubber.advance(&self.index.lock().space, last_number)
             {
                 self.unless_failed(|| scrubber.end_round(&self.files))?;
                 self.unless_failed(|| self.mark.lock().restore(&self.files))?;

@@ -1,14 +1,14 @@
 //! The format of a segment: batches, then a footer once it is closed.
 //!
 //! ```text
-//! batch  = frame(listing of the batch) | for each extent: block sums, bytes
+//! batch  = frame(listing of the batch) | for each entry: block checksums, bytes
 //! footer = frame(listing of the whole segment) | frame(offset of that listing: u64)
 //! ```
 //!
-//! Nothing is aligned or padded. Layers lie outside the frames, under the sums that they came
-//! with. A footer is written only after all before it is durable, so a valid one vouches for the
-//! segment and a restart reads nothing else. Without one, the batches are scanned and every layer
-//! is verified.
+//! Nothing is aligned or padded. Layers lie outside the frames, and keep the checksums that they
+//! arrived with. A footer is written only after everything before it is durable, so a restart
+//! trusts a valid footer and reads nothing else. Without one, the batches are scanned and every
+//! layer is verified.
 
 use std::io;
 use std::ops::Range;
@@ -30,50 +30,53 @@ const SUMMARY: u8 = b'S';
 const TRAILER: u8 = b'T';
 const TRAILER_BYTES: u64 = HEADER_BYTES as u64 + 8;
 
-/// Reading over this many unwanted bytes is cheaper than a second call.
+/// If at most this many bytes lie between the wanted checksums and blocks, one read of all three is
+/// cheaper than two reads.
 const BRIDGE_BYTES: usize = 2 * BLOCK_BYTES;
 
 /// A scan gives up after this many blocks that cannot be read, since each may take seconds.
 const MAX_BAD_BLOCKS: usize = 8;
 
-/// A segment's number in memory, for one run. Later segments have higher ones.
+/// A segment's number in memory, valid until the next restart. Later segments have higher ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SegmentId(pub u32);
 
-/// Why a segment may contain layers that its listing lacks.
+/// How a read of a segment failed. In either case it may contain layers that could not be listed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Doubt {
-    /// Part of it is torn, rotten or cut off.
+pub enum ReadFailure {
+    /// Part of the file is torn, corrupt or truncated.
     Damaged,
-    /// Part of it could not be read, and may be sound.
+    /// Part of the file could not be read, and may be intact.
     Unreadable,
 }
 
-impl From<&io::Error> for Doubt {
-    /// Only a checksum that does not match, or a file that ends too soon, says anything of the bytes.
-    fn from(error: &io::Error) -> Doubt {
+impl From<&io::Error> for ReadFailure {
+    /// Only a wrong checksum or a short file proves damage. Any other error may be temporary.
+    fn from(error: &io::Error) -> ReadFailure {
         let is_rotten = error.get_ref().is_some_and(|cause| cause.is::<Corrupt>());
         let is_short = error.kind() == io::ErrorKind::UnexpectedEof;
-        if is_rotten || is_short { Doubt::Damaged } else { Doubt::Unreadable }
+        if is_rotten || is_short { ReadFailure::Damaged } else { ReadFailure::Unreadable }
     }
 }
 
-/// One stored layer, and the empty layers that directly follow it.
+/// Where one layer is stored. The entry also covers any empty layers that directly follow that
+/// layer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Extent {
+pub struct LayerEntry {
     pub pack: PackId,
     pub layer: Level,
     /// The last of the empty layers, or `layer` if there are none.
     pub top: Level,
-    /// The length of the layer, without its sums.
+    /// The length of the layer, without its checksums.
     pub len: u32,
-    /// Where its sums start. A batch's listing counts this from the end of its own frame.
+    /// The offset in the segment of its checksums, which its bytes follow. In a batch's stored
+    /// listing this counts from the end of the listing's frame.
     pub offset: u32,
     #[serde(skip)]
     pub segment: SegmentId,
 }
 
-impl Extent {
+impl LayerEntry {
     pub fn stored_bytes(&self) -> u64 {
         u64::from(self.len) + Sealed::sums_len(self.len as usize) as u64
     }
@@ -86,33 +89,33 @@ impl Extent {
 /// What a batch or a whole segment contains.
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
-    /// The number of the latest append in it, or 0 if it has only copies.
+    /// The sequence number of its latest append, or 0 if it has only volumes and reclaimed layers.
     pub progress: u64,
-    pub extents: Vec<Extent>,
+    pub entries: Vec<LayerEntry>,
 }
 
 impl Listing {
     pub fn extend(&mut self, later: Listing) {
         self.progress = self.progress.max(later.progress);
-        self.extents.extend(later.extents);
+        self.entries.extend(later.entries);
     }
 
     fn encode(&self, place: Place, kind: u8) -> Vec<u8> {
         frame::encode(place, kind, &postcard::to_stdvec(self).expect("a listing can be encoded"))
     }
 
-    /// The listing of a whole segment, if it is possible for one of this size.
+    /// Makes this the listing of `segment`, unless an entry reaches beyond `size` or is malformed.
     pub fn within(self, segment: SegmentId, size: u64) -> Option<Listing> {
-        self.anchor(segment, 0).filter(|it| it.extents.iter().all(|extent| extent.end() <= size))
+        self.anchor(segment, 0).filter(|it| it.entries.iter().all(|entry| entry.end() <= size))
     }
 
-    /// Makes its extents' offsets, which count from `base`, count from the start of `segment`.
+    /// Converts offsets that count from `base` into offsets from the start of `segment`.
     fn anchor(mut self, segment: SegmentId, base: u64) -> Option<Listing> {
-        for extent in &mut self.extents {
-            extent.offset = u32::try_from(base + u64::from(extent.offset)).ok()?;
-            extent.segment = segment;
+        for entry in &mut self.entries {
+            entry.offset = u32::try_from(base + u64::from(entry.offset)).ok()?;
+            entry.segment = segment;
         }
-        self.extents.iter().all(|extent| extent.layer <= extent.top).then_some(self)
+        self.entries.iter().all(|entry| entry.layer <= entry.top).then_some(self)
     }
 }
 
@@ -134,8 +137,8 @@ impl Segment {
         Place { owner: self.owner, file: self.name.tag.wrapping_add(self.name.number), offset }
     }
 
-    fn label(&self, extent: &Extent) -> Label {
-        Label { pack: extent.pack, owner: self.owner, layer: extent.layer }
+    fn label(&self, entry: &LayerEntry) -> Label {
+        Label { pack: entry.pack, owner: self.owner, layer: entry.layer }
     }
 
     /// The frame that starts a batch at `offset`, and its listing with offsets in the segment.
@@ -151,7 +154,7 @@ impl Segment {
     }
 
     /// Closes a segment of `size` durable bytes with a footer, and returns its new size. On a full
-    /// disk it goes without: that costs a restart some time, but loses nothing.
+    /// disk no footer is written. A restart then has to scan the segment, but nothing is lost.
     pub fn write_footer(&self, size: u64, listing: &Listing) -> Result<u64> {
         let summary = listing.encode(self.place(size), SUMMARY);
         let trailer_offset = size + summary.len() as u64;
@@ -176,32 +179,32 @@ impl Segment {
         self.file.sync().map_err(|error| StoreError::sync(&self.path(), error))
     }
 
-    /// A run of whole blocks of an extent, verified.
+    /// A run of whole blocks of an entry, verified.
     pub fn read_blocks(
         &self,
-        extent: &Extent,
+        entry: &LayerEntry,
         blocks: Range<usize>,
         read: impl Fn(&dyn File, u64, usize) -> io::Result<Vec<u8>>,
     ) -> io::Result<Sealed> {
         let read = |start: usize, len| {
-            read(&*self.file, u64::from(extent.offset) + start as u64, len).map(Bytes::from)
+            read(&*self.file, u64::from(entry.offset) + start as u64, len).map(Bytes::from)
         };
         let sums = Sealed::sums_len(blocks.start)..Sealed::sums_len(blocks.end);
-        let start = Sealed::sums_len(extent.len as usize) + blocks.start;
+        let start = Sealed::sums_len(entry.len as usize) + blocks.start;
         let sealed = if start - sums.end <= BRIDGE_BYTES {
             let both = read(sums.start, start + blocks.len() - sums.start)?;
             Sealed { bytes: both.slice(start - sums.start..), sums: both.slice(..sums.len()) }
         } else {
             Sealed { bytes: read(start, blocks.len())?, sums: read(sums.start, sums.len())? }
         };
-        let verdict = sealed.open(self.label(extent), blocks.start);
+        let verdict = sealed.open(self.label(entry), blocks.start);
         verdict.map_err(|corrupt| io::Error::new(io::ErrorKind::InvalidData, corrupt))?;
         Ok(sealed)
     }
 
-    /// A whole extent, verified.
-    pub fn read_extent(&self, extent: &Extent) -> io::Result<Sealed> {
-        self.read_blocks(extent, 0..extent.len as usize, |file, at, len| file.read_at(at, len))
+    /// A whole entry, verified.
+    pub fn read_entry(&self, entry: &LayerEntry) -> io::Result<Sealed> {
+        self.read_blocks(entry, 0..entry.len as usize, |file, at, len| file.read_at(at, len))
     }
 
     /// The frame at `offset`, if it can be read and is sound.
@@ -225,7 +228,8 @@ impl Segment {
 
     /// The listings of the batches in the first `size` bytes, if all of them are sound.
     pub fn read_batches(&self, size: u64) -> Result<Option<Listing>> {
-        let (mut all, mut offset) = (Listing::default(), 0);
+        let mut all = Listing::default();
+        let mut offset = 0;
         while offset < size {
             let batch = self.read_frame(size, offset)?.and_then(|frame| self.batch(offset, frame));
             let Some((listing, end)) = batch else { return Ok(None) };
@@ -240,22 +244,24 @@ impl Segment {
         let body = (frame.kind == BATCH).then_some(frame.body.as_ref())?;
         let base = offset + (HEADER_BYTES + body.len()) as u64;
         let listing = postcard::from_bytes::<Listing>(body).ok()?.anchor(self.id, base)?;
-        let end = listing.extents.last().map_or(base, Extent::end);
+        let end = listing.entries.last().map_or(base, LayerEntry::end);
         Some((listing, end))
     }
 
-    /// Lists every extent that is whole and sound, and says why if there may be others.
-    /// A bad frame costs its own batch, and a bad block its own extent.
-    pub fn scan(&self, size: u64) -> Result<(Listing, Option<Doubt>)> {
+    /// Lists every entry whose bytes pass their checksums, and says why there may be others. A bad
+    /// frame loses only its own batch, and a bad block only its own entry.
+    pub fn scan(&self, size: u64) -> Result<(Listing, Option<ReadFailure>)> {
         let (bytes, is_all_read) = self.salvage(size.min(u32::MAX.into()) as usize);
         let path = self.path();
-        let (mut all, mut offset, mut clean) = (Listing::default(), 0, true);
+        let mut all = Listing::default();
+        let mut offset = 0;
+        let mut clean = true;
         while let Some(rest) = bytes.get(offset as usize..).filter(|rest| !rest.is_empty()) {
             let frame = frame::parse(rest, &path, self.place(offset))?;
             if let Some((mut listing, end)) = frame.and_then(|frame| self.batch(offset, frame)) {
-                let listed = listing.extents.len();
-                listing.extents.retain(|extent| self.is_sound(extent, &bytes));
-                clean &= listing.extents.len() == listed;
+                let listed = listing.entries.len();
+                listing.entries.retain(|entry| self.is_sound(entry, &bytes));
+                clean &= listing.entries.len() == listed;
                 all.extend(listing);
                 offset = end;
             } else {
@@ -264,16 +270,19 @@ impl Segment {
                 clean = false;
             }
         }
-        let doubt =
-            if is_all_read { (!clean).then_some(Doubt::Damaged) } else { Some(Doubt::Unreadable) };
-        Ok((all, doubt))
+        let failure = if is_all_read {
+            (!clean).then_some(ReadFailure::Damaged)
+        } else {
+            Some(ReadFailure::Unreadable)
+        };
+        Ok((all, failure))
     }
 
-    fn is_sound(&self, extent: &Extent, segment: &Bytes) -> bool {
-        extent.end() <= segment.len() as u64 && {
-            let mut bytes = segment.slice(extent.offset as usize..extent.end() as usize);
-            let sums = bytes.split_to(Sealed::sums_len(extent.len as usize));
-            Sealed { bytes, sums }.open(self.label(extent), 0).is_ok()
+    fn is_sound(&self, entry: &LayerEntry, segment: &Bytes) -> bool {
+        entry.end() <= segment.len() as u64 && {
+            let mut bytes = segment.slice(entry.offset as usize..entry.end() as usize);
+            let sums = bytes.split_to(Sealed::sums_len(entry.len as usize));
+            Sealed { bytes, sums }.open(self.label(entry), 0).is_ok()
         }
     }
 
@@ -282,7 +291,8 @@ impl Segment {
         if let Ok(bytes) = self.file.read_at(0, size) {
             return (bytes.into(), true);
         }
-        let (mut bytes, mut bad_blocks) = (Vec::new(), 0);
+        let mut bytes = Vec::new();
+        let mut bad_blocks = 0;
         while bytes.len() < size && bad_blocks < MAX_BAD_BLOCKS {
             let len = BLOCK_BYTES.min(size - bytes.len());
             let block = self.file.read_at(bytes.len() as u64, len);

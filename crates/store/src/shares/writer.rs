@@ -1,7 +1,8 @@
-//! Group commits: one write and one sync for each of the two streams that has anything to add.
+//! Group commits. A writer has two streams of segments, for layer 0 and for the upper layers, and a
+//! commit costs one write and one sync in each stream that it adds to.
 //!
-//! New layers, those of volumes and reclaimed ones go through a writer each, so that neither of the latter
-//! holds up an append, and so that long-lived layers come to lie together.
+//! The store has three writers: for new shares, for volumes, and for layers that reclaiming copies.
+//! So the last two never hold up an append, and long-lived layers end up in the same segments.
 
 use std::collections::BTreeSet;
 
@@ -10,19 +11,19 @@ use shardwright_core::model::seal::Sealed;
 use shardwright_erasure::Level;
 
 use super::ShareStore;
-use super::catalog::Catalog;
-use super::segment::{Extent, Listing, Segment, SegmentId};
+use super::segment::{LayerEntry, Listing, Segment, SegmentId};
+use super::share_index::ShareIndex;
 use crate::Result;
 
-/// An [`Extent`] that has no place yet.
-pub struct Piece<'a> {
+/// A layer that is about to be written, and will then get a [`LayerEntry`].
+pub struct NewLayer<'a> {
     pub pack: PackId,
     pub layer: Level,
     pub top: Level,
     pub sealed: &'a Sealed,
 }
 
-/// The open segments: that for layer 0, and that for the upper layers that are kept apart.
+/// The open segment of each stream: first that for layer 0, then that for the upper layers.
 #[derive(Default)]
 pub struct Writer {
     streams: [Option<OpenSegment>; 2],
@@ -30,7 +31,7 @@ pub struct Writer {
 
 struct OpenSegment {
     segment: Segment,
-    /// The bytes that are durable, and what is in them.
+    /// The durable length of the segment. `listing` describes those bytes.
     size: u64,
     listing: Listing,
 }
@@ -38,49 +39,51 @@ struct OpenSegment {
 /// A batch that has been written but not synced.
 struct Batch {
     stream: usize,
-    /// For each extent, the number of its piece.
+    /// For each entry, its place in the list of layers being committed.
     numbers: Vec<usize>,
     listing: Listing,
     end: u64,
 }
 
 impl Writer {
-    /// Makes the pieces durable, and then has `enter` put each in the catalog, given its number
-    /// and its extent. After an error before that, the segments are as they were.
+    /// Makes the layers durable, and then calls `enter` with the place of each in the list and its
+    /// entry, to add it to the index. If writing fails, the segments are truncated to what they
+    /// were.
     pub fn commit(
         &mut self,
         store: &ShareStore,
-        pieces: &[Piece],
+        new_layers: &[NewLayer],
         progress: u64,
-        mut enter: impl FnMut(&mut Catalog, usize, Extent),
+        mut enter: impl FnMut(&mut ShareIndex, usize, LayerEntry),
     ) -> Result<()> {
-        // A doomed segment may have lost its very name.
+        // Never append to a segment that is being evacuated, since its file may have been unlinked.
         self.close_spent(store)?;
-        let batches = self.write_and_sync(store, pieces, progress).or_else(|error| {
-            // A batch that was written in part takes room, and would look like damage.
+        let batches = self.write_and_sync(store, new_layers, progress).or_else(|error| {
+            // A partly written batch takes space, and would look like damage after a restart.
             self.streams.iter().flatten().try_for_each(|open| open.cut(store)).and(Err(error))
         })?;
 
-        let mut catalog = store.catalog.lock();
+        let mut index = store.index.lock();
         for Batch { stream, numbers, listing, end } in batches {
             let open = self.streams[stream].as_mut().expect("a batch has a segment");
-            catalog.ledger.grow(open.segment.id, end, &listing);
-            for (&number, &extent) in numbers.iter().zip(&listing.extents) {
-                enter(&mut catalog, number, extent);
+            index.space.grow(open.segment.id, end, &listing);
+            for (&number, &entry) in numbers.iter().zip(&listing.entries) {
+                enter(&mut index, number, entry);
             }
             open.size = end;
             open.listing.extend(listing);
         }
-        drop(catalog);
+        drop(index);
         self.close_spent(store)
     }
 
-    /// Closes the open segments that are full or doomed. One that is written over a spare is not full
-    /// before it has covered the whole file, since an append must not wait for blocks to be freed.
+    /// Closes the open segments that are full or being evacuated. A segment in a reused file is not
+    /// full until it has overwritten the whole file, since truncating it would make an append wait
+    /// for blocks to be freed.
     pub fn close_spent(&mut self, store: &ShareStore) -> Result<()> {
         let is_spent = |open: &mut OpenSegment| {
-            let account = store.catalog.lock().ledger.account(open.segment.id);
-            account.is_some_and(|it| it.doomed)
+            let account = store.index.lock().space.account(open.segment.id);
+            account.is_some_and(|it| it.evacuating)
                 || open.size >= store.options.segment_bytes && open.covers_its_file(store)
         };
         for stream in &mut self.streams {
@@ -89,16 +92,16 @@ impl Writer {
                     open.cut(store)?;
                 }
                 let size = open.segment.write_footer(open.size, &open.listing)?;
-                let mut catalog = store.catalog.lock();
-                catalog.ledger.trim(open.segment.id);
-                catalog.ledger.close(open.segment.id, size);
-                catalog.hints.want(open.segment.id, &open.listing);
+                let mut index = store.index.lock();
+                index.space.trim(open.segment.id);
+                index.space.close(open.segment.id, size);
+                index.hints.want(open.segment.id, &open.listing);
             }
         }
         Ok(())
     }
 
-    /// Frees what the open segments' files have left from earlier use, which may make them full.
+    /// Truncates the stale ends of reused files, and closes the segments that this makes full.
     pub fn trim(&mut self, store: &ShareStore) -> Result<()> {
         self.streams.iter().flatten().try_for_each(|open| open.trim(store))?;
         self.close_spent(store)
@@ -107,13 +110,13 @@ impl Writer {
     fn write_and_sync(
         &mut self,
         store: &ShareStore,
-        pieces: &[Piece],
+        new_layers: &[NewLayer],
         progress: u64,
     ) -> Result<Vec<Batch>> {
         let mut batches = Vec::new();
-        for (stream, numbers) in route(store, pieces, progress).into_iter().enumerate() {
+        for (stream, numbers) in route(store, new_layers, progress).into_iter().enumerate() {
             if !numbers.is_empty() {
-                let chosen = numbers.iter().map(|&number| &pieces[number]);
+                let chosen = numbers.iter().map(|&number| &new_layers[number]);
                 let (listing, end) = self.open(store, stream)?.write(chosen, progress)?;
                 batches.push(Batch { stream, numbers, listing, end });
             }
@@ -135,70 +138,75 @@ impl Writer {
     }
 }
 
-/// The numbers of the pieces that go to each stream.
-fn route(store: &ShareStore, pieces: &[Piece], progress: u64) -> [Vec<usize>; 2] {
+/// Divides the layers between the two streams, by their places in the list.
+fn route(store: &ShareStore, new_layers: &[NewLayer], progress: u64) -> [Vec<usize>; 2] {
     let (base, upper): (Vec<_>, Vec<_>) =
-        (0..pieces.len()).partition(|&number| pieces[number].layer == 0);
-    let upper_bytes = upper.iter().map(|&number| pieces[number].sealed.bytes.len() as u64).sum();
-    // Copies and volumes have no number. They will live long, and nobody waits for their syncs.
+        (0..new_layers.len()).partition(|&number| new_layers[number].layer == 0);
+    let upper_bytes =
+        upper.iter().map(|&number| new_layers[number].sealed.bytes.len() as u64).sum();
+    // Reclaimed layers and volumes have a `progress` of 0. They are long-lived, and no client waits
+    // for their syncs, so their upper layers always go apart.
     let saves_a_wait = progress > 0 && !base.is_empty();
-    if saves_a_wait && store.catalog.lock().ledger.mingle(upper_bytes) {
-        return [(0..pieces.len()).collect(), Vec::new()];
+    if saves_a_wait && store.index.lock().space.colocate(upper_bytes) {
+        return [(0..new_layers.len()).collect(), Vec::new()];
     }
     [base, upper]
 }
 
 impl OpenSegment {
-    /// Begins a segment, in a spare file if there is one. Its blocks are allocated already, so a
-    /// sync has only the bytes to write, and the device is spared freeing them.
+    /// Begins a segment, in a spare file if there is one. A spare's blocks are allocated already,
+    /// so a sync has no metadata to write, and the device does not have to discard them.
     fn begin(store: &ShareStore) -> Result<OpenSegment> {
-        let mut catalog = store.catalog.lock();
-        let (id, spare) = (catalog.ledger.next_id(), catalog.ledger.take_spare());
-        drop(catalog);
+        let mut index = store.index.lock();
+        let id = index.space.next_id();
+        let spare = index.space.take_spare();
+        drop(index);
         let (segment, stale_bytes) = match spare {
             Some(spare) if let Some(file) = store.files.reuse(spare.id, id)? => (file, spare.size),
             _ => (store.files.create(id)?, 0),
         };
-        store.catalog.lock().ledger.open(id, stale_bytes);
+        store.index.lock().space.open(id, stale_bytes);
         Ok(OpenSegment { segment, size: 0, listing: Listing::default() })
     }
 
-    /// Whether a footer written now would leave nothing of the file's earlier use.
+    /// Whether a footer written now would overwrite the last of a reused file's old bytes.
     fn covers_its_file(&self, store: &ShareStore) -> bool {
-        let account = store.catalog.lock().ledger.account(self.segment.id);
+        let account = store.index.lock().space.account(self.segment.id);
         let stale_bytes = account.map_or(0, |it| it.stale_bytes);
         stale_bytes == 0 || stale_bytes <= self.segment.footer_bytes(&self.listing)
     }
 
     fn trim(&self, store: &ShareStore) -> Result<()> {
-        let account = store.catalog.lock().ledger.account(self.segment.id);
+        let account = store.index.lock().space.account(self.segment.id);
         if account.is_some_and(|it| it.stale_bytes > 0) { self.cut(store) } else { Ok(()) }
     }
 
-    /// Drops whatever follows the durable bytes.
+    /// Truncates the file to its durable bytes.
     fn cut(&self, store: &ShareStore) -> Result<()> {
         self.segment.truncate(self.size)?;
-        store.catalog.lock().ledger.trim(self.segment.id);
+        store.index.lock().space.trim(self.segment.id);
         Ok(())
     }
 
     /// Writes a batch, straight from the callers' buffers. Returns its listing and its end.
     fn write<'a>(
         &self,
-        pieces: impl Iterator<Item = &'a Piece<'a>>,
+        new_layers: impl Iterator<Item = &'a NewLayer<'a>>,
         progress: u64,
     ) -> Result<(Listing, u64)> {
         let narrow = |bytes: u64| u32::try_from(bytes).expect("a batch is under 4 GiB");
-        let (mut extents, mut parts, mut body_bytes) = (Vec::new(), vec![&[][..]], 0);
-        for &Piece { pack, layer, top, sealed } in pieces {
+        let mut entries = Vec::new();
+        let mut parts = vec![&[][..]];
+        let mut body_bytes = 0;
+        for &NewLayer { pack, layer, top, sealed } in new_layers {
             assert_eq!(sealed.sums.len(), Sealed::sums_len(sealed.bytes.len()));
             let (len, offset) = (narrow(sealed.bytes.len() as u64), narrow(body_bytes));
-            let extent = Extent { pack, layer, top, len, offset, segment: SegmentId::default() };
-            body_bytes += extent.stored_bytes();
-            extents.push(extent);
+            let entry = LayerEntry { pack, layer, top, len, offset, segment: SegmentId::default() };
+            body_bytes += entry.stored_bytes();
+            entries.push(entry);
             parts.extend([&sealed.sums[..], &sealed.bytes[..]]);
         }
-        let (frame, listing) = self.segment.batch_frame(self.size, Listing { progress, extents });
+        let (frame, listing) = self.segment.batch_frame(self.size, Listing { progress, entries });
         parts[0] = &frame;
         self.segment.write(self.size, &parts)?;
         Ok((listing, self.size + frame.len() as u64 + body_bytes))

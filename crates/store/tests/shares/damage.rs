@@ -1,4 +1,4 @@
-//! Files that have rotted or been mangled cost layers, and never a wrong answer.
+//! Corrupt or mangled files may lose layers, but never give a wrong answer.
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -34,7 +34,7 @@ fn a_rotten_copy_in_a_later_segment_does_not_shadow_it_either() {
     let store = open(&disk);
     store.append(&[delivery(1, 0, &[1000]), delivery(2, 0, &[20_000])]).unwrap();
     store.append(&[delivery(3, 0, &[1000])]).unwrap();
-    store.keep(pack(2), None);
+    store.prune_to(pack(2), None);
     settle(&store);
     // The copy of pack 1 is now in a segment made after the one that takes appends.
     rot(&disk, &layer(pack(1), 0, 1000));

@@ -1,4 +1,5 @@
-//! The stored format: pinned, versioned, and safe even when its checksums lie.
+//! The stored format is pinned and versioned, and malformed contents are harmless even under valid
+//! checksums.
 
 use rand::Rng;
 use shardwright_core::model::seal::checksum;
@@ -43,7 +44,7 @@ fn a_segment_and_the_progress_mark_are_pinned() {
     assert_eq!(hex, PINNED);
     assert_eq!(store.read(pack(300), 0, ALL), Some(seal(0, b"share")));
 
-    store.keep(pack(300), None);
+    store.prune_to(pack(300), None);
     settle(&store);
     let mark = "shares/0000000000000001-7-0000000001-fffffffffffffffe.progress";
     assert_eq!(disk.files(), [(mark.into(), 0)]);
@@ -132,7 +133,7 @@ fn the_shares_of_another_server_are_refused_and_left_untouched() {
         settle(&store);
         let (mark, _) = theirs.files().remove(0);
 
-        // Under one of this server's names, the first frame still gives it away.
+        // Even when the file has one of this server's names, its first frame shows whose it is.
         for (path, bytes) in [(&*path, &*bytes), (PATH, &bytes), (&mark, &[])] {
             let disk = MemoryDisk::new(0);
             let running = open(&disk);

@@ -53,9 +53,9 @@ fn directories_are_bounded_in_size_and_are_used_again() {
     let store = reopen(&disk);
     for number in 0..1000 {
         add(&store, number..number + 1);
-        // One in fifty lasts, so hardly any directory ever becomes empty.
+        // One pack in fifty is kept, so hardly any directory ever becomes empty.
         let old = number.wrapping_sub(20);
-        store.keep(pack(old), (old % 50 == 0).then_some(0));
+        store.prune_to(pack(old), (old % 50 == 0).then_some(0));
         reclaim_all(&store, number % 3 == 0);
     }
     let mut counts = BTreeMap::<String, usize>::new();
@@ -218,7 +218,7 @@ fn the_power_may_fail_at_any_point_of_adding_directories_hints_and_the_scrubs_pl
         let outcome = (0..30).try_for_each(|number| {
             store.append(&[delivery(number, 0, &[LEN])])?;
             stored += 1;
-            store.keep(pack(number.wrapping_sub(10)), (number % 4 == 2).then_some(0));
+            store.prune_to(pack(number.wrapping_sub(10)), (number % 4 == 2).then_some(0));
             store.scrub(1)?;
             store.write_hints()?;
             store.reclaim(number % 2 == 0).map(drop)
@@ -265,7 +265,7 @@ fn the_scrub_keeps_its_pace_and_finishes_a_large_store_in_time() {
         let found_after = (1..5000).find(|&elapsed| {
             // What it has checked is deleted, which must not slow it down.
             if elapsed == 200 {
-                (0..15).for_each(|number| store.keep(pack(number), None));
+                (0..15).for_each(|number| store.prune_to(pack(number), None));
                 settle(&store);
             }
             store.scrub_at(pace, second).unwrap();

@@ -115,14 +115,14 @@ fn forget_all(store: &ShareStore) {
     [store.packs(), store.packs_set_aside()]
         .concat()
         .into_iter()
-        .for_each(|it| store.keep(it, None));
+        .for_each(|it| store.prune_to(it, None));
 }
 
 fn reclaim_all(store: &ShareStore, thorough: bool) {
     assert!((0..100_000).any(|_| !store.reclaim(thorough).unwrap()), "reclaiming never ends");
 }
 
-/// Frees all that a server would once it lacks nothing.
+/// Frees everything that a server would once its repairs are complete.
 fn settle(store: &ShareStore) {
     store.release_damaged();
     reclaim_all(store, true);

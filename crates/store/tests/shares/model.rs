@@ -27,7 +27,7 @@ impl Run {
         let mut outcome = Ok(());
         match self.rng.random_range(0..100) {
             0..35 => outcome = self.append(),
-            35..55 => self.keep(),
+            35..55 => self.prune_to(),
             55..83 => outcome = self.store.reclaim(self.rng.random()).map(drop),
             83..86 => outcome = self.store.scrub(self.rng.random_range(0..40_000)),
             86..88 => self.restart(),
@@ -70,10 +70,10 @@ impl Run {
         Ok(())
     }
 
-    fn keep(&mut self) {
+    fn prune_to(&mut self) {
         let number = self.rng.random_range(0..PACKS);
         let level = self.rng.random_range(0..=TOP).checked_sub(1);
-        self.store.keep(pack(number), level);
+        self.store.prune_to(pack(number), level);
         let kept = self.levels.remove(&number).min(level);
         self.levels.extend(kept.map(|level| (number, level)));
     }
@@ -129,7 +129,8 @@ impl Run {
         assert_eq!(self.store.take_damaged(), lost);
         self.levels = held;
 
-        // Rot in layers that are not held is never looked for, so let none of them return.
+        // The scrub checks only held layers, so remove every pruned layer, or a corrupt one could
+        // return at a restart.
         let held: Vec<_> = self.levels.iter().map(|(&it, &level)| mixed(it, 0..=level)).collect();
         forget_all(&self.store);
         settle(&self.store);

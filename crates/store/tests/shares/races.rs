@@ -1,4 +1,4 @@
-//! Every call at once, on threads.
+//! All the store's methods, called concurrently from several threads.
 
 use std::sync::Mutex;
 use std::sync::atomic::Ordering::SeqCst;
@@ -20,17 +20,17 @@ impl Drop for Finish<'_> {
     }
 }
 
-type Chore<'a> = &'a (dyn Fn(&mut SmallRng) + Sync);
+type Background<'a> = &'a (dyn Fn(&mut SmallRng) + Sync);
 
-/// Does `work` while each chore is repeated on a thread of its own.
-fn beside(chores: &[Chore], work: impl FnOnce()) {
+/// Does `work` while each background task is repeated on a thread of its own.
+fn beside(tasks: &[Background], work: impl FnOnce()) {
     let finished = &AtomicBool::new(false);
     thread::scope(|scope| {
-        for (chore, seed) in chores.iter().zip(0..) {
+        for (task, seed) in tasks.iter().zip(0..) {
             scope.spawn(move || {
                 let (_finish, mut rng) = (Finish(finished), SmallRng::seed_from_u64(seed));
                 while !finished.load(SeqCst) {
-                    chore(&mut rng);
+                    task(&mut rng);
                     thread::yield_now();
                 }
             });
@@ -53,7 +53,7 @@ fn reclaiming_disturbs_no_read_append_or_prune() {
     // Every fourth pack keeps layers 0 and 1 throughout. All else comes and goes.
     let recent = |rng: &mut SmallRng| appended.load(SeqCst).checked_sub(rng.random_range(1..30));
     let has_hints = IS_SPREAD.get();
-    let chores: [Chore; 7] = [
+    let tasks: [Background; 7] = [
         &|_| assert!(!has_hints || store.write_hints().is_ok()),
         &|_| assert!(store.recheck().unwrap().packs.is_empty()),
         &|_| assert!(store.reclaim(true).is_ok()),
@@ -66,7 +66,7 @@ fn reclaiming_disturbs_no_read_append_or_prune() {
             (0..promised).step_by(4).for_each(|it| assert!(durable.level(pack(it)) >= Some(1)));
         },
     ];
-    beside(&chores, || {
+    beside(&tasks, || {
         for number in 0..PACKS {
             store.append(&[mixed(number, 0..=3), mixed(number.saturating_sub(9), 0..=3)]).unwrap();
             appended.store(number + 1, SeqCst);
@@ -81,7 +81,7 @@ fn reclaiming_disturbs_no_read_append_or_prune() {
 }
 
 fn prune(store: &ShareStore, number: u64) {
-    store.keep(pack(number), number.is_multiple_of(4).then_some(1));
+    store.prune_to(pack(number), number.is_multiple_of(4).then_some(1));
 }
 
 /// A reader may still have a file open when it is given to a new segment.
@@ -102,12 +102,12 @@ fn writing_over_dead_files_disturbs_no_read_or_scrub() {
         }
     };
     let recheck = |_: &mut SmallRng| assert!(store.recheck().unwrap().packs.is_empty());
-    let chores: [Chore; 4] = [&read, &read, &recheck, &|_| store.scrub(20_000).unwrap()];
-    beside(&chores, || {
+    let tasks: [Background; 4] = [&read, &read, &recheck, &|_| store.scrub(20_000).unwrap()];
+    beside(&tasks, || {
         for number in 0..10 * PACKS {
             store.append(&[delivery(number, 0, &LENS)]).unwrap();
             appended.store(number + 1, SeqCst);
-            store.keep(pack(number.wrapping_sub(LIVE_PACKS)), None);
+            store.prune_to(pack(number.wrapping_sub(LIVE_PACKS)), None);
             store.reclaim(false).unwrap();
         }
     });

@@ -51,7 +51,7 @@ fn any_pattern_of_deletion_settles_within_two_percent() {
         &mut |_| None,
     ];
     for pattern in patterns {
-        (0..20_000).for_each(|number| store.keep(pack(number), pattern(number)));
+        (0..20_000).for_each(|number| store.prune_to(pack(number), pattern(number)));
         let packs = store.packs();
         assert_settles_tight(&store, dir.path());
         for pack in packs {
@@ -65,12 +65,13 @@ fn upper_layers_that_lie_beside_layer_0_are_freed_too() {
     let dir = tempfile::tempdir().unwrap();
     let store = open_real(dir.path(), 8 * MIB);
     append_all(&store, 0..2000);
-    (0..2000).for_each(|number| store.keep(pack(number), None));
+    (0..2000).for_each(|number| store.prune_to(pack(number), None));
     settle(&store);
 
-    // Those died young, so these are expected to. But they last, and are only pruned.
+    // Those packs were short-lived, so the store expects these to be. But they are only pruned, and
+    // never deleted.
     append_all(&store, 2000..5000);
-    (2000..5000).for_each(|number| store.keep(pack(number), Some(0)));
+    (2000..5000).for_each(|number| store.prune_to(pack(number), Some(0)));
     let before = store.usage();
     assert_settles_tight(&store, dir.path());
     let copied_bytes = store.usage().written_bytes - before.written_bytes;
@@ -99,7 +100,7 @@ fn under_load_waste_is_bounded_though_every_segment_keeps_something() {
     for batch in 0..200 {
         append_all(&store, batch * 100..(batch + 1) * 100);
         for number in batch.saturating_sub(10) * 100..batch.saturating_sub(9) * 100 {
-            store.keep(pack(number), (number % 10 == 0).then_some(1));
+            store.prune_to(pack(number), (number % 10 == 0).then_some(1));
         }
         reclaim_all(&store, false);
         let held = store.usage().held_bytes;
@@ -114,8 +115,8 @@ fn under_load_deleting_the_oldest_first_copies_nothing() {
     let store = open(&disk);
     for number in 0..300 {
         append_all(&store, number..number + 1);
-        store.keep(pack(number), Some(0));
-        store.keep(pack(number.wrapping_sub(50)), None);
+        store.prune_to(pack(number), Some(0));
+        store.prune_to(pack(number.wrapping_sub(50)), None);
         let before = segments(&disk);
         reclaim_all(&store, false);
         assert!(segments(&disk).iter().all(|segment| before.contains(segment)));
@@ -135,7 +136,7 @@ fn under_load_appends_free_no_blocks_and_emptied_files_are_used_again() {
         store.append(&[delivery(number, 0, &[rng.random_range(2000..8000)])]).unwrap();
         assert_eq!(disk.take_counts().frees, 0, "append {number} waited for blocks to be freed");
         if number % 20 != 0 {
-            store.keep(pack(number.wrapping_sub(100)), None);
+            store.prune_to(pack(number.wrapping_sub(100)), None);
         }
         if store.usage().waste_bytes > store.usage().held_bytes / 12 + 4 * options.segment_bytes {
             store.reclaim_steadily().unwrap();
@@ -147,10 +148,11 @@ fn under_load_appends_free_no_blocks_and_emptied_files_are_used_again() {
     assert!((0..10_000).step_by(20).all(|number| store.read(pack(number), 0, ALL).is_some()));
 }
 
-/// Writes packs that die two later, and stops at the first error. Returns how many were stored.
+/// Writes packs, deleting each after two more, and stops at the first error. Returns how many were
+/// stored.
 fn stream(store: &ShareStore, packs: u64) -> u64 {
     let step = |&number: &u64| {
-        store.keep(pack(number.wrapping_sub(2)), None);
+        store.prune_to(pack(number.wrapping_sub(2)), None);
         store.reclaim(false).is_ok() && store.append(&[delivery(number, 0, &LENS)]).is_ok()
     };
     (0..packs).take_while(step).count() as u64
@@ -166,7 +168,7 @@ fn under_load_dead_files_are_written_over_and_at_rest_they_are_freed() {
     stream(&store, 22);
     assert!(!path.exists());
     assert_eq!(first.metadata().unwrap().nlink(), 1, "it lives on under another name");
-    store.packs().into_iter().for_each(|pack| store.keep(pack, None));
+    store.packs().into_iter().for_each(|pack| store.prune_to(pack, None));
     settle(&store);
     assert!(store.usage().disk_bytes < 16 << 10);
 }
@@ -195,7 +197,7 @@ fn shares_of_volumes_are_not_copied_when_the_young_packs_around_them_die() {
         store.append_volumes(&[delivery(100 + number, 0, &[5000])]).unwrap();
     }
     let written_bytes = store.usage().written_bytes;
-    (0..50).for_each(|number| store.keep(pack(number), None));
+    (0..50).for_each(|number| store.prune_to(pack(number), None));
     settle(&store);
     assert_eq!(store.usage().written_bytes, written_bytes);
 }

@@ -55,7 +55,7 @@ fn pruning_never_rewrites_layer_0() {
     let store = open(&disk);
     (0..40).for_each(|number| store.append(&[delivery(number, 0, &[5042, 420, 497])]).unwrap());
     let before = segments(&disk);
-    (0..40).for_each(|number| store.keep(pack(number), Some(0)));
+    (0..40).for_each(|number| store.prune_to(pack(number), Some(0)));
     settle(&store);
     assert!(segments(&disk).iter().all(|segment| before.contains(segment)));
     assert!(disk.used_bytes() < 40 * (5042 + 80));
@@ -82,7 +82,7 @@ fn a_full_disk_refuses_appends_and_is_emptied_without_any_room() {
     assert_eq!(store.append(&[mixed(20, 0..=2)]), Err(StoreError::Full));
     assert_holds(&store, 19, 2);
 
-    (0..20).for_each(|number| store.keep(pack(number), None));
+    (0..20).for_each(|number| store.prune_to(pack(number), None));
     settle(&store);
     assert_eq!(disk.used_bytes(), 0);
     assert_eq!(open(&disk.durable_copy()).progress(), 20);
@@ -109,7 +109,7 @@ fn the_power_may_fail_at_any_point_of_reclaiming() {
         let disk = MemoryDisk::new(seed);
         let store = open(&disk);
         (0..16).for_each(|number| store.append(&[mixed(number, 0..=3)]).unwrap());
-        (0..16).for_each(|number| store.keep(pack(number), (number % 2 == 0).then_some(2)));
+        (0..16).for_each(|number| store.prune_to(pack(number), (number % 2 == 0).then_some(2)));
         disk.die_after(operations);
         while store.reclaim(true) == Ok(true) {}
         let finished = !disk.is_dead();
@@ -138,13 +138,13 @@ fn an_append_costs_one_sync_only_while_packs_die_young() {
     };
     operations(0);
     let apart = operations(1);
-    store.keep(pack(0), None);
+    store.prune_to(pack(0), None);
     assert_eq!(operations(2), apart / 2);
     assert_eq!(operations(3), apart, "one death pays for one append");
 
-    store.keep(pack(2), Some(0));
+    store.prune_to(pack(2), Some(0));
     assert_eq!(operations(4), apart, "pruning is no death");
     (5..500).for_each(|number| store.append(&[delivery(number, 0, &LENS)]).unwrap());
-    store.keep(pack(1), None);
+    store.prune_to(pack(1), None);
     assert!(operations(500) >= apart, "that pack was old");
 }

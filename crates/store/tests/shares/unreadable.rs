@@ -1,4 +1,4 @@
-//! Files that cannot be read, or are missing for a while, cost no byte.
+//! No byte is lost when files cannot be read, or are missing for a while.
 
 use std::collections::BTreeMap;
 
@@ -70,7 +70,7 @@ fn a_bad_sector_goes_once_its_layer_is_replaced_or_dead() {
 
         match is_replaced {
             true => store.append(&[delivery(1, 0, &[20_000])]).unwrap(),
-            false => store.keep(pack(1), None),
+            false => store.prune_to(pack(1), None),
         }
         tend(&store);
         assert!(disk.contents(&path).is_none());
@@ -188,11 +188,11 @@ fn a_kill_just_after_a_failed_sync_leaves_nothing_believed_that_is_not_durable()
     }
 }
 
-/// Passing faults of every kind, amid appends, pruning, reclaiming and restarts.
+/// Transient faults of every kind, during appends, pruning, reclaiming and restarts.
 struct Run {
     rng: SmallRng,
     disk: MemoryDisk,
-    /// There is none while it cannot be opened.
+    /// The store, or `None` while it cannot be opened.
     store: Option<ShareStore>,
     promised: BTreeMap<u64, Option<Level>>,
     missing: Vec<String>,
@@ -237,7 +237,7 @@ impl Run {
                 *promised = store.level(pack(number)).max(*promised);
             }
             4..6 => {
-                store.keep(pack(number), level.checked_sub(1));
+                store.prune_to(pack(number), level.checked_sub(1));
                 *promised = level.checked_sub(1).min(*promised);
             }
             6 => _ = store.read(pack(number), level, ALL),

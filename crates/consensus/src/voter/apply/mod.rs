@@ -215,8 +215,8 @@ impl Applier {
 
     fn publish(&self, state: State) -> Result<(), Stop> {
         let (context, set_view) = (&self.shared.context, state.meta.voters_set_view());
-        let tenure = context.network.tenure();
-        if is_superseded(&set_view, context.identity.me, self.incarnation, tenure)? {
+        let cert_version = context.network.cert_version();
+        if is_superseded(&set_view, context.identity.me, self.incarnation, cert_version)? {
             self.shared.is_superseded.store(true, Ordering::Relaxed);
         }
         let is_later = state.meta.applied >= self.shared.state.peek(|last| last.meta.applied);

@@ -156,8 +156,8 @@ impl Machine {
             Record::AddSet(set) => self.add_set(set),
             Record::AddSetAndDrainFirst(set) => self.add_set_and_drain_first(set),
             Record::RemoveSet(set) => self.remove_set(set),
-            Record::SetAddress(server, incarnation, at, tenure) => {
-                self.set_address(server, incarnation, at, tenure)
+            Record::SetAddress(server, incarnation, at, cert_version) => {
+                self.set_address(server, incarnation, at, cert_version)
             }
             Record::Expire(expiry) => self.expire(expiry)?,
             Record::Lead(_) => {}

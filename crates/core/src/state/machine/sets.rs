@@ -84,15 +84,17 @@ impl Machine {
         server: ServerId,
         incarnation: Incarnation,
         at: String,
-        tenure: u64,
+        cert_version: u64,
     ) {
         let is_current = self.meta.member(server).is_some_and(|is| is.incarnation == incarnation);
         let known = self.meta.catalog.addresses.get(&server);
-        let is_news =
-            |known: &Address| tenure > known.tenure || tenure == known.tenure && known.at != at;
+        let is_news = |known: &Address| {
+            cert_version > known.cert_version
+                || cert_version == known.cert_version && known.at != at
+        };
         if is_current && known.is_none_or(is_news) {
-            let has_moved = known.is_some() || incarnation > Incarnation::FIRST || tenure > 0;
-            self.catalog().addresses.insert(server, Address { at, has_moved, tenure });
+            let has_moved = known.is_some() || incarnation > Incarnation::FIRST || cert_version > 0;
+            self.catalog().addresses.insert(server, Address { at, has_moved, cert_version });
         }
     }
 }

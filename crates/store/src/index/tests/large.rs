@@ -90,7 +90,7 @@ fn path_of_table_with(index: &LsmIndex, number: u32) -> String {
 }
 
 #[test]
-fn a_start_opens_few_tables_and_reading_them_all_keeps_few_open() {
+fn a_start_opens_few_tables_and_policy_them_all_keeps_few_open() {
     let (disk, _, model) = large(TEST_OWNER, 0);
     let counting = Counting::over(&disk);
     let index = LsmIndex::open(counting.clone(), TEST_OWNER, TINY).unwrap();
@@ -168,7 +168,7 @@ fn a_table_that_a_start_does_not_open_is_still_not_believed() {
 
 #[test]
 fn every_flipped_bit_in_an_inventory_or_a_section_is_found() {
-    let sizes = IndexSizes { chapter_blocks: 1, manifest_edits: 1, ..TINY };
+    let sizes = IndexSizes { group_blocks: 1, manifest_edits: 1, ..TINY };
     let disk = MemoryDisk::new(0);
     let index = LsmIndex::create(disk.shared(), TEST_OWNER, sizes).unwrap();
     fill(&index, &(0..60).map(|n| (key(n).into(), key(n).into())).collect());
@@ -221,9 +221,9 @@ fn fresh_runs_are_compacted_in_the_pauses_of_a_long_compaction() {
     let rng = &mut SmallRng::seed_from_u64(0);
     // The level above the bottom is too large, and each of its tables lies above many.
     let sparse = |n: u32| (Bytes::from(key(n * 50)), Bytes::from(vec![1; 200]));
-    let levels: [Stretch; 2] =
+    let levels: [RowRange; 2] =
         [Box::new(model.clone().into_iter()), Box::new((0..KEYS / 50).map(sparse))];
-    let level = |rows| ImportedLevel { raw_bytes: u64::MAX, stretches: vec![rows] };
+    let level = |rows| ImportedLevel { raw_bytes: u64::MAX, ranges: vec![rows] };
     index.import(levels.map(level).into()).unwrap();
     model.extend((0..KEYS / 50).map(sparse));
 

@@ -1,8 +1,8 @@
 //! The index against a plain map, and through crashes and rot.
 
-mod doubt;
 mod large;
 mod transfer;
+mod untrusted;
 
 use std::collections::BTreeMap;
 use std::thread;
@@ -19,7 +19,7 @@ use crate::TEST_OWNER;
 /// So small that a few thousand keys fill several levels, and the caches overflow.
 const TINY: IndexSizes = IndexSizes {
     block_bytes: 100,
-    chapter_blocks: 3,
+    group_blocks: 3,
     table_bytes: 1000,
     table_growth: 4,
     table_tombstones: 40,
@@ -66,7 +66,7 @@ fn write(index: &LsmIndex, model: &mut Model, changes: impl IntoIterator<Item = 
     index.write(changes.into_iter().collect());
 }
 
-/// Scattered changes, or a stretch of puts or of deletes.
+/// Scattered changes, or a range of puts or of deletes.
 fn write_random(index: &LsmIndex, model: &mut Model, rng: &mut SmallRng) {
     let (start, style) = (rng.random_range(0..2000u32), rng.random_range(0..4));
     let change = |step: u32| {
@@ -100,8 +100,8 @@ fn beside_compaction(index: &LsmIndex, work: impl FnOnce() + Send) {
 
 /// Makes the index one run of these rows.
 fn fill(index: &LsmIndex, rows: &Model) {
-    let stretches: Vec<Stretch> = vec![Box::new(rows.clone().into_iter())];
-    index.import(vec![ImportedLevel { raw_bytes: 0, stretches }]).unwrap();
+    let ranges: Vec<RowRange> = vec![Box::new(rows.clone().into_iter())];
+    index.import(vec![ImportedLevel { raw_bytes: 0, ranges }]).unwrap();
 }
 
 fn assert_shows(view: &dyn View, model: &Model, rng: &mut SmallRng) {
@@ -207,7 +207,7 @@ fn an_install_voids_a_flush_that_began_before_it() {
     let disk = MemoryDisk::new(0);
     let index = create(&disk);
     let epoch = index.shared.basis().unwrap().epoch;
-    let mut builder = RunBuilder::new(&index.shared.shelf);
+    let mut builder = RunBuilder::new(&index.shared.table_dir);
     builder.add((key(1).into(), Some(Bytes::new())), 0).unwrap();
     replace(&index, &Model::new()).unwrap();
     index

@@ -100,7 +100,7 @@ fn a_copy_that_is_cut_short_by_crashes_resumes_and_is_installed_whole_or_not_at_
     for seed in 0..50 {
         let (disk, rng) = (MemoryDisk::new(seed), &mut SmallRng::seed_from_u64(seed));
         drop(create(&disk));
-        // No single life is long enough for the whole copy.
+        // The process never runs long enough between crashes to finish the whole copy.
         let is_installed = (0..1000).any(|_| {
             let index = LsmIndex::open(disk.shared(), TEST_OWNER, TINY).unwrap();
             let found = rows(&*index.view()).unwrap();
@@ -155,14 +155,14 @@ fn senseless_rows_missing_tables_and_overlapping_runs_are_never_installed() {
     assert_eq!(rows(&*index.view()), Ok(Model::new()));
 }
 
-/// The checksums are sound, so only a look at the keys can tell.
+/// The checksums are valid, so only checking the keys' order can find this.
 #[test]
 fn a_table_whose_keys_do_not_ascend_is_refused() {
-    // With large values each row has a block to itself, and three blocks make a chapter.
+    // With large values each row has a block to itself, and three blocks make a block group.
     for value_bytes in [1, TINY.block_bytes] {
         let copy = |numbers: [u32; 5]| {
             let source = create_source(&MemoryDisk::new(0));
-            let mut builder = RunBuilder::new(&source.shared.shelf);
+            let mut builder = RunBuilder::new(&source.shared.table_dir);
             for number in numbers {
                 let entry = (key(number).into(), Some(vec![0; value_bytes].into()));
                 builder.add_in_any_order(entry).unwrap();

@@ -1,4 +1,4 @@
-//! Files that are missing, old or somebody else's: none is believed, and none is destroyed.
+//! Files that are missing, outdated or another server's are neither trusted nor destroyed.
 
 use shardwright_core::model::ids::ServerId;
 use shardwright_env::ReadFault;

@@ -6,32 +6,32 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use super::IndexSizes;
 use super::cache::Caches;
 use super::files::{Directory, Numbered};
-use super::table::{Label, Summary, Table};
+use super::table::{Summary, Table, TableRef};
 use crate::Result;
 
-/// Compaction needs room for a few tables at least, so a small file system gets small ones.
+/// Compaction needs space for several tables, so a table takes at most 1/256 of the file system.
 const TABLES_IN_DISK: u64 = 256;
-const LEAST_TABLE_BYTES: u64 = 1024;
+const MIN_TABLE_BYTES: u64 = 1024;
 
 /// Where tables are kept: a directory, and the caches in front of it.
 #[derive(Clone)]
-pub struct Shelf {
+pub struct TableDir {
     pub directory: Directory,
     pub sizes: IndexSizes,
     next_id: Arc<AtomicU64>,
     caches: Arc<Caches>,
 }
 
-impl Shelf {
-    pub fn new(directory: Directory, sizes: IndexSizes) -> Shelf {
+impl TableDir {
+    pub fn new(directory: Directory, sizes: IndexSizes) -> TableDir {
         let caches = Arc::new(Caches::new(directory.clone(), &sizes));
-        Shelf { directory, sizes, next_id: Arc::default(), caches }
+        TableDir { directory, sizes, next_id: Arc::default(), caches }
     }
 
     /// The length at which a table's file ends, if [`IndexSizes::table_bytes`] has not ended it.
-    pub fn most_file_bytes(&self) -> u64 {
+    pub fn max_file_bytes(&self) -> u64 {
         let total_bytes = self.directory.space().map_or(u64::MAX, |space| space.total_bytes);
-        (total_bytes / TABLES_IN_DISK).max(LEAST_TABLE_BYTES)
+        (total_bytes / TABLES_IN_DISK).max(MIN_TABLE_BYTES)
     }
 
     pub fn free_bytes(&self) -> Result<u64> {
@@ -52,9 +52,9 @@ impl Shelf {
         self.next_id.fetch_max(id, Ordering::Relaxed);
     }
 
-    /// Reads a table's summary from its file.
-    pub fn open(&self, label: Label) -> Result<Arc<Table>> {
-        Table::open(label, self.caches.clone()).map(Arc::new)
+    /// Opens a table, and reads its summary from its file.
+    pub fn open(&self, table_ref: TableRef) -> Result<Arc<Table>> {
+        Table::open(table_ref, self.caches.clone()).map(Arc::new)
     }
 
     /// A table whose summary is known. Its file is not touched until it is read.

@@ -1,8 +1,9 @@
-//! Keeping a replaced machine out of its old seat.
+//! Keeps a machine that has been replaced from rejoining under its old server id.
 //!
-//! A machine that was given up for dead may wake, with a certificate that is as good as ever. So a
-//! successor's certificate has a higher *tenure*, and once a server has heard of that, it refuses
-//! the lower ones. The refusal is a TLS alert, which tells the old machine that it should stop.
+//! A machine that was given up for dead may wake, with a certificate that is still valid. So its
+//! successor's certificate has a higher *version*, and a server that has heard of that version
+//! refuses the lower ones. The refusal is a TLS alert, which tells the old machine that it should
+//! stop.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -20,23 +21,23 @@ use tokio::sync::SetOnce;
 
 use crate::authority::certified;
 
-/// The highest tenure that has been heard of, for each server.
+/// The highest certificate version that has been heard of, for each server.
 #[derive(Debug, Default)]
-pub(crate) struct Tenures {
+pub(crate) struct CertVersions {
     latest: Mutex<FxHashMap<ServerId, Arc<AtomicU64>>>,
-    /// A peer that knows of a successor to this server.
-    pub deposed_by: SetOnce<ServerId>,
+    /// The first peer that refused this machine's certificate as outdated.
+    pub refused_by: SetOnce<ServerId>,
 }
 
-/// The tenure of the machine at the other end of a connection.
-pub(crate) struct Tenure {
+/// The certificate of the machine at the other end of a connection.
+pub(crate) struct PeerCert {
     pub server: ServerId,
     number: u64,
     latest: Arc<AtomicU64>,
-    all: Arc<Tenures>,
+    all: Arc<CertVersions>,
 }
 
-impl Tenures {
+impl CertVersions {
     pub fn raise(&self, server: ServerId, number: u64) -> Arc<AtomicU64> {
         let latest = self.latest.lock().entry(server).or_default().clone();
         latest.fetch_max(number, Relaxed);
@@ -44,37 +45,38 @@ impl Tenures {
     }
 
     /// Takes note of a certificate whose holder has proved that it has the key.
-    pub fn admit(self: &Arc<Self>, cert: &CertificateDer) -> Option<Tenure> {
+    pub fn admit(self: &Arc<Self>, cert: &CertificateDer) -> Option<PeerCert> {
         let (server, number) = certified(cert)?;
-        Some(Tenure { server, number, latest: self.raise(server, number), all: self.clone() })
+        Some(PeerCert { server, number, latest: self.raise(server, number), all: self.clone() })
     }
 
-    fn is_over(&self, server: ServerId, number: u64) -> bool {
+    fn is_outdated(&self, server: ServerId, number: u64) -> bool {
         self.latest.lock().get(&server).is_some_and(|latest| number < latest.load(Relaxed))
     }
 }
 
-impl Tenure {
-    pub fn is_over(&self) -> bool {
+impl PeerCert {
+    pub fn is_outdated(&self) -> bool {
         self.number < self.latest.load(Relaxed)
     }
 
-    /// A connection has failed, perhaps because the peer has refused this server's own tenure.
+    /// Checks whether a connection failed because the peer refused this machine's certificate as
+    /// outdated.
     pub fn note_failure(&self, error: &rustls::Error) {
         if *error == rustls::Error::AlertReceived(AlertDescription::CertificateRevoked) {
-            self.all.deposed_by.set(self.server).ok();
+            self.all.refused_by.set(self.server).ok();
         }
     }
 }
 
-/// Verifies callers as `inner` does, and then refuses those whose tenure is over.
+/// Verifies callers as `inner` does, and then refuses those whose certificate version is outdated.
 #[derive(Debug)]
-pub(crate) struct Doorkeeper {
+pub(crate) struct RevocationVerifier {
     pub inner: Arc<dyn ClientCertVerifier>,
-    pub tenures: Arc<Tenures>,
+    pub cert_versions: Arc<CertVersions>,
 }
 
-impl ClientCertVerifier for Doorkeeper {
+impl ClientCertVerifier for RevocationVerifier {
     fn verify_client_cert(
         &self,
         cert: &CertificateDer<'_>,
@@ -82,7 +84,9 @@ impl ClientCertVerifier for Doorkeeper {
         now: UnixTime,
     ) -> Result<ClientCertVerified, rustls::Error> {
         let verified = self.inner.verify_client_cert(cert, intermediates, now)?;
-        match certified(cert).is_some_and(|(server, number)| self.tenures.is_over(server, number)) {
+        match certified(cert)
+            .is_some_and(|(server, number)| self.cert_versions.is_outdated(server, number))
+        {
             true => Err(CertificateError::Revoked.into()),
             false => Ok(verified),
         }
