@@ -117,7 +117,7 @@ pub struct LogRequest {
 /// One write that took effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Line {
-    /// Its place in the order.
+    /// Its position in the log.
     pub position: Position,
     /// What it did.
     pub op: Op,

@@ -6,6 +6,7 @@
 
 mod client;
 mod files;
+mod process;
 mod progress;
 mod server;
 

@@ -13,7 +13,7 @@ const LOG: &str = "/shardwright/log";
 /// One write that took effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogLine {
-    /// Its place in the order.
+    /// Its position in the log.
     pub position: Position,
     /// What it did.
     pub op: LogOp,

@@ -7,8 +7,7 @@ use clap::Subcommand;
 use shardwright_api::BucketConfig;
 use shardwright_client::Expiry;
 
-use super::connect::Connected;
-use super::write_failed;
+use super::connect::{Connected, write_failed};
 
 pub type Bucket = Connected<Action>;
 

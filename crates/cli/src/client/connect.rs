@@ -82,3 +82,11 @@ impl Connect {
         })
     }
 }
+
+/// Describes a failed write so that the user knows whether it may have happened anyway.
+pub fn write_failed(error: shardwright_client::Error) -> anyhow::Error {
+    match error.may_have_happened() {
+        true => anyhow::Error::new(error).context("the write may or may not have happened"),
+        false => error.into(),
+    }
+}

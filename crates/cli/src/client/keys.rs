@@ -11,8 +11,8 @@ use shardwright_client::{
     WriteClass,
 };
 
-use super::connect::{Connect, Connected};
-use super::{units, write_failed};
+use super::connect::{Connect, Connected, write_failed};
+use super::units;
 
 pub type Key = Connected<KeyAction>;
 

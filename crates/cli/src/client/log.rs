@@ -7,8 +7,8 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use shardwright_client::{Client, Error, LogLine, LogOp, LogQuery, Payload, Position, Refusal};
 
-use super::connect::Connected;
-use super::{streams, units, write_failed};
+use super::connect::{Connected, write_failed};
+use super::{streams, units};
 
 const PAGE_LINES: usize = 1000;
 /// How much of the past `tail` shows unless told where to begin.

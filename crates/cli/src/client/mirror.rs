@@ -13,7 +13,7 @@ use shardwright_mirror::{Options, Report, Store};
 
 use super::connect::Connect;
 use super::units::bytes;
-use crate::server::process::{StopSignals, raise_open_file_limit};
+use crate::process::{StopSignals, raise_open_file_limit};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 /// The timeout of one request to the destination. It is long because the destination may be far

@@ -75,11 +75,3 @@ impl Command {
 pub fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
 }
-
-/// Words a failed write so that the user knows whether it may have happened anyway.
-fn write_failed(error: shardwright_client::Error) -> anyhow::Error {
-    match error.may_have_happened() {
-        true => anyhow::Error::new(error).context("the write may or may not have happened"),
-        false => error.into(),
-    }
-}

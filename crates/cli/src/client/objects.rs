@@ -10,8 +10,8 @@ use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use shardwright_client::{Client, Condition, ListOptions, Position, PutOptions, Span};
 
-use super::connect::Connect;
-use super::{streams, units, write_failed};
+use super::connect::{Connect, write_failed};
+use super::{streams, units};
 use crate::progress::{bar, byte_bar};
 
 const DELETES_AT_ONCE: usize = 32;

@@ -25,7 +25,7 @@ pub struct Args {
 /// Runs `format`.
 pub fn run(args: Args) -> Result<()> {
     let config = Config::load(&args.config)?;
-    super::process::keep_files_private();
+    crate::process::keep_files_private();
     if args.abandon_history {
         let DataDir { disk, index } = DataDir::lock(&config)?;
         shardwright_node::abandon_history(config.identity()?, &disk, &*index)

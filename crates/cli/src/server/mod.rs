@@ -8,7 +8,6 @@ mod logging;
 mod metrics;
 pub mod node;
 mod port;
-pub mod process;
 #[cfg(test)]
 mod reference;
 mod tuning;

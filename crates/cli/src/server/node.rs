@@ -22,7 +22,8 @@ use super::config::Config;
 use super::data_dir::DataDir;
 use super::descriptors::Descriptors;
 use super::port::ReservedPort;
-use super::{logging, metrics, process};
+use super::{logging, metrics};
+use crate::process;
 
 /// How long to retry taking the ports and the directory. A server that has just been killed holds
 /// them for a moment longer.

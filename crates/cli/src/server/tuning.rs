@@ -60,7 +60,9 @@ pub fn plain(key: &str, value: &Value) -> Result<Value> {
     };
     convert(text, units).map(Value::Integer).with_context(|| {
         let names = Vec::from_iter(units.iter().map(|&(name, _)| name));
-        format!("{key} is {given:?}, but must be a whole number of {}, or a number with one of the units {}", names[0], names.join(", "))
+        format!("{key} is {given:?}, but its unit must be one of {}, and it must come to a whole number of {}",
+names.join(", "),
+names[0])
     })
 }
 

@@ -14,6 +14,11 @@ use shardwright_erasure::Shape;
 
 use crate::files::read_text;
 
+/// The servers in a set, unless told otherwise.
+pub const DEFAULT_NODES: usize = 25;
+/// The S3 port of the first server on a machine, unless told otherwise.
+pub const DEFAULT_PORT: NonZero<u16> = NonZero::new(9000).unwrap();
+
 /// The machines that a command is to put servers on.
 #[derive(clap::Args)]
 pub struct Hosts {
@@ -42,7 +47,7 @@ impl Hosts {
 pub struct OnHost {
     /// The lowest S3 port to use on a host that names none. With N servers in a set, each listens
     /// for its peers at least N above its S3 port.
-    #[arg(long, default_value_t = super::DEFAULT_PORT)]
+    #[arg(long, default_value_t = DEFAULT_PORT)]
     pub port: NonZero<u16>,
     /// Server i keeps its data in BASE/node-i [default: beside its configuration in a new cluster,
     /// else as server 0 or the replaced machine does]

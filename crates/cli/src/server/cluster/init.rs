@@ -6,11 +6,11 @@ use anyhow::{Context, Result, ensure};
 use shardwright_client::ClusterNode;
 use shardwright_erasure::Shape;
 
+use super::configs;
 use super::directory::Directory;
-use super::hosts::{self, Hosts, OnHost, Placement};
+use super::hosts::{self, DEFAULT_NODES, Hosts, OnHost, Placement};
 use super::overrides::{CreationOptions, Overrides};
 use super::terminal::say;
-use super::{DEFAULT_NODES, configs};
 use crate::server::config::Config;
 
 /// Beyond this many servers, `cluster.json` is a better list than the terminal.

@@ -20,16 +20,9 @@ mod supervisor;
 mod terminal;
 mod up;
 
-use std::num::NonZero;
-
 use anyhow::Result;
 
 use crate::client::block_on;
-
-/// The servers in a set, unless told otherwise.
-const DEFAULT_NODES: usize = 25;
-/// The S3 port of the first server on a machine, unless told otherwise.
-const DEFAULT_PORT: NonZero<u16> = NonZero::new(9000).unwrap();
 
 /// What to do with a cluster.
 #[derive(clap::Subcommand)]
@@ -52,7 +45,7 @@ pub enum Command {
 
 /// Runs `cluster`.
 pub fn run(command: Command) -> Result<()> {
-    super::process::keep_files_private();
+    crate::process::keep_files_private();
     match command {
         Command::Up(args) => up::run(args),
         Command::Init(args) => init::run(args),

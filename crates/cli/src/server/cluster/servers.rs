@@ -20,8 +20,8 @@ use tokio::time::{Instant, sleep};
 use super::directory::Directory;
 use super::fit;
 use super::terminal::{say, server_bar};
+use crate::process::PARENT_VARIABLE;
 use crate::server::config::Config;
-use crate::server::process::PARENT_VARIABLE;
 
 /// The pause between rounds of health checks, for each hundred servers that are not healthy yet.
 const HEALTH_PAUSE: Duration = Duration::from_millis(25);

@@ -15,21 +15,24 @@ use shardwright_client::{ClusterFile, ClusterNode};
 use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_erasure::Shape;
 
+use super::configs;
 use super::directory::Directory;
 use super::fit::Machine;
+use super::hosts::{DEFAULT_NODES, DEFAULT_PORT};
 use super::loopback::{Loopback, ensure_ports_free};
 use super::overrides::{CreationOptions, Overrides};
 use super::roster::{Roster, RosterLock};
 use super::supervisor::Supervisor;
 use super::terminal::{program, say};
-use super::{DEFAULT_NODES, DEFAULT_PORT, configs};
 use crate::client::block_on;
 use crate::files::remove;
+use crate::process;
 use crate::server::config::Config;
-use crate::server::process;
 
 #[derive(clap::Args)]
-#[command(after_help = "A cluster that is resumed keeps its earlier options, unless given anew.")]
+#[command(
+    after_help = "A cluster that is resumed keeps its earlier options, unless they are given again."
+)]
 pub struct Args {
     /// Servers in each set: an odd number up to 171 [default: 25]
     #[arg(long)]

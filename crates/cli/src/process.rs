@@ -1,4 +1,4 @@
-//! How a server's process lives and ends.
+//! How the process of a server, or of a mirror, lives and ends.
 //!
 //! A stop is graceful only towards clients and peers. Whatever was acknowledged is already durable,
 //! so to the disk every stop is a crash, and recovery is exercised at every start.
@@ -89,7 +89,7 @@ mod tests {
 
     /// Set in the process that is to panic, which is this same test.
     const PLACE_VARIABLE: &str = "SHARDWRIGHT_PANIC_IN";
-    const NAME: &str = "server::process::tests::a_panic_in_any_task_or_thread_ends_the_process";
+    const NAME: &str = "process::tests::a_panic_in_any_task_or_thread_ends_the_process";
 
     fn panic_in(place: &str) {
         prepare();
