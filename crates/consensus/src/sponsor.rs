@@ -29,7 +29,7 @@ pub fn sponsor(context: &Arc<Context>, order: &Order, rejoin: Rejoin, responder:
                     // The set may have enlisted in a history that a recovery has given up.
                     if !set_view.catalog.recoveries.is_empty() {
                         let set = rejoin.server.set(set_view.shape);
-                        order.propose_once(context.settings.enlistment(set));
+                        order.propose_once(context.settings.add_set_record(set));
                     }
                     Reply::Refused
                 }

@@ -406,7 +406,7 @@ impl Settings {
     }
 
     /// The record that adds a set to the cluster.
-    pub fn enlistment(&self, set: SetId) -> Record {
+    pub fn add_set_record(&self, set: SetId) -> Record {
         if self.first_set_holds_values {
             Record::AddSet(set)
         } else {

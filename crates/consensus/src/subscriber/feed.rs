@@ -88,8 +88,9 @@ impl Feed {
             FollowReply::None => return Ok(Step::Unchanged),
             FollowReply::Unknown => {
                 self.is_enlisting = true;
-                self.uplink
-                    .propose_once(self.context.settings.enlistment(self.context.identity.set()));
+                self.uplink.propose_once(
+                    self.context.settings.add_set_record(self.context.identity.set()),
+                );
             }
             FollowReply::Removed => return Err(Stop::Removed),
             FollowReply::Update(update) if self.is_sound(&update, since) => {
