@@ -47,7 +47,7 @@ took 6 ms against a limit of 250 ms at p99, so there was time to spend.
 
 - **A beat** (`consensus/src/voter/driver/spacing.rs`). After a round with eight writes or more, the next round begins no sooner than 20 ms later, and
   reads wait for it too. With many reads and few writes the period is 2 ms. After any other round, or once 200 writes wait, the next begins at once.
-- **Appends confirm reads** (`voter/driver/confirmation.rs`). Every append and heartbeat carries the number of the leader's latest round of
+- **Appends confirm reads** (`core/src/voting/confirmation.rs`). Every append and heartbeat carries the number of the leader's latest round of
   reads, and the answers echo it. This replaces the library's read index, which can only send a heartbeat to everyone.
 - **A round of reads alone asks 14 followers,** the quickest of the last round. If it is still unconfirmed after 20 to 40 ms, all are asked.
   That also covers an append whose answers wait for stuck disks.

@@ -5,7 +5,8 @@
 //!
 //! **Start with [`prune`].** It is the idea that sets Shardwright apart: a write stores extra
 //! redundancy so that it need not wait for every server, and the servers drop that redundancy once
-//! enough of them hold the data.
+//! enough of them hold the data. `tests/transcripts` has annotated runs of that, and of the other
+//! protocols.
 //!
 //! | module | what it holds |
 //! |---|---|
@@ -14,6 +15,7 @@
 //! | [`maintenance`] | Which packs to compact or merge, and which objects have expired. |
 //! | [`policy`] | Which servers and which set get a pack's shares, and when it is safely stored. |
 //! | [`prune`] | How much of each pack a server must keep, and so what it drops and repairs. |
+//! | [`voting`] | What a voter adds to Raft: linearizable reads, checks on messages, full disks. |
 //! | [`state`] | The replicated state machine: applying a record, and querying the result. |
 //!
 //! Each of these imports only from those above it in the table. All may use [`dense`], a compact
@@ -32,3 +34,4 @@ pub mod policy;
 pub mod prune;
 pub mod recovery;
 pub mod state;
+pub mod voting;

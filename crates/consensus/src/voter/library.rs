@@ -15,7 +15,9 @@ use raft::{
 };
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::membership::{Membership, RaftId, Step, server_of};
+use shardwright_core::recovery::restart::RaftState;
 use shardwright_core::recovery::tail::LogEnd;
+use shardwright_core::voting::raft::{RaftView, Replica, Replication};
 
 use super::log::Log;
 use super::wire;
@@ -26,42 +28,6 @@ pub(super) const APPEND_BYTES: u64 = 1 << 20;
 const APPENDS_IN_FLIGHT: usize = 64;
 /// The ticks between two heartbeats.
 pub(super) const HEARTBEAT_TICKS: usize = 5;
-
-/// How a leader is sending its log to one follower.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Replication {
-    /// It sends one append at a time, until it finds where the two logs match.
-    Probing,
-    /// It sends entries as they come, without waiting for acknowledgements.
-    Streaming,
-    /// It has offered a snapshot, and sends no entries.
-    Snapshot,
-}
-
-/// What a leader knows of one voter or learner, which may be itself.
-#[derive(Clone, Copy)]
-pub(super) struct Replica {
-    pub(super) id: RaftId,
-    /// The last entry that it has acknowledged.
-    pub(super) matched: u64,
-    /// The next entry to send it.
-    pub(super) next: u64,
-    pub(super) replication: Replication,
-    /// Whether Raft would send it no append now.
-    pub(super) is_paused: bool,
-}
-
-impl Replica {
-    fn of(id: RaftId, progress: &Progress) -> Replica {
-        let replication = match progress.state {
-            ProgressState::Probe => Replication::Probing,
-            ProgressState::Replicate => Replication::Streaming,
-            ProgressState::Snapshot => Replication::Snapshot,
-        };
-        let (matched, next) = (progress.matched, progress.next_idx);
-        Replica { id, matched, next, replication, is_paused: progress.is_paused() }
-    }
-}
 
 /// One voter's instance of Raft. It does no I/O.
 pub(super) struct RaftNode(RawNode<Log>);
@@ -164,20 +130,8 @@ impl RaftNode {
 
 // Reading the library's internals.
 impl RaftNode {
-    pub(super) fn id(&self) -> RaftId {
-        self.0.raft.id
-    }
-
-    pub(super) fn term(&self) -> u64 {
-        self.0.raft.term
-    }
-
     pub(super) fn hard_state(&self) -> HardState {
         self.0.raft.hard_state()
-    }
-
-    pub(super) fn is_leader(&self) -> bool {
-        self.0.raft.state == StateRole::Leader
     }
 
     /// Whether it is asking for real votes, and not for pre-votes.
@@ -197,11 +151,6 @@ impl RaftNode {
     /// The leader of this term, if it is known, however long it has been silent.
     pub(super) fn leader(&self) -> Option<ServerId> {
         server(self.0.raft.leader_id)
-    }
-
-    /// The server that has this voter's vote in this term.
-    pub(super) fn vote(&self) -> Option<ServerId> {
-        server(self.0.raft.vote)
     }
 
     pub(super) fn is_transferring_leadership(&self) -> bool {
@@ -232,27 +181,9 @@ impl RaftNode {
         self.election_elapsed() >= self.election_timeout()
     }
 
-    pub(super) fn last_index(&self) -> u64 {
-        self.0.raft.raft_log.last_index()
-    }
-
     /// The last entry that is on this server's disk.
     pub(super) fn persisted(&self) -> u64 {
         self.0.raft.raft_log.persisted
-    }
-
-    pub(super) fn committed(&self) -> u64 {
-        self.0.raft.raft_log.committed
-    }
-
-    /// The last entry that was given to [`RaftNode::note_applied`].
-    pub(super) fn applied(&self) -> u64 {
-        self.0.raft.raft_log.applied
-    }
-
-    /// Whether an entry of the present term is committed.
-    pub(super) fn has_committed_in_term(&self) -> bool {
-        self.0.raft.commit_to_current_term()
     }
 
     pub(super) fn log_end(&self) -> LogEnd {
@@ -269,10 +200,6 @@ impl RaftNode {
         self.0.raft.raft_log.term(index).unwrap_or(0)
     }
 
-    pub(super) fn contains(&self, entry: LogEnd) -> bool {
-        self.0.raft.raft_log.match_term(entry.index, entry.term)
-    }
-
     /// The entries after `after`, up to and including `last`. None of them may have been applied.
     pub(super) fn entries(&self, after: u64, last: u64) -> Vec<Entry> {
         let context = GetEntriesContext::empty(false);
@@ -280,27 +207,79 @@ impl RaftNode {
         entries.expect("entries stay in memory until they are applied")
     }
 
-    pub(super) fn membership(&self) -> Membership {
-        wire::membership(self.0.raft.prs().conf().to_conf_state())
-    }
-
     /// Whether a replica votes, in either half of a joint configuration.
     pub(super) fn has_vote(&self, replica: RaftId) -> bool {
         self.0.raft.prs().conf().voters().contains(replica)
     }
+}
 
-    /// Whether these are a majority of the voters, in both halves of a joint configuration.
-    pub(super) fn is_quorum(&self, replicas: impl Iterator<Item = RaftId>) -> bool {
-        self.0.raft.prs().has_quorum(&replicas.collect())
+// What the rules in `core` read of the library's internals.
+impl RaftView for RaftNode {
+    fn id(&self) -> RaftId {
+        self.0.raft.id
     }
 
-    pub(super) fn replica(&self, id: RaftId) -> Option<Replica> {
-        self.0.raft.prs().get(id).map(|progress| Replica::of(id, progress))
+    fn term(&self) -> u64 {
+        self.0.raft.term
     }
 
-    /// All voters and learners. The library hashes their ids without a seed, so the order replays.
-    pub(super) fn replicas(&self) -> impl Iterator<Item = Replica> {
-        self.0.raft.prs().iter().map(|(&id, progress)| Replica::of(id, progress))
+    fn is_leader(&self) -> bool {
+        self.0.raft.state == StateRole::Leader
+    }
+
+    fn last_index(&self) -> u64 {
+        self.0.raft.raft_log.last_index()
+    }
+
+    fn committed(&self) -> u64 {
+        self.0.raft.raft_log.committed
+    }
+
+    fn applied(&self) -> u64 {
+        self.0.raft.raft_log.applied
+    }
+
+    fn has_committed_in_term(&self) -> bool {
+        self.0.raft.commit_to_current_term()
+    }
+
+    fn contains(&self, entry: LogEnd) -> bool {
+        self.0.raft.raft_log.match_term(entry.index, entry.term)
+    }
+
+    fn membership(&self) -> Membership {
+        wire::membership(self.0.raft.prs().conf().to_conf_state())
+    }
+
+    fn replica(&self, id: RaftId) -> Option<Replica> {
+        self.0.raft.prs().get(id).map(|progress| replica(id, progress))
+    }
+
+    /// The library hashes the ids without a seed, so a simulation replays their order.
+    fn replicas(&self) -> impl Iterator<Item = Replica> {
+        self.0.raft.prs().iter().map(|(&id, progress)| replica(id, progress))
+    }
+
+    fn recovery_state(&self) -> RaftState {
+        let is_heard = self.is_leader() || !self.is_election_overdue();
+        RaftState {
+            term: self.term(),
+            vote: server(self.0.raft.vote),
+            end: self.log_end(),
+            leader: self.leader().filter(|_| is_heard),
+        }
+    }
+
+    fn last_evicted(&self) -> u64 {
+        self.log().tail_base().index
+    }
+
+    fn log_bytes(&self) -> u64 {
+        self.log().bytes()
+    }
+
+    fn log_bytes_after(&self, index: u64) -> u64 {
+        self.log().bytes_after(index)
     }
 }
 
@@ -382,6 +361,16 @@ impl RaftNode {
             change(progress);
         }
     }
+}
+
+fn replica(id: RaftId, progress: &Progress) -> Replica {
+    let replication = match progress.state {
+        ProgressState::Probe => Replication::Probing,
+        ProgressState::Replicate => Replication::Streaming,
+        ProgressState::Snapshot => Replication::Snapshot,
+    };
+    let is_paused = progress.is_paused();
+    Replica { id, matched: progress.matched, next: progress.next_idx, replication, is_paused }
 }
 
 fn server(id: RaftId) -> Option<ServerId> {

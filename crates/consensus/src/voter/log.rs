@@ -15,9 +15,6 @@ use super::wire;
 /// What an entry costs in memory beyond its data, roughly.
 pub(super) const ENTRY_OVERHEAD_BYTES: u64 = 96;
 
-/// The tail may grow to this many times its limit for a snapshot's sake, or a slow applier's.
-pub(super) const TAIL_OVERDRAFT: u64 = 4;
-
 pub(super) struct Log {
     initial: RaftState,
     /// It ends where the tail begins.

@@ -46,6 +46,7 @@ use shardwright_core::policy::room::Room;
 use shardwright_core::recovery::restart;
 use shardwright_core::state::query::{Query, Reach};
 use shardwright_core::state::read::State;
+use shardwright_core::voting::disk_budget::may_use_last_room;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{
     Commit, Notice, RaftMessage, SnapshotRequest, WatchRequest,
@@ -54,7 +55,7 @@ use shardwright_runtime::rpc::peers::Responder;
 
 use self::apply::lookahead::Lookahead;
 use self::change_log::ChangeLog;
-pub use self::disk_budget::{DiskBudget, Limits};
+pub use self::disk_budget::DiskBudget;
 use self::driver::Driver;
 use self::event::{Event, Proposal};
 use self::reads::Reads;
@@ -286,13 +287,9 @@ impl Voter {
 
     /// Puts a record in the log, if this server leads.
     pub fn take_proposal(&self, proposer: ServerId, record: Record) {
-        // The last of the room is for elections, and for the records that a server needs after a start.
-        // A server that cannot see their effect keeps asking, which must not use that room up.
-        let is_needed_to_start = || {
-            matches!(record, Record::OpenSession { .. } | Record::Retract { .. })
-                && record.effect(&self.state().meta).is_none()
-        };
-        if self.disk_budget().room() == Room::None && !is_needed_to_start() {
+        if self.disk_budget().room() == Room::None
+            && !may_use_last_room(&record, &self.state().meta)
+        {
             return;
         }
         // Nobody waits for watermarks, and they are most of an idle cluster's records.

@@ -1,27 +1,26 @@
-//! Getting a state that is current: one request to the leader, for all the reads that are waiting.
+//! Getting a state that is current: ask the leader for a read index, and wait until it is applied.
 //!
-//! The leader answers with its commit index, once a majority has confirmed that it still leads. A
-//! read may use that index only if it began before the request was sent. No clock is involved.
+//! A [`ReadQueue`] decides which reads share a request. This file sends the requests.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardwright_core::state::read::State;
+use shardwright_core::voting::reads::ReadQueue;
 use shardwright_env::Lane;
 use shardwright_runtime::rpc::message::{Reply, Request};
 use tokio::sync::{Notify, oneshot};
 
 use super::shared::Shared;
 
-/// The least time to wait for an answer before supposing that a message was lost. The wait follows
-/// the time that answers take, or over slow links every one would come too late.
-const ANSWER_WAIT: Duration = Duration::from_millis(500);
+/// After a refusal, wait this long before asking again, so as not to flood a server that has just
+/// lost its leadership.
 const REFUSAL_WAIT: Duration = Duration::from_millis(20);
 
 pub(super) struct Reads {
     shared: Arc<Shared>,
-    waiting: Mutex<Vec<oneshot::Sender<State>>>,
+    queue: Mutex<ReadQueue<oneshot::Sender<State>>>,
     arrived: Notify,
 }
 
@@ -29,7 +28,7 @@ impl Reads {
     pub(super) fn new(shared: &Arc<Shared>) -> Arc<Reads> {
         Arc::new(Reads {
             shared: shared.clone(),
-            waiting: Mutex::default(),
+            queue: Mutex::new(ReadQueue::new(shared.context.settings.request_timeout() / 2)),
             arrived: Notify::new(),
         })
     }
@@ -38,7 +37,7 @@ impl Reads {
     pub(super) async fn current(&self) -> State {
         loop {
             let (sender, state) = oneshot::channel();
-            self.waiting.lock().push(sender);
+            self.queue.lock().push(sender);
             self.arrived.notify_one();
             if let Ok(state) = state.await {
                 return state;
@@ -64,32 +63,32 @@ impl Reads {
     }
 
     pub(super) async fn run(self: Arc<Self>) {
-        let (env, mut batch) = (&self.shared.context.env, Vec::<oneshot::Sender<State>>::new());
-        let longest = ANSWER_WAIT.max(self.shared.context.settings.request_timeout() / 2);
-        let mut wait = ANSWER_WAIT;
+        let env = &self.shared.context.env;
         loop {
-            batch.append(&mut self.waiting.lock());
-            batch.retain(|read| !read.is_closed());
-            if batch.is_empty() {
+            let request = self.queue.lock().begin_request(|read| !read.is_closed());
+            let Some(timeout) = request else {
                 self.arrived.notified().await;
                 continue;
-            }
-            let (asked_at, had_leader) = (env.now(), self.shared.leader().is_some());
-            wait = match env.timeout(wait, self.read_index()).await {
-                Some(Some(index)) => {
-                    env.spawn(answer(self.shared.clone(), index, std::mem::take(&mut batch)));
-                    (env.since(asked_at) * 2).clamp(ANSWER_WAIT, longest)
-                }
-                None if had_leader => longest.min(wait * 2),
-                _ => ANSWER_WAIT,
             };
+            let asked_at = env.now();
+            let had_leader = self.shared.leader().is_some();
+            match env.timeout(timeout, self.read_index()).await {
+                Some(Some(index)) => {
+                    let reads = self.queue.lock().answered(env.since(asked_at));
+                    env.spawn(answer(self.shared.clone(), index, reads));
+                }
+                None if had_leader => self.queue.lock().timed_out(),
+                None | Some(None) => self.queue.lock().found_no_leader(),
+            }
         }
     }
 }
 
+/// Gives the reads a state once this server has applied up to their read index.
 async fn answer(shared: Arc<Shared>, index: u64, reads: Vec<oneshot::Sender<State>>) {
     let applied = shared.state.wait(|state| (state.meta.applied >= index).then(|| state.clone()));
-    // A server that is far behind must not pile these up. Readers who are still there ask again.
+    // On a server that is far behind, these tasks must not pile up. Dropping the reads makes those
+    // that are still wanted ask again.
     let limit = shared.context.settings.request_timeout();
     if let Some(state) = shared.context.env.timeout(limit, applied).await {
         reads.into_iter().for_each(|read| drop(read.send(state.clone())));

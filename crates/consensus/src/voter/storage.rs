@@ -6,12 +6,13 @@ use shardwright_core::model::ids::Incarnation;
 use shardwright_core::model::index::Index;
 use shardwright_core::state::machine::Machine;
 use shardwright_core::state::read::State;
+use shardwright_core::voting::disk_budget::Limits;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::stop::Stop;
 use shardwright_store::archive::{self, ArchiveFile};
 use shardwright_store::{Base, LogWrite, RaftLog, Recovered};
 
-use super::disk_budget::Limits;
+use super::disk_budget::limits_for;
 
 /// A voter's part of the data directory.
 pub struct VoterStorage {
@@ -30,7 +31,7 @@ impl VoterStorage {
     pub fn load(context: &Context) -> Result<VoterStorage, Stop> {
         let (mut log, mut recovered) =
             RaftLog::open(context.disk.clone(), context.identity.owner())?;
-        let limits = Limits::new(&context.settings, context.disk.space()?.total_bytes);
+        let limits = limits_for(&context.settings, context.disk.space()?.total_bytes);
         log.limit_segment_bytes(limits.log_bytes / 4);
         let index = context.index_dir.open()?;
         let mut machine = Machine::open(index.clone(), context.identity.shape)?;

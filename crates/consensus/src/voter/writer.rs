@@ -123,7 +123,7 @@ fn commit_with_ballast(
     let mut outcome = Err(error);
     let (limits, disk) = (shared.disk_budget.limits(), &*shared.context.disk);
     let is_electing = shared.is_electing.load(Ordering::Relaxed);
-    let kept_bytes = if is_electing { 0 } else { limits.election_bytes() };
+    let kept_bytes = limits.kept_ballast_bytes(is_electing);
     let mut released_bytes = 0;
     while outcome == Err(StoreError::Full) {
         let step_bytes = limits.release_bytes().max(released_bytes / RELEASE_GROWTH_DIVISOR);

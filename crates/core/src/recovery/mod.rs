@@ -9,6 +9,7 @@
 //!
 //! - [`startup`] takes a server from its data directory to a running process. It decides when the
 //!   directory is given up, and the server rejoins as a new incarnation.
+//! - [`sponsor`] is how another server decides whether to propose that rejoin.
 //! - [`restart`] brings a restarted voter back into Raft, with the help of the leader if there is
 //!   one.
 //! - [`inquiry`] is how the other voters help it when there is none.
@@ -33,6 +34,7 @@ pub mod loss;
 pub mod restart;
 pub mod retention;
 pub mod snapshot;
+pub mod sponsor;
 pub mod startup;
 pub mod tail;
 

@@ -220,6 +220,17 @@ impl Recovery {
         self.inquiries.values().any(Inquiry::has_priority)
     }
 
+    /// Whether Raft may be given messages at present.
+    pub fn takes_part(&self) -> bool {
+        self.is_recovered() && !self.abstains()
+    }
+
+    /// Whether this voter may stand for election. One that holds a fuller tail than its own log may
+    /// not, since it would have to refuse its own request for a vote.
+    pub fn may_stand(&self, raft: RaftState) -> bool {
+        self.takes_part() && self.tail(raft).is_none()
+    }
+
     /// Checks a request for a vote from a candidate whose log ends at `end`. If this voter holds a
     /// tail that goes further, it returns the reply to send, and the request must not reach Raft.
     pub fn objection(&self, raft: RaftState, end: LogEnd) -> Option<Message> {

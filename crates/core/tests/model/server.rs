@@ -12,6 +12,7 @@ use shardwright_core::recovery::election::Tally;
 use shardwright_core::recovery::restart::{self, Action, RaftState, Recovery};
 use shardwright_core::recovery::tail::LogEnd;
 use shardwright_core::recovery::{Run, Stage};
+use shardwright_core::voting::messages::admit;
 use shardwright_erasure::Shape;
 
 use crate::disk::{Disk, Entry, Payload, index_of};
@@ -157,12 +158,8 @@ impl Server {
         !self.is_superseded() && self.membership().is_settled_voter(self.disk.id)
     }
 
-    fn takes_part(&self) -> bool {
-        self.recovery.is_recovered() && !self.recovery.abstains()
-    }
-
     pub fn may_stand(&self) -> bool {
-        self.takes_part() && self.recovery.tail(self.state()).is_none() && self.is_voter()
+        self.recovery.may_stand(self.state()) && self.is_voter()
     }
 
     /// The Raft ids under which this server knows a peer. There are two while that peer rejoins.
@@ -276,11 +273,12 @@ impl Server {
                 let actions = self.recovery.receive(self.state(), ServerId(sender as u16), message);
                 self.carry_out(actions, io);
             }
-            Message::Raft { .. } if !self.takes_part() => {}
             Message::Raft { from, to, term, body } => {
-                self.has_seen_successor |= to > self.disk.id;
                 let asks_for_vote = matches!(body, Raft::RequestPreVote(_) | Raft::RequestVote(_));
-                if to == self.disk.id || asks_for_vote && self.is_voter() {
+                let admission =
+                    admit(&self.recovery, self.disk.id, to, asks_for_vote, || self.is_voter());
+                self.has_seen_successor |= admission.shows_successor;
+                if admission.is_admitted {
                     self.receive_raft(from, term, body, io);
                 }
             }

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use shardwright_api::Phase;
 use shardwright_consensus::order::Order;
-use shardwright_consensus::voter::{Limits, Voter};
+use shardwright_consensus::voter::Voter;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::Record;
 use shardwright_core::model::retained::Caps;
 use shardwright_core::policy::room::Room;
+use shardwright_core::voting::disk_budget::Limits;
 use shardwright_runtime::context::Context;
 
 const INTERVAL: Duration = Duration::from_millis(500);

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use raft::eraftpb::{Message, MessageType};
 use shardwright_core::model::membership::RaftId;
+use shardwright_core::voting::raft::RaftView;
 use shardwright_env::Moment;
 use shardwright_store::StoreError;
 use shardwright_store::archive::Bookmark;

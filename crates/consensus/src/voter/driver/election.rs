@@ -10,9 +10,10 @@ use std::time::Duration;
 use raft::eraftpb::{Message, MessageType};
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::membership::server_of;
+use shardwright_core::voting::raft::{RaftView, Replica, Replication};
 use shardwright_runtime::context::Context;
 
-use crate::voter::library::{HEARTBEAT_TICKS, RaftNode, Replica, Replication};
+use crate::voter::library::{HEARTBEAT_TICKS, RaftNode};
 
 /// Raft's unit of time. A late tick is not made up for, so a pause does not look like a timeout.
 pub(super) const TICK: Duration = Duration::from_millis(20);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use raft::eraftpb::{self, EntryType};
 use shardwright_core::model::index::Staged;
+use shardwright_core::voting::raft::RaftView;
 use shardwright_runtime::stop::Stop;
 use shardwright_store::{Base, Entry};
 use tokio::sync::{mpsc, oneshot};

@@ -1,4 +1,5 @@
-//! Keeping Raft's messages from passing between two voters whose committed histories differ.
+//! Keeping Raft's messages from passing between two voters whose committed histories differ. That is
+//! the first of the three checks in the core's [`messages`](shardwright_core::voting::messages).
 //!
 //! Every message carries as much of its sender's [`Lineage`] as the receiver is thought to need,
 //! which is nearly always one epoch. If that is too little, the receiver drops the message and sends
@@ -12,6 +13,7 @@ use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::lineage::{Lineage, Relation};
 use shardwright_core::model::membership::server_of;
 use shardwright_core::model::record::Record;
+use shardwright_core::voting::raft::RaftView;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::divergence;
 use shardwright_runtime::rpc::message::Notice;
@@ -20,7 +22,7 @@ use crate::voter::library::RaftNode;
 
 pub(super) struct History {
     context: Arc<Context>,
-    /// All that is known to be committed, which may be more than has been applied.
+    /// The history up to the commit index, which may be ahead of what has been applied.
     ours: Lineage,
     /// How far each peer had committed when it was last heard.
     committed: BTreeMap<ServerId, u64>,
@@ -31,7 +33,7 @@ impl History {
         History { context, ours: applied, committed: BTreeMap::new() }
     }
 
-    /// Takes in the entries that have been committed since the last call.
+    /// Extends our history by the entries that have been committed since the last call.
     pub(super) fn follow(&mut self, raft: &RaftNode) {
         if self.ours.last_index() >= raft.committed() {
             return;
@@ -59,7 +61,8 @@ impl History {
         relation == Relation::Consistent
     }
 
-    /// Checks a history that came without a Raft message. It need not be the peer's own.
+    /// Checks a history that came without a Raft message. A peer sends its own if it could not compare
+    /// ours, and passes on other voters' as evidence once it has halted.
     pub(super) fn shown(&mut self, peer: ServerId, theirs: &Lineage, is_own: bool) {
         if is_own {
             self.committed.insert(peer, theirs.last_index());
@@ -67,12 +70,13 @@ impl History {
         divergence::compare(&self.context, &self.ours, peer, theirs);
     }
 
-    /// What to send to a peer with a message about a restart.
+    /// The part of our history to attach to a message about a restart.
     pub(super) fn summary_to(&self, peer: ServerId) -> Lineage {
         self.ours.since(self.committed.get(&peer).copied().unwrap_or(0))
     }
 
-    /// What to send with a Raft message. Requests for votes are rare and urgent, and so carry everything.
+    /// The part of our history to attach to a Raft message. A request for a vote carries all of it,
+    /// since it is rare, and an election should not wait for a second attempt.
     pub(super) fn summary_for(&self, message: &Message) -> Lineage {
         let since = match message.msg_type {
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => 0,

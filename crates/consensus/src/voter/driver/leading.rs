@@ -12,6 +12,8 @@ use shardwright_core::model::membership::{RaftId, server_of};
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::Record;
 use shardwright_core::policy::room::Room;
+use shardwright_core::recovery::tail::LogEnd;
+use shardwright_core::voting::raft::{RaftView, Replication};
 use shardwright_env::Moment;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Commit, Notice, Reply};
@@ -19,7 +21,7 @@ use shardwright_runtime::rpc::message::{Commit, Notice, Reply};
 use super::confirmation::Confirmation;
 use super::spacing::{self, RoundSpacing};
 use crate::voter::event::Proposal;
-use crate::voter::library::{RaftNode, Replication};
+use crate::voter::library::RaftNode;
 use crate::voter::log::cost;
 use crate::voter::shared::Shared;
 use crate::voter::watches::COMMIT_LEASE;
@@ -156,7 +158,7 @@ impl Leading {
         if !is_leader || raft.term() != self.term {
             self.term = raft.term();
             self.rounds.clear();
-            confirmation.refuse_all();
+            confirmation.abandon().into_iter().for_each(|read| read.reply(Reply::Refused));
         }
         if !is_leader {
             return self.drop_proposals();
@@ -186,8 +188,10 @@ impl Leading {
         }
         answer_reads(confirmation, raft, commit, &mut owed);
         if (may_read || is_appending)
-            && let Some(reads) = confirmation.begin(raft, is_appending)
+            && let Some(followers) = confirmation.begin(raft, is_appending)
         {
+            followers.into_iter().for_each(|follower| raft.send_heartbeat(follower));
+            let reads = confirmation.unconfirmed_reads();
             self.read_spacing.begin(now, reads, spacing::period(context) / READ_INTERVAL_DIVISOR);
         }
         // A lone voter confirms a round as soon as it begins.
@@ -304,7 +308,8 @@ fn answer_reads(
     latest: Commit,
     owed: &mut BTreeSet<ServerId>,
 ) {
-    while let Some((read_index, reads)) = confirmation.take_confirmed(raft) {
+    while let Some((LogEnd { index, term }, reads)) = confirmation.take_confirmed(raft) {
+        let read_index = Commit { index, term };
         for read in reads {
             let commit = if owed.remove(&read.asker) { latest } else { read_index };
             read.reply(Reply::ReadIndex(commit));

@@ -1,13 +1,13 @@
 //! The task that owns Raft's state machine: events in, and out go messages, writes and entries.
 
-mod backpressure;
 mod catch_up;
 mod confirmation;
 mod election;
+mod full_disk;
 mod handoff;
 mod history;
+mod inbound;
 mod leading;
-mod pacing;
 mod persistence;
 mod recovery;
 mod retention;
@@ -28,23 +28,24 @@ use shardwright_core::recovery::Stage;
 use shardwright_core::recovery::restart::{self, Action, Recovery};
 use shardwright_core::recovery::startup::should_retire;
 use shardwright_core::recovery::tail::LogEnd;
+use shardwright_core::voting::backpressure::Backpressure;
+use shardwright_core::voting::pacing::Pacing;
+use shardwright_core::voting::raft::RaftView;
 use shardwright_env::Lane;
-use shardwright_runtime::rpc::message::{Commit, Notice};
+use shardwright_runtime::context::Context;
+use shardwright_runtime::rpc::message::{Commit, Notice, Reply};
 use shardwright_runtime::stop::Stop;
 use shardwright_store::archive::ArchiveFile;
 use shardwright_store::{Base, Recovered};
 use tokio::sync::mpsc;
 
-use self::backpressure::{
-    Backpressure, probe_after_commit, promises_nothing, skip_entries_through,
-};
 use self::catch_up::{Feeder, Throttle};
 use self::confirmation::Confirmation;
 use self::election::{Election, TICK};
+use self::full_disk::promises_nothing;
 use self::handoff::Handoff;
 use self::history::History;
 use self::leading::Leading;
-use self::pacing::Pacing;
 use self::persistence::Persistence;
 use self::retention::Retention;
 use self::unpersisted::Held;
@@ -55,7 +56,7 @@ use super::event::{Event, Fetched};
 use super::library::RaftNode;
 use super::log::Log;
 use super::shared::{Leadership, Shared};
-use super::wire::{self, Compressor, Received};
+use super::wire::{self, Compressor};
 use super::writer::Job;
 
 /// The most events taken in before their effects go out.
@@ -123,14 +124,14 @@ impl Driver {
             votes: Votes::new(run),
             history: History::new(context.clone(), meta.lineage.clone()),
             leading: Leading::new(context),
-            confirmation: Confirmation::new(context),
+            confirmation: Confirmation::new(identity.shape, context.settings.read_spares as usize),
             pacing: Pacing::default(),
             retention: Retention::default(),
             feeder: Feeder::default(),
             throttle: Throttle::default(),
             handoff: Handoff::new(applies, meta.applied),
             persistence,
-            backpressure: Backpressure::new(shared.clone(), meta.applied),
+            backpressure: Backpressure::new(context.settings.log_tail_bytes(), meta.applied),
             compressor: Compressor::default(),
             lookahead: lookahead.clone(),
             ticks: 0,
@@ -197,7 +198,11 @@ impl Driver {
             Event::WantCommits(follower) => {
                 self.leading.send_commits_to(follower, self.shared.context.env.now())
             }
-            Event::ReadIndex(responder) => self.confirmation.read(responder),
+            Event::ReadIndex(responder) => {
+                if let Err(responder) = self.confirmation.request(responder) {
+                    responder.reply(Reply::Refused);
+                }
+            }
             Event::Lost(peer) => self.election.lost(&mut self.raft, peer),
             Event::Persisted(jobs) => {
                 self.backpressure.note_write();
@@ -249,19 +254,22 @@ impl Driver {
         self.is_tick_pending.store(false, Ordering::Relaxed);
         self.ticks += 1;
         if self.recovery.is_recovered() {
-            let may_stand = self.may_stand();
+            let may_stand = self.recovery.may_stand(self.raft.recovery_state());
             self.election.tick(&mut self.raft, may_stand);
         }
         self.tick_recovery();
         self.leading.tick();
         self.persistence.tick();
-        self.confirmation.tick(&mut self.raft);
+        if let Some(followers) = self.confirmation.tick(&self.raft) {
+            tracing::debug!("a round of reads is late, so every voter is asked");
+            followers.into_iter().for_each(|follower| self.raft.send_heartbeat(follower));
+        }
         let is_behind = || self.handoff.is_applier_behind(&self.shared, self.raft.log());
         if let Some(acknowledgement) = self.throttle.release(is_behind) {
             self.send(vec![acknowledgement]);
         }
         self.judge_room();
-        self.backpressure.tick(&mut self.raft, self.persistence.unpersisted.is_empty());
+        self.tick_backpressure();
         if self.ticks.is_multiple_of(HOUSEKEEPING_TICKS) {
             self.leading.keep_house(&mut self.raft, &self.shared.state().meta);
             self.compact_log();
@@ -280,14 +288,20 @@ impl Driver {
         Ok(())
     }
 
-    /// A voter that holds a fuller tail than its own log would refuse its own request for a vote.
-    fn may_stand(&self) -> bool {
-        let state = recovery::state(&self.raft);
-        self.recovery.tail(state).is_none() && !self.recovery.abstains()
+    /// Resigns if this leader's disk has held it up for too long.
+    fn tick_backpressure(&mut self) {
+        let disk_budget = &self.shared.disk_budget;
+        let is_writer_idle = self.persistence.unpersisted.is_empty();
+        let is_majority_full = || disk_budget.is_majority_waiting_for_room();
+        if self.backpressure.tick(&self.raft, &disk_budget.now(), is_writer_idle, is_majority_full)
+        {
+            tracing::warn!("this server's disk is not keeping up, so it resigns as leader");
+            self.raft.step_down();
+        }
     }
 
     fn tick_recovery(&mut self) {
-        let (shared, state) = (self.shared.clone(), recovery::state(&self.raft));
+        let (shared, state) = (self.shared.clone(), self.raft.recovery_state());
         let (identity, peers) = (shared.context.identity, &shared.context.peers);
         peers.set_stage(self.recovery.stage(state));
         if self.ticks % RECOVERY_TICKS != 1 {
@@ -312,7 +326,7 @@ impl Driver {
             return votes.into_iter().for_each(|vote| self.raft.step(vote));
         }
         let was_recovered = self.recovery.is_recovered();
-        let actions = self.recovery.receive(recovery::state(&self.raft), from, message);
+        let actions = self.recovery.receive(self.raft.recovery_state(), from, message);
         self.carry_out(actions);
         if self.recovery.is_recovered() && !was_recovered {
             tracing::info!(term = self.raft.term(), "this voter takes part in Raft again");
@@ -330,20 +344,22 @@ impl Driver {
                     self.send_recovery(to, restart::Message::Tail(tail));
                 }
                 Action::EnterTerm(term, vote) => recovery::enter_term(&mut self.raft, term, vote),
-                Action::ConfirmLead(asker, run) => self.confirmation.confirm_for(asker, run),
+                Action::ConfirmLead(asker, run) => {
+                    self.confirmation.request_for_restart(asker, run)
+                }
             }
         }
     }
 
-    fn welcome_restarted(&mut self) {
-        for (voter, run) in self.confirmation.take_welcome() {
-            let answer = self.recovery.lead_confirmed(recovery::state(&self.raft), run);
+    fn answer_restarted(&mut self) {
+        for (voter, run) in self.confirmation.take_confirmed_restarts() {
+            let answer = self.recovery.lead_confirmed(self.raft.recovery_state(), run);
             answer.into_iter().for_each(|answer| self.send_recovery(voter, answer));
         }
     }
 
     fn append_fetched_tail(&mut self) {
-        let state = recovery::state(&self.raft);
+        let state = self.raft.recovery_state();
         if let Some(tail) = self.recovery.tail(state).filter(|_| state.leader.is_none()) {
             recovery::append_tail(&mut self.raft, tail);
         }
@@ -389,72 +405,13 @@ impl Driver {
         }
     }
 
-    fn receive(&mut self, Received { mut message, round, history, run }: Received) {
-        let raft = &self.raft;
-        let sender = server_of(message.from);
-        self.history.follow(raft);
-        let takes_part = self.recovery.is_recovered() && !self.recovery.abstains();
-        if !self.history.admits(sender, &history) || !takes_part {
-            return;
-        }
-        if message.to != raft.id() {
-            // It is for an incarnation whose votes and log this one does not have.
-            self.shared.is_superseded.fetch_or(message.to > raft.id(), Ordering::Relaxed);
-            // A candidate that has missed this one's seating must hear from it all the same.
-            let asks_for_vote = [MessageType::MsgRequestPreVote, MessageType::MsgRequestVote];
-            if !asks_for_vote.contains(&message.msg_type) || !raft.is_voter() {
-                return;
-            }
-            message.to = raft.id();
-        }
-        self.confirmation.receive(raft, &message, round);
-        self.throttle.receive(&message);
-        probe_after_commit(&self.shared, &mut self.raft, &message);
-        let raft = &self.raft;
-        match message.msg_type {
-            MessageType::MsgHeartbeat => {
-                let refused = recovery::check_commit(raft, &mut message);
-                [message].into_iter().chain(refused).for_each(|message| self.raft.step(message));
-            }
-            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
-                if let Some(objection) = self.recovery.objection(
-                    recovery::state(raft),
-                    LogEnd { term: message.log_term, index: message.index },
-                ) =>
-            {
-                self.send_recovery(sender, objection)
-            }
-            MessageType::MsgRequestVoteResponse if !message.reject => {
-                run.into_iter().for_each(|run| self.votes.grant(raft, &message, run));
-            }
-            // No follower can have more of this leader's log than there is.
-            MessageType::MsgAppendResponse
-                if message.term == raft.term() && message.index > raft.last_index() => {}
-            MessageType::MsgAppendResponse => {
-                if !recovery::forget_lost_entries(&mut self.raft, &message) {
-                    self.raft.step(message);
-                }
-            }
-            _ if self.leading.is_excess(raft, &message) => {}
-            MessageType::MsgTimeoutNow if !election::is_able(raft) || !self.may_stand() => {}
-            MessageType::MsgAppend if !message.entries.is_empty() && self.is_swamped() => {}
-            MessageType::MsgAppend if message.index < raft.committed() => {
-                skip_entries_through(raft.committed(), &mut message);
-                self.raft.step(message);
-            }
-            MessageType::MsgSnapshot if message.index > raft.committed() => {
-                if message.term >= raft.term() {
-                    self.shared.offered.set(Some(message));
-                }
-            }
-            // An offer that is not needed has no membership, so Raft only says how far it has got.
-            _ => self.raft.step(message),
-        }
-    }
-
-    /// Whether this follower must drop the entries that it is sent.
-    fn is_swamped(&self) -> bool {
-        self.persistence.unpersisted.is_full() || self.backpressure.refuses_entries(&self.raft)
+    /// How many bytes a leader may add to its log now.
+    fn allowance_bytes(&mut self) -> u64 {
+        let Context { identity, peers, .. } = &*self.shared.context;
+        let disks = self.shared.disk_budget.now();
+        let pausing = identity.peers().filter(|&peer| peers.wants_pause(peer));
+        self.pacing.update(&self.raft, &disks, self.ticks, pausing, |peer| peers.is_serving(peer));
+        self.pacing.allowance_bytes(&self.raft, &disks, self.backpressure.checkpointed())
     }
 
     /// Carries out everything that Raft wants done.
@@ -464,17 +421,14 @@ impl Driver {
             if self.shared.disk_budget.is_low_on_disk() {
                 self.judge_room();
             }
-            self.pacing.update(&self.shared, &self.raft, self.ticks);
-            let checkpointed = self.backpressure.checkpointed();
-            let allowance_bytes =
-                self.pacing.allowance_bytes(&self.shared, &self.raft, checkpointed);
+            let allowance_bytes = self.allowance_bytes();
             self.leading.flush(
                 &mut self.raft,
                 &mut self.confirmation,
                 &self.shared,
                 allowance_bytes,
             );
-            self.welcome_restarted();
+            self.answer_restarted();
             if !self.raft.has_ready() {
                 break;
             }
@@ -568,7 +522,7 @@ impl Driver {
             let history = self.history.summary_for(&message);
             let is_vote = message.msg_type == MessageType::MsgRequestVoteResponse;
             let run = is_vote.then(|| self.shared.context.peers.run());
-            let round = self.confirmation.round_for(&message);
+            let round = confirmation::round_for(&self.confirmation, &message);
             let message = wire::encode(message, round, history, run);
             let notice = Notice::Raft(self.compressor.compress(message));
             if !self.shared.context.peers.notify(server_of(to), notice) {

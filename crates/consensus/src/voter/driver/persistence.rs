@@ -2,6 +2,7 @@
 
 use raft::Ready;
 use raft::eraftpb;
+use shardwright_core::voting::raft::RaftView;
 use shardwright_env::Moment;
 use shardwright_store::{Base, HardState, LogWrite};
 use tokio::sync::{mpsc, oneshot};

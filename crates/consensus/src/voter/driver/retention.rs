@@ -11,14 +11,14 @@ use std::time::Duration;
 
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::recovery::retention::{Budget, Need};
+use shardwright_core::voting::disk_budget::{ArchiveRoom, TAIL_OVERDRAFT};
 use shardwright_env::{Disk, Moment};
 use shardwright_runtime::context::Context;
 use shardwright_store::archive::{self, ArchiveFile};
 use shardwright_store::{Base, Entry, StoreError};
 
-use crate::voter::disk_budget::ArchiveRoom;
 use crate::voter::event::{Archived, Event};
-use crate::voter::log::{Log, TAIL_OVERDRAFT};
+use crate::voter::log::Log;
 use crate::voter::shared::Shared;
 
 // A tail that is kept for a snapshot may use all but one part of the overdraft, and must still exceed its limit.

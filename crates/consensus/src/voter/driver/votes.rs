@@ -4,6 +4,7 @@ use raft::eraftpb::{Message, MessageType};
 use shardwright_core::model::membership::RaftId;
 use shardwright_core::recovery::Run;
 use shardwright_core::recovery::election::{Tally, VoteCheck};
+use shardwright_core::voting::raft::RaftView;
 
 use crate::voter::library::RaftNode;
 

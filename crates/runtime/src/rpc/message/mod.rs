@@ -21,9 +21,10 @@ use shardwright_core::model::rows::{Extent, MAX_PACK_BYTES, Pack};
 use shardwright_core::model::seal::Sealed;
 use shardwright_core::model::watermarks::Watermarks;
 use shardwright_core::policy::placement::Fitness;
-use shardwright_core::policy::room::{Headroom, Purpose, Room};
+use shardwright_core::policy::room::{Headroom, Purpose};
 use shardwright_core::recovery::snapshot::Summary;
 use shardwright_core::recovery::{Run, Stage, restart};
+use shardwright_core::voting::disk_budget::IndexRoom;
 use shardwright_env::{Frame, MAX_FRAME_BYTES};
 use shardwright_erasure::Level;
 
@@ -132,16 +133,6 @@ pub struct Report {
 pub struct WriteClasses {
     pub live: bool,
     pub bulk: bool,
-}
-
-/// A voter's room for its Raft log and its index.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct IndexRoom {
-    pub room: Room,
-    /// Enough of its reserve is left to apply deletes in.
-    pub has_reserve: bool,
-    /// It must compact its index before it has room for another checkpoint.
-    pub wants_pause: bool,
 }
 
 /// An entry that is committed.

@@ -1,0 +1,25 @@
+//! The rules that a voter adds to Raft.
+//!
+//! The Raft library replicates the log and holds elections. It assumes that no disk ever fills or
+//! goes back in time, and it knows nothing of incarnations. These modules decide what it leaves
+//! open. Each reads Raft's state through a [`RaftView`](raft::RaftView), and returns what the
+//! `consensus` crate must do.
+//!
+//! | module | the question that it answers |
+//! |---|---|
+//! | [`reads`] | Which reads may use a read index that the leader has sent? |
+//! | [`confirmation`] | When may the leader give out a read index? |
+//! | [`messages`] | Which of a peer's messages may reach Raft, and in what form? |
+//! | [`disk_budget`] | Which writes must be refused as the voters' disks fill? |
+//! | [`pacing`] | How fast may the leader's log grow while disks are nearly full? |
+//! | [`backpressure`] | When must a follower drop entries, or a leader resign, for its own disk's sake? |
+//!
+//! `tests/transcripts/failover.txt` is an annotated run of a change of leader.
+
+pub mod backpressure;
+pub mod confirmation;
+pub mod disk_budget;
+pub mod messages;
+pub mod pacing;
+pub mod raft;
+pub mod reads;

@@ -1,0 +1,132 @@
+use shardwright_core::model::ids::{Incarnation, ServerId};
+use shardwright_core::model::membership::raft_id;
+use shardwright_core::recovery::Run;
+use shardwright_core::voting::confirmation::{Confirmation, MAX_WAITING, Stamp};
+use shardwright_erasure::Shape;
+
+use crate::leader;
+use crate::raft::{PlainRaft, id};
+
+/// Server 0, which leads term 2 and has committed 7 entries.
+struct Leader {
+    raft: PlainRaft,
+    rounds: Confirmation<&'static str>,
+}
+
+impl Leader {
+    fn of(servers: u16) -> Leader {
+        let rounds = Confirmation::new(Shape::new(servers.into()).unwrap(), 2);
+        Leader { raft: leader(servers, 7), rounds }
+    }
+
+    /// Takes a read, and returns whom its round asks.
+    fn read(&mut self, name: &'static str) -> Option<Vec<u64>> {
+        self.rounds.request(name).unwrap();
+        self.rounds.begin(&self.raft, false)
+    }
+
+    /// Takes some followers' echoes, and returns the read index and the reads that they confirm.
+    fn echo(
+        &mut self,
+        followers: &[u16],
+        term: u64,
+        round: u64,
+    ) -> Option<(u64, Vec<&'static str>)> {
+        for &follower in followers {
+            self.rounds.receive_echo(&self.raft, id(follower), Stamp { term, round });
+        }
+        self.rounds.take_confirmed(&self.raft).map(|(entry, reads)| (entry.index, reads))
+    }
+}
+
+#[test]
+fn a_read_needs_a_majority_in_a_round_that_began_after_it_arrived() {
+    let mut leader = Leader::of(5);
+    leader.read("first");
+    leader.raft.log.push(2);
+    leader.raft.committed = 8;
+    leader.read("second");
+    assert_eq!(leader.echo(&[1, 1], 2, 1), None, "one follower counts once");
+    assert_eq!(leader.echo(&[2, 3, 4], 2, 1), Some((7, vec!["first"])));
+    assert_eq!(leader.echo(&[], 2, 1), None, "those echoes may be older than the second read");
+    assert_eq!(leader.echo(&[3, 4], 2, 2), Some((8, vec!["second"])));
+}
+
+#[test]
+fn echoes_of_other_terms_and_of_rounds_that_have_not_begun_count_for_nothing() {
+    let mut leader = Leader::of(5);
+    leader.read("read");
+    for (term, round) in [(1, 1), (3, 1), (2, 0), (2, 2)] {
+        assert_eq!(leader.echo(&[1, 2, 3, 4], term, round), None, "term {term}, round {round}");
+    }
+}
+
+#[test]
+fn a_joint_configuration_needs_a_majority_of_both_halves() {
+    let mut leader = Leader::of(3);
+    let successor = raft_id(ServerId(2), Incarnation(2));
+    leader.raft.membership.outgoing = leader.raft.membership.voters.clone();
+    leader.raft.membership.voters[2] = successor;
+    assert_eq!(leader.read("read"), Some(vec![id(1), id(2), successor]));
+    assert_eq!(leader.echo(&[2], 2, 1), None);
+    assert_eq!(leader.echo(&[1], 2, 1), Some((7, vec!["read"])));
+}
+
+#[test]
+fn until_a_new_leader_has_committed_an_entry_it_answers_restarted_voters_but_no_reads() {
+    let mut leader = Leader::of(3);
+    leader.raft.term = 3;
+    assert_eq!(leader.read("read"), None);
+    leader.rounds.request_for_restart(ServerId(2), Run(9));
+    leader.rounds.begin(&leader.raft, false).unwrap();
+    assert!(leader.rounds.take_confirmed_restarts().is_empty());
+    assert_eq!(leader.echo(&[1], 3, 1), Some((7, Vec::new())));
+    assert_eq!(leader.rounds.take_confirmed_restarts(), [(ServerId(2), Run(9))].into());
+
+    leader.raft.log.push(3);
+    leader.raft.committed = 8;
+    assert_eq!(leader.rounds.begin(&leader.raft, true), Some(Vec::new()), "the append asks them");
+    assert_eq!(leader.echo(&[1], 3, 2), Some((8, vec!["read"])));
+}
+
+#[test]
+fn a_deposed_leader_refuses_every_read_and_never_reuses_a_round() {
+    let mut leader = Leader::of(3);
+    let rounds = ["first", "second", "third"].map(|name| leader.read(name).is_some());
+    assert_eq!(rounds, [true, true, false], "only two rounds are in flight");
+    assert_eq!(leader.rounds.abandon(), ["first", "second", "third"]);
+    leader.read("fourth");
+    assert_eq!(leader.echo(&[1, 2], 2, 2), None);
+    assert_eq!(leader.echo(&[1], 2, 3), Some((7, vec!["fourth"])));
+}
+
+#[test]
+fn a_follower_does_not_echo_a_round_that_arrived_after_it_had_left_the_term() {
+    let mut raft = PlainRaft { term: 2, ..PlainRaft::new(1, 3) };
+    let mut rounds = Confirmation::<()>::new(Shape::new(3).unwrap(), 0);
+    rounds.receive_round(&raft, Stamp { term: 2, round: 5 });
+    rounds.receive_round(&raft, Stamp { term: 2, round: 4 });
+    raft.term = 3;
+    rounds.receive_round(&raft, Stamp { term: 2, round: 6 });
+    assert_eq!([2, 3].map(|term| rounds.echo(term)), [5, 0]);
+    rounds.receive_round(&raft, Stamp { term: 3, round: 1 });
+    assert_eq!([2, 3].map(|term| rounds.echo(term)), [0, 1]);
+}
+
+#[test]
+fn a_round_asks_the_quickest_fourteen_and_the_others_only_when_it_is_late() {
+    let mut leader = Leader::of(25);
+    leader.read("first");
+    leader.echo(&Vec::from_iter((1..25).rev()), 2, 1).unwrap();
+    assert_eq!(leader.read("second"), Some((11..25).rev().map(id).collect()));
+    assert_eq!(leader.echo(&Vec::from_iter(14..25), 2, 2), None);
+    let asked = [(); 3].map(|()| leader.rounds.tick(&leader.raft));
+    assert_eq!(asked, [None, Some((1..14).rev().map(id).collect()), None]);
+}
+
+#[test]
+fn the_queue_of_requests_is_bounded() {
+    let mut leader = Leader::of(3);
+    (0..MAX_WAITING).for_each(|_| leader.rounds.request("queued").unwrap());
+    assert_eq!(leader.rounds.request("excess"), Err("excess"));
+}
