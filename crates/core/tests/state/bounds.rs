@@ -6,8 +6,9 @@ use shardwright_core::model::record::Record;
 use shardwright_core::model::retained::Caps;
 use shardwright_core::state::machine::Payload;
 
+use crate::index::SCANNED_BYTES;
 use crate::lifecycle::{MINUTE_MS, rule};
-use crate::story::{SCANNED_BYTES, Story, VALUE_BYTES, append, delete, put};
+use crate::story::{Story, VALUE_BYTES, append, delete, put};
 use crate::uploads::{begin, complete, part};
 
 const ROOMY: Caps = Caps { history_bytes: u64::MAX, idempotency_keys: u64::MAX };

@@ -3,6 +3,8 @@
 mod bounds;
 mod contents;
 mod formats;
+#[path = "../common/index.rs"]
+mod index;
 mod keyring;
 mod lifecycle;
 mod planner;

@@ -1,14 +1,10 @@
 //! A state machine of five servers with one open session, and short ways to feed it.
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
-use bytes::Bytes;
 use shardwright_api::{Attributes, Command, Condition, Etag, Key, Name, Position, Refusal, Step};
 use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{BatchId, PackId, ServerId, SessionId, SetId};
-use shardwright_core::model::index::{Change, Exported, Index, Result, Row, Staged, View};
 use shardwright_core::model::record::{Action, Batch, Cover, NewPack, Record, Slice, Write};
 use shardwright_core::model::rows::Extent;
 use shardwright_core::model::session::{Outcome, Release};
@@ -17,86 +13,9 @@ use shardwright_core::state::machine::{Machine, PackChanges, Payload};
 use shardwright_core::state::read::State;
 use shardwright_erasure::{Level, Shape};
 
+use crate::index::MemoryIndex;
+
 pub const VALUE_BYTES: u32 = 100;
-
-thread_local! {
-    /// The bytes of the rows that this test's scans have yielded.
-    pub static SCANNED_BYTES: Cell<usize> = const { Cell::new(0) };
-}
-
-#[derive(Clone, Default)]
-struct Rows(BTreeMap<Vec<u8>, Bytes>);
-
-impl View for Rows {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        Ok(self.0.get(key).cloned())
-    }
-
-    fn scan(&self, from: &[u8], to: &[u8]) -> Box<dyn Iterator<Item = Result<Row>> + '_> {
-        let rows = self.0.range(from.to_vec()..to.to_vec());
-        let rows = rows.inspect(|(_, value)| SCANNED_BYTES.set(SCANNED_BYTES.get() + value.len()));
-        Box::new(rows.map(|(key, value)| Ok((key.clone().into(), value.clone()))))
-    }
-}
-
-#[derive(Default)]
-struct Map(Mutex<Arc<Rows>>);
-
-impl Index for Map {
-    fn view(&self) -> Arc<dyn View> {
-        self.0.lock().unwrap().clone()
-    }
-
-    fn write(&self, changes: Vec<Change>) {
-        let mut rows = self.0.lock().unwrap();
-        for (key, value) in changes {
-            match value {
-                Some(value) => Arc::make_mut(&mut rows).0.insert(key, value.into()),
-                None => Arc::make_mut(&mut rows).0.remove(&key),
-            };
-        }
-    }
-
-    fn seal(&self) {}
-
-    fn flush(&self) -> Result<bool> {
-        Ok(true)
-    }
-
-    fn must_compact_first(&self) -> Result<bool> {
-        Ok(false)
-    }
-
-    fn compact(&self) -> Result<bool> {
-        Ok(false)
-    }
-
-    fn remove_replaced(&self) -> Result<()> {
-        Ok(())
-    }
-
-    fn export(&self) -> Result<Arc<dyn Exported>> {
-        unreachable!("the state machine never exports")
-    }
-
-    fn stage(&self) -> Arc<dyn Staged> {
-        unreachable!("the state machine never stages")
-    }
-
-    fn discard_copies(&self) {}
-
-    fn scrub(&self, _: u64) -> Result<()> {
-        Ok(())
-    }
-
-    fn stored_bytes(&self) -> u64 {
-        0
-    }
-
-    fn disk_bytes(&self) -> u64 {
-        0
-    }
-}
 
 pub struct Story {
     pub machine: Machine,
@@ -110,7 +29,8 @@ pub struct Story {
 impl Story {
     /// Entry 1 opens a session, and entry 2 creates the bucket `b` at position 1.
     pub fn new() -> Story {
-        let mut machine = Machine::open(Arc::new(Map::default()), Shape::new(5).unwrap()).unwrap();
+        let mut machine =
+            Machine::open(Arc::new(MemoryIndex::default()), Shape::new(5).unwrap()).unwrap();
         let (state, changes) = machine.publish();
         let mut story = Story {
             machine,
@@ -188,7 +108,7 @@ impl Story {
     pub fn write(
         &mut self,
         commands: impl IntoIterator<Item = Command>,
-    ) -> Vec<std::result::Result<Position, Refusal>> {
+    ) -> Vec<Result<Position, Refusal>> {
         let batch = self.batch(1, commands);
         let Some(Outcome::Applied(results)) = self.outcome(&batch) else { panic!("not applied") };
         results.to_vec()

@@ -1,14 +1,52 @@
-//! Annotated runs of the rules in `shardwright_core::recovery`.
+//! Annotated runs of the real state machines. Read the `.txt` files.
 //!
-//! Each `.txt` file is a script: commands, a line of `---`, and what the rules answered. After
-//! changing a rule, run with `UPDATE_GOLDENFILES=1` and review the difference.
+//! | transcript | what it shows |
+//! |---|---|
+//! | `straggler.txt` | A write commits without its slowest servers. Start here. |
+//! | `prune.txt` | Twelve servers crash in the middle of a prune. |
+//! | `merge.txt` | Small packs are merged while a client overwrites one of their values. |
+//! | `failover.txt` | A write and two reads meet a change of leader. |
+//! | `election.txt` | A candidate counts only the votes that are remembered. |
+//! | `restart.txt`, `old_disk.txt`, `sick_voter.txt` | A restarted voter learns what it has forgotten. |
+//! | `rejoin.txt` | A server gives up its data directory, and rejoins. |
+//!
+//! Each is a script: commands, a line of `---`, and what the state machines answered. After changing
+//! a rule, run with `UPDATE_GOLDENFILES=1` and review the difference.
 
 mod candidate;
 mod directory;
+mod failover;
+#[path = "../common/index.rs"]
+mod index;
+#[path = "../common/raft.rs"]
+mod raft;
+mod records;
+mod server;
+mod set;
 mod voters;
 
 fn replay(mut runner: impl goldenscript::Runner, name: &str) {
     goldenscript::run(&mut runner, format!("tests/transcripts/{name}.txt")).unwrap();
+}
+
+#[test]
+fn a_write_commits_without_its_stragglers_and_is_pruned_when_they_catch_up() {
+    replay(set::Set::new(), "straggler");
+}
+
+#[test]
+fn twelve_crashes_during_a_prune_lose_nothing() {
+    replay(set::Set::new(), "prune");
+}
+
+#[test]
+fn a_merge_frees_the_old_packs_and_never_undoes_an_overwrite() {
+    replay(set::Set::new(), "merge");
+}
+
+#[test]
+fn across_a_failover_a_write_takes_effect_once_and_no_read_is_stale() {
+    replay(failover::Cluster::new(), "failover");
 }
 
 #[test]
