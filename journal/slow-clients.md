@@ -21,14 +21,14 @@ pack, and none is admitted once 64 MiB are taken. Both tests in `tests/cluster/s
 | Give bytes back after a fixed time | Memory then depends on how fast clients arrive. It also refetches, and exposes a download to a delete, when memory is plentiful. |
 | **Reclaim the least recently touched, when memory is low** | |
 
-We built only the last (`node/src/read/shelf.rs`). Two things had to come with it.
+We built only the last (`node/src/read/read_ahead.rs`). Two things had to come with it.
 
 **What the HTTP library has been handed cannot be taken back,** and any slice keeps its whole buffer. Always handing
 it copies would tax every read. So a quarter of the memory is handed out without a copy, as all of it was before, and beyond
 that clients get copies of 32 KiB. Where viewers are slow they will have that quarter, and fast readers pay for copies.
 
 **A client that has lost bytes must ask for fewer,** or each 32 KiB would cost a fetch of 4 MiB. It gets half of what it
-has taken since its loss (`node/src/read/flow.rs`). That needs no clock, which matters because socket buffers make
+has taken since its loss (`node/src/read/download.rs`). That needs no clock, which matters because socket buffers make
 a steady viewer look like bursts and stalls. The first fetch is still whole, so a slow viewer of an uncached segment can
 cost a little over twice its bytes inside the cluster (a projection).
 

@@ -24,7 +24,7 @@ const IDLE: Duration = Duration::from_secs(120);
 /// The least time between two reads.
 const PAUSE: Duration = Duration::from_millis(50);
 
-pub(crate) struct Keeper {
+pub(crate) struct KeyringCache {
     env: Env,
     /// The copy, and until when it is recent.
     held: RwLock<(Arc<Keyring>, Moment)>,
@@ -34,9 +34,9 @@ pub(crate) struct Keeper {
     reads_ended: Watch<u64>,
 }
 
-impl Keeper {
-    pub(crate) fn new(env: Env) -> Arc<Keeper> {
-        Arc::new(Keeper {
+impl KeyringCache {
+    pub(crate) fn new(env: Env) -> Arc<KeyringCache> {
+        Arc::new(KeyringCache {
             env,
             held: RwLock::default(),
             is_used: AtomicBool::new(false),

@@ -14,7 +14,7 @@ use shardwright_runtime::stop::Stop;
 use shardwright_runtime::surroundings::Surroundings;
 use shardwright_runtime::watch::Watch;
 
-use crate::keyring::Keeper;
+use crate::keyring::KeyringCache;
 use crate::server::Server;
 use crate::startup;
 use crate::telemetry::metrics;
@@ -24,21 +24,22 @@ pub struct Node {
     pub(crate) context: Arc<Context>,
     /// There is none until the disk has been loaded and found to be current.
     pub(crate) server: Watch<Option<Arc<Server>>>,
-    pub(crate) keeper: Arc<Keeper>,
+    pub(crate) keyring_cache: Arc<KeyringCache>,
 }
 
 impl Node {
     /// Starts a server. It loads its disk, or rejoins without one, in the background.
     pub fn start(identity: Identity, settings: Settings, surroundings: Surroundings) -> Arc<Node> {
         let context = Arc::new(Context::new(identity, settings, surroundings));
-        let keeper = Keeper::new(context.env.clone());
-        let node = Arc::new(Node { context: context.clone(), server: Watch::new(None), keeper });
+        let keyring_cache = KeyringCache::new(context.env.clone());
+        let node =
+            Arc::new(Node { context: context.clone(), server: Watch::new(None), keyring_cache });
         context.spawn_vital(startup::await_recovery(context.clone()));
-        let startup_status = node.clone();
+        let starting = node.clone();
         context.spawn_vital(async move {
-            let context = &startup_status.context;
+            let context = &starting.context;
             let start = async {
-                startup::launch(context, &startup_status.keeper, startup::load(context).await?)
+                startup::launch(context, &starting.keyring_cache, startup::load(context).await?)
                     .await
             };
             let server = tokio::select! {
@@ -46,8 +47,8 @@ impl Node {
                 server = start => server?,
                 never = startup::announce(context) => match never {},
             };
-            startup_status.keeper.start(&server.order);
-            startup_status.server.set(Some(server));
+            starting.keyring_cache.start(&server.order);
+            starting.server.set(Some(server));
             Ok(())
         });
         node

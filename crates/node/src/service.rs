@@ -45,7 +45,7 @@ impl Node {
     async fn commit_and_catch_up(&self, action: Action) -> Result<Position> {
         self.serve(async |server| {
             let position = server.gateway.administer(action).await?;
-            self.keeper.adopt(&server.order.current().await.catalog.keyring);
+            self.keyring_cache.adopt(&server.order.current().await.catalog.keyring);
             Ok(position)
         })
         .await
@@ -67,7 +67,7 @@ impl Service for Node {
         size: Option<u64>,
         class: Option<WriteClass>,
     ) -> Result<Box<dyn Upload>> {
-        self.serve(async |server| server.gateway.upload(client, size, class).await).await
+        self.serve(async |server| server.gateway.begin_upload(client, size, class).await).await
     }
 
     async fn execute(&self, command: Command) -> Result<Position> {
@@ -111,11 +111,11 @@ impl Service for Node {
     }
 
     fn keyring(&self) -> HeldKeyring {
-        self.keeper.held()
+        self.keyring_cache.held()
     }
 
     async fn current_keyring(&self) -> Result<Arc<Keyring>> {
-        self.serve(async |_| Ok(self.keeper.current().await)).await
+        self.serve(async |_| Ok(self.keyring_cache.current().await)).await
     }
 
     async fn head(&self, name: &Name) -> Result<Info> {

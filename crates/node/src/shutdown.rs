@@ -13,9 +13,9 @@ use crate::node::Node;
 
 const POLL: Duration = Duration::from_millis(10);
 /// A leader that has found no heir by now leaves it to an election.
-const HAND_OVER_PATIENCE: Duration = Duration::from_secs(2);
+const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 /// For the last ping to arrive, and for the requests that crossed it to be answered.
-const FAREWELL: Duration = Duration::from_millis(100);
+const GONE_WAIT: Duration = Duration::from_millis(100);
 
 impl Node {
     /// Fails health checks, and asks the others to do without this server. Returns when they have
@@ -31,12 +31,12 @@ impl Node {
             }
         };
         let notice = env.sleep(Duration::from_millis(self.context.settings.stop_notice_ms));
-        futures::join!(notice, env.timeout(HAND_OVER_PATIENCE, hand_over));
+        futures::join!(notice, env.timeout(HAND_OVER_TIMEOUT, hand_over));
     }
 
     /// Has the others count this server as down. The process should end when this returns.
-    pub async fn say_farewell(&self) {
+    pub async fn announce_gone(&self) {
         self.context.peers.announce(Presence::Gone);
-        self.context.env.sleep(FAREWELL).await;
+        self.context.env.sleep(GONE_WAIT).await;
     }
 }

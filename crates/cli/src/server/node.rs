@@ -158,7 +158,7 @@ async fn serve(
             Ok(ended) => ended?.context("cannot close the S3 port")?,
             Err(_) => warn!("gave up on the requests that were still under way"),
         }
-        node.say_farewell().await;
+        node.announce_gone().await;
         anyhow::Ok(())
     };
     tokio::select! {

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use shardwright_runtime::rpc::message::WriteClasses;
 
-use super::limiter::LEAST_BYTES;
+use super::limiter::MIN_BYTES;
 
 /// A pack takes up to this long to be sent and synced when nothing is ahead of it.
 const SERVICE_TIME: Duration = Duration::from_millis(30);
@@ -39,7 +39,7 @@ pub(super) fn pause(delay: Duration, gateways: &[WriteClasses], queued_bytes: u6
         return Duration::ZERO;
     }
     let importing = gateways.iter().filter(|gateway| gateway.bulk).count().max(1) as u32;
-    let turns = (queued_bytes / LEAST_BYTES + 1) as u32;
+    let turns = (queued_bytes / MIN_BYTES + 1) as u32;
     let delay = delay * PAUSE_PERCENT / 100;
     (delay * importing).min(LONGEST_PAUSE).min(LONGEST_WAIT / turns)
 }
@@ -71,6 +71,6 @@ mod tests {
     #[test]
     fn an_import_is_never_stopped_and_a_long_queue_still_moves() {
         assert_eq!(pause(ms(9000), &[LIVE, BULK], 0), LONGEST_PAUSE);
-        assert_eq!(pause(ms(9000), &[LIVE, BULK], 199 * LEAST_BYTES), ms(100));
+        assert_eq!(pause(ms(9000), &[LIVE, BULK], 199 * MIN_BYTES), ms(100));
     }
 }

@@ -23,7 +23,7 @@ use shardwright_runtime::context::Context;
 /// What a request weighs beyond its bytes.
 const REQUEST_BYTES: u64 = 16 << 10;
 /// The limit is never lower, since this much keeps the disks and links busy.
-pub(super) const LEAST_BYTES: u64 = 4 << 20;
+pub(super) const MIN_BYTES: u64 = 4 << 20;
 /// A write takes this many round trips: to be covered, to be proposed, to be replicated, and to be
 /// applied. A read takes fewer.
 const ROUND_TRIPS: u32 = 4;
@@ -39,7 +39,7 @@ pub(crate) struct Limiter {
 struct State {
     target: Duration,
     limit_bytes: u64,
-    most_bytes: u64,
+    max_bytes: u64,
     /// The bytes of all the requests that have ever been started and have ended.
     delivered_bytes: u64,
     /// When a request was last shed.
@@ -55,8 +55,8 @@ pub(crate) struct Permit {
 }
 
 impl Limiter {
-    pub(crate) fn new(context: &Arc<Context>, most_bytes: u64) -> Arc<Limiter> {
-        let state = State::new(context.settings.queue_delay(), most_bytes);
+    pub(crate) fn new(context: &Arc<Context>, max_bytes: u64) -> Arc<Limiter> {
+        let state = State::new(context.settings.queue_delay(), max_bytes);
         let in_flight = Semaphore::new(state.capacity_bytes(), Sharing::SoftThreshold(THRESHOLD));
         Arc::new(Limiter { context: context.clone(), in_flight, state: Mutex::new(state) })
     }
@@ -96,7 +96,7 @@ impl Limiter {
 
     /// Lowers the limit to its least, from which requests that are quick will raise it again.
     pub(super) fn restart(&self) {
-        self.update(|state| state.limit_bytes = LEAST_BYTES);
+        self.update(|state| state.limit_bytes = MIN_BYTES);
     }
 
     /// Changes the state, and then lets in the requests that its limit has room for.
@@ -132,7 +132,7 @@ impl Permit {
         self.start = None;
         self.limiter.update(|state| {
             state.delivered_bytes += self.place.bytes();
-            state.limit_bytes = LEAST_BYTES;
+            state.limit_bytes = MIN_BYTES;
         });
     }
 }
@@ -150,9 +150,9 @@ impl Drop for Permit {
 }
 
 impl State {
-    fn new(target: Duration, most_bytes: u64) -> State {
-        let most_bytes = most_bytes.max(LEAST_BYTES);
-        State { target, limit_bytes: most_bytes, most_bytes, delivered_bytes: 0, shed_at: None }
+    fn new(target: Duration, max_bytes: u64) -> State {
+        let max_bytes = max_bytes.max(MIN_BYTES);
+        State { target, limit_bytes: max_bytes, max_bytes, delivered_bytes: 0, shed_at: None }
     }
 
     /// The capacity at which a party that is alone reaches its threshold exactly at the limit.
@@ -179,14 +179,14 @@ impl State {
         let limit_bytes = if lateness > 1.0 {
             // A request that was nearly alone was not late because of load, so a lower limit would not
             // help. It would only let a few stalled uploads fill the limit.
-            if concurrent_bytes <= 2 * LEAST_BYTES {
+            if concurrent_bytes <= 2 * MIN_BYTES {
                 return;
             }
             concurrent_bytes as f64 / lateness
         } else {
             self.limit_bytes as f64 + bytes as f64 * (1.0 - lateness)
         };
-        self.limit_bytes = (limit_bytes as u64).clamp(LEAST_BYTES, self.most_bytes);
+        self.limit_bytes = (limit_bytes as u64).clamp(MIN_BYTES, self.max_bytes);
     }
 }
 
@@ -277,12 +277,12 @@ mod tests {
     fn a_long_network_is_not_taken_for_overload() {
         let limit_after = |round_trip_ms| {
             let mut state =
-                State { delivered_bytes: 2 * LEAST_BYTES, ..State::new(TARGET, 48 << 20) };
+                State { delivered_bytes: 2 * MIN_BYTES, ..State::new(TARGET, 48 << 20) };
             state.adjust(BYTES, 5 * TARGET / 2, Duration::from_millis(round_trip_ms), 0);
             state.limit_bytes
         };
         assert_eq!(limit_after(100), 48 << 20);
-        assert_eq!(limit_after(1), LEAST_BYTES);
+        assert_eq!(limit_after(1), MIN_BYTES);
     }
 
     #[test]

@@ -42,7 +42,7 @@ const BULK_PERCENT: u64 = 58;
 /// of the memory, all would wait for each other with half a value each.
 const LOW_PERCENT: u64 = 67;
 /// Beyond this, its uploads cannot grow.
-const MOST_PERCENT: u64 = 85;
+const MAX_PERCENT: u64 = 85;
 /// How long a bulk write may queue. Pauses let it through in half of this, so it is reached only if
 /// the cluster has stalled. Most S3 clients wait longer.
 const BULK_TIMEOUT: Duration = Duration::from_secs(25);
@@ -79,14 +79,14 @@ struct Waiting<'a> {
 impl WriteAdmission {
     pub(crate) fn new(context: &Arc<Context>) -> Arc<WriteAdmission> {
         let memory_bytes = context.settings.write_memory_bytes;
-        let queue = |most_bytes| Queue {
-            limiter: Limiter::new(context, most_bytes),
+        let queue = |max_bytes| Queue {
+            limiter: Limiter::new(context, max_bytes),
             waiting_bytes: AtomicU64::new(0),
             last_started_at: Mutex::new(None),
         };
         Arc::new(WriteAdmission {
             context: context.clone(),
-            memory: Budget::with_threshold(context.env.clone(), memory_bytes, MOST_PERCENT),
+            memory: Budget::with_threshold(context.env.clone(), memory_bytes, MAX_PERCENT),
             live: queue(memory_bytes / 2),
             bulk: queue(memory_bytes / 3),
             bulk_queue_memory: Semaphore::new(memory_bytes / 3, Sharing::SoftThreshold(2.0)),

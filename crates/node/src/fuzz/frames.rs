@@ -1,7 +1,7 @@
 //! A working cluster, in which mutated copies arrive ahead of every frame.
 //!
 //! Peers are authenticated, and are trusted not to lie about Raft or about anyone's disk. So a
-//! copy that is such a lie is made to come from [`STRANGER`], a seat that nobody relies on, or is
+//! copy that is such a lie is made to come from [`UNTRUSTED`], a seat that nobody relies on, or is
 //! dropped. Requests, replies and pings may say anything.
 
 use std::sync::Arc;
@@ -35,12 +35,12 @@ use crate::node::Node;
 use crate::startup::format;
 
 const SERVERS: u16 = 5;
-const STRANGER: ServerId = ServerId(SERVERS - 1);
+const UNTRUSTED: ServerId = ServerId(SERVERS - 1);
 /// A server of another set. Any voter's seat can halt the cluster with a made-up history, even
-/// [`STRANGER`], but this one must not be able to.
+/// [`UNTRUSTED`], but this one must not be able to.
 const OUTSIDER: ServerId = ServerId(SERVERS);
 const MUTANTS_PER_FRAME: usize = 8;
-pub(super) const PATIENCE: Duration = Duration::from_secs(120);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(120);
 
 static PANICKED: AtomicBool = AtomicBool::new(false);
 
@@ -56,7 +56,7 @@ struct Port(ServerId, mpsc::UnboundedSender<Sent>);
 impl Network for Port {
     fn send(&self, to: ServerId, lane: Lane, frame: Frame) -> bool {
         let frame = frame.concat().into();
-        to < STRANGER && self.1.send(Sent { from: self.0, to, lane, frame }).is_ok()
+        to < UNTRUSTED && self.1.send(Sent { from: self.0, to, lane, frame }).is_ok()
     }
 
     fn locate(&self, _: ServerId, _: &str) {}
@@ -134,10 +134,10 @@ impl Meddler {
                 Some(Body::Notice(Notice::Propose(_) | Notice::ProposeOnce(_))) => continue,
                 Some(Body::Request(_, Request::Relay(RelayRequest::Propose(_)))) => continue,
                 Some(Body::Notice(Notice::Raft(message))) => {
-                    if server_of(message.from) == STRANGER {
+                    if server_of(message.from) == UNTRUSTED {
                         continue;
                     }
-                    STRANGER
+                    UNTRUSTED
                 }
                 // A server that shows a made-up history is lying, and rightly halts a voter.
                 Some(Body::Request(_, Request::Relay(RelayRequest::Follow(follow))))
@@ -154,7 +154,7 @@ impl Meddler {
                 Some(
                     Body::Halted(_) | Body::Notice(Notice::History { .. } | Notice::Recovery(..)),
                 ) => OUTSIDER,
-                Some(Body::Request(_, Request::Rejoin(_))) => STRANGER,
+                Some(Body::Request(_, Request::Rejoin(_))) => UNTRUSTED,
                 _ => sent.from,
             };
             self.well_formed.fetch_add(mutant.is_some().into(), Ordering::Relaxed);
@@ -225,7 +225,7 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
                 pass: 1,
                 request: SnapshotRequest::Chunk { table: 0, offset: 0, len },
             },
-            Request::Rejoin(Rejoin { server: STRANGER, nonce: 1, replaces: Default::default() }),
+            Request::Rejoin(Rejoin { server: UNTRUSTED, nonce: 1, replaces: Default::default() }),
         ];
     }
     requests.into_iter().map(|request| Body::Request(0, request))
@@ -252,7 +252,7 @@ async fn mutated_frames_crash_nothing_and_allocate_nothing_wild() {
     }));
     let (wire, sent) = mpsc::unbounded_channel();
     let nodes: Vec<_> =
-        (0..STRANGER.0).map(|id| start(ServerId(id), Settings::default(), &wire)).collect();
+        (0..UNTRUSTED.0).map(|id| start(ServerId(id), Settings::default(), &wire)).collect();
     let meddler = Arc::new(Meddler::default());
     tokio::spawn(meddler.clone().carry(nodes.clone(), sent));
 
@@ -277,7 +277,7 @@ async fn mutated_frames_crash_nothing_and_allocate_nothing_wild() {
 
     meddler.resting.store(true, Ordering::Relaxed);
     let recovery = async { while round_trip(&nodes, turn).await != Ok(true) {} };
-    tokio::time::timeout(PATIENCE, recovery).await.expect("the cluster does not recover");
+    tokio::time::timeout(TIMEOUT, recovery).await.expect("the cluster does not recover");
     let well_formed = meddler.well_formed.load(Ordering::Relaxed);
     println!("{well_formed} mutated frames decoded; {completed} of {turn} round trips completed");
     assert!(!PANICKED.load(Ordering::Relaxed), "a task has panicked");

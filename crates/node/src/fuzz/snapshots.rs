@@ -20,7 +20,7 @@ use shardwright_runtime::settings::Settings;
 use shardwright_store::{ImportedLevel, IndexSizes, LsmIndex, RowRange};
 use tokio::sync::mpsc;
 
-use super::frames::{PATIENCE, Sent, round_trip, start};
+use super::frames::{Sent, TIMEOUT, round_trip, start};
 use crate::node::Node;
 
 /// Each spoils the rows of a snapshot, which are then put in tables with sound checksums.
@@ -164,7 +164,7 @@ async fn catch_up(forge: Forge) -> usize {
         node
     };
     let mut nodes: Vec<_> = (0..3).map(add_server).collect();
-    let story = async {
+    let scenario = async {
         for turn in 0..100 {
             while round_trip(&nodes, turn).await != Ok(true) {
                 tokio::time::sleep(Duration::from_millis(10)).await;
@@ -176,7 +176,7 @@ async fn catch_up(forge: Forge) -> usize {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };
-    tokio::time::timeout(PATIENCE, story).await.expect("the follower does not catch up");
+    tokio::time::timeout(TIMEOUT, scenario).await.expect("the follower does not catch up");
     liar.passes.lock().len()
 }
 

@@ -105,7 +105,7 @@ impl Holder {
         self.intake.usual_write.lock().max(write_classes.unwrap_or_default() / 4)
     }
 
-    pub(crate) fn take_in(
+    pub(crate) fn accept_share(
         &self,
         delivery: Delivery,
         purpose: Purpose,
@@ -174,7 +174,7 @@ impl Holder {
         fits && layers.iter().zip(*first_layer..).all(opens)
     }
 
-    fn write(&self, arrivals: Vec<Arrival>, append: Append) -> Result<(), Stop> {
+    fn append_and_sync(&self, arrivals: Vec<Arrival>, append: Append) -> Result<(), Stop> {
         let (deliveries, waiting): (Vec<_>, Vec<_>) = arrivals
             .into_iter()
             .map(|arrival| (arrival.delivery, (arrival.reply, arrival.memory)))
@@ -214,7 +214,7 @@ pub(super) async fn run(holder: Arc<Holder>) -> Result<(), Stop> {
         let (intake, started) = (&holder.intake, holder.env().now());
         *intake.writing_since.lock() = Some(started);
         let has_shares = !arrivals.is_empty();
-        holder.env().blocking(move || writer.write(arrivals, ShareStore::append)).await?;
+        holder.env().blocking(move || writer.append_and_sync(arrivals, ShareStore::append)).await?;
         *intake.writing_since.lock() = None;
         if has_shares {
             holder.context.counters.sync_time.observe(holder.env().since(started).as_secs_f64());
@@ -232,7 +232,7 @@ pub(super) async fn run_volumes(holder: Arc<Holder>) -> Result<(), Stop> {
         queue.arrived.notified().await;
         let (writer, arrivals) = (holder.clone(), queue.take());
         if !arrivals.is_empty() {
-            let write = move || writer.write(arrivals, ShareStore::append_volumes);
+            let write = move || writer.append_and_sync(arrivals, ShareStore::append_volumes);
             holder.env().blocking(write).await?;
         }
     }

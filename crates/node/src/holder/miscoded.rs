@@ -23,7 +23,7 @@ use tokio::sync::Notify;
 use super::Holder;
 
 /// Further doubts are dropped. The next reader of such a pack will raise them again.
-const MOST_DOUBTS: usize = 1024;
+const MAX_DOUBTS: usize = 1024;
 /// The pause after each check, which costs as much as a repair.
 const REST: Duration = Duration::from_millis(250);
 /// A check may take this many times as long as a client's request.
@@ -62,7 +62,7 @@ pub(super) async fn run(holder: Arc<Holder>) -> Result<(), Stop> {
 impl Holder {
     pub(crate) fn doubt(&self, pack: PackId) {
         let mut packs = self.doubts.packs.lock();
-        if packs.len() < MOST_DOUBTS && packs.insert(pack) {
+        if packs.len() < MAX_DOUBTS && packs.insert(pack) {
             self.doubts.raised.notify_one();
         }
     }

@@ -7,10 +7,10 @@ mod inventory;
 mod lost;
 mod miscoded;
 mod prune;
+mod prune_ahead;
 mod repair;
 mod scrub;
 mod sparse;
-mod stranded;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -37,7 +37,7 @@ use tokio::sync::Semaphore;
 
 use self::intake::Intake;
 pub(crate) use self::lost::LossSearch;
-pub(crate) use self::sparse::Census;
+pub(crate) use self::sparse::SparsePacks;
 
 /// Reads for other servers that may wait for the disk at once. Further ones are refused.
 const READS_IN_FLIGHT: usize = 4096;
@@ -61,7 +61,7 @@ pub(crate) struct Holder {
     compaction: Mutex<sparse::Compaction>,
     /// When the log last grew by a write or a pack.
     last_write: Mutex<Moment>,
-    pace: Mutex<repair::Pace>,
+    pace: Mutex<repair::RepairRate>,
     repaired_bytes: AtomicU64,
     damaged_shares: AtomicU64,
 }
@@ -239,8 +239,8 @@ impl Holder {
             && planner.is_balanced()
             && self.unannounced(&planner).is_none();
         let balanced_at = is_balanced.then(|| planner.set_view().changed_at);
-        let settled_at =
-            balanced_at.filter(|&at| compaction.census_at == Some(at) && compaction.due_bytes == 0);
+        let settled_at = balanced_at
+            .filter(|&at| compaction.scanned_at == Some(at) && compaction.due_bytes == 0);
         let has_refused = self.has_refused_within(intake::REFUSAL_MEMORY);
         Report {
             status,

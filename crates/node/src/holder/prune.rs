@@ -17,9 +17,9 @@ use shardwright_core::prune::planner::PrunePlanner;
 use shardwright_runtime::stop::Stop;
 use shardwright_store::StoreError;
 
-use super::{Holder, Shares, stranded};
+use super::{Holder, Shares, prune_ahead};
 
-const TEND_INTERVAL: Duration = Duration::from_millis(250);
+const PRUNE_INTERVAL: Duration = Duration::from_millis(250);
 /// Between the steps of a long task, so that the planner is free for others most of the time.
 const STEP_PAUSE: Duration = Duration::from_millis(1);
 const RECLAIM_INTERVAL: Duration = Duration::from_millis(250);
@@ -42,7 +42,7 @@ impl Holder {
 
     /// Tells the planner of damage, has it prune and drop what is dead, and notes whether the log has
     /// grown beyond the position and serial that were last `written`. Says whether more is to be done.
-    fn step_planner(&self, written: &mut (Position, Serial)) -> bool {
+    fn prune(&self, written: &mut (Position, Serial)) -> bool {
         let mut planner = self.planner.lock();
         self.note_damage(&mut planner);
         if self.caught_up.load(Ordering::Relaxed) && !planner.is_recovering() {
@@ -60,20 +60,20 @@ impl Holder {
 pub(super) async fn run(holder: Arc<Holder>, order: Order) {
     let ahead = async {
         if order.voter().is_some() {
-            stranded::run(&holder, &order).await;
+            prune_ahead::run(&holder, &order).await;
         }
     };
-    futures::future::join(follow_planner(&holder), ahead).await;
+    futures::future::join(prune_by_own_table(&holder), ahead).await;
 }
 
-async fn follow_planner(holder: &Holder) {
+async fn prune_by_own_table(holder: &Holder) {
     let (env, mut written) = (holder.env(), (0, Serial(0)));
     loop {
-        while holder.step_planner(&mut written) {
-            tracing::debug!("the planner's upkeep takes a further step");
+        while holder.prune(&mut written) {
+            tracing::debug!("pruning takes a further step");
             env.sleep(STEP_PAUSE).await;
         }
-        env.tick(TEND_INTERVAL).await;
+        env.tick(PRUNE_INTERVAL).await;
     }
 }
 

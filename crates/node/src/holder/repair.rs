@@ -51,12 +51,12 @@ pub(super) fn bytes_wanted(code: &Code, pack_len: u32, held: Option<Level>, leve
 
 /// The recent rate of repair, for telling how long the rest will take.
 #[derive(Default)]
-pub(super) struct Pace {
+pub(super) struct RepairRate {
     sample: (Moment, u64),
     bytes_per_s: u64,
 }
 
-impl Pace {
+impl RepairRate {
     pub(super) fn seconds_left(
         &mut self,
         now: Moment,
@@ -67,7 +67,7 @@ impl Pace {
         if elapsed_ms >= 1000 {
             let latest = (done_bytes - self.sample.1) * 1000 / elapsed_ms;
             let earlier = if self.bytes_per_s == 0 { latest } else { self.bytes_per_s };
-            *self = Pace { sample: (now, done_bytes), bytes_per_s: (earlier + latest) / 2 };
+            *self = RepairRate { sample: (now, done_bytes), bytes_per_s: (earlier + latest) / 2 };
         }
         (left_bytes > 0 && self.bytes_per_s > 0).then(|| left_bytes.div_ceil(self.bytes_per_s))
     }
@@ -104,14 +104,14 @@ impl Holder {
 
     /// A slow server puts off its repairs for the clients' sake. But slowness may never end, so
     /// it does not while they are quiet, nor while it counts as a failure.
-    fn is_resting(&self) -> bool {
+    fn is_deferring_repairs(&self) -> bool {
         !self.context.peers.is_healthy(self.context.identity.me)
             && !self.is_quiet()
             && !self.planner.lock().is_recovering()
     }
 
     fn most_urgent(&self, known: Serial) -> Vec<RepairTask> {
-        if !self.headroom().admits(Purpose::Upkeep) || self.is_resting() {
+        if !self.headroom().admits(Purpose::Upkeep) || self.is_deferring_repairs() {
             return Vec::new();
         }
         let identity = self.context.identity;
@@ -202,7 +202,7 @@ impl Holder {
 
         let (done, stored) = oneshot::channel();
         let delivery = Delivery { pack: id, first_layer, layers };
-        self.take_in(delivery, Purpose::Upkeep, |reply| drop(done.send(reply)));
+        self.accept_share(delivery, Purpose::Upkeep, |reply| drop(done.send(reply)));
         let Ok(Reply::Store(now)) = stored.await else { return None };
         self.repaired_bytes.fetch_add(bytes, Ordering::Relaxed);
         (now > held).then_some(())

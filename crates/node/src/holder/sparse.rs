@@ -14,7 +14,7 @@ use shardwright_runtime::rpc::message::Changes;
 use super::Holder;
 
 /// The emptiest packs of some partitions, at one Raft index.
-pub(crate) struct Census {
+pub(crate) struct SparsePacks {
     pub(crate) changed_at: u64,
     pub(crate) emptiest: Emptiest,
     /// Those of them that have lost a value lately, and so may be about to die by themselves.
@@ -31,7 +31,7 @@ pub(super) struct Compaction {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Progress {
     /// The Raft index of the last census, unless some server's room was still changing then.
-    pub(super) census_at: Option<u64>,
+    pub(super) scanned_at: Option<u64>,
     /// The dead bytes that it found worth compacting.
     pub(super) due_bytes: u64,
     pub(super) compacted_bytes: u64,
@@ -40,13 +40,13 @@ pub(super) struct Progress {
 impl Holder {
     /// The next `limit` sparse packs of a scan; or none, if the dead bytes that it has not passed over
     /// are no more than is tolerated.
-    pub(crate) fn census(
+    pub(crate) fn sparse_packs(
         &self,
         partitions: &[Partition],
         scan: Scan,
         tolerated_bytes: u64,
         limit: usize,
-    ) -> Census {
+    ) -> SparsePacks {
         let planner = self.planner.lock();
         let changed_at = planner.set_view().changed_at;
         let dead_bytes =
@@ -55,11 +55,11 @@ impl Holder {
         let packs: Vec<_> = planner.emptiest(partitions, scan.from).take(limit).collect();
         drop(planner);
 
-        let calm_after = Duration::from_millis(self.context.settings.compaction_idle_ms);
+        let idle_after = Duration::from_millis(self.context.settings.compaction_idle_ms);
         let (shrunk, now) = (&mut self.compaction.lock().shrunk, self.env().now());
-        shrunk.retain(|_, at| now < *at + calm_after);
+        shrunk.retain(|_, at| now < *at + idle_after);
         let changing = packs.iter().map(|pack| pack.id).filter(|id| shrunk.contains_key(id));
-        Census {
+        SparsePacks {
             changed_at,
             changing: changing.collect(),
             emptiest: Emptiest { packs, dead_bytes },
@@ -92,9 +92,9 @@ impl Holder {
     }
 
     /// Keeps this server from calling itself settled while there is compacting to do.
-    pub(crate) fn set_compaction_due(&self, census_at: Option<u64>, dead_bytes: u64) {
+    pub(crate) fn set_compaction_due(&self, scanned_at: Option<u64>, dead_bytes: u64) {
         let progress = &mut self.compaction.lock().progress;
-        (progress.census_at, progress.due_bytes) = (census_at, dead_bytes);
+        (progress.scanned_at, progress.due_bytes) = (scanned_at, dead_bytes);
     }
 
     pub(crate) fn compaction_due_bytes(&self) -> u64 {

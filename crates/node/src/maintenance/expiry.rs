@@ -37,22 +37,22 @@ pub(crate) async fn run(context: Arc<Context>, voter: Arc<Voter>) {
 }
 
 async fn lead(context: &Context, voter: &Voter) -> Result<()> {
-    let (env, mut agenda) = (&context.env, Agenda::default());
+    let (env, mut pending) = (&context.env, Searches::default());
     loop {
         env.tick(INTERVAL).await;
         let mut is_current = false;
-        while agenda.is_due(voter, env.wall_ms()) {
+        while pending.is_due(voter, env.wall_ms()) {
             // What a stale state lacks would be taken for not yet written, and looked for too late.
             if !std::mem::replace(&mut is_current, true) {
                 voter.current().await;
             }
             let now_ms = env.wall_ms();
-            let due = agenda.searches.extract_if(.., |_, search| search.is_due(now_ms));
+            let due = pending.searches.extract_if(.., |_, search| search.is_due(now_ms));
             for (rule, search) in Vec::from_iter(due) {
-                agenda.searches.insert(rule, expire_some(context, voter, search).await?);
+                pending.searches.insert(rule, expire_some(context, voter, search).await?);
             }
-            if let Some(leftovers) = agenda.leftovers.take() {
-                agenda.leftovers = unschedule_some(context, voter, leftovers).await?;
+            if let Some(leftovers) = pending.leftovers.take() {
+                pending.leftovers = unschedule_some(context, voter, leftovers).await?;
             }
         }
     }
@@ -95,18 +95,18 @@ async fn order(voter: &Voter, record: Record, nonce: u64) {
 
 /// A search for each duty in a catalog. To forget one costs the reading of a single run at most.
 #[derive(Default)]
-struct Agenda {
+struct Searches {
     catalog: Arc<Catalog>,
     searches: BTreeMap<ExpiryRule, Search>,
     leftovers: Option<ScheduleCleanup>,
     last_ms: u64,
 }
 
-impl Agenda {
+impl Searches {
     fn is_due(&mut self, voter: &Voter, now_ms: u64) -> bool {
         // What was put off by a clock that has since been set back would be put off for too long.
         if now_ms < self.last_ms {
-            *self = Agenda::default();
+            *self = Searches::default();
         }
         self.last_ms = now_ms;
         self.follow(voter.state().meta.catalog.clone());

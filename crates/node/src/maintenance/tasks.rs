@@ -52,8 +52,9 @@ pub(crate) async fn fence(context: Arc<Context>, order: Order) {
         let silent = own.iter().filter(|(_, open)| is_silent(open.server)).map(|&(&id, _)| id);
         let guests = guests.iter().filter(|_| !Flaw::KeepIdleGuests.is_planted());
         let guests = guests.map(|&(&id, open)| (id, open.released().below));
-        let idle = lasting(&mut unchanged, guests, FENCE_GUEST_AFTER).into_iter().map(|(id, _)| id);
-        for session in lasting(&mut away, silent, FENCE_AFTER).into_iter().chain(idle) {
+        let idle =
+            seen_for(&mut unchanged, guests, FENCE_GUEST_AFTER).into_iter().map(|(id, _)| id);
+        for session in seen_for(&mut away, silent, FENCE_AFTER).into_iter().chain(idle) {
             order.propose_once(Record::CloseSession(identity.set(), session));
         }
     }
@@ -74,7 +75,7 @@ pub(crate) async fn tidy(context: Arc<Context>, voter: Arc<Voter>) {
             .sets(Phase::Draining)
             .filter(|&set| meta.catalog.is_leaving(set))
             .filter(|set| meta.sets[set].size.packs == 0 || Flaw::RemoveUnemptied.is_planted());
-        for set in lasting(&mut empty, drained, REMOVE_AFTER) {
+        for set in seen_for(&mut empty, drained, REMOVE_AFTER) {
             voter.propose_once(Record::RemoveSet(set));
         }
         env.timeout(INTERVAL, trim_to(&voter, voter.disk_budget().limits().caps)).await;
@@ -110,7 +111,7 @@ async fn trim_to(voter: &Voter, caps: Caps) {
 }
 
 /// Counts for how many intervals on end each has been `seen`. Returns those that reach `intervals`.
-fn lasting<T: Copy + Ord>(
+fn seen_for<T: Copy + Ord>(
     counts: &mut BTreeMap<T, u32>,
     seen: impl Iterator<Item = T>,
     intervals: u32,

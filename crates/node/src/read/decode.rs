@@ -18,7 +18,7 @@ use shardwright_runtime::rpc::message::{Reply, Request};
 
 use super::Reader;
 use super::fetch::transfer_time;
-use super::strip::Cut;
+use super::stripe::Stripe;
 
 /// How many random orders of the shares are tried after their rotations. Of 25 shares at level 0,
 /// three wrong ones are then got round 998 times in 1,000.
@@ -32,17 +32,17 @@ impl Reader {
     pub(super) async fn decode_shares(
         &self,
         extent: &Extent,
-        cut: &Cut,
+        stripe: &Stripe,
         lane: Lane,
     ) -> Option<Bytes> {
         self.context.counters.share_decodes.inc();
         tracing::debug!("fewer than K servers gave a pack's fragments, so upper layers are read");
         // Shares can be as large as a client's pack, and several may come before enough have.
         let shape = self.context.identity.shape;
-        let decoded_bytes = (cut.columns.len() * shape.threshold()) as u64;
+        let decoded_bytes = (stripe.columns.len() * shape.threshold()) as u64;
         let bytes = decoded_bytes.max(extent.pack_len.min(MAX_PACK_BYTES).into()) * 4;
         let _memory = self.decodes.reserve(bytes).await.ok()?;
-        let mut arrivals = self.ask_for_shares(extent, &cut.columns, lane);
+        let mut arrivals = self.ask_for_shares(extent, &stripe.columns, lane);
         let gather = async move {
             let (mut shares, mut levels) = (Vec::new(), Vec::new());
             while shape.rebuild_level(&levels).is_none() {
@@ -52,10 +52,10 @@ impl Reader {
             }
             Some(shares)
         };
-        let limit = self.patience(lane) + self.wait_for_shares(extent, lane);
+        let limit = self.reply_timeout(lane) + self.wait_for_shares(extent, lane);
         let shares = self.context.env.timeout(limit, gather).await??;
-        let (context, pack_len, cut) = (self.context.clone(), extent.pack_len, cut.clone());
-        let decode = move || decode_from_fewest(&context.code, pack_len, &cut, &shares);
+        let (context, pack_len, stripe) = (self.context.clone(), extent.pack_len, stripe.clone());
+        let decode = move || decode_from_fewest(&context.code, pack_len, &stripe, &shares);
         self.compute(pack_len, decode).await.map(Bytes::from)
     }
 
@@ -66,13 +66,13 @@ impl Reader {
         let (env, servers) = (&self.context.env, self.context.identity.shape.servers());
         let _memory =
             self.decodes.reserve(u64::from(extent.pack_len) * servers as u64).await.ok()?;
-        let gather = async |cut: Cut| {
-            let arrivals = self.ask_for_shares(extent, &cut.columns, lane);
+        let gather = async |stripe: Stripe| {
+            let arrivals = self.ask_for_shares(extent, &stripe.columns, lane);
             let limit = env.sleep(self.wait_for_shares(extent, lane));
-            (cut, arrivals.take_until(limit).collect::<Vec<_>>().await)
+            (stripe, arrivals.take_until(limit).collect::<Vec<_>>().await)
         };
-        let cuts = Cut::across(&self.context.code, extent, 0..extent.len as usize);
-        let mut gathered = join_all(cuts.into_iter().map(gather)).await;
+        let stripes = Stripe::across(&self.context.code, extent, 0..extent.len as usize);
+        let mut gathered = join_all(stripes.into_iter().map(gather)).await;
         let (context, extent) = (self.context.clone(), *extent);
         let search = move || {
             // For each row, how soon its share is used.
@@ -83,9 +83,9 @@ impl Reader {
                 } else {
                     ranks.fill_with(|| context.env.random());
                 }
-                let decode = |(cut, shares): &mut (Cut, Vec<Share>)| {
+                let decode = |(stripe, shares): &mut (Stripe, Vec<Share>)| {
                     shares.sort_by_key(|&(row, _)| ranks[row.0]);
-                    decode_from_fewest(&context.code, extent.pack_len, cut, shares)
+                    decode_from_fewest(&context.code, extent.pack_len, stripe, shares)
                 };
                 let bytes = gathered.iter_mut().map(decode).collect::<Option<Vec<_>>>()?.concat();
                 let is_right = checksum(&bytes) == extent.checksum;
@@ -109,7 +109,7 @@ impl Reader {
 
     /// All the shares together are about twice the pack.
     fn wait_for_shares(&self, extent: &Extent, lane: Lane) -> Duration {
-        self.patience(lane) + transfer_time(2 * extent.pack_len as usize)
+        self.reply_timeout(lane) + transfer_time(2 * extent.pack_len as usize)
     }
 
     /// Asks every server of the set for what these columns need of its share, and yields the intact
@@ -134,7 +134,7 @@ impl Reader {
             let layers = by_layer.iter().zip(&sent).zip(0..);
             let layers: Vec<_> = layers
                 .map_while(|((range, sealed), layer)| {
-                    self.open(&extent, server, layer, range, sealed)
+                    self.verified_range(&extent, server, layer, range, sealed)
                 })
                 .collect();
             let row = pack.row(shape, server.place(shape));
@@ -144,8 +144,13 @@ impl Reader {
 }
 
 /// The pieces of a cut, end to end, from as few of the first shares as suffice.
-fn decode_from_fewest(code: &Code, pack_len: u32, cut: &Cut, shares: &[Share]) -> Option<Vec<u8>> {
-    let Cut { columns, pieces } = cut;
+fn decode_from_fewest(
+    code: &Code,
+    pack_len: u32,
+    stripe: &Stripe,
+    shares: &[Share],
+) -> Option<Vec<u8>> {
+    let Stripe { columns, pieces } = stripe;
     let decode = |count| code.decode_columns(pack_len as usize, columns.clone(), &shares[..count]);
     let decoded = (1..=shares.len()).find_map(|count| decode(count).ok())?;
     let piece = |(row, range): &(CodeRow, Range<usize>)| {
@@ -155,9 +160,9 @@ fn decode_from_fewest(code: &Code, pack_len: u32, cut: &Cut, shares: &[Share]) -
 }
 
 /// The plain rows whose pieces differ from the `right` bytes of all the cuts, end to end.
-fn contradicted(gathered: &[(Cut, Vec<Share>)], mut right: &[u8]) -> Vec<CodeRow> {
+fn contradicted(gathered: &[(Stripe, Vec<Share>)], mut right: &[u8]) -> Vec<CodeRow> {
     let mut rows = Vec::new();
-    for (Cut { columns, pieces }, shares) in gathered {
+    for (Stripe { columns, pieces }, shares) in gathered {
         for (row, range) in pieces {
             let expected = right.split_off(..range.len()).expect("the bytes are those of the cuts");
             let differs = |(given, layers): &Share| {

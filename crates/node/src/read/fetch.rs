@@ -27,14 +27,14 @@ use shardwright_runtime::context::Context;
 use shardwright_runtime::hedges::HedgeBudget;
 
 use super::cache::Cache;
-use super::home::HitRate;
+use super::cache_owner::HitRate;
+use super::read_ahead::{BufferHandle, ReadAhead};
 use super::rebuild::REBUILD_BYTES;
-use super::shelf::{Claim, Shelf};
-use super::strip::{Cut, Strip, TooFew};
+use super::stripe::{Stripe, StripeRead, TooFew};
 use crate::admission::Limiter;
 
 /// The least time for which a server that has been asked is waited for, when nobody is left to ask.
-const LEAST_PATIENCE: Duration = Duration::from_secs(1);
+const MIN_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The memory for columns that are being decoded from all layers.
 const DECODE_BYTES: u64 = 64 << 20;
 const RETRY_WAIT: Duration = Duration::from_millis(100);
@@ -47,9 +47,9 @@ pub(crate) struct Reader {
     pub(super) context: Arc<Context>,
     pub(super) order: Order,
     pub(super) cache: Cache,
-    pub(super) homes: HitRate,
+    pub(super) owner_hits: HitRate,
     pub(super) limiter: Arc<Limiter>,
-    pub(crate) shelf: Arc<Shelf>,
+    pub(crate) read_ahead: Arc<ReadAhead>,
     pub(super) rebuilds: Budget,
     pub(super) decodes: Budget,
     /// A moving average of the time that a fragment takes to come, in microseconds.
@@ -67,16 +67,16 @@ pub(super) enum Source {
     /// A whole extent of a segment or a smaller value, which is worth caching. If it is new, its `gateway` still has it in memory.
     Value { gateway: Option<ServerId> },
     /// Anything else.
-    Portion,
+    Fragments,
 }
 
 impl Reader {
     pub(crate) fn new(context: Arc<Context>, order: Order) -> Reader {
         Reader {
             cache: Cache::new(context.settings.cache_bytes),
-            homes: HitRate::default(),
+            owner_hits: HitRate::default(),
             limiter: Limiter::new(&context, context.settings.read_memory_bytes),
-            shelf: Shelf::new(&context),
+            read_ahead: ReadAhead::new(&context),
             rebuilds: Budget::new(context.env.clone(), REBUILD_BYTES),
             decodes: Budget::new(context.env.clone(), DECODE_BYTES),
             usual_us: AtomicU64::new(0),
@@ -87,7 +87,7 @@ impl Reader {
     }
 
     pub(crate) fn memory_bytes(&self) -> u64 {
-        self.shelf.memory.used_bytes()
+        self.read_ahead.memory.used_bytes()
     }
 
     pub(crate) fn cache_bytes(&self) -> u64 {
@@ -95,27 +95,27 @@ impl Reader {
     }
 
     /// A range of an extent, for a client. `None` if too few servers gave their fragments.
-    pub(super) async fn read(
+    pub(super) async fn read_chunk(
         self: &Arc<Self>,
         client: Client,
         extent: &Extent,
         range: Range<usize>,
         source: Source,
         rank: Rank,
-    ) -> Result<Option<Claim>> {
+    ) -> Result<Option<BufferHandle>> {
         assert!(
             extent.is_sound(self.context.identity.shape),
             "an extent is checked before it is read"
         );
         assert!(range.end <= extent.len as usize, "a read stays inside its extent");
-        let memory = self.shelf.reserve(client, range.len() as u64).await?;
+        let memory = self.read_ahead.reserve(client, range.len() as u64).await?;
         if let Some(value) = self.cache.get(extent) {
             self.context.counters.cache_hits.inc();
             // A short slice would keep the whole value, uncounted, after the cache has let go.
             let is_short = range.len() < value.len() / 2;
             let bytes = value.slice(range);
             let bytes = if is_short { Bytes::copy_from_slice(&bytes) } else { bytes };
-            return Ok(Some(self.shelf.put(vec![bytes], memory)));
+            return Ok(Some(self.read_ahead.put(vec![bytes], memory)));
         }
         self.context.counters.cache_misses.inc();
         // Boxed, so that a hit does not carry this large future around.
@@ -130,12 +130,12 @@ impl Reader {
         source: Source,
         rank: Rank,
         memory: Reservation,
-    ) -> Result<Option<Claim>> {
+    ) -> Result<Option<BufferHandle>> {
         let len = range.len();
         let _permit = self.limiter.admit(client, len).await?.start();
         self.context.hedges.earn(len as u64);
         let pieces = match source {
-            Source::Portion => self.fetch_from_set(extent, range, rank).await?,
+            Source::Fragments => self.fetch_from_set(extent, range, rank).await?,
             Source::Value { gateway } if self.is_worth_caching(extent, gateway) => {
                 let fetch = self.fetch_value(extent, gateway, rank);
                 self.cache.get_or_fetch(extent, fetch).await?.map(|value| vec![value])
@@ -145,13 +145,13 @@ impl Reader {
         let Some(pieces) = pieces else { return Ok(None) };
         let read_bytes: usize = pieces.iter().map(Bytes::len).sum();
         assert_eq!(read_bytes, len, "a read gives as many bytes as it was asked for");
-        Ok(Some(self.shelf.put(pieces, memory)))
+        Ok(Some(self.read_ahead.put(pieces, memory)))
     }
 
     /// Most values are read only once through any one server, and keeping those would push the
     /// popular ones out. So a value is cached at its second miss, or by its home for the others.
     fn is_worth_caching(&self, extent: &Extent, gateway: Option<ServerId>) -> bool {
-        self.cache.was_missed_lately(extent) || gateway.is_none() && self.is_home_of(extent)
+        self.cache.was_missed_lately(extent) || gateway.is_none() && self.is_cache_owner_of(extent)
     }
 
     /// A whole extent, by its shortcut if it has one.
@@ -160,9 +160,9 @@ impl Reader {
         if let Some(gateway) = gateway {
             turn(gateway).await;
             self.take_shortcut(self.ask_gateway(gateway, extent, rank), extent, rank).await
-        } else if let Some(home) = self.home(extent) {
-            turn(home).await;
-            self.take_shortcut(self.ask_home(home, extent, rank), extent, rank).await
+        } else if let Some(cache_owner) = self.cache_owner(extent) {
+            turn(cache_owner).await;
+            self.take_shortcut(self.ask_cache_owner(cache_owner, extent, rank), extent, rank).await
         } else {
             self.fetch_from_set(extent, 0..extent.len as usize, rank).await
         }
@@ -210,7 +210,7 @@ impl Reader {
         rank: Rank,
     ) -> Fetched {
         if extent.set == self.context.identity.set() {
-            Ok(self.fetch(extent, range, rank).await)
+            Ok(self.fetch_stripes(extent, range, rank).await)
         } else {
             Ok(self.ask_foreign_set(extent, range, rank).await?.map(|bytes| vec![bytes]))
         }
@@ -222,14 +222,14 @@ impl Reader {
     }
 
     /// A range of an extent of this server's set.
-    pub(super) async fn fetch(
+    pub(super) async fn fetch_stripes(
         &self,
         extent: &Extent,
         range: Range<usize>,
         rank: Rank,
     ) -> Option<Vec<Bytes>> {
-        let cuts = Cut::across(&self.context.code, extent, range.clone());
-        let reads = cuts.iter().map(|cut| self.read_cut(extent, cut, rank));
+        let stripes = Stripe::across(&self.context.code, extent, range.clone());
+        let reads = stripes.iter().map(|stripe| self.read_stripe(extent, stripe, rank));
         let pieces = futures::future::try_join_all(reads).await.ok()?.concat();
         if range.len() == extent.len as usize && checksum_of(&pieces) != extent.checksum {
             return Some(vec![self.search_shares(extent, lane_of(rank)).await?]);
@@ -237,17 +237,22 @@ impl Reader {
         Some(pieces)
     }
 
-    async fn read_cut(&self, extent: &Extent, cut: &Cut, rank: Rank) -> Result<Vec<Bytes>, TooFew> {
-        match Strip::new(self, extent, cut, rank).read().await {
+    async fn read_stripe(
+        &self,
+        extent: &Extent,
+        stripe: &Stripe,
+        rank: Rank,
+    ) -> Result<Vec<Bytes>, TooFew> {
+        match StripeRead::new(self, extent, stripe, rank).run().await {
             Ok(pieces) => Ok(pieces),
             Err(TooFew) => {
-                Ok(vec![self.decode_shares(extent, cut, lane_of(rank)).await.ok_or(TooFew)?])
+                Ok(vec![self.decode_shares(extent, stripe, lane_of(rank)).await.ok_or(TooFew)?])
             }
         }
     }
 
     /// A range of one of a server's layers, if the blocks that it sent are the right ones.
-    pub(super) fn open(
+    pub(super) fn verified_range(
         &self,
         extent: &Extent,
         server: ServerId,
@@ -286,8 +291,8 @@ impl Reader {
         if lane == Lane::Background { timeout } else { timeout / 8 }
     }
 
-    pub(super) fn patience(&self, lane: Lane) -> Duration {
-        LEAST_PATIENCE.min(self.longest_hedge(lane) * 2).max(self.hedge_after(lane) * 2)
+    pub(super) fn reply_timeout(&self, lane: Lane) -> Duration {
+        MIN_REPLY_TIMEOUT.min(self.longest_hedge(lane) * 2).max(self.hedge_after(lane) * 2)
     }
 
     /// One slow answer counts as no more than twice the hedge, so the average rises only if most are.

@@ -55,7 +55,7 @@ impl Reader {
         // Whoever is asked may have to hedge first.
         let asked =
             peers.ask_any(contacts, (Lane::Read, request), self.hedge_after(Lane::Read) * 2, Some);
-        let reply = env.timeout(self.patience(Lane::Read) * 4, asked).await.flatten();
+        let reply = env.timeout(self.reply_timeout(Lane::Read) * 4, asked).await.flatten();
         self.observe(Lane::Read, env.since(started));
         let is_right = |bytes: &Bytes| {
             bytes.len() == range.len()

@@ -18,12 +18,12 @@ use shardwright_runtime::rpc::message::Reply;
 use shardwright_runtime::rpc::peers::Responder;
 
 use super::Reader;
-use super::strip::{Cut, Strip, TooFew};
+use super::stripe::{Stripe, StripeRead, TooFew};
 
 /// The memory for packs that are being decoded for other servers' repairs: two volumes.
 pub(super) const REBUILD_BYTES: u64 = 2 * MAX_VOLUME_BYTES as u64;
 /// A volume is read in steps of `pack_bytes`, but in no more than this many.
-const MOST_STEPS: usize = 64;
+const MAX_STEPS: usize = 64;
 const STEPS_IN_FLIGHT: usize = 2;
 
 impl Reader {
@@ -33,14 +33,16 @@ impl Reader {
         if !extent.is_sound(self.context.identity.shape) {
             return None;
         }
-        let cuts = Cut::across(code, extent, 0..len);
-        let ([cut], true) = (&cuts[..], self.is_large(extent.len)) else {
-            return Some(self.fetch(extent, 0..len, self.background_rank()).await?.concat().into());
+        let stripes = Stripe::across(code, extent, 0..len);
+        let ([stripe], true) = (&stripes[..], self.is_large(extent.len)) else {
+            return Some(
+                self.fetch_stripes(extent, 0..len, self.background_rank()).await?.concat().into(),
+            );
         };
-        let bytes = match self.read_in_steps(extent, cut).await {
+        let bytes = match self.read_in_steps(extent, stripe).await {
             Ok(bytes) => bytes,
             // Nearly every step would need the whole of the upper layers, so they are read just once.
-            Err(TooFew) => self.decode_shares(extent, cut, lane).await?,
+            Err(TooFew) => self.decode_shares(extent, stripe, lane).await?,
         };
         let expected = extent.checksum;
         match self
@@ -59,27 +61,27 @@ impl Reader {
             return None;
         }
         let extent = pack.extent(self.context.identity.set(), id);
-        Some(self.fetch(&extent, range, self.background_rank()).await?.concat())
+        Some(self.fetch_stripes(&extent, range, self.background_rank()).await?.concat())
     }
 
     fn background_rank(&self) -> Rank {
         self.context.peers.rank(Lane::Background, 0)
     }
 
-    async fn read_in_steps(&self, extent: &Extent, whole: &Cut) -> Result<Bytes, TooFew> {
+    async fn read_in_steps(&self, extent: &Extent, whole: &Stripe) -> Result<Bytes, TooFew> {
         tracing::debug!("reading a volume in steps");
         let fragment_len = self.context.code.layer_len(extent.pack_len as usize, 0);
         let width = (self.context.settings.pack_bytes as usize).div_ceil(whole.pieces.len());
-        let steps: Vec<Cut> = whole.narrowed(width.max(fragment_len / MOST_STEPS)).collect();
-        let read = |cut: Cut| {
-            Strip::new(self, extent, &cut, self.background_rank())
-                .read()
-                .map(|pieces| (cut, pieces))
+        let steps: Vec<Stripe> = whole.narrowed(width.max(fragment_len / MAX_STEPS)).collect();
+        let read = |stripe: Stripe| {
+            StripeRead::new(self, extent, &stripe, self.background_rank())
+                .run()
+                .map(|pieces| (stripe, pieces))
         };
         let mut reads = stream::iter(steps).map(read).buffered(STEPS_IN_FLIGHT);
         let mut bytes = vec![0; extent.len as usize];
-        while let Some((cut, pieces)) = reads.next().await {
-            for ((row, range), piece) in cut.pieces.iter().zip(pieces?) {
+        while let Some((stripe, pieces)) = reads.next().await {
+            for ((row, range), piece) in stripe.pieces.iter().zip(pieces?) {
                 let start = row.0 * fragment_len + range.start - extent.offset as usize;
                 bytes[start..start + piece.len()].copy_from_slice(&piece);
             }
@@ -97,8 +99,8 @@ impl Reader {
     ) {
         let (reader, context, server) = (self.clone(), self.context.clone(), responder.asker);
         let (shape, level) = (context.identity.shape, *layers.end());
-        let is_sane = pack.is_sound(shape) && !layers.is_empty() && level <= shape.faults();
-        if !is_sane || context.code.share_len(pack.len as usize, level) > MAX_FRAME_BYTES / 2 {
+        let is_valid = pack.is_sound(shape) && !layers.is_empty() && level <= shape.faults();
+        if !is_valid || context.code.share_len(pack.len as usize, level) > MAX_FRAME_BYTES / 2 {
             return responder.reply(Reply::Refused);
         }
         self.context.env.spawn(async move {

@@ -30,7 +30,7 @@ impl Reader {
     /// How to read a value's extents, where the whole of one is wanted.
     pub(super) fn source_of(&self, value: &Value) -> Source {
         if value.info.size > self.context.settings.video_segment_bytes() {
-            return Source::Portion;
+            return Source::Fragments;
         }
         Source::Value { gateway: self.is_recent(value).then_some(value.gateway) }
     }

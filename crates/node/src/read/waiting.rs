@@ -27,7 +27,7 @@ use shardwright_runtime::rpc::message::{
 use shardwright_runtime::watch::Watch;
 use tokio::sync::Notify;
 
-use crate::keyring::Keeper;
+use crate::keyring::KeyringCache;
 
 /// The least time between two updates, so that under load each carries many keys.
 const UPDATE_INTERVAL: Duration = Duration::from_millis(5);
@@ -41,7 +41,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 pub(crate) struct Waiting {
     context: Arc<Context>,
     order: Order,
-    keeper: Arc<Keeper>,
+    keyring_cache: Arc<KeyringCache>,
     table: Mutex<Table>,
     key_added: Notify,
 }
@@ -77,11 +77,15 @@ struct Waiter {
 }
 
 impl Waiting {
-    pub(crate) fn start(context: &Arc<Context>, order: &Order, keeper: &Arc<Keeper>) -> Arc<Self> {
+    pub(crate) fn start(
+        context: &Arc<Context>,
+        order: &Order,
+        keyring_cache: &Arc<KeyringCache>,
+    ) -> Arc<Self> {
         let waiting = Arc::new(Waiting {
             context: context.clone(),
             order: order.clone(),
-            keeper: keeper.clone(),
+            keyring_cache: keyring_cache.clone(),
             table: Mutex::default(),
             key_added: Notify::new(),
         });
@@ -199,7 +203,7 @@ impl Registration<'_> {
         action: WatchAction,
         limit: Duration,
     ) -> Option<Vec<KeyHash>> {
-        let Waiting { context, order, keeper, .. } = self.waiting;
+        let Waiting { context, order, keyring_cache, .. } = self.waiting;
         let request = Request::Watch(WatchRequest { registration: self.id, sequence, action });
         let reply = context.peers.call(self.voter, Lane::Order, request);
         let Reply::Watch(reply) = context.env.timeout(limit, reply).await? else { return None };
@@ -207,7 +211,7 @@ impl Registration<'_> {
         if catalog.changed_at < reply.catalog_changed_at {
             catalog = order.current().await.catalog;
         }
-        keeper.adopt(&catalog.keyring);
+        keyring_cache.adopt(&catalog.keyring);
         Some(reply.written)
     }
 }

@@ -319,7 +319,7 @@ pub(super) fn remove(disk: &dyn Disk, path: &str) -> Result<(), Stop> {
 }
 
 /// Repeats work on the disk for as long as it fails for lack of room.
-pub(super) async fn when_there_is_room<T: Send + 'static>(
+pub(super) async fn retry_while_full<T: Send + 'static>(
     context: &Arc<Context>,
     work: impl Fn(&Context) -> Result<T, Stop> + Copy + Send + 'static,
 ) -> Result<T, Stop> {

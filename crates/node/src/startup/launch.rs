@@ -14,7 +14,7 @@ use shardwright_runtime::stop::Stop;
 
 use super::directory::Contents;
 use crate::holder::Holder;
-use crate::keyring::Keeper;
+use crate::keyring::KeyringCache;
 use crate::maintenance::addresses::{self, Moves};
 use crate::maintenance::{compactor, expiry, tasks};
 use crate::read::{Reader, Waiting};
@@ -31,7 +31,7 @@ pub(crate) struct Loaded {
 /// Makes the parts of a server from what it has loaded, and starts their tasks.
 pub(crate) async fn launch(
     context: &Arc<Context>,
-    keeper: &Arc<Keeper>,
+    keyring_cache: &Arc<KeyringCache>,
     loaded: Loaded,
 ) -> Result<Arc<Server>, Stop> {
     let Loaded { contents, moves } = loaded;
@@ -60,7 +60,7 @@ pub(crate) async fn launch(
         holder,
         gateway: Gateway::start(context, &order, &reader),
         reader,
-        waiting: Waiting::start(context, &order, keeper),
+        waiting: Waiting::start(context, &order, keyring_cache),
         order,
     });
     context.peers.serve(Arc::downgrade(&server) as Weak<dyn Handler>);

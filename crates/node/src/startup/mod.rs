@@ -23,7 +23,7 @@ use shardwright_runtime::notes::recall;
 use shardwright_runtime::rpc::message::Report;
 use shardwright_runtime::stop::Stop;
 
-use self::directory::{Contents, when_there_is_room};
+use self::directory::{Contents, retry_while_full};
 pub use self::directory::{abandon_history, format};
 use self::followed::FOLLOWED;
 pub(crate) use self::generation::await_recovery;
@@ -119,7 +119,7 @@ async fn recall_notes(context: &Arc<Context>) -> Result<(), Stop> {
 
 /// Loads the data directory, unless it cannot be used.
 async fn try_load(context: &Arc<Context>) -> Result<Option<Contents>, Stop> {
-    let why = match when_there_is_room(context, directory::load).await {
+    let why = match retry_while_full(context, directory::load).await {
         Ok(contents) => {
             // The volume may have been mounted since they were first looked for.
             recall_notes(context).await?;

@@ -30,7 +30,7 @@ use shardwright_runtime::rpc::message::{RelayReply, RelayRequest, Reply, Request
 use shardwright_runtime::rpc::peers::Peers;
 use shardwright_runtime::stop::Stop;
 
-use super::directory::{self, when_there_is_room};
+use super::directory::{self, retry_while_full};
 
 /// The time for a ping to tell the voters that this server has no disk. They refuse it until they know.
 const ANNOUNCE_WAIT: Duration = Duration::from_millis(100);
@@ -60,7 +60,7 @@ pub(super) async fn create_directory(
     context: &Arc<Context>,
     incarnation: Incarnation,
 ) -> Result<(), Stop> {
-    when_there_is_room(context, move |context| directory::recreate(context, incarnation)).await?;
+    retry_while_full(context, move |context| directory::recreate(context, incarnation)).await?;
     tracing::info!(%incarnation, "rejoined as a new incarnation");
     Ok(())
 }

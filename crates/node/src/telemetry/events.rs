@@ -21,7 +21,7 @@ use crate::server::Server;
 const INTERVAL: Duration = Duration::from_secs(1);
 /// Repair has ended when it has had nothing to do for this long. Under load a straggler's share is
 /// fetched every so often, and each is not worth two lines.
-const REPAIR_CALM: Duration = Duration::from_secs(5);
+const REPAIR_IDLE: Duration = Duration::from_secs(5);
 
 /// What was seen at the last look.
 #[derive(Default)]
@@ -135,7 +135,7 @@ impl Events {
         };
         if has_advanced || is_behind {
             repair.busy_at = now;
-        } else if me.repair_packs == 0 && now.saturating_sub(repair.busy_at) >= REPAIR_CALM {
+        } else if me.repair_packs == 0 && now.saturating_sub(repair.busy_at) >= REPAIR_IDLE {
             let bytes = me.repaired_bytes - repair.bytes_before;
             let seconds = repair.busy_at.saturating_sub(repair.began_at).as_secs();
             info!(event = "repair_ended", bytes, seconds, "repair has ended");

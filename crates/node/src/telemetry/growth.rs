@@ -9,9 +9,9 @@ use std::time::Duration;
 use shardwright_env::Moment;
 
 const SPAN: Duration = Duration::from_secs(24 * 3600);
-const MOST_READINGS: usize = 128;
+const MAX_READINGS: usize = 128;
 /// Fewer readings than this give no rate.
-const LEAST_READINGS: usize = 5;
+const MIN_READINGS: usize = 5;
 
 pub(crate) struct Growth {
     scanned: VecDeque<(Moment, u64)>,
@@ -32,12 +32,12 @@ impl Growth {
             return;
         }
         self.scanned.retain(|&(at, _)| now.saturating_sub(at) <= SPAN);
-        if self.scanned.len() == MOST_READINGS {
+        if self.scanned.len() == MAX_READINGS {
             self.scanned = self.scanned.iter().copied().step_by(2).collect();
             self.interval *= 2;
         }
         self.scanned.push_back((now, bytes));
-        self.bytes_per_s = if self.scanned.len() < LEAST_READINGS { 0.0 } else { self.slope() };
+        self.bytes_per_s = if self.scanned.len() < MIN_READINGS { 0.0 } else { self.slope() };
     }
 
     /// How long the size takes to grow by this much, if it grows.
@@ -68,7 +68,7 @@ mod tests {
             let kept_bytes = 5000 * s.min(day_s) + 1000 * s.saturating_sub(day_s);
             let garbage_bytes = s % 3600 * 2000;
             growth.note(Duration::from_secs(s), kept_bytes + garbage_bytes);
-            assert!(growth.scanned.len() <= MOST_READINGS);
+            assert!(growth.scanned.len() <= MAX_READINGS);
         }
         let seconds = growth.seconds_to_add(1_000_000).unwrap();
         assert!((950..1050).contains(&seconds), "{seconds}");

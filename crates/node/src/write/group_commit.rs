@@ -19,7 +19,7 @@ use shardwright_runtime::errors;
 use tokio::sync::{Notify, oneshot};
 
 use super::Gateway;
-use super::pack::{MAX_WRITES, Packed, Parcel};
+use super::pack::{MAX_WRITES, Packed, PendingWrite};
 
 /// What came of a write, and where its value was put.
 pub(super) struct Committed {
@@ -37,26 +37,26 @@ pub(super) struct GroupCommit {
 
 #[derive(Default)]
 struct Queue {
-    writes: VecDeque<Waiting>,
+    writes: VecDeque<QueuedWrite>,
     /// The total size of their values.
     bytes: usize,
 }
 
-struct Waiting {
-    parcel: Parcel,
+struct QueuedWrite {
+    pending: PendingWrite,
     client: oneshot::Sender<Result<Committed>>,
     memory: Reservation,
 }
 
 impl Queue {
-    fn push(&mut self, write: Waiting) {
-        self.bytes += write.parcel.value.len();
+    fn push(&mut self, write: QueuedWrite) {
+        self.bytes += write.pending.value.len();
         self.writes.push_back(write);
     }
 
-    fn take(&mut self, count: usize) -> Vec<Waiting> {
+    fn take(&mut self, count: usize) -> Vec<QueuedWrite> {
         let taken = self.writes.drain(..count);
-        taken.inspect(|write| self.bytes -= write.parcel.value.len()).collect()
+        taken.inspect(|write| self.bytes -= write.pending.value.len()).collect()
     }
 
     /// Drops the writes whose clients have gone.
@@ -64,7 +64,7 @@ impl Queue {
         self.writes.retain(|write| {
             let is_abandoned = write.client.is_closed();
             if is_abandoned {
-                self.bytes -= write.parcel.value.len();
+                self.bytes -= write.pending.value.len();
             }
             !is_abandoned
         });
@@ -82,9 +82,13 @@ impl GroupCommit {
     }
 
     /// Performs a write, in one batch with whichever others are waiting.
-    pub(super) async fn write(&self, parcel: Parcel, memory: Reservation) -> Result<Committed> {
+    pub(super) async fn submit(
+        &self,
+        pending: PendingWrite,
+        memory: Reservation,
+    ) -> Result<Committed> {
         let (client, committed) = oneshot::channel();
-        self.waiting.lock().push(Waiting { parcel, client, memory });
+        self.waiting.lock().push(QueuedWrite { pending, client, memory });
         self.arrived.notify_one();
         committed.await.unwrap_or_else(|_| Err(errors::stopping()))
     }
@@ -93,7 +97,7 @@ impl GroupCommit {
     fn next_size(&self, gateway: &Gateway) -> (usize, usize) {
         let mut waiting = self.waiting.lock();
         waiting.drop_abandoned();
-        let lens = waiting.writes.iter().map(|write| write.parcel.value.len());
+        let lens = waiting.writes.iter().map(|write| write.pending.value.len());
         let sizes = lens.clone().take(MAX_WRITES).map(|len| len as u64);
         let count = merging::fitting(sizes, gateway.context.settings.joined_bytes());
         (count, lens.take(count).sum())
@@ -128,7 +132,7 @@ pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &GroupComm
         let (done, is_done) = oneshot::channel::<()>();
         let (committing, class) = (gateway.clone(), group.class);
         env.spawn(async move {
-            commit(&committing, writes, class, window).await;
+            flush_group(&committing, writes, class, window).await;
             drop(done);
         });
         let next_is_due = async {
@@ -143,18 +147,18 @@ pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &GroupComm
 }
 
 /// Commits writes as one batch, and answers each.
-async fn commit(
+async fn flush_group(
     gateway: &Gateway,
-    writes: Vec<Waiting>,
+    writes: Vec<QueuedWrite>,
     class: Class,
     window: Option<Reservation>,
 ) {
-    let split = |write: Waiting| {
-        let len = write.parcel.value.len() as u32;
-        (write.parcel, (write.client, len, write.memory))
+    let split = |write: QueuedWrite| {
+        let len = write.pending.value.len() as u32;
+        (write.pending, (write.client, len, write.memory))
     };
-    let (parcels, clients): (Vec<_>, Vec<_>) = writes.into_iter().map(split).unzip();
-    let batch = gateway.commit(Packed::new(parcels), class, window).await;
+    let (pending, clients): (Vec<_>, Vec<_>) = writes.into_iter().map(split).unzip();
+    let batch = gateway.commit_batch(Packed::new(pending), class, window).await;
     let mut offset = 0;
     for (at, (client, len, _memory)) in clients.into_iter().enumerate() {
         let committed =

@@ -9,20 +9,20 @@ use shardwright_core::model::seal::checksum;
 pub(super) const MAX_WRITES: usize = 256;
 
 /// One write and its value, on their way into a pack.
-pub(super) struct Parcel {
+pub(super) struct PendingWrite {
     pub(super) action: Action,
     pub(super) value: Bytes,
     pub(super) checksum: u32,
 }
 
-impl Parcel {
-    pub(super) fn new(action: Action, value: Bytes) -> Parcel {
-        Parcel { action, checksum: checksum(&value), value }
+impl PendingWrite {
+    pub(super) fn new(action: Action, value: Bytes) -> PendingWrite {
+        PendingWrite { action, checksum: checksum(&value), value }
     }
 
     /// A write that has no value.
-    pub(super) fn bare(action: Action) -> Parcel {
-        Parcel::new(action, Bytes::new())
+    pub(super) fn valueless(action: Action) -> PendingWrite {
+        PendingWrite::new(action, Bytes::new())
     }
 }
 
@@ -33,15 +33,15 @@ pub(super) struct Packed {
 }
 
 impl Packed {
-    pub(super) fn new(parcels: Vec<Parcel>) -> Packed {
-        let mut values: Vec<Bytes> = parcels.iter().map(|parcel| parcel.value.clone()).collect();
+    pub(super) fn new(pending: Vec<PendingWrite>) -> Packed {
+        let mut values: Vec<Bytes> = pending.iter().map(|pending| pending.value.clone()).collect();
         let mut offset = 0;
-        let write = |Parcel { action, value, checksum }| {
+        let write = |PendingWrite { action, value, checksum }| {
             let slice = Slice { number: 0, offset, len: value.len() as u32, checksum };
             offset += slice.len;
             Write { action, slices: (slice.len > 0).then_some(slice).into_iter().collect() }
         };
-        let writes: Vec<_> = parcels.into_iter().map(write).collect();
+        let writes: Vec<_> = pending.into_iter().map(write).collect();
         values.push(contents::encode(&writes).into());
         values.retain(|value| !value.is_empty());
         let bytes = if let [only] = &values[..] { only.clone() } else { values.concat().into() };

@@ -23,8 +23,8 @@ const HEDGE: Duration = Duration::from_millis(100);
 /// How long a search waits for the sets that do not answer.
 const SEARCH: Duration = Duration::from_millis(1000);
 /// The rest after a search, and how many times as long if writes can go on in the meantime.
-const REST: Duration = Duration::from_millis(250);
-const CALM_RESTS: u32 = 8;
+const SEARCH_PAUSE: Duration = Duration::from_millis(250);
+const PAUSES_WHILE_WRITABLE: u32 = 8;
 /// How many sets are asked at a time. More are asked only if a write has nowhere to go: with trouble
 /// everywhere, asking all would take a connection from every server to every set.
 const SAMPLE: usize = 3;
@@ -82,7 +82,7 @@ impl Gateway {
                 Some(set) => return set,
                 // A client's write had better go here than nowhere. A move would gain nothing.
                 None if purpose == Purpose::Write => return own,
-                None => self.context.env.sleep(REST).await,
+                None => self.context.env.sleep(SEARCH_PAUSE).await,
             }
         }
     }
@@ -155,8 +155,8 @@ pub(super) async fn run(gateway: Arc<Gateway>) {
             found = gateway.fittest(vec![SetId::FIRST]).await;
         }
         placement.found.set((searches + 1, found));
-        for _ in 0..CALM_RESTS {
-            env.sleep(REST).await;
+        for _ in 0..PAUSES_WHILE_WRITABLE {
+            env.sleep(SEARCH_PAUSE).await;
             if placement.found.get().1 != found || gateway.fitness() >= Fitness::Draining {
                 break;
             }

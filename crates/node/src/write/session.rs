@@ -57,7 +57,7 @@ impl Sessions {
     pub(super) fn start(context: &Arc<Context>, order: &Order) -> Arc<Sessions> {
         let (order, resident, guests) = (order.clone(), Watch::new(None), Mutex::default());
         let sessions = Arc::new(Sessions { context: context.clone(), order, resident, guests });
-        context.env.spawn(sessions.clone().reside());
+        context.env.spawn(sessions.clone().keep_resident_session());
         sessions
     }
 
@@ -80,19 +80,19 @@ impl Sessions {
             .entry(set)
             .or_insert_with(|| {
                 let opening = Arc::new(Watch::new(None));
-                self.context.env.spawn(self.clone().visit(set, opening.clone()));
+                self.context.env.spawn(self.clone().run_guest_session(set, opening.clone()));
                 opening
             })
             .clone();
         opening.wait(Clone::clone).await?.ticket()
     }
 
-    async fn reside(self: Arc<Self>) {
+    async fn keep_resident_session(self: Arc<Self>) {
         loop {
             match self.open(self.context.identity.set()).await {
                 Some(resident) => {
                     self.resident.set(Some(resident.clone()));
-                    self.tend(&resident).await;
+                    self.release_until_closed(&resident).await;
                     resident.batches.lock().is_over = true;
                     self.resident.set(None);
                 }
@@ -116,7 +116,7 @@ impl Sessions {
     }
 
     /// Releases the last batches when no new one does. Returns when the session has been closed.
-    async fn tend(&self, resident: &Session) {
+    async fn release_until_closed(&self, resident: &Session) {
         let mut before = Release::default();
         loop {
             self.context.env.tick(INTERVAL).await;
@@ -137,12 +137,12 @@ impl Sessions {
     }
 
     /// The life of a guest session. Closing it releases its last batches too.
-    async fn visit(self: Arc<Self>, set: SetId, opening: Opening) {
+    async fn run_guest_session(self: Arc<Self>, set: SetId, opening: Opening) {
         let guest = self.open(set).await;
         opening.set(Some(guest.clone()));
         if let Some(guest) = &guest {
             tracing::debug!(%set, "writing to another set, as a guest");
-            self.stay(guest).await;
+            self.wait_until_idle(guest).await;
         }
         self.guests.lock().remove(&set);
         if let Some(guest) = guest {
@@ -151,7 +151,7 @@ impl Sessions {
     }
 
     /// Returns when a guest session is idle or closed.
-    async fn stay(&self, guest: &Arc<Session>) {
+    async fn wait_until_idle(&self, guest: &Arc<Session>) {
         let (resident, mut next, mut quiet) = (self.resident.wait(Clone::clone).await, 0, 0);
         loop {
             self.context.env.sleep(INTERVAL).await;

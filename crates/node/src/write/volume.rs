@@ -28,7 +28,7 @@ use shardwright_env::Lane;
 use shardwright_erasure::Level;
 use shardwright_runtime::rpc::message::{Reply, Request};
 
-use super::pack::{Packed, Parcel};
+use super::pack::{Packed, PendingWrite};
 use super::{Gateway, Ordered};
 
 /// The bytes of shares that are on their way at once. More would fill the links' common queue.
@@ -42,7 +42,7 @@ pub(super) struct Volumes {
     turn: tokio::sync::Mutex<()>,
     /// The level that an abandoned volume would have needed. Servers that seem well may keep refusing
     /// their shares, so later volumes are sized for this level. It falls by one with each success.
-    feared_level: AtomicU8,
+    expected_level: AtomicU8,
 }
 
 /// Some layers for the server at a place of the set.
@@ -61,7 +61,7 @@ impl Gateway {
             // A pack travels to another set in one frame. That set will merge it in its turn.
             return settings.volume_bytes.min(settings.joined_bytes());
         }
-        let level = self.plan_volume(recipients).level().max(self.feared_level());
+        let level = self.plan_volume(recipients).level().max(self.expected_level());
         let share_bytes = self.context.peers.set_health().largest_share_bytes(recipients).max(1);
         let fitting_bytes = self.parts(level) * share_bytes.min(settings.volume_share_bytes);
         settings.volume_bytes.min(fitting_bytes)
@@ -85,7 +85,7 @@ impl Gateway {
         let as_move = |(name, extent, value): (Name, Extent, Bytes)| {
             assert_eq!(value.len(), extent.len as usize, "a move copies the whole of its extent");
             let action = Action::Move { name, pack: extent.pack, offset: extent.offset };
-            Parcel { action, value, checksum: extent.checksum }
+            PendingWrite { action, value, checksum: extent.checksum }
         };
         let packed = env.blocking(move || Packed::new(extents.into_iter().map(as_move).collect()));
         let commit = self.commit_volume(packed.await, recipients, top_level);
@@ -113,13 +113,13 @@ impl Gateway {
         (0..=self.context.identity.shape.faults()).rev().find(fits)
     }
 
-    fn feared_level(&self) -> Level {
-        self.volumes.feared_level.load(Ordering::Relaxed)
+    fn expected_level(&self) -> Level {
+        self.volumes.expected_level.load(Ordering::Relaxed)
     }
 
     /// After a failure the slow servers may be needed, so they are not spared.
     fn plan_volume(&self, recipients: &Recipients) -> Dispersal {
-        self.context.peers.set_health().dispersal_of_move(recipients, self.feared_level() == 0)
+        self.context.peers.set_health().dispersal_of_move(recipients, self.expected_level() == 0)
     }
 
     async fn commit_volume(
@@ -145,13 +145,14 @@ impl Gateway {
                 return Err(abandoned("its set has begun to be drained"));
             } else {
                 let rank = self.rank_of_pack(Lane::Background, &bytes);
-                let Ok(pack) = self.cover(set, id, &bytes, Purpose::Upkeep, rank).await? else {
+                let Ok(pack) = self.cover_pack(set, id, &bytes, Purpose::Upkeep, rank).await?
+                else {
                     continue;
                 };
                 pack
             };
             let packs = &mut [NewPack { is_volume, ..pack }];
-            if let Ordered::Applied(results) = self.order(&ticket, packs, &writes).await? {
+            if let Ordered::Applied(results) = self.order_batch(&ticket, packs, &writes).await? {
                 if results.iter().any(|moved| moved.is_err()) {
                     tracing::debug!("a value changed while it was being moved");
                 }
@@ -191,8 +192,8 @@ impl Gateway {
             }
             if let Some((level, absent)) = dispersal.cover() {
                 context.counters.covers[usize::from(level)].inc();
-                let feared_level = self.feared_level().saturating_sub(1);
-                self.volumes.feared_level.store(feared_level, Ordering::Relaxed);
+                let expected_level = self.expected_level().saturating_sub(1);
+                self.volumes.expected_level.store(expected_level, Ordering::Relaxed);
                 let cover = Cover { level, absent, as_of: set_view.applied };
                 let stands = set_view.set.is_covered(context.identity.shape, &cover);
                 assert!(
@@ -205,7 +206,7 @@ impl Gateway {
             }
         }
         context.counters.abandoned_volumes.inc();
-        self.volumes.feared_level.store(dispersal.level(), Ordering::Relaxed);
+        self.volumes.expected_level.store(dispersal.level(), Ordering::Relaxed);
         Err(abandoned("too many servers are away or full"))
     }
 

@@ -30,7 +30,7 @@ impl Saboteur {
         let left = self.cluster.world.call(pid, async move {
             node.give_notice().await;
             world.sleep(pid, last_requests).await;
-            node.say_farewell().await;
+            node.announce_gone().await;
         });
         if left.await.is_some() && self.cluster.process(id).is_some_and(|(now, _)| now == pid) {
             self.tally("graceful stop", &[id]);

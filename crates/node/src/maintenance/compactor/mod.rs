@@ -38,10 +38,10 @@ use crate::write::Gateway;
 const INTERVAL: Duration = Duration::from_secs(1);
 /// A set that is short of room can begin a round only once the last one's old shares have been freed.
 /// So the first look after a round comes this soon, and the waits then double up to the interval.
-const LEAST_WAIT: Duration = Duration::from_millis(125);
+const MIN_WAIT: Duration = Duration::from_millis(125);
 const READS_IN_FLIGHT: usize = 16;
 /// While clients write, this many times as long is spent resting as copying.
-const COPYING_REST: u32 = 2;
+const PAUSE_FACTOR: u32 = 2;
 
 struct Compactor {
     context: Arc<Context>,
@@ -99,7 +99,7 @@ pub(crate) async fn run(
             has_more(compactor.empty(round).await) | has_more(compactor.merge().await)
         };
         if has_more(compactor.move_unlisted().await) || is_busy {
-            wait = LEAST_WAIT;
+            wait = MIN_WAIT;
         } else {
             env.sleep(wait).await;
             wait = INTERVAL.min(wait * 2);
@@ -165,7 +165,7 @@ impl Compactor {
                 has_moved = true;
             }
             if !is_urgent && order.set_view().position != position {
-                env.sleep((env.since(started) * COPYING_REST).min(INTERVAL)).await;
+                env.sleep((env.since(started) * PAUSE_FACTOR).min(INTERVAL)).await;
             }
         }
         Ok(has_moved)

@@ -13,7 +13,7 @@ use shardwright_core::policy::room::{Purpose, Room};
 use shardwright_core::policy::slowness;
 
 use super::Compactor;
-use crate::holder::Census;
+use crate::holder::SparsePacks;
 
 /// The most live bytes that a round of compaction or draining takes on.
 const ROUND_BYTES: u64 = 256 << 20;
@@ -58,8 +58,8 @@ impl Compactor {
         let slack_bytes = context.settings.compaction_slack_bytes;
 
         let tolerated_bytes = allowed_bytes.saturating_add(slack_bytes);
-        let Census { changed_at, mut emptiest, changing } =
-            self.holder.census(&partitions, self.scan, tolerated_bytes, ROUND_PACKS);
+        let SparsePacks { changed_at, mut emptiest, changing } =
+            self.holder.sparse_packs(&partitions, self.scan, tolerated_bytes, ROUND_PACKS);
         let page_end = emptiest.packs.get(ROUND_PACKS - 1).copied();
         let passed = emptiest.extract(|sparse| set_health.recipients_of(sparse, &set).is_none());
         let due_bytes = compaction::dead_bytes(&emptiest.victims(allowed_bytes, slack_bytes));
@@ -73,9 +73,9 @@ impl Compactor {
         victims.truncate(fitting(victims.iter().map(|sparse| &sparse.pack)));
         let recipients = set_health.plan_round(&mut victims, &set, workers.len());
 
-        let census_at = set_health.is_final_at(changed_at).then_some(changed_at);
+        let scanned_at = set_health.is_final_at(changed_at).then_some(changed_at);
         let (since, found_bytes) =
-            if self.scan.is_under_way() { self.scanned } else { (census_at, 0) };
+            if self.scan.is_under_way() { self.scanned } else { (scanned_at, 0) };
         self.scanned = (since, found_bytes.max(due_bytes));
         self.scan.advance(page_end, &passed, &victims);
         // Only a whole scan can show that nothing is due.

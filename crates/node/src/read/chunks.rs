@@ -18,7 +18,7 @@ use super::fetch::Source;
 const PAGE_PARTS: usize = 256;
 
 /// A range of one of a value's extents.
-pub(super) struct Portion {
+pub(super) struct Chunk {
     /// The value, and the write that made it.
     pub(super) name: Name,
     pub(super) position: Position,
@@ -30,17 +30,17 @@ pub(super) struct Portion {
     source: Source,
 }
 
-impl Portion {
+impl Chunk {
     /// How to read some `range` of this portion.
     pub(super) fn source(&self, range: &Range<usize>) -> Source {
-        if range.len() == self.extent.len as usize { self.source } else { Source::Portion }
+        if range.len() == self.extent.len as usize { self.source } else { Source::Fragments }
     }
 }
 
 /// What is left to fetch.
 #[derive(Default)]
-pub(super) struct Rest {
-    portions: VecDeque<Portion>,
+pub(super) struct Remaining {
+    chunks: VecDeque<Chunk>,
     /// The parts after those, which have not been looked up.
     parts: VecDeque<WantedPart>,
 }
@@ -52,8 +52,8 @@ struct WantedPart {
     range: Range<u64>,
 }
 
-impl Rest {
-    pub(super) fn add_portions(
+impl Remaining {
+    pub(super) fn add_chunks(
         &mut self,
         name: &Name,
         value: &Value,
@@ -65,7 +65,7 @@ impl Rest {
             let held = start..start + u64::from(extent.len);
             if let Some(range) = overlap(&held, wanted) {
                 let (name, range) = (name.clone(), range.start as usize..range.end as usize);
-                self.portions.push_back(Portion { name, position, number, extent, range, source });
+                self.chunks.push_back(Chunk { name, position, number, extent, range, source });
             }
             start = held.end;
         }
@@ -79,27 +79,27 @@ impl Rest {
     }
 
     /// The next portion, if that needs no lookup and has at most so many bytes.
-    pub(super) fn next_within(&mut self, bytes: usize) -> Option<Portion> {
-        self.portions.pop_front_if(|portion| portion.range.len() <= bytes)
+    pub(super) fn next_within(&mut self, bytes: usize) -> Option<Chunk> {
+        self.chunks.pop_front_if(|chunk| chunk.range.len() <= bytes)
     }
 
     /// The next portion. It is refused if the object has died, and its parts with it.
-    pub(super) async fn next(&mut self, reader: &Arc<Reader>) -> Result<Option<Portion>> {
-        while self.portions.is_empty()
+    pub(super) async fn next(&mut self, reader: &Arc<Reader>) -> Result<Option<Chunk>> {
+        while self.chunks.is_empty()
             && let Some(&WantedPart { upload, .. }) = self.parts.front()
         {
             let numbers = self.parts.iter().take(PAGE_PARTS).map(|part| part.number).collect();
             let (order, page) = (reader.order.clone(), PartValues { upload, numbers });
-            for value in reader.apart(async move { order.ask(page).await }).await? {
+            for value in reader.spawn_for_request(async move { order.ask(page).await }).await? {
                 if value.layout.is_some() || !value.is_sound(reader.context.identity.shape) {
                     return Err(errors::invalid_peer_reply());
                 }
                 let part = self.parts.pop_front().filter(|part| part.size == value.info.size);
                 let WantedPart { number, range, .. } = part.ok_or(Refusal::Gone)?;
-                self.add_portions(&Name::Part { upload, number }, &value, &range, Source::Portion);
+                self.add_chunks(&Name::Part { upload, number }, &value, &range, Source::Fragments);
             }
         }
-        Ok(self.portions.pop_front())
+        Ok(self.chunks.pop_front())
     }
 }
 

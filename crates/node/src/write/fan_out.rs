@@ -25,23 +25,23 @@ use shardwright_store::Delivery;
 use super::Gateway;
 
 /// The memory for what this server has been lent.
-pub(super) const LOAN_BYTES: u64 = 32 << 20;
+pub(super) const PARTS_BYTES: u64 = 32 << 20;
 /// The memory for the packs that it is borrowing, and their shares.
-pub(super) const BORROWED_BYTES: u64 = 192 << 20;
-const _: () = assert!(LOAN_BYTES >= MAX_PACK_BYTES as u64);
-const _: () = assert!(BORROWED_BYTES >= 3 * MAX_PACK_BYTES as u64);
+pub(super) const GATHER_BYTES: u64 = 192 << 20;
+const _: () = assert!(PARTS_BYTES >= MAX_PACK_BYTES as u64);
+const _: () = assert!(GATHER_BYTES >= 3 * MAX_PACK_BYTES as u64);
 
 impl Gateway {
     /// Whether lending is worth two more round trips. At lower levels it is not: a server would have to
     /// borrow at least three times what it keeps.
-    pub(super) fn is_worth_lending(&self, pack_bytes: u64, level: Level) -> bool {
+    pub(super) fn is_worth_fanning_out(&self, pack_bytes: u64, level: Level) -> bool {
         let faults = self.context.identity.shape.faults();
         let spared_bytes = pack_bytes * u64::from(faults.saturating_sub(1));
         level + 1 >= faults && spared_bytes >= self.context.settings.fan_out_bytes
     }
 
     /// Lends a pack out, if that is worthwhile and every server takes its run.
-    pub(super) async fn lend(
+    pub(super) async fn fan_out(
         &self,
         pack: PackId,
         bytes: &Bytes,
@@ -49,7 +49,7 @@ impl Gateway {
     ) -> Option<FanOutPlan> {
         let (context, shape) = (&self.context, self.context.identity.shape);
         let level = dispersal.level();
-        if !self.is_worth_lending(bytes.len() as u64, level) {
+        if !self.is_worth_fanning_out(bytes.len() as u64, level) {
             return None;
         }
         let sources =
@@ -58,21 +58,21 @@ impl Gateway {
             FanOutPlan { len: bytes.len() as u32, checksum: checksum(bytes), level, sources };
         // So that this server need not borrow back what it has lent.
         self.recent.add(pack, 0, bytes.clone(), context.env.now());
-        let lend = |(lender, Range { start, end })| {
+        let send_part = |(source, Range { start, end })| {
             let bytes = bytes.slice(start as usize..end as usize);
-            context.peers.call(lender, Lane::Write, Request::FanOutPart { pack, start, bytes })
+            context.peers.call(source, Lane::Write, Request::FanOutPart { pack, start, bytes })
         };
-        let replies = join_all(plan.runs().map(lend)).await;
+        let replies = join_all(plan.runs().map(send_part)).await;
         replies.iter().all(|reply| matches!(reply, Reply::FanOutPart)).then_some(plan)
     }
 
-    pub(crate) fn keep_loan(&self, pack: PackId, start: u32, bytes: &[u8]) {
+    pub(crate) fn keep_fan_out_part(&self, pack: PackId, start: u32, bytes: &[u8]) {
         // A copy, since a gateway's loan to itself would keep the whole pack in memory, uncounted.
         self.fan_out_parts.add(pack, start, Bytes::copy_from_slice(bytes), self.context.env.now());
     }
 
     /// This server's share of a pack that has been lent out.
-    pub(crate) async fn borrow(
+    pub(crate) async fn gather_share(
         self: Arc<Self>,
         pack: PackId,
         plan: FanOutPlan,
@@ -83,15 +83,15 @@ impl Gateway {
             && plan.level <= identity.shape.faults();
         // The runs, the pack that they make, and the share.
         let _memory =
-            self.borrowed.reserve(is_sane.then_some(u64::from(plan.len) * 3)?).await.ok()?;
+            self.gather_memory.reserve(is_sane.then_some(u64::from(plan.len) * 3)?).await.ok()?;
         let runs =
-            try_join_all(plan.runs().map(|(lender, run)| self.borrow_run(pack, lender, run)));
+            try_join_all(plan.runs().map(|(source, run)| self.fetch_part(pack, source, run)));
         let runs = context.env.timeout(context.settings.request_timeout(), runs).await?.ok()?;
         let bytes = Bytes::from(runs.concat());
         if (bytes.len(), checksum(&bytes)) != (plan.len as usize, plan.checksum) {
             return None;
         }
-        tracing::debug!("borrowed a pack to code its own share");
+        tracing::debug!("gathered a pack to code its own share");
         let (row, level) =
             (pack.row(identity.shape, identity.me.place(identity.shape)), plan.level);
         let share = context.code.encode_row(&bytes, row, level);
@@ -99,10 +99,10 @@ impl Gateway {
         Some(Delivery { pack, first_layer: 0, layers })
     }
 
-    async fn borrow_run(
+    async fn fetch_part(
         &self,
         pack: PackId,
-        lender: ServerId,
+        source: ServerId,
         run: Range<u32>,
     ) -> Result<Bytes, ()> {
         if let Some(bytes) = self.recent(pack, run.clone()) {
@@ -110,7 +110,7 @@ impl Gateway {
         }
         let request =
             Request::Recent { pack, start: run.start, end: run.end, priority: Default::default() };
-        match self.context.peers.call(lender, Lane::Write, request).await {
+        match self.context.peers.call(source, Lane::Write, request).await {
             Reply::Recent(bytes) => Ok(bytes),
             _ => Err(()),
         }

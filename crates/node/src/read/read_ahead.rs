@@ -19,46 +19,46 @@ use shardwright_runtime::context::Context;
 /// The size of a copy. A connection that has stalled holds two at most, which no budget counts.
 const COPY_BYTES: u64 = 32 << 10;
 
-pub(crate) struct Shelf {
+pub(crate) struct ReadAhead {
     /// For all bytes on their way out: being fetched, lying here, or pinned.
     pub(super) memory: Budget,
     pins: Budget,
     copy_bytes: usize,
-    stocks: Mutex<Stocks>,
+    entries: Mutex<Lru>,
 }
 
 #[derive(Default)]
-struct Stocks {
+struct Lru {
     /// Numbered anew whenever they are touched.
-    by_use: BTreeMap<u64, Stock>,
+    by_use: BTreeMap<u64, Entry>,
     count: u64,
     bytes: u64,
 }
 
 /// What is left of one fetch.
-struct Stock {
+struct Entry {
     pieces: VecDeque<Bytes>,
     /// For all that was fetched.
     memory: Reservation,
 }
 
 /// A download's hold on the bytes of one fetch. Dropping it frees them.
-pub(crate) struct Claim {
+pub(crate) struct BufferHandle {
     state: State,
 }
 
 enum State {
     /// They are no more than a copy. So a download that asks for so little always gets on.
     Copied(Bytes),
-    Shelved(Arc<Shelf>, u64),
-    Spent,
+    Buffered(Arc<ReadAhead>, u64),
+    Exhausted,
 }
 
 pub(crate) enum Taken {
     Pieces(Vec<Bytes>),
     /// All have been taken already.
-    Spent,
-    Reclaimed,
+    Exhausted,
+    Evicted,
 }
 
 /// Bytes that count against the budgets until the client has been sent them.
@@ -73,13 +73,13 @@ impl AsRef<[u8]> for Pinned {
     }
 }
 
-impl Shelf {
-    pub(super) fn new(Context { env, settings, .. }: &Context) -> Arc<Shelf> {
-        Arc::new(Shelf {
+impl ReadAhead {
+    pub(super) fn new(Context { env, settings, .. }: &Context) -> Arc<ReadAhead> {
+        Arc::new(ReadAhead {
             memory: Budget::new(env.clone(), settings.read_memory_bytes),
             pins: Budget::new(env.clone(), settings.read_memory_bytes / 4),
             copy_bytes: COPY_BYTES.min(settings.pack_bytes / 4) as usize,
-            stocks: Mutex::default(),
+            entries: Mutex::default(),
         })
     }
 
@@ -93,14 +93,14 @@ impl Shelf {
         self.memory.reserve_for(client, bytes).await
     }
 
-    pub(super) fn put(self: &Arc<Self>, pieces: Vec<Bytes>, memory: Reservation) -> Claim {
-        let mut stock = Stock { pieces: pieces.into(), memory };
-        if stock.pieces.iter().map(Bytes::len).sum::<usize>() <= self.copy_bytes {
-            return Claim { state: State::Copied(stock.copy(self.copy_bytes)) };
+    pub(super) fn put(self: &Arc<Self>, pieces: Vec<Bytes>, memory: Reservation) -> BufferHandle {
+        let mut entry = Entry { pieces: pieces.into(), memory };
+        if entry.pieces.iter().map(Bytes::len).sum::<usize>() <= self.copy_bytes {
+            return BufferHandle { state: State::Copied(entry.copy(self.copy_bytes)) };
         }
-        let number = self.stocks.lock().add(stock);
+        let number = self.entries.lock().add(entry);
         self.make_room(0);
-        Claim { state: State::Shelved(self.clone(), number) }
+        BufferHandle { state: State::Buffered(self.clone(), number) }
     }
 
     /// Reclaims until a third of the memory is free, besides `bytes`. But a quarter may stay, or in
@@ -108,58 +108,60 @@ impl Shelf {
     fn make_room(&self, bytes: u64) {
         let total_bytes = self.memory.total_bytes();
         while self.memory.used_bytes() + bytes > total_bytes * 2 / 3 {
-            let Some(_reclaimed) = self.stocks.lock().oldest_beyond(total_bytes / 4) else { break };
+            let Some(_evicted) = self.entries.lock().oldest_beyond(total_bytes / 4) else { break };
         }
     }
 
-    fn pin_for(&self, stock: &Stock) -> Option<Reservation> {
-        let fits = stock.bytes() <= self.pins.total_bytes();
-        fits.then(|| self.pins.try_reserve(stock.bytes()))?
+    fn pin_for(&self, entry: &Entry) -> Option<Reservation> {
+        let fits = entry.bytes() <= self.pins.total_bytes();
+        fits.then(|| self.pins.try_reserve(entry.bytes()))?
     }
 }
 
-impl Claim {
+impl BufferHandle {
     /// The next bytes: all that are left if the client `may_pin` them and there is room, and
     /// otherwise a copy of the first few.
     pub(crate) fn take(&mut self, may_pin: bool) -> Taken {
-        let (shelf, number) = match std::mem::replace(&mut self.state, State::Spent) {
+        let (read_ahead, number) = match std::mem::replace(&mut self.state, State::Exhausted) {
             State::Copied(bytes) => return Taken::Pieces(vec![bytes]),
-            State::Spent => return Taken::Spent,
-            State::Shelved(shelf, number) => (shelf, number),
+            State::Exhausted => return Taken::Exhausted,
+            State::Buffered(read_ahead, number) => (read_ahead, number),
         };
-        let Some(mut stock) = shelf.stocks.lock().remove(number) else { return Taken::Reclaimed };
-        if may_pin && let Some(pin) = shelf.pin_for(&stock) {
-            return Taken::Pieces(stock.hand_over(pin));
+        let Some(mut entry) = read_ahead.entries.lock().remove(number) else {
+            return Taken::Evicted;
+        };
+        if may_pin && let Some(pin) = read_ahead.pin_for(&entry) {
+            return Taken::Pieces(entry.hand_over(pin));
         }
-        let copy = stock.copy(shelf.copy_bytes);
-        if !stock.pieces.is_empty() {
-            let number = shelf.stocks.lock().add(stock);
-            self.state = State::Shelved(shelf, number);
+        let copy = entry.copy(read_ahead.copy_bytes);
+        if !entry.pieces.is_empty() {
+            let number = read_ahead.entries.lock().add(entry);
+            self.state = State::Buffered(read_ahead, number);
         }
         Taken::Pieces(vec![copy])
     }
 }
 
-impl Drop for Claim {
+impl Drop for BufferHandle {
     fn drop(&mut self) {
-        if let State::Shelved(shelf, number) = &self.state {
-            let _freed_outside_the_lock = shelf.stocks.lock().remove(*number);
+        if let State::Buffered(read_ahead, number) = &self.state {
+            let _freed_outside_the_lock = read_ahead.entries.lock().remove(*number);
         }
     }
 }
 
-impl Stock {
+impl Entry {
     fn bytes(&self) -> u64 {
         self.memory.bytes()
     }
 
-    fn copy(&mut self, most_bytes: usize) -> Bytes {
+    fn copy(&mut self, max_bytes: usize) -> Bytes {
         let left_bytes = self.pieces.iter().map(Bytes::len).sum();
-        let mut copy = Vec::with_capacity(most_bytes.min(left_bytes));
-        while copy.len() < most_bytes
+        let mut copy = Vec::with_capacity(max_bytes.min(left_bytes));
+        while copy.len() < max_bytes
             && let Some(piece) = self.pieces.front_mut()
         {
-            let len = piece.len().min(most_bytes - copy.len());
+            let len = piece.len().min(max_bytes - copy.len());
             copy.extend_from_slice(&piece[..len]);
             piece.advance(len);
             self.pieces.pop_front_if(|piece| piece.is_empty());
@@ -174,19 +176,19 @@ impl Stock {
     }
 }
 
-impl Stocks {
-    fn add(&mut self, stock: Stock) -> u64 {
+impl Lru {
+    fn add(&mut self, entry: Entry) -> u64 {
         self.count += 1;
-        self.bytes += stock.bytes();
-        self.by_use.insert(self.count, stock);
+        self.bytes += entry.bytes();
+        self.by_use.insert(self.count, entry);
         self.count
     }
 
-    fn remove(&mut self, number: u64) -> Option<Stock> {
-        self.by_use.remove(&number).inspect(|stock| self.bytes -= stock.bytes())
+    fn remove(&mut self, number: u64) -> Option<Entry> {
+        self.by_use.remove(&number).inspect(|entry| self.bytes -= entry.bytes())
     }
 
-    fn oldest_beyond(&mut self, kept_bytes: u64) -> Option<Stock> {
+    fn oldest_beyond(&mut self, kept_bytes: u64) -> Option<Entry> {
         let oldest = *self.by_use.keys().next().filter(|_| self.bytes > kept_bytes)?;
         self.remove(oldest)
     }

@@ -23,9 +23,9 @@ use shardwright_runtime::rpc::peers::Responder;
 use super::Reader;
 
 /// With fewer fragments than this to gather, a home would save too few messages.
-const LEAST_FRAGMENTS: usize = 3;
+const MIN_FRAGMENTS: usize = 3;
 /// Beyond this it is the bytes that cost, and a home that lacks them moves them twice.
-const MOST_BYTES: u32 = 256 << 10;
+const MAX_BYTES: u32 = 256 << 10;
 /// One value in so many is always asked of its home, to learn when homes pay again.
 const SAMPLE: u32 = 8;
 
@@ -53,46 +53,52 @@ impl HitRate {
 impl Reader {
     /// The server to ask for a value, unless this one had better read the fragments. It is the
     /// holder of the first, which has one message fewer to send than any stranger.
-    pub(super) fn home(&self, extent: &Extent) -> Option<ServerId> {
-        let (context, home) = (&self.context, self.first_holder(extent));
-        let pays = self.homes.pays() || extent.checksum.is_multiple_of(SAMPLE);
-        let is_handy = home != context.identity.me && context.peers.is_healthy(home);
-        (pays && is_handy && self.is_scattered(extent)).then_some(home)
+    pub(super) fn cache_owner(&self, extent: &Extent) -> Option<ServerId> {
+        let (context, cache_owner) = (&self.context, self.first_holder(extent));
+        let pays = self.owner_hits.pays() || extent.checksum.is_multiple_of(SAMPLE);
+        let is_available =
+            cache_owner != context.identity.me && context.peers.is_healthy(cache_owner);
+        (pays && is_available && self.is_scattered(extent)).then_some(cache_owner)
     }
 
-    pub(super) fn is_home_of(&self, extent: &Extent) -> bool {
+    pub(super) fn is_cache_owner_of(&self, extent: &Extent) -> bool {
         self.first_holder(extent) == self.context.identity.me && self.is_scattered(extent)
     }
 
     fn is_scattered(&self, extent: &Extent) -> bool {
-        extent.len <= MOST_BYTES && self.fragments_of(extent) >= LEAST_FRAGMENTS
+        extent.len <= MAX_BYTES && self.fragments_of(extent) >= MIN_FRAGMENTS
     }
 
-    pub(super) async fn ask_home(
+    pub(super) async fn ask_cache_owner(
         &self,
-        home: ServerId,
+        cache_owner: ServerId,
         extent: &Extent,
         rank: Rank,
     ) -> Option<Bytes> {
         let priority = self.context.peers.priority(rank);
         let request = Request::Extent { extent: *extent, start: 0, end: extent.len, priority };
-        let reply = self.context.peers.call(home, Lane::Read, request).await;
+        let reply = self.context.peers.call(cache_owner, Lane::Read, request).await;
         let Reply::Extent { bytes, was_cached } = reply else { return None };
-        self.homes.note(was_cached);
+        self.owner_hits.note(was_cached);
         (bytes.len() == extent.len as usize && checksum(&bytes) == extent.checksum).then_some(bytes)
     }
 
     /// Answers with a range of an extent of this server's set. A whole extent stays in the
     /// cache if it is costly to gather, or is asked for repeatedly.
-    pub(crate) fn serve(self: &Arc<Self>, extent: Extent, range: Range<u32>, responder: Responder) {
-        if !self.is_sane(&extent, &range) {
+    pub(crate) fn serve_extent(
+        self: &Arc<Self>,
+        extent: Extent,
+        range: Range<u32>,
+        responder: Responder,
+    ) {
+        if !self.is_valid(&extent, &range) {
             return responder.reply(Reply::Refused);
         }
         let range = range.start as usize..range.end as usize;
         if let Some(bytes) = self.cache.get(&extent) {
             return responder.reply(Reply::Extent { bytes: bytes.slice(range), was_cached: true });
         }
-        let memory = self.shelf.memory.try_reserve(range.len() as u64);
+        let memory = self.read_ahead.memory.try_reserve(range.len() as u64);
         let Some((memory, permit)) = memory.zip(self.limiter.try_admit(range.len())) else {
             return responder.reply(Reply::Busy);
         };
@@ -114,7 +120,7 @@ impl Reader {
         });
     }
 
-    fn is_sane(&self, extent: &Extent, range: &Range<u32>) -> bool {
+    fn is_valid(&self, extent: &Extent, range: &Range<u32>) -> bool {
         let identity = self.context.identity;
         extent.set == identity.me.set(identity.shape)
             && !range.is_empty()

@@ -22,22 +22,22 @@ use shardwright_runtime::rpc::peers::SMALL_BYTES;
 use shardwright_runtime::settings::PACKS_IN_SEGMENT;
 
 use super::Reader;
-use super::portions::{Portion, Rest};
-use super::shelf::{Claim, Taken};
+use super::chunks::{Chunk, Remaining};
+use super::read_ahead::{BufferHandle, Taken};
 
 /// A download needs no majority to go on with a value, so it waits only this long for one.
 const MOVED_WAIT: Duration = Duration::from_secs(1);
-const PORTIONS_IN_FLIGHT: usize = 2;
+const CHUNKS_IN_FLIGHT: usize = 2;
 
 /// What the client has yet to take of a portion, and a claim on the first of those bytes.
-type Fetched = (Portion, Claim);
+type Fetched = (Chunk, BufferHandle);
 
-pub(super) struct Flow {
+pub(super) struct DownloadStream {
     reader: Arc<Reader>,
     client: Client,
     current: Option<Fetched>,
     ahead: VecDeque<BoxFuture<'static, Result<Fetched>>>,
-    rest: Rest,
+    remaining: Remaining,
     /// What the client has taken since it last lost any.
     streak_bytes: u64,
     /// What it has been promised, and has not taken.
@@ -48,56 +48,59 @@ pub(super) struct Flow {
     rank: Rank,
 }
 
-impl Flow {
+impl DownloadStream {
     /// Fetches the first of a download's `bytes`, or returns `None` if those cannot be had. If its first
     /// portions are small, the next few are fetched meanwhile, up to a pack's worth in all.
-    pub(super) async fn begin(
+    pub(super) async fn open(
         reader: Arc<Reader>,
         client: Client,
-        mut rest: Rest,
+        mut remaining: Remaining,
         bytes: u64,
         rank: Rank,
-    ) -> Result<Option<Flow>> {
-        let first = match rest.next(&reader).await {
+    ) -> Result<Option<DownloadStream>> {
+        let first = match remaining.next(&reader).await {
             Err(Error::Refused(_)) => return Ok(None),
             first => first?,
         };
-        let mut flow = Flow {
+        let mut download = DownloadStream {
             reader: reader.clone(),
             client,
             current: None,
             ahead: VecDeque::new(),
-            rest,
+            remaining,
             streak_bytes: u64::MAX,
             owed_bytes: bytes,
             bytes,
             rank,
         };
-        let Some(first) = first else { return Ok(Some(flow)) };
+        let Some(first) = first else { return Ok(Some(download)) };
         let (range, source) = (first.range.clone(), first.source(&first.range));
-        let read = reader.read(client, &first.extent, range, source, rank);
+        let read = reader.read_chunk(client, &first.extent, range, source, rank);
         // The read is polled first, so it comes first in every queue.
-        let (claim, ()) = join(read, async { flow.fetch_ahead_of(&first) }).await;
-        Ok(claim?.map(|claim| Flow { current: Some((first, claim)), ..flow }))
+        let (handle, ()) = join(read, async { download.fetch_ahead_of(&first) }).await;
+        Ok(handle?.map(|handle| DownloadStream { current: Some((first, handle)), ..download }))
     }
 
-    fn fetch_ahead_of(&mut self, first: &Portion) {
+    fn fetch_ahead_of(&mut self, first: &Chunk) {
         let pack_bytes = self.reader.context.settings.pack_bytes as usize;
         let mut room_bytes = pack_bytes.saturating_sub(first.range.len());
         for _ in 1..PACKS_IN_SEGMENT {
-            let Some(portion) = self.rest.next_within(room_bytes) else { break };
+            let Some(chunk) = self.remaining.next_within(room_bytes) else { break };
             tracing::debug!("a download fetched its first packs together");
-            room_bytes -= portion.range.len();
-            self.ahead.push_back(self.start(portion));
+            room_bytes -= chunk.range.len();
+            self.ahead.push_back(self.spawn_fetch(chunk));
         }
     }
 
     /// The bytes, each piece when it has had its turn on the link.
     pub(super) fn into_body(self) -> BoxStream<'static, Result<Bytes>> {
-        let batches = stream::try_unfold(self, async |mut flow| -> Result<_> {
-            let rank = flow.rank();
-            let Some(pieces) = flow.next().await? else { return Ok(None) };
-            Ok(Some((paced(&flow.reader.context.peers.outbound, pieces, rank).map(Ok), flow)))
+        let batches = stream::try_unfold(self, async |mut download| -> Result<_> {
+            let rank = download.rank();
+            let Some(pieces) = download.next().await? else { return Ok(None) };
+            Ok(Some((
+                paced(&download.reader.context.peers.outbound, pieces, rank).map(Ok),
+                download,
+            )))
         });
         batches.try_flatten().boxed()
     }
@@ -110,25 +113,25 @@ impl Flow {
     }
 
     async fn next(&mut self) -> Result<Option<Vec<Bytes>>> {
-        while let Some((mut portion, mut claim)) = self.current.take() {
-            match claim.take(self.is_brisk()) {
+        while let Some((mut chunk, mut handle)) = self.current.take() {
+            match handle.take(self.is_fast()) {
                 Taken::Pieces(pieces) => {
                     let bytes: usize = pieces.iter().map(Bytes::len).sum();
                     assert!(bytes as u64 <= self.owed_bytes, "a download stays inside its range");
                     self.owed_bytes -= bytes as u64;
-                    portion.range.start += bytes;
+                    chunk.range.start += bytes;
                     self.streak_bytes = self.streak_bytes.saturating_add(bytes as u64);
-                    self.current = Some((portion, claim));
+                    self.current = Some((chunk, handle));
                     return Ok(Some(pieces));
                 }
-                Taken::Reclaimed => {
-                    tracing::debug!("a slow download's bytes were reclaimed");
+                Taken::Evicted => {
+                    tracing::debug!("a slow download's bytes were evicted");
                     self.streak_bytes = 0;
                 }
-                Taken::Spent => {}
+                Taken::Exhausted => {}
             }
-            if !portion.range.is_empty() {
-                self.ahead.push_front(self.start(portion));
+            if !chunk.range.is_empty() {
+                self.ahead.push_front(self.spawn_fetch(chunk));
             }
             self.current = self.fetch_on().await?;
         }
@@ -138,25 +141,25 @@ impl Flow {
 
     /// Starts the fetches that the client has earned, and waits for the first.
     async fn fetch_on(&mut self) -> Result<Option<Fetched>> {
-        let in_flight = if self.is_brisk() { PORTIONS_IN_FLIGHT } else { 1 };
+        let in_flight = if self.is_fast() { CHUNKS_IN_FLIGHT } else { 1 };
         while self.ahead.len() < in_flight
-            && let Some(portion) = self.rest.next(&self.reader).await?
+            && let Some(chunk) = self.remaining.next(&self.reader).await?
         {
-            self.ahead.push_back(self.start(portion));
+            self.ahead.push_back(self.spawn_fetch(chunk));
         }
         let Some(first) = self.ahead.pop_front() else { return Ok(None) };
         first.await.map(Some)
     }
 
-    fn is_brisk(&self) -> bool {
-        self.streak_bytes / 2 >= PORTIONS_IN_FLIGHT as u64 * self.reader.context.settings.pack_bytes
+    fn is_fast(&self) -> bool {
+        self.streak_bytes / 2 >= CHUNKS_IN_FLIGHT as u64 * self.reader.context.settings.pack_bytes
     }
 
-    fn start(&self, portion: Portion) -> BoxFuture<'static, Result<Fetched>> {
-        let earned_bytes = (self.streak_bytes / 2).min(portion.range.len() as u64) as usize;
-        let bytes = earned_bytes.max(self.reader.shelf.copy_bytes());
-        let fetch = fetch(self.reader.clone(), self.client, portion, bytes, self.rank());
-        self.reader.apart(fetch.map(Ok)).boxed()
+    fn spawn_fetch(&self, chunk: Chunk) -> BoxFuture<'static, Result<Fetched>> {
+        let earned_bytes = (self.streak_bytes / 2).min(chunk.range.len() as u64) as usize;
+        let bytes = earned_bytes.max(self.reader.read_ahead.copy_bytes());
+        let fetch = fetch_with_retries(self.reader.clone(), self.client, chunk, bytes, self.rank());
+        self.reader.spawn_for_request(fetch.map(Ok)).boxed()
     }
 }
 
@@ -186,32 +189,32 @@ fn paced(
 
 /// Fetches the start of a portion. The response has begun, so there is nothing to do but keep
 /// trying, wherever the extent has been moved meanwhile.
-async fn fetch(
+async fn fetch_with_retries(
     reader: Arc<Reader>,
     client: Client,
-    mut portion: Portion,
-    most_bytes: usize,
+    mut chunk: Chunk,
+    max_bytes: usize,
     rank: Rank,
 ) -> Fetched {
-    let range = portion.range.start..portion.range.end.min(portion.range.start + most_bytes);
+    let range = chunk.range.start..chunk.range.end.min(chunk.range.start + max_bytes);
     loop {
-        let source = portion.source(&range);
-        let read = reader.read(client, &portion.extent, range.clone(), source, rank);
-        if let Ok(Some(claim)) = read.await {
-            return (portion, claim);
+        let source = chunk.source(&range);
+        let read = reader.read_chunk(client, &chunk.extent, range.clone(), source, rank);
+        if let Ok(Some(handle)) = read.await {
+            return (chunk, handle);
         }
         reader.back_off().await;
-        let found = reader.order.ask(portion.name.clone());
+        let found = reader.order.ask(chunk.name.clone());
         if let Some(Ok(value)) = reader.context.env.timeout(MOVED_WAIT, found).await
-            && value.info.position == portion.position
-            && let Some(&extent) = value.extents.get(portion.number)
-            && (extent.len, extent.checksum) == (portion.extent.len, portion.extent.checksum)
+            && value.info.position == chunk.position
+            && let Some(&extent) = value.extents.get(chunk.number)
+            && (extent.len, extent.checksum) == (chunk.extent.len, chunk.extent.checksum)
             && extent.is_sound(reader.context.identity.shape)
         {
-            if extent.set != portion.extent.set {
+            if extent.set != chunk.extent.set {
                 tracing::debug!("a download followed its value to another set");
             }
-            portion.extent = extent;
+            chunk.extent = extent;
         }
     }
 }

@@ -24,37 +24,37 @@ type Piece = (CodeRow, Range<usize>);
 
 /// Some pieces of plain fragments, and the columns that they all lie in.
 #[derive(Clone)]
-pub(super) struct Cut {
+pub(super) struct Stripe {
     pub(super) columns: Range<usize>,
     pub(super) pieces: Vec<Piece>,
 }
 
-impl Cut {
+impl Stripe {
     /// The cuts of a range of an extent. A range shorter than a fragment may still end one and begin
     /// the next; as one cut, that would take whole fragments to rebuild.
-    pub(super) fn across(code: &Code, extent: &Extent, range: Range<usize>) -> Vec<Cut> {
+    pub(super) fn across(code: &Code, extent: &Extent, range: Range<usize>) -> Vec<Stripe> {
         let (pack_len, start) = (extent.pack_len as usize, extent.offset as usize + range.start);
         let fragment_len = code.layer_len(pack_len, 0);
         let pieces = code.locate(pack_len, start..start + range.len());
         if range.len() >= fragment_len {
-            vec![Cut { columns: 0..fragment_len, pieces: pieces.collect() }]
+            vec![Stripe { columns: 0..fragment_len, pieces: pieces.collect() }]
         } else {
-            pieces.map(|piece| Cut { columns: piece.1.clone(), pieces: vec![piece] }).collect()
+            pieces.map(|piece| Stripe { columns: piece.1.clone(), pieces: vec![piece] }).collect()
         }
     }
 
     /// The same pieces, in cuts of at most `width` columns.
-    pub(super) fn narrowed(&self, width: usize) -> impl Iterator<Item = Cut> {
+    pub(super) fn narrowed(&self, width: usize) -> impl Iterator<Item = Stripe> {
         self.columns.clone().step_by(width).map(move |start| {
             let end = self.columns.end.min(start + width);
             let clip = |(row, range): &Piece| (*row, range.start.max(start)..range.end.min(end));
             let pieces = self.pieces.iter().map(clip).filter(|(_, range)| !range.is_empty());
-            Cut { columns: start..end, pieces: pieces.collect() }
+            Stripe { columns: start..end, pieces: pieces.collect() }
         })
     }
 }
 
-pub(super) struct Strip<'a> {
+pub(super) struct StripeRead<'a> {
     reader: &'a Reader,
     extent: &'a Extent,
     rank: Rank,
@@ -69,14 +69,19 @@ pub(super) struct Strip<'a> {
     replies: FuturesUnordered<BoxFuture<'static, (Piece, Reply)>>,
 }
 
-impl<'a> Strip<'a> {
-    pub(super) fn new(reader: &'a Reader, extent: &'a Extent, cut: &Cut, rank: Rank) -> Strip<'a> {
-        Strip {
+impl<'a> StripeRead<'a> {
+    pub(super) fn new(
+        reader: &'a Reader,
+        extent: &'a Extent,
+        stripe: &Stripe,
+        rank: Rank,
+    ) -> StripeRead<'a> {
+        StripeRead {
             reader,
             extent,
             rank,
-            columns: cut.columns.clone(),
-            wanted: cut.pieces.iter().map(|piece| (piece.clone(), None)).collect(),
+            columns: stripe.columns.clone(),
+            wanted: stripe.pieces.iter().map(|piece| (piece.clone(), None)).collect(),
             rows: Vec::new(),
             asked: vec![false; reader.context.identity.shape.servers()],
             expected: 0,
@@ -84,7 +89,7 @@ impl<'a> Strip<'a> {
         }
     }
 
-    pub(super) async fn read(mut self) -> Result<Vec<Bytes>, TooFew> {
+    pub(super) async fn run(mut self) -> Result<Vec<Bytes>, TooFew> {
         let (reader, env) = (self.reader, &self.reader.context.env);
         let (lane, transfer) = (lane_of(self.rank), transfer_time(self.columns.len()));
         let mut degraded = !self.ask_for_wanted().await;
@@ -120,7 +125,8 @@ impl<'a> Strip<'a> {
                 last_wait = (0..self.asked.len())
                     .map(CodeRow)
                     .all(|row| self.asked[row.0] || !self.is_worth_asking(row, false));
-                let wait = if last_wait { reader.patience(lane) } else { reader.hedge_after(lane) };
+                let wait =
+                    if last_wait { reader.reply_timeout(lane) } else { reader.hedge_after(lane) };
                 timer = env.sleep(wait + transfer);
             }
         }
@@ -133,14 +139,16 @@ impl<'a> Strip<'a> {
     /// `false` if some of their servers are not worth asking.
     async fn ask_for_wanted(&mut self) -> bool {
         // Going round a slow server is cheap only if most of the K rows are wanted anyway.
-        let sparing = self.wanted.len() * 2 > self.threshold();
+        let avoids_slow = self.wanted.len() * 2 > self.threshold();
         let peers = &self.reader.context.peers;
         let take_place = |(row, range): Piece| {
             (peers.turn_to_receive(self.server(row), self.rank, range.len() as u64), (row, range))
         };
         let pieces = self.wanted.iter().map(|(piece, _)| piece.clone());
-        let turns: Vec<_> =
-            pieces.filter(|piece| self.is_worth_asking(piece.0, sparing)).map(take_place).collect();
+        let turns: Vec<_> = pieces
+            .filter(|piece| self.is_worth_asking(piece.0, avoids_slow))
+            .map(take_place)
+            .collect();
         let are_all_asked = turns.len() == self.wanted.len();
         for (turn, piece) in turns {
             turn.await;
@@ -160,10 +168,10 @@ impl<'a> Strip<'a> {
     /// Asks more rows, until so many have come or are expected. Servers that seem to be away are not
     /// waited for: if the others are too few, the upper layers are needed too.
     fn ask_until(&mut self, rows: usize) {
-        for sparing in [true, false] {
+        for avoids_slow in [true, false] {
             for row in (0..self.asked.len()).map(CodeRow) {
                 let is_needed = self.rows.len() + self.expected < rows;
-                if is_needed && !self.asked[row.0] && self.is_worth_asking(row, sparing) {
+                if is_needed && !self.asked[row.0] && self.is_worth_asking(row, avoids_slow) {
                     self.reader.context.peers.inbound.charge(self.columns.len() as u64);
                     self.ask((row, self.columns.clone()));
                 }
@@ -208,7 +216,7 @@ impl<'a> Strip<'a> {
 
     fn open(&self, row: CodeRow, range: &Range<usize>, reply: Reply) -> Option<Bytes> {
         let Reply::Fragment(sealed) = reply else { return None };
-        self.reader.open(self.extent, self.server(row), 0, range, &sealed)
+        self.reader.verified_range(self.extent, self.server(row), 0, range, &sealed)
     }
 
     fn finish(self) -> Result<Vec<Bytes>, TooFew> {
@@ -226,9 +234,9 @@ impl<'a> Strip<'a> {
         self.wanted.into_iter().map(piece).collect::<Option<_>>().ok_or(TooFew)
     }
 
-    fn is_worth_asking(&self, row: CodeRow, sparing: bool) -> bool {
+    fn is_worth_asking(&self, row: CodeRow, avoids_slow: bool) -> bool {
         let (peers, server) = (&self.reader.context.peers, self.server(row));
-        if sparing { peers.is_healthy(server) } else { peers.is_serving(server) }
+        if avoids_slow { peers.is_healthy(server) } else { peers.is_serving(server) }
     }
 
     fn server(&self, row: CodeRow) -> ServerId {
