@@ -1,9 +1,10 @@
-//! This server's copy of the keyring, and how old it may be.
+//! This server's cached copy of the keyring, with a lease that bounds how stale it may be.
 //!
-//! Replication brings a revocation within moments, but a server that is cut off cannot tell that it
-//! has missed one. So the copy is *confirmed* now and then with a linearizable read, and counts as
-//! recent only for a while after that read began. Requests find it ready, and pay no round trip.
-//! All who need it confirmed share one read at a time, so strangers cannot flood the leader.
+//! Replication delivers a revocation within moments, but a partitioned server cannot tell that it
+//! has missed one. So the copy is confirmed every 2 s with a linearizable read, and counts as
+//! recent for 4 s after that read began. Requests use the copy and pay no round trip. All callers
+//! that need a fresh copy share one read at a time, so unauthenticated clients cannot flood the
+//! leader.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -16,10 +17,10 @@ use shardwright_env::{Env, Moment};
 use shardwright_runtime::watch::Watch;
 use tokio::sync::Notify;
 
-/// How long a confirmation counts.
+/// How long the copy counts as recent after a confirming read began.
 const LEASE: Duration = Duration::from_secs(4);
 const RENEWAL: Duration = Duration::from_secs(2);
-/// A server without clients stops renewing. Its next request then waits for one read.
+/// Renewal stops after this long without a client. The next request then waits for one read.
 const IDLE: Duration = Duration::from_secs(120);
 /// The least time between two reads.
 const PAUSE: Duration = Duration::from_millis(50);
@@ -53,7 +54,7 @@ impl KeyringCache {
     }
 
     pub(crate) fn held(&self) -> HeldKeyring {
-        // Reading first keeps the cores from passing this flag around.
+        // Load before storing, so that the flag's cache line is not written on every request.
         if !self.is_used.load(Ordering::Relaxed) {
             self.is_used.store(true, Ordering::Relaxed);
         }

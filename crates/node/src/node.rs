@@ -22,7 +22,7 @@ use crate::telemetry::metrics;
 /// A running server. Clients reach it as a `shardwright_api::Service`, and peers as an [`Inbox`].
 pub struct Node {
     pub(crate) context: Arc<Context>,
-    /// There is none until the disk has been loaded and found to be current.
+    /// The running server. It is `None` until the data directory has been loaded and checked.
     pub(crate) server: Watch<Option<Arc<Server>>>,
     pub(crate) keyring_cache: Arc<KeyringCache>,
 }
@@ -59,7 +59,7 @@ impl Node {
         startup::note_stop(&self.context, self.context.stopped().await).await
     }
 
-    /// This server's metrics. It asks nobody, and waits for nothing.
+    /// This server's metrics, read from memory without contacting any peer.
     pub fn metrics(&self) -> Vec<MetricFamily> {
         metrics::of_server(&self.context, self.server.get().as_deref())
     }

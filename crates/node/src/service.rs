@@ -1,4 +1,5 @@
-//! Clients' requests. Every read first waits for a state that is known to be current.
+//! The entry point for clients' requests. A write continues in [`crate::write`], and a read of a
+//! value in [`crate::read`]. Every read is linearizable, unless its method says otherwise.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -1,9 +1,10 @@
-//! Stopping in a way that clients do not notice.
+//! Graceful shutdown, which clients should not notice.
 //!
-//! Safety needs none of this: whatever was acknowledged is durable, and a server may die at any
-//! step. It only spares the others from finding out the hard way. A server that is *leaving* still
-//! does all that it is asked, so that a set which needs it can finish its requests. But like a
-//! slow one it is sent no shares, relays for nobody, and does not lead.
+//! Safety does not depend on it: whatever was acknowledged is durable, and a server may die at any
+//! step. It only saves the peers from waiting for a timeout. A server that is *leaving* still
+//! answers every request, so that a set which needs it can finish its work. But its peers treat it
+//! as they do a slow server: it is sent no shares, and is used neither as a relay nor as the
+//! leader.
 
 use std::time::Duration;
 
@@ -12,14 +13,15 @@ use shardwright_runtime::rpc::peers::{Peers, Presence};
 use crate::node::Node;
 
 const POLL: Duration = Duration::from_millis(10);
-/// A leader that has found no heir by now leaves it to an election.
+/// A leader that has not transferred its leadership in this time leaves it to an election.
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
-/// For the last ping to arrive, and for the requests that crossed it to be answered.
+/// The time allowed for the last ping to arrive, and for requests that crossed it to be answered.
 const GONE_WAIT: Duration = Duration::from_millis(100);
 
 impl Node {
-    /// Fails health checks, and asks the others to do without this server. Returns when they have
-    /// had their notice, and another server leads.
+    /// Starts failing health checks, and asks the peers to stop using this server. Returns once
+    /// `stop_notice_ms` has passed and, if this server led, it has tried to transfer the
+    /// leadership.
     pub async fn give_notice(&self) {
         let (env, peers) = (&self.context.env, &self.context.peers);
         peers.announce(Presence::Leaving);
@@ -34,7 +36,7 @@ impl Node {
         futures::join!(notice, env.timeout(HAND_OVER_TIMEOUT, hand_over));
     }
 
-    /// Has the others count this server as down. The process should end when this returns.
+    /// Tells the peers to count this server as down. The process should end when this returns.
     pub async fn announce_gone(&self) {
         self.context.peers.announce(Presence::Gone);
         self.context.env.sleep(GONE_WAIT).await;

@@ -5,8 +5,9 @@
 //! covered shows how long they are, as in TCP Vegas. The network's round trips are subtracted first,
 //! since distance is not congestion.
 //!
-//! If a pack has queued while the set has live writes, its gateway goes down to one bulk pack in flight,
-//! and pauses. Each pack that does not queue makes room for about one more. Nothing here knows a rate.
+//! If a bulk pack has queued while the set has live writes, its gateway goes down to one bulk pack
+//! in flight, and pauses. Each pack that does not queue raises the limit by about one pack. No rate
+//! has to be configured.
 
 use std::time::Duration;
 
@@ -22,7 +23,8 @@ const ROUND_TRIPS: u32 = 2;
 const PAUSE_PERCENT: u32 = 200;
 /// No pause is longer, so an import is slowed but never stopped.
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
-/// Pauses are also so short that the whole queue is served in this time, and no client times out.
+/// Pauses are also shortened so that all queued bulk writes are served in this time, and none times
+/// out.
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
 
 /// How much of a pack's time to be covered was spent in queues.

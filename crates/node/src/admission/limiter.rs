@@ -8,8 +8,8 @@
 //! A request may queue for the target's time, which absorbs a burst. Once one has been shed, the queue
 //! only adds delay, so others wait a tenth as long until the shedding stops (as in CoDel).
 //!
-//! One party alone is held to the limit. Others may go beyond it, by half at most between them, so a
-//! party that fills the limit with requests that stall delays nobody else.
+//! One principal alone is held to the limit. Others may go beyond it, by half at most between them, so a
+//! principal that fills the limit with requests that stall delays nobody else.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,14 +20,14 @@ use shardwright_api::{Client, Error, Result};
 use shardwright_env::Moment;
 use shardwright_runtime::context::Context;
 
-/// What a request weighs beyond its bytes.
+/// The fixed cost of a request, in addition to its bytes.
 const REQUEST_BYTES: u64 = 16 << 10;
 /// The limit is never lower, since this much keeps the disks and links busy.
 pub(super) const MIN_BYTES: u64 = 4 << 20;
 /// A write takes this many round trips: to be covered, to be proposed, to be replicated, and to be
 /// applied. A read takes fewer.
 const ROUND_TRIPS: u32 = 4;
-/// A party waits while it has this many times what is free of the capacity.
+/// A principal waits while it holds this many times the capacity that is still free.
 const THRESHOLD: f64 = 2.0;
 
 pub(crate) struct Limiter {
@@ -94,7 +94,7 @@ impl Limiter {
         permit
     }
 
-    /// Lowers the limit to its least, from which requests that are quick will raise it again.
+    /// Lowers the limit to its minimum. Quick requests will raise it again.
     pub(super) fn restart(&self) {
         self.update(|state| state.limit_bytes = MIN_BYTES);
     }
@@ -127,7 +127,8 @@ impl Permit {
         self
     }
 
-    /// Ends the request, and lowers the limit to its least. The place stays taken until this is dropped.
+    /// Ends the request, and lowers the limit to its minimum. The bytes count as in flight until
+    /// the permit is dropped.
     pub(super) fn back_off(&mut self) {
         self.start = None;
         self.limiter.update(|state| {
@@ -155,7 +156,7 @@ impl State {
         State { target, limit_bytes: max_bytes, max_bytes, delivered_bytes: 0, shed_at: None }
     }
 
-    /// The capacity at which a party that is alone reaches its threshold exactly at the limit.
+    /// The capacity at which a principal that is alone reaches its threshold exactly at the limit.
     fn capacity_bytes(&self) -> u64 {
         self.limit_bytes + (self.limit_bytes as f64 / THRESHOLD) as u64
     }
@@ -165,7 +166,7 @@ impl State {
         if is_overloaded { self.target / 10 } else { self.target }
     }
 
-    /// Learns from a request that has ended.
+    /// Adjusts the limit by the latency of a request that has ended.
     fn adjust(
         &mut self,
         bytes: u64,
@@ -209,8 +210,8 @@ mod tests {
         slowest: Duration,
     }
 
-    /// Offers so many times the capacity, for so many milliseconds each. Returns what came of the
-    /// last of these phases.
+    /// Runs phases, each given as a multiple of the capacity and a length in milliseconds. Returns
+    /// the outcome of the last.
     fn offer(phases: &[(f64, u64)]) -> Outcome {
         let mut state = State::new(TARGET, 48 << 20);
         let semaphore = Semaphore::new(state.capacity_bytes(), Sharing::SoftThreshold(THRESHOLD));

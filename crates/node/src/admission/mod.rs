@@ -10,7 +10,7 @@
 //! - A [`Buffer`] applies all this to one value as it arrives.
 //!
 //! An upload has memory and a place in a limiter while it waits for its client, who may be hostile. So
-//! both are shared [fairly](shardwright_api::fair), and a party that takes all it can leaves room.
+//! both are shared [fairly](shardwright_api::fair), and a principal that takes all it can leaves room.
 
 mod backoff;
 mod buffer;
@@ -35,19 +35,20 @@ pub(crate) use self::limiter::{Limiter, Permit};
 
 /// While more than this much of the memory for writes is in use, slow uploads give theirs back.
 const SCARCE_PERCENT: u64 = 50;
-/// Each party (a credential's own requests, or all its presigned URLs) is held to the following parts
-/// of the memory that the other parties have left. Beyond this one, its bulk writes wait.
+/// The next three constants are limits for each principal (a credential's own requests, or all its
+/// presigned URLs), as percentages of the memory that the others have left. Above this one, its
+/// bulk writes wait.
 const BULK_PERCENT: u64 = 58;
-/// Beyond this, it begins no upload. Uploads reserve as they grow, so if new ones could take the last
-/// of the memory, all would wait for each other with half a value each.
+/// Above this, the principal may begin no upload. Uploads reserve as they grow, so if new ones
+/// could take the last of the memory, all would deadlock with half a value each.
 const LOW_PERCENT: u64 = 67;
-/// Beyond this, its uploads cannot grow.
+/// Above this, the principal's uploads cannot grow.
 const MAX_PERCENT: u64 = 85;
 /// How long a bulk write may queue. Pauses let it through in half of this, so it is reached only if
 /// the cluster has stalled. Most S3 clients wait longer.
 const BULK_TIMEOUT: Duration = Duration::from_secs(25);
-/// A gateway has writes of a class for this long after the last one, which spans the gap between two
-/// segments of a stream.
+/// A gateway counts as having writes of a class for this long after the last one. That spans the
+/// gap between two segments of a video stream.
 const LATELY: Duration = Duration::from_secs(10);
 
 /// Admission control for one gateway's values.
@@ -56,14 +57,15 @@ pub(crate) struct WriteAdmission {
     memory: Budget,
     live: Queue,
     bulk: Queue,
-    /// Counts the memory of the bulk writes that are queued, which cannot be evicted as slow ones can.
+    /// Bounds the memory of the queued bulk writes, which cannot be spilled as that of slow uploads
+    /// can.
     bulk_queue_memory: Arc<Semaphore>,
 }
 
 /// The writes of one class.
 struct Queue {
     limiter: Arc<Limiter>,
-    /// The weight of those that are waiting to be admitted.
+    /// The weight of the writes that are waiting to be admitted.
     waiting_bytes: AtomicU64,
     last_started_at: Mutex<Option<Moment>>,
 }
@@ -125,8 +127,8 @@ impl WriteAdmission {
         });
     }
 
-    /// Waits until a live write may begin, or sheds it before any of its body has been read.
-    /// It keeps no place, since its client may never send anything.
+    /// Waits until a live write may begin, or sheds it before any of its body has been read. It
+    /// keeps no permit, since the client may never send anything.
     async fn shed_if_overloaded(&self, client: Client) -> Result<()> {
         let Context { env, settings, .. } = &*self.context;
         let begin = async {
@@ -139,7 +141,7 @@ impl WriteAdmission {
         self.count_wait(WriteClass::Live, 0, begin).await
     }
 
-    /// Refuses a bulk write if its party's queued ones have their share of the memory already.
+    /// Refuses a bulk write if its principal's queued ones have their share of the memory already.
     fn join_bulk_queue(&self, client: Client, memory_bytes: u64) -> Result<fair::Permit> {
         let mut place = self.bulk_queue_memory.permit(client);
         place.try_grow(memory_bytes).then_some(place).ok_or(Error::Overloaded)
@@ -168,9 +170,10 @@ impl WriteAdmission {
             permit
         };
         let timeout = match class {
-            // This outlasts the permits of clients that have stalled.
+            // Wait long enough for stalled clients to lose their permits.
             WriteClass::Live if is_first_pack => 2 * self.context.settings.queue_delay(),
-            // It may be waiting for the value's own earlier packs, which a refusal would waste.
+            // A later pack may be waiting for the value's own earlier packs, which a refusal would
+            // waste.
             WriteClass::Live => self.context.settings.request_timeout(),
             WriteClass::Bulk => BULK_TIMEOUT,
         };

@@ -1,8 +1,8 @@
 //! A working cluster, in which mutated copies arrive ahead of every frame.
 //!
-//! Peers are authenticated, and are trusted not to lie about Raft or about anyone's disk. So a
-//! copy that is such a lie is made to come from [`UNTRUSTED`], a seat that nobody relies on, or is
-//! dropped. Requests, replies and pings may say anything.
+//! Peers are authenticated, and are trusted not to lie about Raft or about anyone's disk. So a copy
+//! that is such a lie is dropped, or made to come from [`UNTRUSTED`], a server that nobody relies
+//! on. Requests, replies and pings may say anything.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -36,8 +36,8 @@ use crate::startup::format;
 
 const SERVERS: u16 = 5;
 const UNTRUSTED: ServerId = ServerId(SERVERS - 1);
-/// A server of another set. Any voter's seat can halt the cluster with a made-up history, even
-/// [`UNTRUSTED`], but this one must not be able to.
+/// A server of another set. Any voter can halt the cluster with a made-up history, even
+/// [`UNTRUSTED`], but this server must not be able to.
 const OUTSIDER: ServerId = ServerId(SERVERS);
 const MUTANTS_PER_FRAME: usize = 8;
 pub(super) const TIMEOUT: Duration = Duration::from_secs(120);
@@ -91,13 +91,13 @@ pub(super) fn start(
 const NO_BULK: [u8; 1] = [0];
 
 #[derive(Default)]
-struct Meddler {
-    resting: AtomicBool,
+struct Mutator {
+    is_paused: AtomicBool,
     /// The mutated frames that were delivered, and decoded.
     well_formed: AtomicU64,
 }
 
-impl Meddler {
+impl Mutator {
     async fn carry(
         self: Arc<Self>,
         nodes: Vec<Arc<Node>>,
@@ -106,7 +106,7 @@ impl Meddler {
         let mut random = StdRng::seed_from_u64(1);
         while let Some(sent) = wire.recv().await {
             let node = &nodes[usize::from(sent.to.0)];
-            if !self.resting.load(Ordering::Relaxed) {
+            if !self.is_paused.load(Ordering::Relaxed) {
                 self.meddle(node, &sent, &mut random);
             }
             node.receive(sent.from, sent.lane, sent.frame);
@@ -116,7 +116,8 @@ impl Meddler {
     fn meddle(&self, node: &Node, sent: &Sent, random: &mut StdRng) {
         let Envelope { generation, mut body } = Envelope::decode(&sent.frame).unwrap();
         if let Body::Request(id, _) = &mut body {
-            // Or the refusal of a copy would be taken for the answer, and no write would succeed.
+            // Clear the id, or the refusal of a copy would be taken for the answer, and no write
+            // would succeed.
             *id = 0;
         }
         // Answering the answers to mutants with more mutants would never end.
@@ -253,11 +254,11 @@ async fn mutated_frames_crash_nothing_and_allocate_nothing_wild() {
     let (wire, sent) = mpsc::unbounded_channel();
     let nodes: Vec<_> =
         (0..UNTRUSTED.0).map(|id| start(ServerId(id), Settings::default(), &wire)).collect();
-    let meddler = Arc::new(Meddler::default());
-    tokio::spawn(meddler.clone().carry(nodes.clone(), sent));
+    let mutator = Arc::new(Mutator::default());
+    tokio::spawn(mutator.clone().carry(nodes.clone(), sent));
 
     let (mut turn, mut completed) = (0, 0);
-    while completed < scaled(300) || meddler.well_formed.load(Ordering::Relaxed) < scaled(50_000) {
+    while completed < scaled(300) || mutator.well_formed.load(Ordering::Relaxed) < scaled(50_000) {
         // A lie can make a request fail or hang, but never make it return the wrong bytes.
         let attempts = (turn..turn + 16)
             .map(|turn| tokio::time::timeout(Duration::from_millis(200), round_trip(&nodes, turn)));
@@ -275,10 +276,10 @@ async fn mutated_frames_crash_nothing_and_allocate_nothing_wild() {
         );
     }
 
-    meddler.resting.store(true, Ordering::Relaxed);
+    mutator.is_paused.store(true, Ordering::Relaxed);
     let recovery = async { while round_trip(&nodes, turn).await != Ok(true) {} };
     tokio::time::timeout(TIMEOUT, recovery).await.expect("the cluster does not recover");
-    let well_formed = meddler.well_formed.load(Ordering::Relaxed);
+    let well_formed = mutator.well_formed.load(Ordering::Relaxed);
     println!("{well_formed} mutated frames decoded; {completed} of {turn} round trips completed");
     assert!(!PANICKED.load(Ordering::Relaxed), "a task has panicked");
     assert_no_wild_allocation();

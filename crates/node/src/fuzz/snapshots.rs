@@ -1,4 +1,4 @@
-//! A follower that needs a snapshot, and is first sent every kind of senseless one.
+//! A follower that needs a snapshot, and is first sent every kind of malformed one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! Every voter applies every record, so one that could not be applied would stop them all for good.
+//! Every voter applies every record, so one that could not be applied would stop them all permanently.
 
 use std::sync::Arc;
 

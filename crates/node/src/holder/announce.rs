@@ -1,4 +1,7 @@
-//! Telling the other servers, through the log, what this one holds: its watermarks, and its retractions.
+//! Telling the other servers, through the log, what this one holds.
+//!
+//! Its *watermarks* say up to which pack it holds each level, and the floors are computed from
+//! them. A *retraction* withdraws its acknowledgements of packs that are not yet committed.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -16,7 +19,7 @@ const PINGS_PER_ANNOUNCEMENT: u32 = 2;
 const RETRACT_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Holder {
-    /// This server's watermarks, if the log has other ones.
+    /// This server's watermarks, if they differ from those in the replicated state.
     pub(super) fn unannounced(&self, planner: &PrunePlanner<Shares>) -> Option<Watermarks> {
         let (watermarks, me) =
             (planner.watermarks(), planner.set_view().member(self.context.identity.me));

@@ -1,5 +1,5 @@
-//! Putting shares on disk. Whatever has arrived shares one sync, and nothing is acknowledged or
-//! vouched for before that sync has returned.
+//! Putting shares on disk. All the shares that are waiting are written with one sync. None is
+//! acknowledged, or counted in a watermark, before that sync has returned.
 //!
 //! The large shares that compaction and repair bring have a queue, a memory budget and a writer of
 //! their own, so that a client's share neither waits behind them nor is refused for their sake.
@@ -23,19 +23,21 @@ use tokio::sync::Notify;
 
 use super::Holder;
 
-/// A disk that is this far behind is treated as absent.
+/// The memory for shares that wait for the disk. Beyond it shares are refused, and gateways treat
+/// this server as down.
 const QUEUE_BYTES: u64 = 96 << 20;
 // A share of the top level is as large as its pack.
 const _: () = assert!(QUEUE_BYTES > MAX_PACK_BYTES as u64);
 /// Every other server of a set may be sending a share of a volume at once, and a refusal would raise that
 /// volume's level. This has room for 25 of the usual size.
 const VOLUME_QUEUE_BYTES: u64 = 144 << 20;
-/// A share for upkeep counts as a volume's from this part of `volume_share_bytes` on.
+/// A share from compaction or repair goes in the volumes' queue if it is at least 1/8 of
+/// `volume_share_bytes`.
 const VOLUME_DIVISOR: u64 = 8;
 const SHARE_OVERHEAD_BYTES: u64 = 512;
 /// How often an idle server looks at its free space.
 const SPACE_INTERVAL: Duration = Duration::from_millis(500);
-/// For how long compaction does without a server whose file system has refused a share.
+/// For how long compaction avoids a server whose file system has refused a share.
 pub(super) const REFUSAL_MEMORY: Duration = Duration::from_secs(15);
 
 pub(super) struct Intake {
@@ -54,7 +56,7 @@ pub(super) struct Intake {
 #[derive(Default)]
 struct Measurement {
     limit: Limit,
-    /// What the share store took of it then.
+    /// The size of the share store at that measurement.
     store_bytes: u64,
 }
 
@@ -101,10 +103,13 @@ impl Holder {
     /// How long a share is likely to wait for the disk.
     pub(crate) fn disk_lag(&self) -> Duration {
         let write_classes = self.intake.writing_since.lock().map(|since| self.env().since(since));
-        // One sync that has hung says more than the average does; one that is a bit slow, less.
+        // A write in progress counts a quarter, so that a hung sync shows and one slow sync does
+        // not.
         self.intake.usual_write.lock().max(write_classes.unwrap_or_default() / 4)
     }
 
+    /// Verifies a share and queues it for the disk. `reply` is called after the sync, or at once
+    /// with a refusal.
     pub(crate) fn accept_share(
         &self,
         delivery: Delivery,
@@ -131,8 +136,9 @@ impl Holder {
     /// This server's room for shares.
     pub(super) fn headroom(&self) -> Headroom {
         let (settings, mut disk) = (&self.context.settings, self.intake.disk.lock().limit);
-        // A disk that has refused a write is full, whatever it says of its free space. And new shares
-        // would use up whatever room a voter gains while it waits for a snapshot.
+        // Report the disk as full if it has just refused a write, whatever its free space. Do the
+        // same while this voter waits for room for a snapshot, since new shares would take that
+        // room.
         let is_saving_room = self.context.room_waits.gravest() == Some(RoomFor::Snapshot);
         if self.has_refused_within(SPACE_INTERVAL) || is_saving_room {
             disk.used_bytes = disk.total_bytes;
@@ -225,7 +231,8 @@ pub(super) async fn run(holder: Arc<Holder>) -> Result<(), Stop> {
     }
 }
 
-/// Nobody waits for these shares, so the time that they take says nothing about slowness.
+/// Writes the large shares of compaction and repair. No client waits for them, so their latency
+/// does not count towards this server being slow.
 pub(super) async fn run_volumes(holder: Arc<Holder>) -> Result<(), Stop> {
     let queue = &holder.intake.volumes;
     loop {

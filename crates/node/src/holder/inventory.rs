@@ -1,7 +1,7 @@
 //! Asking the servers of this set what they hold, in order to tell which packs cannot be rebuilt.
 //!
-//! Only the catalogs in memory are consulted. So a share that is damaged counts as held until a read
-//! or the scrub has found the damage.
+//! Each server answers from its share index in memory. So a damaged share counts as held until a
+//! read or the scrub has found the damage.
 
 use std::collections::BTreeMap;
 
@@ -23,7 +23,7 @@ impl Holder {
         packs.iter().map(|&pack| self.shares.level(pack)).collect()
     }
 
-    /// What this server can vouch for now. The marks in the log may date from before a loss.
+    /// This server's current watermarks. Those in the log may date from before a loss.
     pub(crate) fn watermarks(&self) -> Watermarks {
         let mut planner = self.planner.lock();
         self.note_damage(&mut planner);
@@ -49,7 +49,8 @@ impl Holder {
                 return BTreeMap::new();
             }
         }
-        // The others may have dropped a pack's shares because it has just died.
+        // Catch up first: the others may have dropped a pack's shares because it has just been
+        // deleted.
         self.await_table(order.current().await.applied).await;
         let planner = self.planner.lock();
         let judge = |(&id, of_pack): (&PackId, &Vec<Holding>)| {
@@ -58,8 +59,8 @@ impl Holder {
         packs.iter().zip(&holdings).filter_map(judge).collect()
     }
 
-    /// The packs that cannot be rebuilt among the next few that might not be, from a serial on.
-    /// Returns the serial to go on from too, unless there are no more.
+    /// Checks the next page of packs that too few watermarks cover, from a serial on. Returns those
+    /// that cannot be rebuilt, and the serial of the next page if there is one.
     pub(crate) async fn find_lost_from(
         &self,
         order: &Order,

@@ -27,13 +27,14 @@ use shardwright_runtime::rpc::peers::Responder;
 
 use crate::holder::Holder;
 
-/// A page that has found nothing goes on with further steps for this long.
+/// A request that has found no lost value keeps searching for this long before it returns a cursor.
 const PAGE_TIME: Duration = Duration::from_millis(500);
-/// A server may itself wait a second for each of two questions to its set.
+/// How long to wait for a server of another set before asking a second one, and how long to wait in
+/// all. That server may itself wait a second for each of two requests to its peers.
 const HEDGE: Duration = Duration::from_millis(500);
 const SET_WAIT: Duration = Duration::from_secs(4);
 
-/// Where a search goes on.
+/// Where a search resumes.
 #[derive(Serialize, Deserialize)]
 enum Cursor {
     /// Step 1, with the least range that includes the packs found so far.

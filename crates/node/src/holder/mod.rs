@@ -1,5 +1,15 @@
-//! Keeping shares: storing them for gateways, serving them to readers, and holding exactly the
-//! floor of every live pack. What to prune and repair is decided by the core's `PrunePlanner`.
+//! The holder: the part of a server that keeps shares.
+//!
+//! It holds its share of every live pack at exactly the pack's floor. The core's `PrunePlanner`
+//! decides what to prune and what to repair, and the modules here carry that out:
+//!
+//! - [`intake`] syncs the shares that gateways send, and [`Holder::serve_fragment`] reads them
+//!   back.
+//! - [`announce`] tells the other servers, through the log, what this one holds.
+//! - [`prune`] drops the layers above each pack's floor, and the shares of dead packs.
+//! - [`repair`] fetches the shares that are missing, and [`scrub`] finds those that are damaged.
+//! - [`inventory`] and [`lost`] find the packs and the values that cannot be rebuilt.
+//! - [`sparse`] tells the compactor which packs to rewrite.
 
 mod announce;
 mod intake;
@@ -44,6 +54,7 @@ const READS_IN_FLIGHT: usize = 4096;
 /// How many of them get a thread. Syncs and Raft need threads too, and must never queue for one.
 const READ_THREADS: usize = 32;
 
+/// The cluster counts as quiet after this long without a write.
 const QUIET: Duration = Duration::from_secs(2);
 const LOADING_POLL: Duration = Duration::from_millis(20);
 
@@ -87,7 +98,8 @@ impl LocalShares for Shares {
 }
 
 impl Holder {
-    /// It stores and serves shares at once. Its planner is empty until it is told of the pack table.
+    /// Makes a holder, which stores and serves shares at once. Its planner is empty until the pack
+    /// table has been loaded.
     pub(crate) fn new(
         context: &Arc<Context>,
         incarnation: Incarnation,
@@ -147,6 +159,7 @@ impl Holder {
         }
     }
 
+    /// Serves a reader a range of this server's layer 0 of a pack.
     pub(crate) fn serve_fragment(&self, pack: PackId, range: Range<usize>, responder: Responder) {
         // What was written lately is still in the page cache, and not worth waking a thread for.
         match self.shares.read_cached(pack, 0, range.clone()) {
@@ -156,6 +169,7 @@ impl Holder {
         }
     }
 
+    /// Serves a reader the parts of all its layers that these columns depend on.
     pub(crate) fn serve_share(
         &self,
         pack: PackId,
@@ -191,10 +205,11 @@ impl Holder {
         });
     }
 
+    /// The holder's part of the status that this server sends its peers.
     pub(crate) fn report(&self) -> Report {
         let (repair_level, compaction) = (self.repair_level(), self.compaction.lock().progress);
-        // The store is looked at under this lock, so that a share which the planner has just dropped
-        // shows as space to reclaim.
+        // Read the store's usage under this lock, so that a share which has just been pruned shows
+        // as space to reclaim.
         let planner = self.planner.lock();
         let usage = self.shares.usage();
         let is_measured = self.is_measured_with(usage.disk_bytes);
@@ -202,7 +217,8 @@ impl Holder {
         let limits =
             [headroom.disk, headroom.quota].into_iter().filter(|&it| it != Limit::default());
         let tightest = limits.min_by_key(|limit| limit.free_bytes());
-        // Every server holds 1/K of what is due here, and N/K is about 2.
+        // Each of the N servers holds 1/K of the dead bytes that this one will compact, and N/K is
+        // about 2.
         let due_on_disk = 2 * compaction.due_bytes;
         let recovering = !self.caught_up.load(Ordering::Relaxed) || planner.is_recovering();
         let mut status = NodeStatus {
@@ -258,7 +274,7 @@ impl Holder {
         self.context.peers.set_health().repair_level(identity.me.place(identity.shape))
     }
 
-    /// Whether background work can take what it needs without anyone noticing.
+    /// Whether no client has written for 2 s, so that background work may run at full speed.
     fn is_quiet(&self) -> bool {
         self.env().since(*self.last_write.lock()) >= QUIET
     }

@@ -1,9 +1,21 @@
 //! Pruning: dropping the layers that a pack no longer needs, and freeing their blocks.
 //!
-//! 1. Every server [announces](super::announce) in the log what it holds.
-//! 2. The state machine lowers a pack's floor once enough servers hold it, and the holder is told.
-//! 3. [`run`] has the core's `PrunePlanner` cut each share down to its pack's floor, and drop dead packs.
-//! 4. [`reclaim`] has the store give the freed blocks back to the file system.
+//! A pack is written with extra layers, so that it is durable before the stragglers have their
+//! shares. Once enough servers hold the lower layers, the upper ones are redundant.
+//!
+//! 1. Every server [announces](super::announce) its watermarks in the log: up to which pack it
+//!    durably holds each level.
+//! 2. The state machine lowers a pack's *floor* when the watermarks show that the pack survives any
+//!    F failures at the lower level (`core/src/prune/floors.rs`).
+//! 3. The holder's `PrunePlanner` learns the new floors and the dead packs, as a
+//!    `PackTableObserver`.
+//! 4. Four times a second, [`Holder::prune`] runs the planner (`core/src/prune/planner`). It calls
+//!    `prune_to` on the share store, to cut each share down to its floor and to drop those of dead
+//!    packs.
+//! 5. [`reclaim`] has the store give the freed blocks back to the file system.
+//!
+//! A voter that is too full to follow the log prunes by a peer's pack table instead, in
+//! [`prune_ahead`].
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -20,14 +32,16 @@ use shardwright_store::StoreError;
 use super::{Holder, Shares, prune_ahead};
 
 const PRUNE_INTERVAL: Duration = Duration::from_millis(250);
-/// Between the steps of a long task, so that the planner is free for others most of the time.
+/// The pause between the steps of a long prune, so that the planner's lock is free most of the
+/// time.
 const STEP_PAUSE: Duration = Duration::from_millis(1);
 const RECLAIM_INTERVAL: Duration = Duration::from_millis(250);
-/// Under load the store hurries only once a quarter is waste. Beyond this part, which is what the
-/// promise on disk leaves for it, it is made to empty a segment now and then.
+/// Under load, the store copies shares to free space only once a quarter of it is waste. The bound
+/// on disk use allows less than that. So while waste exceeds 1/12 of the held bytes, segments are
+/// emptied at a steady 16 MiB/s.
 const STEADY_WASTE_DIVISOR: u64 = 12;
 const STEADY_BYTES_PER_S: u64 = 16 << 20;
-/// How long a dead pack stays, for readers who looked it up while it lived.
+/// How long a dead pack's shares are kept, for readers that looked it up before it died.
 const GRACE: Duration = Duration::from_secs(1);
 
 impl Holder {
@@ -40,8 +54,11 @@ impl Holder {
         }
     }
 
-    /// Tells the planner of damage, has it prune and drop what is dead, and notes whether the log has
-    /// grown beyond the position and serial that were last `written`. Says whether more is to be done.
+    /// Does one bounded step of pruning, and returns whether more remains.
+    ///
+    /// It first tells the planner of any damage. It also records the time if the log has grown
+    /// beyond the position and serial in `written`, which is how the holder knows that clients are
+    /// writing.
     fn prune(&self, written: &mut (Position, Serial)) -> bool {
         let mut planner = self.planner.lock();
         self.note_damage(&mut planner);
@@ -56,7 +73,8 @@ impl Holder {
     }
 }
 
-/// Drops and prunes shares: by the planner, or by a peer's pack table while a voter cannot catch up.
+/// The pruning task. It follows this server's own pack table, and a peer's while a voter cannot
+/// catch up.
 pub(super) async fn run(holder: Arc<Holder>, order: Order) {
     let ahead = async {
         if order.voter().is_some() {
@@ -77,6 +95,7 @@ async fn prune_by_own_table(holder: &Holder) {
     }
 }
 
+/// The task that returns the blocks of pruned and dropped shares to the file system.
 pub(super) async fn reclaim(holder: Arc<Holder>) -> Result<(), Stop> {
     let env = holder.env();
     let segment_bytes = holder.context.settings.segment_bytes;
@@ -89,7 +108,8 @@ pub(super) async fn reclaim(holder: Arc<Holder>) -> Result<(), Stop> {
         if is_steady_due {
             last_steady = env.now();
         }
-        // It is worth copying shares to free the last few blocks only at leisure, or in need.
+        // Freeing the last few blocks means copying shares, so do it only when quiet or short of
+        // room.
         let thorough = holder.is_quiet() || holder.headroom().room() != Room::Plenty;
         let shares = holder.shares.clone();
         let step = move || match is_steady_due && !thorough {

@@ -1,4 +1,4 @@
-//! Freeing room on a voter that has fallen behind, and is too full to catch up.
+//! Pruning by a peer's pack table, on a voter that has fallen behind and is too full to catch up.
 //!
 //! A voter learns from its own index which of its shares are dead. If it has no room for a snapshot or
 //! for the Raft log, that index stands still, and dead shares may be just what takes the room. So it
@@ -22,7 +22,8 @@ use super::Holder;
 
 /// The pause between two passes over the table, and after a request that has failed.
 const INTERVAL: Duration = Duration::from_secs(1);
-/// Each page is followed by a pause this many times as long as it took, to spare the other voters.
+/// Each page is followed by a pause this many times as long as it took, to limit the load on the
+/// other voters.
 const PAUSE_FACTOR: u32 = 3;
 
 pub(super) async fn run(holder: &Arc<Holder>, order: &Order) {

@@ -1,10 +1,11 @@
-//! Getting the shares that this server lacks, those of the least protected packs first.
+//! Repair: fetching the shares that this server lacks, starting with the least protected packs.
 //!
-//! Rebuilding a share reads K times what it yields, which would swamp one link. So the server asks
-//! its peers in turn to do the decoding, and receives only finished shares.
+//! Rebuilding a share reads K times what it yields, which would saturate one link. So the server
+//! asks its peers, as *helpers*, to do the decoding, and receives only finished shares.
 //!
-//! Before it tries a pack again, it asks the set whether enough of that pack is left. This is how
-//! lost packs are noticed: each is short on at least F+1 servers, and no other pack need be visited.
+//! Before it retries a pack, it asks the set whether enough shares are left. This is how lost packs
+//! are noticed without a scan: a lost pack lacks its share on at least F+1 servers, and they all
+//! try to repair it.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -27,21 +28,21 @@ use tokio::sync::oneshot;
 
 use super::Holder;
 
-/// The time between looks at the planner. A pack is repaired only if it was committed by the last
-/// look, since a straggler's share is usually just about to arrive.
+/// The time between rounds. A pack is repaired only if it was committed before the previous round,
+/// since a straggler's share is usually just about to arrive.
 const INTERVAL: Duration = Duration::from_millis(500);
 /// A share that was merely never sent is repaired only once its pack is this old, while clients write.
 /// The pack is covered without it, and most live video has been deleted by then.
 const YOUNG: Duration = Duration::from_secs(30);
 
-/// The most packs taken on from one look, and how long they may take before the next look.
+/// The most packs in one round, and the time after which a round starts no further repair.
 const ROUND_PACKS: usize = 32_768;
 const ROUND_TIME: Duration = Duration::from_secs(5);
-/// What a pack is taken to weigh beyond its length, for its messages.
+/// What a pack's messages count in the repair window, in addition to its length.
 const PACK_OVERHEAD_BYTES: u64 = 32 << 10;
-/// While clients write, only this part of the window is used.
+/// While clients write, only a quarter of the repair window is used.
 const BUSY_DIVISOR: u64 = 4;
-/// For every so many bytes of a pack, its helper gets as long again as a client's request may take.
+/// A helper gets one request timeout, and one more for every 32 MiB of the pack.
 const BYTES_PER_TIMEOUT: u32 = 32 << 20;
 
 pub(super) fn bytes_wanted(code: &Code, pack_len: u32, held: Option<Level>, level: Level) -> u64 {
@@ -74,7 +75,7 @@ impl RepairRate {
 }
 
 pub(super) async fn run(holder: Arc<Holder>, order: Order) {
-    // The last serial at each earlier look, back to one that is no longer young.
+    // The time and the last serial of each earlier round, back to one that is at least `YOUNG` old.
     let (env, mut looks) = (holder.env(), VecDeque::from([(Moment::ZERO, Serial(0))]));
     loop {
         let (started, newest) = (env.now(), holder.last_serial());
@@ -96,14 +97,16 @@ impl Holder {
         self.planner.lock().set_view().set.last_serial
     }
 
-    /// Whether young packs can wait. They cannot if anything has failed, nor need they if nobody is writing.
+    /// Whether to put off repairing packs younger than [`YOUNG`]. That is done only while clients
+    /// write and no server is down.
     fn may_leave_young(&self) -> bool {
         let is_anyone_down = self.context.peers.set_health().absent(Purpose::Upkeep) > 0;
         !self.is_quiet() && !is_anyone_down && !self.planner.lock().is_recovering()
     }
 
-    /// A slow server puts off its repairs for the clients' sake. But slowness may never end, so
-    /// it does not while they are quiet, nor while it counts as a failure.
+    /// A slow server puts off its repairs, to leave its disk to clients. It may stay slow for ever,
+    /// so it does repair while clients are quiet, or while it is recovering and so counts as one of
+    /// the F failures.
     fn is_deferring_repairs(&self) -> bool {
         !self.context.peers.is_healthy(self.context.identity.me)
             && !self.is_quiet()
@@ -147,9 +150,10 @@ impl Holder {
 
     /// Repairs as many of these packs as a round has time and room for.
     ///
-    /// Floors fall by runs of packs, and only where all the servers that lack them have caught up. So a
-    /// server that runs out of room stops, and later goes on from the same pack. If it counted the rest
-    /// as failed, it would spend its room on scattered packs, and nobody could prune.
+    /// A floor falls for a contiguous range of packs, and only once the servers that lacked them
+    /// have caught up. So a server that runs out of room stops, and later resumes from the same
+    /// pack. If it skipped ahead, it would spend its room on scattered packs, and no server could
+    /// prune.
     async fn repair_all(&self, wants: &[RepairTask]) {
         let (env, window) = (self.env(), self.context.settings.repair_window_bytes);
         // A helper reads a volume a few MiB at a time, so that is all that it has in flight.

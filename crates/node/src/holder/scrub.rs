@@ -1,4 +1,4 @@
-//! Looking for damaged shares, and taking back those that can be read again.
+//! Scrubbing: looking for damaged shares, and restoring those that become readable again.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +15,8 @@ const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 const RECHECK_PAUSE_FACTOR: u32 = 20;
 const MAX_RECHECK_PAUSE: Duration = Duration::from_secs(20);
 
-/// Ordinary reads never touch parity, so only this would find it rotten before it is needed.
+/// Reads all shares in the background. Ordinary reads never touch parity, so nothing else would
+/// find it corrupt before it is needed.
 pub(super) async fn scrub(holder: Arc<Holder>) -> Result<(), Stop> {
     let (env, settings) = (holder.env(), &holder.context.settings);
     let pace = ScrubPace {
@@ -35,7 +36,8 @@ pub(super) async fn scrub(holder: Arc<Holder>) -> Result<(), Stop> {
     }
 }
 
-/// Holds shares again once they can be read. If every server lost them at once, nothing else can.
+/// Restores quarantined shares that can be read again. If every server lost access to them at once,
+/// repair could not bring them back.
 pub(super) async fn recheck(holder: Arc<Holder>) -> Result<(), Stop> {
     let env = holder.env();
     loop {

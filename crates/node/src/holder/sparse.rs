@@ -23,23 +23,24 @@ pub(crate) struct SparsePacks {
 
 #[derive(Default)]
 pub(super) struct Compaction {
-    /// When each pack that has lost a value lately did so.
+    /// When each pack last lost a value, for those that have done so recently.
     shrunk: BTreeMap<PackId, Moment>,
     pub(super) progress: Progress,
 }
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Progress {
-    /// The Raft index of the last census, unless some server's room was still changing then.
+    /// The Raft index at which the last scan began, or `None` if some server's free space was still
+    /// changing.
     pub(super) scanned_at: Option<u64>,
-    /// The dead bytes that it found worth compacting.
+    /// The dead bytes that the scan found worth compacting.
     pub(super) due_bytes: u64,
     pub(super) compacted_bytes: u64,
 }
 
 impl Holder {
-    /// The next `limit` sparse packs of a scan; or none, if the dead bytes that it has not passed over
-    /// are no more than is tolerated.
+    /// The next `limit` sparse packs of a scan. There are none if the dead bytes, apart from those
+    /// that the scan has skipped, are within `tolerated_bytes`.
     pub(crate) fn sparse_packs(
         &self,
         partitions: &[Partition],

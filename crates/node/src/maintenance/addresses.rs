@@ -1,8 +1,10 @@
-//! Where the servers are. Each says so itself, in a record, and all learn it from the catalog.
+//! Address discovery. Each server announces its address in a record, and all learn it from the
+//! catalog.
 //!
-//! A configuration file names only the server's own set and the voters. That is enough to get in,
-//! so neither a new set nor a machine at a new address needs anyone else to be reconfigured. Moves
-//! are also kept in a note, since a subscriber must find a voter before it has any catalog.
+//! A configuration file names only the server's own set and the voters. That is enough to join, so
+//! neither a new set nor a machine at a new address needs any other server to be reconfigured.
+//! Changed addresses are also saved on disk, since a subscriber must find a voter before it has a
+//! catalog.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,7 +24,7 @@ pub(crate) const MOVES: &str = "addresses";
 /// The servers that may not be where the configuration says.
 pub(crate) type Moves = BTreeMap<ServerId, Address>;
 
-/// Tells the network what earlier runs have learned. It waits for the disk.
+/// Gives the network the addresses that earlier runs have saved. It blocks on the disk.
 pub(crate) fn recall(context: &Context) -> Result<Moves, Stop> {
     let moves: Moves = notes::recall(context, MOVES)?.unwrap_or_default();
     moves.iter().for_each(|(&peer, address)| direct(context, peer, address));
@@ -45,7 +47,8 @@ pub(crate) async fn learn(
             if moves.get(&peer).is_some_and(|noted| noted.cert_version > address.cert_version) {
                 continue;
             }
-            // The configuration may know a better way than the server itself does.
+            // Prefer a configured address unless the server has moved: it may be a better route
+            // than the one the server announces.
             let is_configured =
                 [SetId::FIRST, context.identity.set()].contains(&peer.set(context.identity.shape));
             if address.has_moved || !is_configured {

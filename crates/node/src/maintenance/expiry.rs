@@ -18,8 +18,8 @@ use shardwright_core::policy::room::Room;
 use shardwright_runtime::context::Context;
 
 const INTERVAL: Duration = Duration::from_millis(250);
-/// While the voters are down to their reserve, runs are this many times longer. Otherwise the
-/// schedule for a new rule on a large bucket could fill the reserve.
+/// While the voters are down to their reserve, each entry of the expiry schedule covers this many
+/// times more keys. Otherwise the schedule for a new rule on a large bucket could fill the reserve.
 const RESERVE_RUN_FACTOR: usize = 256;
 
 /// Only the leader of a term changes the schedule in it, which is what a [`Search`] counts on. So
@@ -42,7 +42,8 @@ async fn lead(context: &Context, voter: &Voter) -> Result<()> {
         env.tick(INTERVAL).await;
         let mut is_current = false;
         while pending.is_due(voter, env.wall_ms()) {
-            // What a stale state lacks would be taken for not yet written, and looked for too late.
+            // Catch up first. Keys that a stale state lacks would be taken for newer ones, and
+            // expire late.
             if !std::mem::replace(&mut is_current, true) {
                 voter.current().await;
             }
@@ -93,7 +94,8 @@ async fn order(voter: &Voter, record: Record, nonce: u64) {
     voter.propose(&record, |meta: &ClusterMeta| (meta.last_expiry == nonce).then_some(())).await;
 }
 
-/// A search for each duty in a catalog. To forget one costs the reading of a single run at most.
+/// One search for each expiry rule in the catalog. Dropping a search loses at most the scan of one
+/// range of keys.
 #[derive(Default)]
 struct Searches {
     catalog: Arc<Catalog>,
@@ -104,7 +106,8 @@ struct Searches {
 
 impl Searches {
     fn is_due(&mut self, voter: &Voter, now_ms: u64) -> bool {
-        // What was put off by a clock that has since been set back would be put off for too long.
+        // If the clock has been set back, start afresh, or the searches would be postponed for too
+        // long.
         if now_ms < self.last_ms {
             *self = Searches::default();
         }
@@ -113,8 +116,9 @@ impl Searches {
         self.leftovers.is_some() || self.searches.values().any(|search| search.is_due(now_ms))
     }
 
-    /// A rule that looks the same may have been away for a moment, just as a record counted on it.
-    /// So searches are kept only for buckets whose configuration has not been touched.
+    /// Adopts a new catalog. A rule that looks unchanged may have been removed and restored while a
+    /// record that relied on it was applied. So a search is kept only if its bucket's configuration
+    /// is untouched.
     fn follow(&mut self, catalog: Arc<Catalog>) {
         if Arc::ptr_eq(&self.catalog, &catalog) {
             return;

@@ -1,5 +1,5 @@
-//! Work that no client asks for: compacting and merging packs, expiring objects, trimming the
-//! replicated state, and keeping track of the servers' addresses.
+//! Background work: compacting and merging packs ([`compactor`]), expiring objects ([`expiry`]),
+//! closing sessions and trimming history ([`tasks`]), and tracking the servers' [`addresses`].
 
 pub(crate) mod addresses;
 pub(crate) mod compactor;

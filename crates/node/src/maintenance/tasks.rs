@@ -1,4 +1,5 @@
-//! Records that nobody asks for, and that keep the state bounded.
+//! Background tasks that keep the replicated state bounded: they close the sessions of dead
+//! gateways, remove drained sets, and trim history.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,13 +20,13 @@ const INTERVAL: Duration = Duration::from_millis(500);
 /// How often history is trimmed while there is no room for it to grow.
 const HOLD_INTERVAL: Duration = Duration::from_millis(20);
 
-/// A gateway that has been away for this many intervals is fenced. If it was only paused, its
-/// writes in flight get a 503, and it opens a new session.
+/// A gateway's session is closed (*fenced*) after it has been silent for this many intervals. If
+/// the gateway was only paused, its writes in flight get a 503, and it opens a new session.
 const FENCE_AFTER: u32 = 10;
-/// A guest is fenced by its own set, unless that has lost its majority. So one whose session has
-/// not changed for this many is fenced by its host.
+/// A guest's own set normally fences it, but cannot without a majority. So the set that it writes
+/// to closes a guest session that has not changed for this many intervals.
 const FENCE_GUEST_AFTER: u32 = 30;
-/// A drained set stays for this many, so that those who were reading from it can finish.
+/// A drained set is removed after this many intervals, so that reads from it can finish.
 const REMOVE_AFTER: u32 = 4;
 
 /// Fences the set's silent gateways. In the first set that is the leader's job; in another, that of
@@ -60,7 +61,7 @@ pub(crate) async fn fence(context: Arc<Context>, order: Order) {
     }
 }
 
-/// Has the leader remove the sets that are drained, and what the log need not remember.
+/// On the leader, removes the sets that are drained, and trims history to its caps.
 pub(crate) async fn tidy(context: Arc<Context>, voter: Arc<Voter>) {
     let (env, mut empty) = (&context.env, BTreeMap::new());
     loop {
@@ -110,7 +111,8 @@ async fn trim_to(voter: &Voter, caps: Caps) {
     }
 }
 
-/// Counts for how many intervals on end each has been `seen`. Returns those that reach `intervals`.
+/// Counts for how many consecutive intervals each item has been `seen`, and returns those that
+/// reach `intervals`.
 fn seen_for<T: Copy + Ord>(
     counts: &mut BTreeMap<T, u32>,
     seen: impl Iterator<Item = T>,

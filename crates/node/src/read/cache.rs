@@ -1,5 +1,5 @@
-//! Values that are read repeatedly. A pack never changes, so nothing here can go stale, and readers who
-//! want the same extent at the same time share one fetch.
+//! A cache of the values that are read repeatedly. A pack never changes, so no entry can go stale.
+//! Readers that want the same extent at the same time share one fetch.
 
 use std::hash::{BuildHasherDefault, DefaultHasher};
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -20,7 +20,8 @@ const SHARDS: usize = 4;
 /// A miss is remembered for about as long as a value of this size would have stayed in the cache.
 const BYTES_PER_MISS: u64 = 64 << 10;
 
-/// The pack, offset, length and checksum. A peer that is wrong about one cannot spoil an entry.
+/// An extent's pack, offset, length and checksum. With all four in the key, a peer's wrong request
+/// cannot poison the entry for a correct one.
 type Key = (PackId, u32, u32, u32);
 
 fn key(extent: &Extent) -> Key {
@@ -65,13 +66,14 @@ impl Cache {
         self.values.weight()
     }
 
-    /// Notes a miss, and says whether it is probably not the first of late.
+    /// Records a miss, and returns whether this value has probably missed recently too.
     pub(super) fn was_missed_lately(&self, extent: &Extent) -> bool {
         let slot = &self.missed[extent.checksum as usize % self.missed.len()];
         slot.swap(extent.checksum, Ordering::Relaxed) == extent.checksum
     }
 
-    /// If `fetch` fails or is dropped, the next reader in line tries its own.
+    /// Returns the cached value, or fetches and caches it. If `fetch` fails or is dropped, the next
+    /// waiting reader runs its own.
     pub(super) async fn get_or_fetch(
         &self,
         extent: &Extent,

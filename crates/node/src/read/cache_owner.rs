@@ -1,12 +1,12 @@
-//! One server that caches a small value for everybody.
+//! The *cache owner* of a small value: the one server that caches it for the whole cluster.
 //!
-//! A small value in a small pack lies in many fragments, and the messages for them cost several
-//! times what the bytes do. So it is asked of its *home*, which gathers it once. The homes' caches
-//! add up, since other servers keep a copy only of what they are asked for again and again.
-//! While the homes mostly lack what they are asked for, they are a detour, and few reads take it.
+//! A small value in a small pack lies in many fragments, and the messages for those cost several
+//! times what the bytes do. So readers ask the value's cache owner, which fetches it once. The
+//! owners' caches add up, since other servers cache only what they are asked for repeatedly. While
+//! the owners mostly miss, they are a wasted hop, and only a sample of reads goes to them.
 //!
-//! A home is only a short cut. It reads fragments and never asks another home, so requests cannot
-//! go round in circles; and whoever it keeps waiting reads the fragments too.
+//! An owner reads fragments and never asks another owner, so requests cannot form a cycle. If an
+//! owner is late, the reader fetches the fragments itself.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,14 +22,15 @@ use shardwright_runtime::rpc::peers::Responder;
 
 use super::Reader;
 
-/// With fewer fragments than this to gather, a home would save too few messages.
+/// A value that lies in fewer fragments has no cache owner, since that would save too few messages.
 const MIN_FRAGMENTS: usize = 3;
-/// Beyond this it is the bytes that cost, and a home that lacks them moves them twice.
+/// A larger value has no cache owner. Its bytes cost more than its messages, and a miss moves them
+/// twice.
 const MAX_BYTES: u32 = 256 << 10;
-/// One value in so many is always asked of its home, to learn when homes pay again.
+/// One value in 8 is always asked of its cache owner, to learn when the hit rate has recovered.
 const SAMPLE: u32 = 8;
 
-/// Which of the homes' last 32 answers came from their caches, a bit for each.
+/// Which of the cache owners' last 32 answers were hits, as one bit for each.
 pub(super) struct HitRate(AtomicU32);
 
 impl Default for HitRate {
@@ -39,7 +40,8 @@ impl Default for HitRate {
 }
 
 impl HitRate {
-    /// A hit saves about three times what a miss wastes.
+    /// Whether a quarter of the answers were hits. A hit saves about three times what a miss
+    /// wastes.
     fn pays(&self) -> bool {
         self.0.load(Ordering::Relaxed).count_ones() >= u32::BITS / 4
     }
@@ -51,8 +53,8 @@ impl HitRate {
 }
 
 impl Reader {
-    /// The server to ask for a value, unless this one had better read the fragments. It is the
-    /// holder of the first, which has one message fewer to send than any stranger.
+    /// The cache owner to ask for a value, or `None` if this server should read the fragments. The
+    /// owner is the holder of the first fragment, which saves it one message.
     pub(super) fn cache_owner(&self, extent: &Extent) -> Option<ServerId> {
         let (context, cache_owner) = (&self.context, self.first_holder(extent));
         let pays = self.owner_hits.pays() || extent.checksum.is_multiple_of(SAMPLE);
@@ -83,8 +85,8 @@ impl Reader {
         (bytes.len() == extent.len as usize && checksum(&bytes) == extent.checksum).then_some(bytes)
     }
 
-    /// Answers with a range of an extent of this server's set. A whole extent stays in the
-    /// cache if it is costly to gather, or is asked for repeatedly.
+    /// Serves a peer a range of an extent of this server's set. A whole extent is cached if it lies
+    /// in many fragments, or is asked for repeatedly.
     pub(crate) fn serve_extent(
         self: &Arc<Self>,
         extent: Extent,

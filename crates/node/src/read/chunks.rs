@@ -1,4 +1,4 @@
-//! What a download has yet to fetch.
+//! Dividing a download into chunks, each of which lies in one extent.
 //!
 //! An object that was uploaded in parts has a layout in place of extents. Its parts are looked up
 //! a page at a time, for the range that is wanted and as the download gets there.
@@ -22,7 +22,7 @@ pub(super) struct Chunk {
     /// The value, and the write that made it.
     pub(super) name: Name,
     pub(super) position: Position,
-    /// Which of its extents. A move changes the extent, but not this.
+    /// The extent's index in the value. Compaction may move the extent, but the index stays.
     pub(super) number: usize,
     pub(super) extent: Extent,
     pub(super) range: Range<usize>,
@@ -31,7 +31,7 @@ pub(super) struct Chunk {
 }
 
 impl Chunk {
-    /// How to read some `range` of this portion.
+    /// How to read some `range` of this chunk.
     pub(super) fn source(&self, range: &Range<usize>) -> Source {
         if range.len() == self.extent.len as usize { self.source } else { Source::Fragments }
     }
@@ -78,12 +78,13 @@ impl Remaining {
         }));
     }
 
-    /// The next portion, if that needs no lookup and has at most so many bytes.
+    /// The next chunk, if it needs no lookup and is no longer than `bytes`.
     pub(super) fn next_within(&mut self, bytes: usize) -> Option<Chunk> {
         self.chunks.pop_front_if(|chunk| chunk.range.len() <= bytes)
     }
 
-    /// The next portion. It is refused if the object has died, and its parts with it.
+    /// The next chunk. It fails with a refusal if the object has been deleted, and its parts with
+    /// it.
     pub(super) async fn next(&mut self, reader: &Arc<Reader>) -> Result<Option<Chunk>> {
         while self.chunks.is_empty()
             && let Some(&WantedPart { upload, .. }) = self.parts.front()

@@ -20,15 +20,15 @@ use super::Reader;
 use super::fetch::transfer_time;
 use super::stripe::Stripe;
 
-/// How many random orders of the shares are tried after their rotations. Of 25 shares at level 0,
-/// three wrong ones are then got round 998 times in 1,000.
+/// How many random orders of the shares are tried after their rotations. With 25 shares at level 0,
+/// that avoids three wrong shares 998 times in 1,000.
 const SHUFFLES: usize = 64;
 
 /// A row of the code, and the needed columns of its layers from 0 on.
 type Share = (CodeRow, Vec<Bytes>);
 
 impl Reader {
-    /// The pieces of a cut, end to end, from the first shares to come.
+    /// Decodes a stripe from the first shares to arrive, and returns its pieces end to end.
     pub(super) async fn decode_shares(
         &self,
         extent: &Extent,
@@ -59,8 +59,9 @@ impl Reader {
         self.compute(pack_len, decode).await.map(Bytes::from)
     }
 
-    /// An extent whose intact blocks have failed its checksum, so that a share was wrong before it was
-    /// sealed. Which one is not known, so this gathers all that it can, and tries them in many orders.
+    /// Recovers an extent whose blocks all passed their checksums while the extent failed its own.
+    /// Some share was then wrong before it was sealed. This fetches every share, and decodes from
+    /// different subsets until the extent's checksum matches.
     pub(super) async fn search_shares(&self, extent: &Extent, lane: Lane) -> Option<Bytes> {
         tracing::error!(pack = %extent.pack, "intact fragments gave the wrong bytes; trying others");
         let (env, servers) = (&self.context.env, self.context.identity.shape.servers());
@@ -75,7 +76,7 @@ impl Reader {
         let mut gathered = join_all(stripes.into_iter().map(gather)).await;
         let (context, extent) = (self.context.clone(), *extent);
         let search = move || {
-            // For each row, how soon its share is used.
+            // The order in which the rows' shares are tried.
             let mut ranks: Vec<u64> = (0..servers as u64).collect();
             (0..servers + SHUFFLES).find_map(|attempt| {
                 if attempt < servers {
@@ -107,7 +108,7 @@ impl Reader {
         }
     }
 
-    /// All the shares together are about twice the pack.
+    /// How long to wait for every share. Together they are about twice the size of the pack.
     fn wait_for_shares(&self, extent: &Extent, lane: Lane) -> Duration {
         self.reply_timeout(lane) + transfer_time(2 * extent.pack_len as usize)
     }
@@ -143,7 +144,8 @@ impl Reader {
     }
 }
 
-/// The pieces of a cut, end to end, from as few of the first shares as suffice.
+/// Decodes a stripe from the shortest prefix of `shares` that suffices, and returns its pieces end
+/// to end.
 fn decode_from_fewest(
     code: &Code,
     pack_len: u32,
@@ -159,12 +161,13 @@ fn decode_from_fewest(
     Some(pieces.iter().map(piece).collect::<Vec<_>>().concat())
 }
 
-/// The plain rows whose pieces differ from the `right` bytes of all the cuts, end to end.
+/// The plain rows whose pieces differ from the `right` bytes of all the stripes, end to end.
 fn contradicted(gathered: &[(Stripe, Vec<Share>)], mut right: &[u8]) -> Vec<CodeRow> {
     let mut rows = Vec::new();
     for (Stripe { columns, pieces }, shares) in gathered {
         for (row, range) in pieces {
-            let expected = right.split_off(..range.len()).expect("the bytes are those of the cuts");
+            let expected =
+                right.split_off(..range.len()).expect("the bytes are those of the stripes");
             let differs = |(given, layers): &Share| {
                 given == row && layers[0][range.start - columns.start..][..range.len()] != *expected
             };

@@ -1,12 +1,13 @@
-//! A download's bytes, at its client's pace.
+//! The stream of a download's bytes, fetched at the client's pace.
 //!
-//! The first pack's worth is fetched at once, though it may lie in several packs.
-//! A client is taken to be brisk, and whole portions are fetched ahead of it, until bytes that it
-//! left lying are reclaimed. From then on a fetch is for half of what it has taken since. So a slow
-//! client holds little, and at most a third of what is fetched for it again is wasted.
+//! The first `pack_bytes` are fetched at once, even if they lie in several packs. The client is
+//! assumed to be fast, and whole chunks are read ahead for it, until some of its unread bytes are
+//! evicted. From then on each fetch is half as large as what the client has read since that
+//! eviction. So a slow client holds little memory, and at most a third of what is then fetched for
+//! it is wasted.
 //!
-//! Fetches are tasks of their own. A future that is polled only when the client reads would stand
-//! still with a paused player: its time would run out, and it would keep its place in the backlog.
+//! Each fetch is a task of its own. A future that is polled only when the client reads would stop
+//! with a paused video player: it would time out, and meanwhile keep its admission permit.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -25,11 +26,12 @@ use super::Reader;
 use super::chunks::{Chunk, Remaining};
 use super::read_ahead::{BufferHandle, Taken};
 
-/// A download needs no majority to go on with a value, so it waits only this long for one.
+/// How long a retry waits to learn whether its extent has moved. It is short, because a download
+/// that has begun must be able to go on without a majority.
 const MOVED_WAIT: Duration = Duration::from_secs(1);
 const CHUNKS_IN_FLIGHT: usize = 2;
 
-/// What the client has yet to take of a portion, and a claim on the first of those bytes.
+/// The unread range of a chunk, and the buffer that holds the start of that range.
 type Fetched = (Chunk, BufferHandle);
 
 pub(super) struct DownloadStream {
@@ -38,19 +40,20 @@ pub(super) struct DownloadStream {
     current: Option<Fetched>,
     ahead: VecDeque<BoxFuture<'static, Result<Fetched>>>,
     remaining: Remaining,
-    /// What the client has taken since it last lost any.
+    /// The bytes that the client has read since its last eviction.
     streak_bytes: u64,
-    /// What it has been promised, and has not taken.
+    /// The bytes of the response that the client has not read yet.
     owed_bytes: u64,
-    /// What it has been promised in all.
+    /// The length of the response.
     bytes: u64,
-    /// The request's place in the link's queues.
+    /// The request's priority in the link queues.
     rank: Rank,
 }
 
 impl DownloadStream {
-    /// Fetches the first of a download's `bytes`, or returns `None` if those cannot be had. If its first
-    /// portions are small, the next few are fetched meanwhile, up to a pack's worth in all.
+    /// Fetches the first chunk of a download of `bytes`, or returns `None` if that fails. If the
+    /// first chunks are small, the next few are fetched at the same time, up to `pack_bytes` in
+    /// all.
     pub(super) async fn open(
         reader: Arc<Reader>,
         client: Client,
@@ -92,7 +95,7 @@ impl DownloadStream {
         }
     }
 
-    /// The bytes, each piece when it has had its turn on the link.
+    /// The response's body, paced by the outbound link queue.
     pub(super) fn into_body(self) -> BoxStream<'static, Result<Bytes>> {
         let batches = stream::try_unfold(self, async |mut download| -> Result<_> {
             let rank = download.rank();
@@ -105,7 +108,8 @@ impl DownloadStream {
         batches.try_flatten().boxed()
     }
 
-    /// Only the first `pack_bytes` are as old as the request, or a long download would always go first.
+    /// The link queue serves the oldest first. Only the first `pack_bytes` are as old as the
+    /// request, or a long download would always go first.
     fn rank(&self) -> Rank {
         let context = &self.reader.context;
         let is_start = self.bytes - self.owed_bytes < context.settings.pack_bytes;
@@ -139,7 +143,8 @@ impl DownloadStream {
         Ok(None)
     }
 
-    /// Starts the fetches that the client has earned, and waits for the first.
+    /// Starts up to two fetches for a fast client or one for a slow client, and waits for the
+    /// first.
     async fn fetch_on(&mut self) -> Result<Option<Fetched>> {
         let in_flight = if self.is_fast() { CHUNKS_IN_FLIGHT } else { 1 };
         while self.ahead.len() < in_flight
@@ -187,8 +192,8 @@ fn paced(
     stream::unfold((pieces.into(), transfer), next).right_stream()
 }
 
-/// Fetches the start of a portion. The response has begun, so there is nothing to do but keep
-/// trying, wherever the extent has been moved meanwhile.
+/// Fetches the start of a chunk. The response has begun and cannot be refused any more, so this
+/// retries until the request times out, and follows the extent if compaction has moved it.
 async fn fetch_with_retries(
     reader: Arc<Reader>,
     client: Client,

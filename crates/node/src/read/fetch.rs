@@ -1,12 +1,13 @@
-//! From an extent back to its bytes.
+//! Fetching the bytes of an extent.
 //!
-//! The code is systematic, so that is a plain read from the one or few servers whose fragments the
-//! extent lies in. If one of them is slow or away, the same columns are read from K others. If fewer
-//! than K servers hold the pack at all, those columns are decoded from all layers, as they are if a value fails
-//! its checksum. Servers are always asked side by side, never one after another.
+//! The code is systematic, so a fetch is normally a plain read from the few servers whose fragments
+//! the extent lies in. If one of them is slow or down, the same columns are read from K others. If
+//! fewer than K servers hold the pack, or the value fails its checksum, the columns are decoded
+//! from all layers. Servers are always asked in parallel.
 //!
-//! A whole value may have a *shortcut*: one server that probably has it in memory. That is its gateway
-//! while it is new, and otherwise its home. If the shortcut is late, the fragments are read as well.
+//! A whole value may have a *shortcut*: one server that probably has it in memory. That is its
+//! gateway while the value is new, and otherwise its cache owner. If the shortcut is late, the read
+//! is hedged by fetching the fragments too.
 
 use std::ops::Range;
 use std::pin::pin;
@@ -33,16 +34,17 @@ use super::rebuild::REBUILD_BYTES;
 use super::stripe::{Stripe, StripeRead, TooFew};
 use crate::admission::Limiter;
 
-/// The least time for which a server that has been asked is waited for, when nobody is left to ask.
+/// The minimum time to wait for the servers that have been asked, once no others are left to ask.
 const MIN_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The memory for columns that are being decoded from all layers.
 const DECODE_BYTES: u64 = 64 << 20;
 const RETRY_WAIT: Duration = Duration::from_millis(100);
-/// The usual wait covers a reply of up to this size.
+/// A reply of up to this size is expected within the usual fragment latency.
 const USUAL_BYTES: usize = 512 << 10;
 /// A larger one gets this much longer for each further byte, which is the time at 50 MB/s.
 const BYTE_TIME: Duration = Duration::from_nanos(20);
 
+/// The part of a server that reads values, for clients, for other sets and for repair.
 pub(crate) struct Reader {
     pub(super) context: Arc<Context>,
     pub(super) order: Order,
@@ -61,12 +63,14 @@ pub(crate) struct Reader {
 /// Some bytes, end to end; or `None` if too few servers gave their fragments.
 pub(super) type Fetched = Result<Option<Vec<Bytes>>>;
 
-/// What an extent is, which decides how best to read it.
+/// Where an extent may be read from.
 #[derive(Clone, Copy)]
 pub(super) enum Source {
-    /// A whole extent of a segment or a smaller value, which is worth caching. If it is new, its `gateway` still has it in memory.
+    /// A whole extent of a video segment or a smaller value, which may be cached. If the value is
+    /// new, its `gateway` still has it in memory.
     Value { gateway: Option<ServerId> },
-    /// Anything else.
+    /// A part of an extent, or an extent of a large value. It is read from its fragments and not
+    /// cached.
     Fragments,
 }
 
@@ -94,7 +98,8 @@ impl Reader {
         self.cache.bytes()
     }
 
-    /// A range of an extent, for a client. `None` if too few servers gave their fragments.
+    /// Reads a range of an extent for a client, into a read-ahead buffer. Returns `None` if too few
+    /// servers gave their fragments.
     pub(super) async fn read_chunk(
         self: &Arc<Self>,
         client: Client,
@@ -111,7 +116,8 @@ impl Reader {
         let memory = self.read_ahead.reserve(client, range.len() as u64).await?;
         if let Some(value) = self.cache.get(extent) {
             self.context.counters.cache_hits.inc();
-            // A short slice would keep the whole value, uncounted, after the cache has let go.
+            // Copy a short range. A slice would keep the whole value in memory, uncounted, after
+            // its eviction.
             let is_short = range.len() < value.len() / 2;
             let bytes = value.slice(range);
             let bytes = if is_short { Bytes::copy_from_slice(&bytes) } else { bytes };
@@ -148,8 +154,9 @@ impl Reader {
         Ok(Some(self.read_ahead.put(pieces, memory)))
     }
 
-    /// Most values are read only once through any one server, and keeping those would push the
-    /// popular ones out. So a value is cached at its second miss, or by its home for the others.
+    /// Most values are read only once through any one server, and caching those would evict the
+    /// popular ones. So a value is cached at its second miss, or at the first if this server is its
+    /// cache owner.
     fn is_worth_caching(&self, extent: &Extent, gateway: Option<ServerId>) -> bool {
         self.cache.was_missed_lately(extent) || gateway.is_none() && self.is_cache_owner_of(extent)
     }
@@ -168,7 +175,8 @@ impl Reader {
         }
     }
 
-    /// The bytes that `shortcut` gives. If it fails, or is late and then slower, the whole extent.
+    /// Waits for `shortcut`. If that fails or is late, it reads the fragments too, and takes
+    /// whichever comes first.
     async fn take_shortcut(
         &self,
         shortcut: impl Future<Output = Option<Bytes>>,
@@ -251,7 +259,7 @@ impl Reader {
         }
     }
 
-    /// A range of one of a server's layers, if the blocks that it sent are the right ones.
+    /// Verifies the blocks that a server sent of one layer, and returns the wanted range of them.
     pub(super) fn verified_range(
         &self,
         extent: &Extent,
@@ -269,33 +277,36 @@ impl Reader {
         Some(bytes.slice(range.start - blocks.start..range.end - blocks.start))
     }
 
-    /// How long to wait for a fragment before asking others. It follows the usual wait, or a busy
-    /// cluster would answer slowness with K times the load.
+    /// How long to wait for a fragment before asking other servers. It is four times the usual
+    /// latency, within limits. With a fixed delay, a busy cluster would answer slowness with K
+    /// times the load.
     pub(super) fn hedge_after(&self, lane: Lane) -> Duration {
         let usual = Duration::from_micros(self.usual_us(lane).load(Ordering::Relaxed));
         let least = Duration::from_millis(self.context.settings.hedge_ms);
         (usual * 4).min(self.longest_hedge(lane)).max(least)
     }
 
-    /// How much longer to wait for an answer that is late, before a hedge of so many bytes. If that is no
-    /// time at all, the hedge has been paid for.
+    /// How much longer to wait for a late answer before sending a hedge of `bytes`. It is zero if
+    /// the hedge budget has paid for the hedge, or the longest wait is over.
     pub(super) fn further_wait(&self, lane: Lane, bytes: u64, waited: Duration) -> Duration {
         let wait = HedgeBudget::LONGEST_WAIT.min(self.longest_hedge(lane)).saturating_sub(waited);
         if wait.is_zero() || self.context.hedges.try_spend(bytes) { Duration::ZERO } else { wait }
     }
 
-    /// Waiting for silent servers raises the usual wait too. Without this limit, a client's read would
-    /// come to spend all of its time on them, and never ask the others.
+    /// The upper limit of the hedge delay. Silent servers raise the usual latency too, so without a
+    /// limit a read would spend its whole timeout on them and never ask the others.
     pub(super) fn longest_hedge(&self, lane: Lane) -> Duration {
         let timeout = self.context.settings.request_timeout();
         if lane == Lane::Background { timeout } else { timeout / 8 }
     }
 
+    /// How long to wait for the last replies, once every server has been asked.
     pub(super) fn reply_timeout(&self, lane: Lane) -> Duration {
         MIN_REPLY_TIMEOUT.min(self.longest_hedge(lane) * 2).max(self.hedge_after(lane) * 2)
     }
 
-    /// One slow answer counts as no more than twice the hedge, so the average rises only if most are.
+    /// Adds a sample to the usual latency. It is capped at twice the hedge delay, so that the
+    /// average rises only if most answers are slow.
     pub(super) fn observe(&self, lane: Lane, waited: Duration) {
         let waited =
             waited.min(self.hedge_after(lane) * 2).min(self.context.settings.request_timeout() / 4);

@@ -1,7 +1,7 @@
 //! Reading a value that another set holds.
 //!
-//! One of that set's servers gathers it, and sends it on. Asking the holders directly would save
-//! that trip, but take K connections for each set, and knowledge of who in it is alive.
+//! One server of that set fetches the value and sends it on. Asking the holders directly would save
+//! a hop, but would need K connections to each set, and knowledge of which of its servers are up.
 
 use std::ops::Range;
 
@@ -20,7 +20,8 @@ use super::fetch::Reader;
 const FEW_FRAGMENTS: usize = 2;
 
 impl Reader {
-    /// The holder of an extent's first byte. Asking always that one makes a set's caches add up.
+    /// The holder of an extent's first byte. Everybody asks that server first, so the set caches
+    /// the extent only once.
     pub(super) fn first_holder(&self, extent: &Extent) -> ServerId {
         let (shape, start) = (self.context.identity.shape, extent.offset as usize);
         let first = self.context.code.locate(extent.pack_len as usize, start..start + 1).next();
@@ -33,7 +34,8 @@ impl Reader {
         self.context.code.locate(extent.pack_len as usize, in_pack).count()
     }
 
-    /// `None` if too few servers gave their fragments.
+    /// Reads a range of an extent through a server of its set. Returns `None` if too few servers
+    /// gave their fragments.
     pub(super) async fn ask_foreign_set(
         &self,
         extent: &Extent,
@@ -43,16 +45,17 @@ impl Reader {
         self.context.peers.inbound.turn(rank, range.len() as u64).await;
         let (env, peers, started) =
             (&self.context.env, &self.context.peers, self.context.env.now());
-        // A holder of a large part of the value would be asked for that anyway, even if it leads.
-        let spared = self.order.leader().filter(|_| self.fragments_of(extent) > FEW_FRAGMENTS);
-        let contacts = peers.contacts(extent.set, Some(self.first_holder(extent)), spared);
+        // Avoid the leader, unless it may hold so much of the value that it would send most of it
+        // anyway.
+        let avoided = self.order.leader().filter(|_| self.fragments_of(extent) > FEW_FRAGMENTS);
+        let contacts = peers.contacts(extent.set, Some(self.first_holder(extent)), avoided);
         let request = || Request::Extent {
             extent: *extent,
             start: range.start as u32,
             end: range.end as u32,
             priority: peers.priority(rank),
         };
-        // Whoever is asked may have to hedge first.
+        // Wait for twice the hedge delay, since the server that is asked may have to hedge too.
         let asked =
             peers.ask_any(contacts, (Lane::Read, request), self.hedge_after(Lane::Read) * 2, Some);
         let reply = env.timeout(self.reply_timeout(Lane::Read) * 4, asked).await.flatten();

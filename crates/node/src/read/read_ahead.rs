@@ -1,11 +1,11 @@
-//! Where fetched bytes wait for their client.
+//! Read-ahead buffers: where fetched bytes wait until their client reads them.
 //!
-//! They can be fetched again, so no client has a right to them. When memory runs low, those that
-//! have lain untouched for longest are *reclaimed*.
+//! The bytes can be fetched again, so when memory runs low the least recently used buffers are
+//! evicted.
 //!
-//! What a client has been handed cannot be reclaimed, and a slice keeps its whole buffer. So only a
-//! quarter of the memory is ever *pinned* so, which costs no copy. While that is all taken,
-//! clients are handed small copies, one at a time.
+//! Bytes that have been handed to a connection cannot be evicted, and a slice keeps its whole
+//! buffer alive. Handing over a buffer without a copy therefore *pins* it, and at most a quarter of
+//! the memory may be pinned. Beyond that, clients are handed small copies, one at a time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -20,7 +20,8 @@ use shardwright_runtime::context::Context;
 const COPY_BYTES: u64 = 32 << 10;
 
 pub(crate) struct ReadAhead {
-    /// For all bytes on their way out: being fetched, lying here, or pinned.
+    /// The budget for all downloads' bytes: those being fetched, those buffered here, and those
+    /// pinned.
     pub(super) memory: Budget,
     pins: Budget,
     copy_bytes: usize,
@@ -29,26 +30,27 @@ pub(crate) struct ReadAhead {
 
 #[derive(Default)]
 struct Lru {
-    /// Numbered anew whenever they are touched.
+    /// The buffers, least recently used first. Each gets a new key whenever it is used.
     by_use: BTreeMap<u64, Entry>,
     count: u64,
     bytes: u64,
 }
 
-/// What is left of one fetch.
+/// The unread bytes of one fetch.
 struct Entry {
     pieces: VecDeque<Bytes>,
-    /// For all that was fetched.
+    /// The reservation for the whole fetch, since the unread bytes keep its buffers alive.
     memory: Reservation,
 }
 
-/// A download's hold on the bytes of one fetch. Dropping it frees them.
+/// A download's handle on the bytes of one fetch. Dropping it frees them.
 pub(crate) struct BufferHandle {
     state: State,
 }
 
 enum State {
-    /// They are no more than a copy. So a download that asks for so little always gets on.
+    /// The bytes fit in one small copy, which is never evicted. So a slow download always makes
+    /// progress.
     Copied(Bytes),
     Buffered(Arc<ReadAhead>, u64),
     Exhausted,
@@ -56,7 +58,7 @@ enum State {
 
 pub(crate) enum Taken {
     Pieces(Vec<Bytes>),
-    /// All have been taken already.
+    /// All the bytes have been taken already.
     Exhausted,
     Evicted,
 }
@@ -87,7 +89,8 @@ impl ReadAhead {
         self.copy_bytes
     }
 
-    /// The memory for a fetch. Taking turns is fair enough, since no client can keep it.
+    /// Reserves the memory for a fetch. Clients take turns, which is fair enough because idle
+    /// buffers are evicted.
     pub(super) async fn reserve(&self, client: Client, bytes: u64) -> Result<Reservation> {
         self.make_room(bytes);
         self.memory.reserve_for(client, bytes).await
@@ -103,8 +106,9 @@ impl ReadAhead {
         BufferHandle { state: State::Buffered(self.clone(), number) }
     }
 
-    /// Reclaims until a third of the memory is free, besides `bytes`. But a quarter may stay, or in
-    /// a rush of fetches even the fastest client would lose its bytes before it could take them.
+    /// Evicts until a third of the memory is free, besides `bytes`. Buffers of up to a quarter of
+    /// the memory are kept regardless, or in a burst of fetches even the fastest client would lose
+    /// its bytes before it could read them.
     fn make_room(&self, bytes: u64) {
         let total_bytes = self.memory.total_bytes();
         while self.memory.used_bytes() + bytes > total_bytes * 2 / 3 {

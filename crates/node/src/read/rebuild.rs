@@ -27,7 +27,8 @@ const MAX_STEPS: usize = 64;
 const STEPS_IN_FLIGHT: usize = 2;
 
 impl Reader {
-    /// A whole extent, verified. A peer may have named it.
+    /// Reads and verifies a whole extent on the background lane. The extent may come from a peer,
+    /// so it is validated first.
     pub(crate) async fn read_in_background(&self, extent: &Extent) -> Option<Bytes> {
         let (code, len, lane) = (&self.context.code, extent.len as usize, Lane::Background);
         if !extent.is_sound(self.context.identity.shape) {
@@ -120,8 +121,8 @@ impl Reader {
         });
     }
 
-    /// Does arithmetic on a pack. For a volume that takes tens of milliseconds, so it is kept off the
-    /// threads that serve clients.
+    /// Runs coding or checksumming of a pack. For a volume that takes tens of milliseconds, so it
+    /// is kept off the threads that serve clients.
     pub(super) async fn compute<T: Send + 'static>(
         &self,
         len: u32,

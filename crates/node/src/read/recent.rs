@@ -1,8 +1,9 @@
 //! Reading a new value from the memory of the gateway that took it.
 //!
 //! That takes one message, where the fragments take K. But all of a value's readers then load one
-//! server's link, and fragments spread the same bytes over K links. So another gateway is asked only
-//! for small values, and it sends its readers on to the fragments while its link is busy.
+//! server's link, whereas fragments spread the same bytes over K links. So another gateway is asked
+//! only for small values, and it refuses while its link is busy. The reader then fetches the
+//! fragments.
 
 use std::time::Duration;
 
@@ -19,11 +20,12 @@ use super::fetch::Source;
 
 /// Readers ask for values up to this old. Keeping older ones would only take memory.
 pub(crate) const RECENT: Duration = Duration::from_millis(2500);
-/// A value that fills more than this part of a pack is not read from another gateway.
+/// A value of more than 1/4 of `pack_bytes` is not read from another gateway.
 const LARGEST_PART: u64 = 4;
-/// A gateway is busy if its link has this much to send already.
+/// A gateway is busy if its outbound link has this much queue delay.
 const BUSY: Duration = Duration::from_millis(15);
-/// It sends a value of up to this size even then, since that would take many messages to read otherwise.
+/// Even a busy gateway sends a value of up to this size, since its fragments would take many
+/// messages.
 const ALWAYS_BYTES: usize = 128 << 10;
 
 impl Reader {
@@ -35,7 +37,8 @@ impl Reader {
         Source::Value { gateway: self.is_recent(value).then_some(value.gateway) }
     }
 
-    /// Whether to ask a value's gateway for it. Clocks that disagree only cost time.
+    /// Whether to ask a value's gateway for it. Clock skew can cause a wasted request, but no wrong
+    /// answer.
     fn is_recent(&self, Value { info, gateway, .. }: &Value) -> bool {
         let context = &self.context;
         let is_worth_asking = || {
@@ -46,7 +49,7 @@ impl Reader {
             && (*gateway == context.identity.me || is_worth_asking())
     }
 
-    /// A whole value, in one reply.
+    /// Asks a gateway for a whole extent, and verifies it.
     pub(super) async fn ask_gateway(
         &self,
         gateway: ServerId,
@@ -64,7 +67,7 @@ impl Reader {
         (bytes.len() == extent.len as usize && checksum(&bytes) == extent.checksum).then_some(bytes)
     }
 
-    /// Answers such a request with the bytes that this server has, if any.
+    /// Answers a request for recent bytes with those that this server has, if any.
     pub(crate) fn serve_recent(&self, bytes: Option<Bytes>, responder: Responder) {
         let is_reader = responder.lane == Lane::Read && responder.asker != self.context.identity.me;
         let is_busy = || is_reader && self.context.peers.outbound.queue_delay() > BUSY;

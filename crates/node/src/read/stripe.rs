@@ -1,5 +1,7 @@
-//! Reading pieces of plain fragments that share a range of columns. Those columns of any K
-//! fragments stand in for whichever pieces do not come.
+//! Reading one stripe: pieces of plain fragments that lie in the same range of columns.
+//!
+//! The pieces' own holders are asked first. If one fails or is late, the read is hedged: the same
+//! columns of any K fragments rebuild whichever pieces are missing.
 
 use std::ops::Range;
 
@@ -30,8 +32,8 @@ pub(super) struct Stripe {
 }
 
 impl Stripe {
-    /// The cuts of a range of an extent. A range shorter than a fragment may still end one and begin
-    /// the next; as one cut, that would take whole fragments to rebuild.
+    /// The stripes that make up a range of an extent. A short range that crosses from one fragment
+    /// into the next becomes two narrow stripes, since one stripe would have to span every column.
     pub(super) fn across(code: &Code, extent: &Extent, range: Range<usize>) -> Vec<Stripe> {
         let (pack_len, start) = (extent.pack_len as usize, extent.offset as usize + range.start);
         let fragment_len = code.layer_len(pack_len, 0);
@@ -43,7 +45,7 @@ impl Stripe {
         }
     }
 
-    /// The same pieces, in cuts of at most `width` columns.
+    /// The same pieces, in stripes of at most `width` columns.
     pub(super) fn narrowed(&self, width: usize) -> impl Iterator<Item = Stripe> {
         self.columns.clone().step_by(width).map(move |start| {
             let end = self.columns.end.min(start + width);
@@ -54,6 +56,7 @@ impl Stripe {
     }
 }
 
+/// A read of one stripe that is in progress.
 pub(super) struct StripeRead<'a> {
     reader: &'a Reader,
     extent: &'a Extent,
@@ -119,7 +122,8 @@ impl<'a> StripeRead<'a> {
             } else {
                 reader.context.counters.hedges.inc();
                 (degraded, self.expected) = (true, 0);
-                // Each round may pick only servers that are silent too, so time can run out.
+                // Each round may pick only silent servers too, so when time is running out, ask
+                // them all.
                 let is_urgent = env.since(started) > reader.longest_hedge(lane) * 2 + transfer;
                 self.ask_until(if is_urgent { self.asked.len() } else { self.threshold() });
                 last_wait = (0..self.asked.len())
@@ -138,7 +142,8 @@ impl<'a> StripeRead<'a> {
     /// once, they would arrive at K times the link's rate and overflow the switch's buffer. Returns
     /// `false` if some of their servers are not worth asking.
     async fn ask_for_wanted(&mut self) -> bool {
-        // Going round a slow server is cheap only if most of the K rows are wanted anyway.
+        // Avoiding a slow server takes K rows, which is cheap only if most of them are wanted
+        // anyway.
         let avoids_slow = self.wanted.len() * 2 > self.threshold();
         let peers = &self.reader.context.peers;
         let take_place = |(row, range): Piece| {
@@ -165,8 +170,8 @@ impl<'a> StripeRead<'a> {
         self.wanted.iter().all(|(_, bytes)| bytes.is_some()) || self.rows.len() >= self.threshold()
     }
 
-    /// Asks more rows, until so many have come or are expected. Servers that seem to be away are not
-    /// waited for: if the others are too few, the upper layers are needed too.
+    /// Asks more servers, until `rows` rows have come or are expected. Servers that seem to be down
+    /// are not asked: if the others are too few, the caller falls back on the upper layers.
     fn ask_until(&mut self, rows: usize) {
         for avoids_slow in [true, false] {
             for row in (0..self.asked.len()).map(CodeRow) {

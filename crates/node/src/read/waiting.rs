@@ -64,7 +64,7 @@ impl Table {
 
 struct Watched {
     readers: usize,
-    /// How often they have been woken.
+    /// How many times the key's readers have been woken.
     wake_ups: Arc<Watch<u64>>,
 }
 
@@ -138,7 +138,8 @@ impl Waiting {
     }
 }
 
-/// This server's registration with a voter. A method returns `None` if that is in doubt.
+/// This server's registration with a voter. A method returns `None` if a message may have been
+/// lost, and all keys must then be registered again.
 struct Registration<'a> {
     waiting: &'a Waiting,
     voter: ServerId,
@@ -239,7 +240,8 @@ impl Drop for Waiter {
         watched.readers -= 1;
         if watched.readers == 0 {
             keys.remove(&self.key);
-            // A key that the voter has not been told of leaves nothing behind, so both sets are bounded.
+            // If the voter was never told of the key, nothing need be sent. That keeps both sets
+            // bounded.
             if !added.remove(&self.key) {
                 removed.insert(self.key);
             }

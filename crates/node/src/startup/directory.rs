@@ -1,7 +1,9 @@
-//! The data directory as a whole: making one, loading one, and marking one as doubtful.
+//! The data directory as a whole: creating it, loading it, and marking it for a check at the next
+//! start.
 //!
-//! The *identity* file says that what lies beside it belongs to one incarnation. Only [`format`], a
-//! committed rejoin record and `cluster recover` ever replace it. Everything here waits for the disk.
+//! The *identity* file says that the files beside it belong to one incarnation. Only [`format()`],
+//! a committed rejoin record and `cluster recover` ever replace it. Every function here blocks on
+//! the disk.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,19 +26,20 @@ use shardwright_store::{Base, RaftLog, ShareStore, StoreError, archive, note};
 use super::generation;
 
 pub(super) const IDENTITY: &str = "identity";
-/// What a directory's contents mean. It is raised whenever any stored format or rule changes.
+/// The directory's format version. It is raised whenever any stored format or rule changes.
 const VERSION: u8 = 7;
 /// Holds [`VERSION`] by itself, since shares outlive an identity.
 const VERSION_NOTE: &str = "version";
 /// This empty file says that the last run stopped because it met damage.
 const SUSPECT: &str = "suspect";
-/// This empty file says that the last run stopped because a later incarnation had its seat.
+/// This empty file says that the last run stopped because a later incarnation had taken its server
+/// id.
 const SUPERSEDED: &str = "superseded";
 const FULL_RETRY: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct IdentityFile {
-    /// First, so that it can be read whatever follows.
+    /// The version comes first, so that it can be read whatever the format of the rest.
     version: u8,
     identity: Identity,
     pub(super) generation: Generation,
@@ -46,9 +49,9 @@ pub(super) struct IdentityFile {
 impl IdentityFile {
     /// The incarnation that a voter runs as, if its Raft log is that of `of_log`.
     ///
-    /// A log that was out of sight may come back after a rejoin. Its votes are those of the former
-    /// incarnation, and the others may still need them. But after `cluster recover` such a log could
-    /// belong to the history that was given up.
+    /// A log that was missing, as on an unmounted volume, may come back after a rejoin. Its votes
+    /// are those of the former incarnation, and the others may still need them. But after `cluster
+    /// recover` such a log could belong to the abandoned history.
     pub(super) fn incarnation_with(&self, of_log: Incarnation) -> Result<Incarnation, String> {
         if of_log != self.incarnation && self.generation > Generation(0) {
             return Err("the Raft log is that of another incarnation".into());
@@ -198,8 +201,8 @@ pub(super) fn check_origin(context: &Context) -> Result<(), Stop> {
     generation::enter(disk, identity.owner(), context.peers.generation())
 }
 
-/// Another version's or another server's files would look like damage, and damage is cured by
-/// overwriting it.
+/// Refuses the files of another format version or another server. They would otherwise look like
+/// damage, and be overwritten by a rejoin.
 pub(super) fn check_format(identity: Identity, disk: &dyn Disk) -> Result<(), Stop> {
     // Either note will do, if the other is lost.
     for name in [VERSION_NOTE, IDENTITY] {
@@ -217,7 +220,8 @@ pub(super) fn check_format(identity: Identity, disk: &dyn Disk) -> Result<(), St
     Ok(ShareStore::check_owner(disk, identity.owner())?)
 }
 
-/// A rejoin could not replace such an index, so the server must not ask for one.
+/// Refuses an index of another server or version. A rejoin could not replace it, so the server must
+/// not ask for one.
 pub(super) fn refuse_foreign_index(context: &Context) -> Result<(), Stop> {
     match context.identity.is_voter().then(|| context.index_dir.open()) {
         Some(Err(error @ (IndexError::Foreign(_) | IndexError::Unsupported(_)))) => {
@@ -287,8 +291,8 @@ pub(super) fn mark_as_superseded(context: &Context) -> Result<(), Stop> {
     mark(context, SUPERSEDED)
 }
 
-/// A mark is an empty file, so a full disk can nearly always take it. Without it the next run finds
-/// the same trouble again.
+/// Creates an empty marker file, which even a full disk can nearly always take. If it cannot, the
+/// next run meets the same problem and stops again.
 fn mark(context: &Context, path: &str) -> Result<(), Stop> {
     match context.disk.create(path).map_err(|error| StoreError::io(path, error)) {
         Ok(_) => Ok(context.disk.sync_dir("")?),

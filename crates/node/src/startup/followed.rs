@@ -1,4 +1,4 @@
-//! The history that a subscriber has followed, and by which it has kept or dropped shares.
+//! Saving which Raft history a subscriber has followed, and so has pruned its shares by.
 //!
 //! A subscriber has no Raft log, so without this it could not tell after a restart that the voters'
 //! history has forked. It is saved once a second, and the server can do without it.

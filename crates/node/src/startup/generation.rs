@@ -1,9 +1,9 @@
 //! How a data directory follows the cluster into a new generation, after `cluster recover`.
 //!
-//! A server learns of a generation from its configuration or from a peer, and notes it for good. Its
-//! identity then names an earlier one, so the directory cannot be loaded, and the server rejoins with
-//! its shares. A voter's Raft log and index may hold writes that the recovery has given up, so they
-//! are renamed and never removed.
+//! A server learns of a new generation from its configuration or from a peer, and saves that
+//! durably. Its identity file then names an earlier one, so the directory cannot be loaded, and the
+//! server rejoins with its shares. A voter's Raft log and index may hold writes that the recovery
+//! has abandoned, so they are renamed and never removed.
 
 use std::sync::Arc;
 
@@ -40,8 +40,8 @@ pub(super) fn known(disk: &dyn Disk, owner: Owner) -> Result<Generation, Stop> {
     Ok(load(disk, owner)?.known)
 }
 
-/// Notes a generation, and forgets what earlier ones have shown of other servers: that would make
-/// the recovered history look like a fork.
+/// Saves a new generation, and discards what was recorded about the history of earlier ones. Those
+/// records would make the recovered history look like a fork.
 pub(super) fn enter(disk: &dyn Disk, owner: Owner, generation: Generation) -> Result<(), Stop> {
     let Note { known, entered } = load(disk, owner)?;
     if entered < generation {

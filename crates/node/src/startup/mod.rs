@@ -1,7 +1,9 @@
 //! Starting a server. The core's [`Startup`] makes the decisions, and this carries them out.
 //!
-//! [`load`] opens the data [`directory`], or has the server [`rejoin`] if that is lost. [`launch()`] then
-//! starts the parts of the server.
+//! 1. [`load`] checks that the data [`directory`] belongs to this server and to the current
+//!    [`generation`], and opens it. Meanwhile [`announce`] pings the peers.
+//! 2. If the directory is empty or damaged, the server must [`rejoin`] as a new incarnation.
+//! 3. [`launch()`] builds the parts of the server, and starts their tasks.
 
 mod directory;
 mod followed;
@@ -61,7 +63,7 @@ pub(crate) async fn announce(context: &Context) -> Infallible {
 async fn start(context: &Arc<Context>) -> Result<Loaded, Stop> {
     let (identity, env, peers) = (context.identity, &context.env, &context.peers);
     on_disk(context, directory::check_origin).await?;
-    // Before anything is heard, or a machine that has been replaced might be.
+    // Load these before listening, so that a machine which has been replaced is refused.
     let moves = on_disk(context, addresses::recall).await?;
     context.spawn_vital(divergence::publish(context.clone()));
     recall_notes(context).await?;
@@ -121,7 +123,7 @@ async fn recall_notes(context: &Arc<Context>) -> Result<(), Stop> {
 async fn try_load(context: &Arc<Context>) -> Result<Option<Contents>, Stop> {
     let why = match retry_while_full(context, directory::load).await {
         Ok(contents) => {
-            // The volume may have been mounted since they were first looked for.
+            // Read the notes again, since the volume may have been mounted after the first attempt.
             recall_notes(context).await?;
             adopt(context, &contents);
             return Ok(Some(contents));
@@ -150,7 +152,8 @@ fn adopt(context: &Arc<Context>, contents: &Contents) {
     }
 }
 
-/// Damage would otherwise lie unseen until a restart, perhaps of many servers at once.
+/// Rereads the identity file every 5 s. Damage to it would otherwise go unnoticed until a restart,
+/// perhaps of many servers at once.
 async fn scrub_identity(context: Arc<Context>) -> Result<(), Stop> {
     loop {
         context.env.sleep(SCRUB_INTERVAL).await;
@@ -159,7 +162,7 @@ async fn scrub_identity(context: Arc<Context>) -> Result<(), Stop> {
     }
 }
 
-/// Leaves the next run a mark of why this one stopped, if that run must act on it.
+/// Records on disk why this run stopped, if the next run must act on that.
 pub(crate) async fn note_stop(context: &Arc<Context>, stop: Stop) -> Stop {
     let mark = match stop {
         Stop::Restart(_) => directory::mark_as_suspect,

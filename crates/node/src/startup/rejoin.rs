@@ -34,12 +34,12 @@ use super::directory::{self, retry_while_full};
 
 /// The time for a ping to tell the voters that this server has no disk. They refuse it until they know.
 const ANNOUNCE_WAIT: Duration = Duration::from_millis(100);
-/// How long a voter has to say what came of the record.
+/// How long a voter has to report the record's result.
 const REJOIN_WAIT: Duration = Duration::from_secs(1);
 /// How often a starting server outside the first set asks whether its set still exists.
 const REMOVAL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Asks one voter to propose a rejoin record. Returns what came of it, if the voter says in time.
+/// Asks one voter to propose a rejoin record. Returns its result, if the voter answers in time.
 pub(super) async fn ask(context: &Context, rejoin: Rejoin) -> Option<Effect> {
     let (env, peers) = (&context.env, &context.peers);
     peers.set_stage(Stage::Diskless);

@@ -1,8 +1,8 @@
-//! The changes that an operator wants to find in a log.
+//! Logging the changes of status that an operator will want to find.
 //!
-//! They are found by comparing one look at the status with the last, and not where they happen. So
-//! however wildly something flaps, it costs a line a second, and twelve servers that go together
-//! cost one. Each line has an `event` field, which `docs/monitoring.md` lists.
+//! They are found by comparing the status with that of a second ago. So a flapping server costs at
+//! most a line a second, and twelve servers that fail together cost one line. Each line has an
+//! `event` field, which `docs/monitoring.md` lists.
 
 use std::collections::BTreeMap;
 use std::mem::replace;
@@ -23,7 +23,7 @@ const INTERVAL: Duration = Duration::from_secs(1);
 /// fetched every so often, and each is not worth two lines.
 const REPAIR_IDLE: Duration = Duration::from_secs(5);
 
-/// What was seen at the last look.
+/// The status at the last comparison.
 #[derive(Default)]
 pub(crate) struct Events {
     looked_at: Option<Moment>,
@@ -47,7 +47,7 @@ struct Repair {
 impl Events {
     pub(crate) fn look(&mut self, server: &Server) {
         let (context, now) = (&server.context, server.context.env.now());
-        // At the very start nobody has been heard from, which is no news.
+        // Skip the first interval, in which no peer has been heard from yet.
         if now.saturating_sub(*self.looked_at.get_or_insert(now)) < INTERVAL {
             return;
         }

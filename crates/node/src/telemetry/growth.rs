@@ -45,7 +45,7 @@ impl Growth {
         (self.bytes_per_s >= 1.0).then(|| (bytes as f64 / self.bytes_per_s) as u64)
     }
 
-    /// By least squares.
+    /// The slope of the least-squares line through the readings.
     fn slope(&self) -> f64 {
         let (first_at, first_bytes) = self.scanned[0];
         let points = self.scanned.iter().map(|&(at, bytes)| {

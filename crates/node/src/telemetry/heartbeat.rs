@@ -1,4 +1,4 @@
-//! The loop that tells the peers how this server is, several times a second.
+//! The loop that sends this server's status to its peers, several times a second.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,7 +47,8 @@ pub(crate) async fn run(server: Arc<Server>) {
                 (report.status.state, report.settled_at) = (NodeState::Recovering, None);
             }
             if !report.is_settled_voter {
-                // An index that is being copied grows at the speed of the network.
+                // Restart the estimate: an index that is being copied grows at the speed of the
+                // network.
                 growth = Growth::default();
             }
             let (bytes, free_bytes) = voter.disk_budget().index_and_free_bytes();
@@ -66,7 +67,8 @@ pub(crate) async fn run(server: Arc<Server>) {
         let index_room = report.index;
         context.peers.ping_in_turn(report, turn);
         events.look(&server);
-        // Keys go on arriving until the others know that there is no room for them.
+        // Ping early if the room for the index changes, since gateways go on sending new keys
+        // until they know that it is full.
         let interval = context.settings.ping_interval();
         match server.order.voter() {
             Some(voter) => {

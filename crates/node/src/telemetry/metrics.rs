@@ -1,5 +1,5 @@
-//! How a server is at the moment of a scrape. It speaks of itself and sums up its own set, so the
-//! number of series does not grow with the cluster.
+//! The gauges that are computed at each scrape. A server reports on itself and summarises its own
+//! set, so the number of series does not grow with the cluster.
 
 use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;

@@ -31,14 +31,15 @@ pub(crate) fn status(context: &Context, server: Option<&Server>) -> Status {
     Status { nodes: set_report.nodes, ..status }
 }
 
-/// The room of the running voter whose index will fill first.
+/// The index space of the running voter that will fill first.
 pub(crate) fn scarcest_index(nodes: &[NodeStatus]) -> Option<IndexSpace> {
     let running = nodes.iter().filter(|node| node.state != NodeState::Down);
     let spaces = running.filter_map(|node| node.index);
     spaces.min_by_key(|space| (space.seconds_left.unwrap_or(u64::MAX), space.free_bytes))
 }
 
-/// Every voter stores the whole index. One that is down counts as it was last heard, as its disk does.
+/// The size of the index on all voters together. A voter that is down counts with its last reported
+/// size.
 pub(crate) fn index_bytes(nodes: &[NodeStatus]) -> u64 {
     nodes.iter().filter_map(|node| node.index).map(|index| index.bytes).fold(0, u64::saturating_add)
 }

@@ -138,7 +138,7 @@ fn loss(set_report: &SetReport, shape: Shape) -> Option<String> {
     })
 }
 
-/// The roll of a set in which nobody answers.
+/// The report for a set in which no server answers.
 fn silent_set(server: &Server, set: SetId) -> SetReport {
     let servers = set.servers(server.context.identity.shape);
     let nodes = servers.map(|id| NodeStatus { id: id.0, set: set.0, ..NodeStatus::default() });

@@ -1,4 +1,4 @@
-//! The last few seconds of a meter that only ever counts up.
+//! A sliding window over counters that only increase.
 
 use std::collections::VecDeque;
 use std::time::Duration;

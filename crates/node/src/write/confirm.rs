@@ -17,13 +17,14 @@ use shardwright_runtime::rpc::peers::Responder;
 use super::session::Ticket;
 use super::{Gateway, WRITE_OVERHEAD_BYTES};
 
-/// A server of another set may wait a second for its peers' answers.
+/// How long to wait for a server of another set before asking a second one, and how long to wait in
+/// all. That server may itself wait a second for its peers.
 const FOREIGN_HEDGE: Duration = Duration::from_millis(300);
 const FOREIGN_WAIT: Duration = Duration::from_secs(2);
 
 impl Gateway {
-    /// Gives a batch's packs covers that stand now. Returns the numbers of the packs of which too
-    /// little is left for that, or `None` if the batch's set has not answered.
+    /// Gives a batch's packs covers that are valid now. Returns the numbers of the packs that have
+    /// too few shares left for that, or `None` if the batch's set has not answered.
     pub(super) async fn renew_covers(
         &self,
         ticket: &Ticket,
@@ -64,7 +65,7 @@ impl Gateway {
         self.context.env.timeout(FOREIGN_WAIT, asked).await?
     }
 
-    /// Confirms covers in this server's set, for a guest.
+    /// Confirms covers in this server's set, for a gateway of another set.
     pub(crate) fn confirm_for(self: &Arc<Self>, old: Vec<(PackId, Cover)>, responder: Responder) {
         let permit = self.forwarded.try_reserve((old.len() as u64 + 1) * WRITE_OVERHEAD_BYTES);
         let Some(permit) = permit.filter(|_| old.len() <= MAX_LISTED_PACKS) else {
@@ -81,7 +82,8 @@ impl Gateway {
     /// A new cover for each of these packs of this server's set, if it still has one.
     async fn confirm(&self, old: Vec<(PackId, Cover)>) -> Vec<Option<Cover>> {
         tracing::debug!("a server has retracted its acknowledgements, so covers are confirmed");
-        // The state comes first: a server that loses a share after answering then retracts later.
+        // Read the state before asking. A server that loses a share after it has answered then
+        // retracts at a later index than the new cover's, which invalidates that cover.
         let set_view = self.order.current().await;
         let ids: Vec<_> = old.iter().map(|&(id, _)| id).collect();
         let mut holdings = vec![vec![Holding::Unknown; set_view.shape.servers()]; old.len()];

@@ -1,12 +1,12 @@
-//! Sending a pack to the last K servers without sending it K times.
+//! Fan-out: sending a pack to the last K servers without sending it K times.
 //!
-//! With F servers away, each share is as large as the pack, and a segment would keep its gateway's
-//! link busy for K times its length while the other links idle. So the gateway *lends* each server
-//! one Kth of the pack. Each then borrows the rest from the others, and codes its own share. As many
-//! bytes cross the network, but over all links at once. With F−1 away, twice as many bytes cross it,
-//! and that is still quicker.
+//! With F servers down, each share is as large as the pack. The gateway's link would carry the pack
+//! K times while the other links idle. So the gateway sends each server one Kth of the pack
+//! ([`Gateway::fan_out`]). Each server then fetches the other parts from its peers, and codes its
+//! own share ([`Gateway::gather_share`]). As many bytes cross the network, but over all links at
+//! once. With F−1 servers down twice as many bytes cross it, and that is still quicker.
 //!
-//! That is only a way of delivery: a server still answers when its share is on its disk, and not before.
+//! Only the delivery changes: a server still acknowledges its share once it is on disk.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -24,23 +24,24 @@ use shardwright_store::Delivery;
 
 use super::Gateway;
 
-/// The memory for what this server has been lent.
+/// The memory for the parts that gateways have sent this server.
 pub(super) const PARTS_BYTES: u64 = 32 << 20;
-/// The memory for the packs that it is borrowing, and their shares.
+/// The memory for the packs that this server is gathering, and for their shares.
 pub(super) const GATHER_BYTES: u64 = 192 << 20;
 const _: () = assert!(PARTS_BYTES >= MAX_PACK_BYTES as u64);
 const _: () = assert!(GATHER_BYTES >= 3 * MAX_PACK_BYTES as u64);
 
 impl Gateway {
-    /// Whether lending is worth two more round trips. At lower levels it is not: a server would have to
-    /// borrow at least three times what it keeps.
+    /// Whether fan-out is worth two more round trips. Below level F−1 it is not, because a server
+    /// would have to fetch at least three times what it keeps.
     pub(super) fn is_worth_fanning_out(&self, pack_bytes: u64, level: Level) -> bool {
         let faults = self.context.identity.shape.faults();
-        let spared_bytes = pack_bytes * u64::from(faults.saturating_sub(1));
-        level + 1 >= faults && spared_bytes >= self.context.settings.fan_out_bytes
+        let saved_bytes = pack_bytes * u64::from(faults.saturating_sub(1));
+        level + 1 >= faults && saved_bytes >= self.context.settings.fan_out_bytes
     }
 
-    /// Lends a pack out, if that is worthwhile and every server takes its run.
+    /// Sends each server its part of a pack. Returns the plan for gathering the parts, or `None` if
+    /// fan-out is not worthwhile or a server has refused its part.
     pub(super) async fn fan_out(
         &self,
         pack: PackId,
@@ -56,7 +57,7 @@ impl Gateway {
             dispersal.present().map(|at| context.identity.set().server(shape, at)).collect();
         let plan =
             FanOutPlan { len: bytes.len() as u32, checksum: checksum(bytes), level, sources };
-        // So that this server need not borrow back what it has lent.
+        // Keep the pack, so that this server need not fetch its parts back.
         self.recent.add(pack, 0, bytes.clone(), context.env.now());
         let send_part = |(source, Range { start, end })| {
             let bytes = bytes.slice(start as usize..end as usize);
@@ -67,11 +68,12 @@ impl Gateway {
     }
 
     pub(crate) fn keep_fan_out_part(&self, pack: PackId, start: u32, bytes: &[u8]) {
-        // A copy, since a gateway's loan to itself would keep the whole pack in memory, uncounted.
+        // Copy the part. If it came from this server, a slice would keep the whole pack in memory
+        // without being counted.
         self.fan_out_parts.add(pack, start, Bytes::copy_from_slice(bytes), self.context.env.now());
     }
 
-    /// This server's share of a pack that has been lent out.
+    /// Fetches the parts of a pack that has been fanned out, and codes this server's share of it.
     pub(crate) async fn gather_share(
         self: Arc<Self>,
         pack: PackId,
@@ -81,7 +83,7 @@ impl Gateway {
         let is_sane = (1..=MAX_PACK_BYTES).contains(&plan.len)
             && (1..=identity.shape.servers()).contains(&plan.sources.len())
             && plan.level <= identity.shape.faults();
-        // The runs, the pack that they make, and the share.
+        // Reserve three times the pack: for the parts, the assembled pack and the share.
         let _memory =
             self.gather_memory.reserve(is_sane.then_some(u64::from(plan.len) * 3)?).await.ok()?;
         let runs =

@@ -1,9 +1,9 @@
 //! Joining the writes of one gateway's clients into one pack and one record.
 //!
-//! A pack costs two messages and a sync for every server of the set, whatever it holds. So the writes
-//! that arrive while a pack is being stored and ordered share the next one. That leaves when the first
-//! is done, when it is full, or after a time that grows with the machine's CPU pressure, up to
-//! `pack_wait_ms`. A lone write never waits.
+//! A pack costs two messages and a sync for every server of the set, whatever it holds. So the
+//! writes that arrive while one pack is being stored and ordered share the next. The next pack is
+//! sent when the first is done, when it is full, or after the *pack delay*, which grows with the
+//! machine's CPU pressure up to `pack_wait_ms`. A lone write never waits.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -21,7 +21,7 @@ use tokio::sync::{Notify, oneshot};
 use super::Gateway;
 use super::pack::{MAX_WRITES, Packed, PendingWrite};
 
-/// What came of a write, and where its value was put.
+/// The result of a write, and where its value was put.
 pub(super) struct Committed {
     pub(super) result: Result<Position, Refusal>,
     pub(super) pack: PackId,
@@ -119,6 +119,7 @@ impl GroupCommit {
     }
 }
 
+/// The task that takes groups of writes off one queue, and starts a batch for each.
 pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &GroupCommit) {
     let (group, env) = (which(&gateway), &gateway.context.env);
     let longest_wait = Duration::from_millis(gateway.context.settings.pack_wait_ms);

@@ -1,11 +1,11 @@
-//! Laying values end to end, followed by their table of contents.
+//! Building a pack: the values end to end, followed by their table of contents.
 
 use bytes::Bytes;
 use shardwright_core::model::contents;
 use shardwright_core::model::record::{Action, Slice, Write};
 use shardwright_core::model::seal::checksum;
 
-/// Keeps a record, and the time to apply it, small.
+/// The most writes in one batch. It bounds the size of a record, and the time to apply it.
 pub(super) const MAX_WRITES: usize = 256;
 
 /// One write and its value, on their way into a pack.

@@ -1,4 +1,5 @@
-//! Finding a fitter set than this server's own, when that is not sound.
+//! Choosing the set for a pack: this server's own, unless that is degraded, full or draining and
+//! another set is in better condition.
 //!
 //! Nothing about the sets' health is replicated. A gateway that needs another set asks them, and
 //! only while it has something to write.
@@ -22,7 +23,8 @@ use super::Gateway;
 const HEDGE: Duration = Duration::from_millis(100);
 /// How long a search waits for the sets that do not answer.
 const SEARCH: Duration = Duration::from_millis(1000);
-/// The rest after a search, and how many times as long if writes can go on in the meantime.
+/// The pause after a search. While writes can go on meanwhile, up to 8 such pauses follow each
+/// other.
 const SEARCH_PAUSE: Duration = Duration::from_millis(250);
 const PAUSES_WHILE_WRITABLE: u32 = 8;
 /// How many sets are asked at a time. More are asked only if a write has nowhere to go: with trouble
@@ -31,7 +33,7 @@ const SAMPLE: usize = 3;
 
 pub(super) struct Placement {
     wanted: Notify,
-    /// How many searches there have been, and the fittest other set at the last.
+    /// The number of searches so far, and the best other set that the last one found.
     found: Watch<(u64, Option<(Fitness, SetId)>)>,
 }
 
@@ -40,7 +42,7 @@ impl Placement {
         Placement { wanted: Notify::new(), found: Watch::new((0, None)) }
     }
 
-    /// A set has failed to take a pack.
+    /// Stops preferring a set that has failed to take a pack.
     pub(super) fn forget(&self, set: SetId) {
         let (searches, found) = self.found.get();
         self.found.set((searches, found.filter(|&(_, fittest)| fittest != set)));
@@ -48,7 +50,7 @@ impl Placement {
 }
 
 impl Gateway {
-    /// That of this server's own set.
+    /// How well this server's own set can take new packs.
     pub(crate) fn fitness(&self) -> Fitness {
         let (identity, catalog) = (self.context.identity, self.order.set_view().catalog);
         let phase = catalog.phases.get(&identity.set()).copied().unwrap_or(Phase::Removed);
@@ -80,7 +82,8 @@ impl Gateway {
             }
             match fitter(found) {
                 Some(set) => return set,
-                // A client's write had better go here than nowhere. A move would gain nothing.
+                // A client's write goes here rather than nowhere. A move out of a draining set
+                // would gain nothing by that, so it waits.
                 None if purpose == Purpose::Write => return own,
                 None => self.context.env.sleep(SEARCH_PAUSE).await,
             }
@@ -96,7 +99,7 @@ impl Gateway {
                 || self.fitness() != Fitness::Unable)
     }
 
-    /// The fittest of these sets, or else one of the fittest at random.
+    /// Asks these sets for their fitness, and returns the best. Ties are broken at random.
     async fn fittest(&self, sets: Vec<SetId>) -> Option<(Fitness, SetId)> {
         let (env, peers) = (&self.context.env, &self.context.peers);
         let ask = async |set| {
@@ -109,7 +112,7 @@ impl Gateway {
         };
         let (mut answers, mut found) =
             (sets.into_iter().map(ask).collect::<FuturesUnordered<_>>(), Vec::new());
-        // The nearest set must not get everybody's packs, so the others have a moment to answer.
+        // Give all sets 100 ms to answer, or the nearest one would get every gateway's packs.
         for wait in [HEDGE, SEARCH] {
             let gather = async {
                 while let Some(answer) = answers.next().await {
@@ -128,6 +131,7 @@ impl Gateway {
     }
 }
 
+/// The task that searches for a better set whenever [`Gateway::place`] wants one.
 pub(super) async fn run(gateway: Arc<Gateway>) {
     let (placement, env, own) =
         (&gateway.placement, &gateway.context.env, gateway.context.identity.set());
@@ -140,7 +144,8 @@ pub(super) async fn run(gateway: Arc<Gateway>) {
             let mut sets: Vec<_> = catalog.sets(Phase::Active).filter(|&set| set != own).collect();
             sets.sort_by_cached_key(|_| env.random());
             for sample in sets.chunks(SAMPLE) {
-                // Silence more likely means trouble here, which more connections would add to.
+                // If no set answers, the trouble is probably at this server, and more connections
+                // would add to it.
                 let Some(fittest) = gateway.fittest(sample.to_vec()).await else { break };
                 found = found.filter(|found| found.0 <= fittest.0).or(Some(fittest));
                 if fittest.0.min(gateway.fitness()) < Fitness::Draining {
@@ -148,7 +153,7 @@ pub(super) async fn run(gateway: Arc<Gateway>) {
                 }
             }
         }
-        // Voters that hold no values are the last resort, and move what they take as soon as they can.
+        // A drained first set is the last resort. It moves such packs out again as soon as it can.
         let is_stuck = gateway.fitness() == Fitness::Unable
             && found.is_none_or(|(fitness, _)| fitness == Fitness::Unable);
         if is_stuck && own != SetId::FIRST && catalog.is(SetId::FIRST, Phase::Draining) {

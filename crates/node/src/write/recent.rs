@@ -1,7 +1,7 @@
-//! Packs that have just been written, or runs of them, kept in memory for those who are about to ask.
+//! A cache of the packs that this server has just written, or of ranges of them.
 //!
-//! A gateway keeps its own clients' values so. Most values are read within seconds, and one message from
-//! there costs about half as much as K messages from the holders.
+//! Most values are read within seconds of their write. One message from the gateway's memory costs
+//! about half as much as K messages from the holders.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -20,7 +20,7 @@ pub(super) struct Recent {
 
 #[derive(Default)]
 struct Packs {
-    /// Each run, by its pack and where in that it starts.
+    /// Each cached range, by its pack and its offset in that pack.
     by_id: BTreeMap<(PackId, u32), Bytes>,
     by_age: VecDeque<((PackId, u32), Moment)>,
     bytes: u64,
@@ -31,7 +31,7 @@ impl Recent {
         Recent { limit_bytes, packs: Mutex::default() }
     }
 
-    /// Keeps a run of a pack, in place of any that starts at the same offset.
+    /// Caches a range of a pack, in place of any that starts at the same offset.
     pub(super) fn add(&self, id: PackId, start: u32, run: Bytes, now: Moment) {
         let Packs { by_id, by_age, bytes } = &mut *self.packs.lock();
         *bytes += run.len() as u64;

@@ -1,7 +1,7 @@
 //! The gateway's side of its sessions: numbering batches, and releasing those that it is done with.
 //!
-//! It always has a resident session, in its own set. It has a guest session in another set only while
-//! it is writing there.
+//! A gateway always has a *resident* session, in its own set. It has a *guest* session in another
+//! set only while it is writing there.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,12 +16,13 @@ use shardwright_core::model::session::Release;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::watch::Watch;
 
-/// How often to see whether the session is still open, and whether a release is owed.
+/// How often to check that the session is still open, and whether a release must be sent.
 const INTERVAL: Duration = Duration::from_millis(250);
 /// A guest session is closed after this many intervals without a batch.
 const GUEST_IDLE: u32 = 8;
 
-/// A session, once it has been opened; or the news that it cannot be.
+/// A guest session that is being opened: `None` until that is decided, and `Some(None)` if it
+/// failed.
 type Opening = Arc<Watch<Option<Option<Arc<Session>>>>>;
 
 pub(super) struct Sessions {
@@ -41,7 +42,7 @@ struct Session {
 struct Batches {
     next: u64,
     open: BTreeSet<u64>,
-    /// It is closed, or about to be, and gives out no more tickets.
+    /// The session is closed, or about to be, and gives out no more tickets.
     is_over: bool,
 }
 
@@ -65,7 +66,7 @@ impl Sessions {
         self.resident.wait(Clone::clone).await;
     }
 
-    /// A ticket for a batch in a set, unless there is no session to be had there just now.
+    /// A ticket for a batch in a set, or `None` if no session can be opened there just now.
     pub(super) async fn ticket(self: &Arc<Self>, set: SetId) -> Option<Ticket> {
         let resident = self
             .resident
@@ -115,7 +116,8 @@ impl Sessions {
         }
     }
 
-    /// Releases the last batches when no new one does. Returns when the session has been closed.
+    /// Each batch's record releases the earlier batches. This releases the last ones, when no new
+    /// batch follows. It returns when the session has been closed.
     async fn release_until_closed(&self, resident: &Session) {
         let mut before = Release::default();
         loop {
@@ -136,7 +138,7 @@ impl Sessions {
         }
     }
 
-    /// The life of a guest session. Closing it releases its last batches too.
+    /// Opens a guest session, and closes it when it is idle. Closing releases its last batches too.
     async fn run_guest_session(self: Arc<Self>, set: SetId, opening: Opening) {
         let guest = self.open(set).await;
         opening.set(Some(guest.clone()));
@@ -163,7 +165,8 @@ impl Sessions {
                 return;
             }
             if quiet == GUEST_IDLE {
-                // A long upload is under way. Spending a number shows the host that we are alive.
+                // A long upload is under way. Use up a batch number, so that the other set sees the
+                // session change and does not fence it.
                 batches.next += 1;
                 drop(batches);
                 self.order.propose_once(Record::Release(guest.set, guest.id, guest.release()));
@@ -196,7 +199,8 @@ impl Ticket {
         self.session.release()
     }
 
-    /// Its batch has found the session closed, so later ones need not.
+    /// Marks the session as closed after this batch was fenced, so that later batches use a new
+    /// one.
     pub(super) fn fenced(&self) {
         self.session.batches.lock().is_over = true;
     }

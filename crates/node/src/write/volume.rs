@@ -1,13 +1,15 @@
-//! Writing the compactor's packs, which may be volumes of 64 MiB, without getting in clients' way.
+//! Writing the compactor's packs, which may be volumes of 64 MiB, without delaying clients.
 //!
-//! **A volume may be large, but its shares may not.** A share of level L is 1/(K−L) of its pack, so the
-//! volume shrinks as servers go away. If they fail while it is being written and its shares would outgrow
-//! the limit, it is abandoned, and the next is smaller. A pack's floor never rises, so frames,
-//! queues and repairs meet no share that is much larger than that of a client's pack. Small disks get
-//! smaller shares still, since a share must fit in the reserve for its volume ever to be compacted.
+//! **A volume may be large, but its shares may not.** A share of level L is 1/(K−L) of its pack, so
+//! volumes are made smaller as servers go down. If servers fail while a volume is being written and
+//! its shares would outgrow the limit, it is abandoned, and the next is smaller. A pack's floor
+//! never rises, so frames, queues and repairs never meet a share that is much larger than that of a
+//! client's pack. Small disks get smaller shares still, since a volume can be compacted only if a
+//! share fits in the disk's reserve.
 //!
-//! Nobody waits for a volume. So it has no slack for stragglers, is coded on a blocking thread, and is sent
-//! a few shares at a time on the background lane. It takes none of the memory or admission of clients' writes.
+//! No client waits for a volume. So it gets no extra levels for stragglers, is coded on a blocking
+//! thread, and is sent a few shares at a time on the background lane. It uses neither the memory
+//! nor the admission control of clients' writes.
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU8, Ordering};
@@ -38,7 +40,7 @@ const TIMEOUTS: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Volumes {
-    /// One is written at a time, which bounds the memory.
+    /// Only one volume is written at a time, which bounds the memory.
     turn: tokio::sync::Mutex<()>,
     /// The level that an abandoned volume would have needed. Servers that seem well may keep refusing
     /// their shares, so later volumes are sized for this level. It falls by one with each success.
@@ -58,7 +60,8 @@ impl Gateway {
     pub(crate) fn volume_bytes(&self, recipients: &Recipients) -> u64 {
         let (identity, settings) = (self.context.identity, &self.context.settings);
         if self.order.set_view().catalog.is(identity.set(), Phase::Draining) {
-            // A pack travels to another set in one frame. That set will merge it in its turn.
+            // A pack travels to another set in one frame, so it must be small. That set merges it
+            // later.
             return settings.volume_bytes.min(settings.joined_bytes());
         }
         let level = self.plan_volume(recipients).level().max(self.expected_level());
@@ -67,7 +70,7 @@ impl Gateway {
         settings.volume_bytes.min(fitting_bytes)
     }
 
-    /// The same, with no server away and no disk too small.
+    /// What [`Gateway::volume_bytes`] is when no server is down and no disk is too small.
     pub(crate) fn full_volume_bytes(&self) -> u64 {
         self.context.settings.volume_bytes.min(self.bytes_fitting_shares(0))
     }
@@ -93,7 +96,7 @@ impl Gateway {
         env.timeout(limit, commit).await.unwrap_or_else(|| Err(abandoned("it took too long")))
     }
 
-    /// The length of a pack whose shares of this level are as large as they should be.
+    /// The length of a pack whose shares at this level are exactly `volume_share_bytes`.
     fn bytes_fitting_shares(&self, level: Level) -> u64 {
         self.context.settings.volume_share_bytes * self.parts(level)
     }
@@ -117,7 +120,7 @@ impl Gateway {
         self.volumes.expected_level.load(Ordering::Relaxed)
     }
 
-    /// After a failure the slow servers may be needed, so they are not spared.
+    /// Plans a dispersal. It avoids slow servers, except after a failure, when they may be needed.
     fn plan_volume(&self, recipients: &Recipients) -> Dispersal {
         self.context.peers.set_health().dispersal_of_move(recipients, self.expected_level() == 0)
     }

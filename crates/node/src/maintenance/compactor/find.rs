@@ -33,10 +33,11 @@ pub(super) struct Found {
 
 #[derive(Default)]
 pub(super) struct Search {
-    /// The packs that the present pass over the index is for, and the row at which it goes on.
+    /// The packs that the current pass over the index looks for. The pass resumes at the key
+    /// `from`.
     sought: BTreeSet<PackId>,
     from: Vec<u8>,
-    /// Those for the next pass.
+    /// The packs that the next pass will look for.
     waiting: BTreeSet<PackId>,
 }
 
@@ -86,7 +87,7 @@ impl Compactor {
         Ok(found)
     }
 
-    /// The values that the next few pages of the search turn up.
+    /// Searches the next few pages of the index, and returns the values found.
     pub(super) async fn search_on(&mut self) -> Result<Vec<LiveExtent>> {
         let search = &mut self.search;
         let mut values = Vec::new();

@@ -36,11 +36,12 @@ use crate::read::Reader;
 use crate::write::Gateway;
 
 const INTERVAL: Duration = Duration::from_secs(1);
-/// A set that is short of room can begin a round only once the last one's old shares have been freed.
-/// So the first look after a round comes this soon, and the waits then double up to the interval.
+/// A set that is short of room can begin a round only once the last round's old shares have been
+/// freed. So the first wait after a round is this short, and the waits then double up to
+/// [`INTERVAL`].
 const MIN_WAIT: Duration = Duration::from_millis(125);
 const READS_IN_FLIGHT: usize = 16;
-/// While clients write, this many times as long is spent resting as copying.
+/// While clients write, each copy is followed by a pause this many times as long.
 const PAUSE_FACTOR: u32 = 2;
 
 struct Compactor {
@@ -133,7 +134,7 @@ impl Compactor {
             context.counters.merged_bytes.inc_by(bytes);
         };
         let has_moved = self.rewrite(volumes, &round.recipients, round.is_urgent, count).await?;
-        // Those that are still live would otherwise stay at the head of the queue.
+        // Postpone the packs that are still live, or they would stay at the head of the queue.
         self.holder.postpone_merging(&round.packs[..found.packs.len()], self.now_s());
         Ok(has_moved && (round.is_full || found.packs.len() < round.packs.len()))
     }
@@ -174,7 +175,8 @@ impl Compactor {
     /// Moves these values into one new pack. One that cannot be read has probably just died.
     async fn copy(&self, values: Vec<LiveExtent>, recipients: &Recipients) -> Result<u64> {
         let Compactor { order, reader, gateway, .. } = self;
-        // They were looked up some volumes ago, and a dead value's copy would be a hole in the new pack.
+        // Check again that the values are live, since copying a dead one would waste space in the
+        // new pack.
         let in_place = order.ask(InPlace(values.clone())).await?;
         let live = values.into_iter().zip(in_place).filter_map(|(it, is)| is.then_some(it));
         let read = async |LiveExtent { name, extent, .. }| {

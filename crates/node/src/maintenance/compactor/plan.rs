@@ -19,7 +19,8 @@ use crate::holder::SparsePacks;
 const ROUND_BYTES: u64 = 256 << 20;
 /// A round of draining looks at this many packs to find this server's.
 const DRAIN_LOOKS: usize = 1 << 16;
-/// Merging stops resting between volumes once a full round is this much later than it was due.
+/// Merging stops pausing between volumes once a full round is overdue by at least this many
+/// seconds.
 const LATE_S: u32 = 60;
 
 pub(super) struct Round {
@@ -109,17 +110,20 @@ impl Compactor {
         }
     }
 
-    /// The packs that have waited longest, unless more are worth waiting for.
+    /// The oldest packs that are due for merging, or `None` if it is better to wait for a fuller
+    /// round.
     pub(super) fn plan_merging(&mut self) -> Option<Round> {
         let (context, short_since) = (self.context.clone(), self.short_since.take());
         let (shape, set_health) = (context.identity.shape, context.peers.set_health());
-        // Copies take room for a while and free none. A set that is this full takes few new packs.
+        // Merging takes room for a while and frees none, so it stops when disks are nearly full.
+        // Such a set takes few new packs anyway.
         if !set_health.are_roomy() {
             return None;
         }
         let (mut workers, recipients) = (set_health.workers(), set_health.recipients());
         let affordable_bytes = set_health.affordable_bytes(&recipients, workers.len());
-        // Every request waits for the leader's messages, which would queue behind its volumes.
+        // Leave the leader out. Every request waits for its messages, which would queue behind its
+        // volumes.
         if slowness::max_slow_servers(shape) > 0 {
             let leader = self.order.leader();
             workers.retain(|&place| Some(context.identity.set().server(shape, place)) != leader);
@@ -129,10 +133,10 @@ impl Compactor {
         let (aged, is_more_coming) =
             self.holder.aged(&self.partitions(&workers), (now_s, age_s), ROUND_PACKS);
 
-        // Two kinds of pack wait until an outage or a lack of room is over: volumes that shrank for
-        // it, and packs from before it whose shares would swell. There are only so many of the latter.
-        // A server that is away will come back for its shares. One that is full may never, so then
-        // no share may grow at all.
+        // Two kinds of pack are postponed during an outage or a lack of room: volumes that were
+        // made small because of it, and older packs whose shares would grow if they were rewritten
+        // now. A server that is down will return for its shares, so some growth is temporary. A
+        // full server may never take them, so then no share may grow at all.
         let full = set_health.full(Purpose::Upkeep);
         let would_swell =
             |floor| floor < full || compaction::would_swell(shape, floor, recipients.level());
