@@ -86,11 +86,13 @@ impl KeyringCache {
     }
 
     async fn renew(self: Arc<Self>, order: Order) {
-        let (env, mut idle_at) = (&self.env, Moment::ZERO);
+        let env = &self.env;
+        let mut idle_at = Moment::ZERO;
         loop {
             self.wanted.notified().await;
             loop {
-                let (read, began) = (self.reads_begun.fetch_add(1, Ordering::SeqCst), env.now());
+                let read = self.reads_begun.fetch_add(1, Ordering::SeqCst);
+                let began = env.now();
                 self.adopt(&order.current().await.catalog.keyring);
                 self.held.write().1 = began + LEASE;
                 self.reads_ended.set(read + 1);

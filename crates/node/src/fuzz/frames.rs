@@ -71,7 +71,8 @@ pub(super) fn start(
     let disk = MemoryDisk::new(1).shared();
     let index = Arc::new(LsmDir::new(disk.clone(), identity.owner()));
     format(identity, Generation(0), &disk, &*index).unwrap();
-    let (env, network) = (Env::new(TokioRuntime::current()), Arc::new(Port(me, wire.clone())));
+    let env = Env::new(TokioRuntime::current());
+    let network = Arc::new(Port(me, wire.clone()));
     let settings = Settings { segment_bytes: 1 << 20, ..settings };
     Node::start(
         identity,
@@ -169,8 +170,12 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
     let mut requests = Vec::new();
     if let Body::Request(_, Request::Store { pack: id, layers, .. }) = body {
         let bytes = &layers[0].bytes;
-        let (len, checksum) = (bytes.len() as u32, shardwright_core::model::seal::checksum(bytes));
-        let (live_bytes, value_bytes, born_s, is_volume) = (len, len, 0, false);
+        let len = bytes.len() as u32;
+        let checksum = shardwright_core::model::seal::checksum(bytes);
+        let live_bytes = len;
+        let value_bytes = len;
+        let born_s = 0;
+        let is_volume = false;
         let pack = Pack {
             serial: Serial(1),
             len,

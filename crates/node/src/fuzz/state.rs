@@ -38,7 +38,8 @@ fn key(number: u64) -> Key {
 }
 
 fn any_command(random: &mut StdRng, meta: &ClusterMeta) -> Command {
-    let (key, attributes) = (key(random.random_range(0..4)), Attributes::default());
+    let key = key(random.random_range(0..4));
+    let attributes = Attributes::default();
     let condition = [
         Condition::Always,
         Condition::Absent,
@@ -63,7 +64,8 @@ fn any_command(random: &mut StdRng, meta: &ClusterMeta) -> Command {
 
 fn any_step(random: &mut StdRng, meta: &ClusterMeta, condition: Condition) -> Command {
     let upload = meta.last_upload.saturating_sub(random.random_range(0..2));
-    let (number, attributes) = (random.random_range(1..4), Attributes::default());
+    let number = random.random_range(1..4);
+    let attributes = Attributes::default();
     let step = match random.random_range(0..12) {
         0 | 1 => Step::Begin { headers: Vec::new() },
         2 => Step::Abort { upload },
@@ -161,7 +163,8 @@ fn any_expiry(random: &mut StdRng, meta: &ClusterMeta) -> Expiry {
     };
     let keys = (0..16).map(|n| (key(n % 4).key, last.saturating_sub(n / 4))).collect();
     let rule = ExpiryRule::all(&meta.catalog).find(|rule| rule.target == target);
-    let (bucket, lifetime) = (BUCKET.into(), Lifetime::Days(1));
+    let bucket = BUCKET.into();
+    let lifetime = Lifetime::Days(1);
     let rule = rule.unwrap_or(ExpiryRule { bucket, prefix: String::new(), target, lifetime });
     let mut place = || vec![0; random.random_range(0..4)];
     let range = |due_ms| ScannedRange { start: place(), stop: Some(place()), due_ms };
@@ -171,8 +174,10 @@ fn any_expiry(random: &mut StdRng, meta: &ClusterMeta) -> Expiry {
 
 /// A record that makes sense in this state.
 fn any_record(random: &mut StdRng, meta: &ClusterMeta) -> Record {
-    let (server, nonce) = (ServerId(random.random_range(0..7)), random.random());
-    let (own, set) = (server.set(meta.shape), SetId(u16::from(random.random_ratio(1, 4))));
+    let server = ServerId(random.random_range(0..7));
+    let nonce = random.random();
+    let own = server.set(meta.shape);
+    let set = SetId(u16::from(random.random_ratio(1, 4)));
     let (Some(member), Some(state)) = (meta.member(server), meta.sets.get(&set)) else {
         return Record::AddSet(SetId(1));
     };
@@ -180,7 +185,8 @@ fn any_record(random: &mut StdRng, meta: &ClusterMeta) -> Record {
         let set = if meta.sets[&own].session_of(server).is_some() { set } else { own };
         return Record::OpenSession { set, server, nonce, seen: meta.applied };
     };
-    let (incarnation, through) = (member.incarnation, meta.sets[&own].last_serial);
+    let incarnation = member.incarnation;
+    let through = meta.sets[&own].last_serial;
     match random.random_range(0..20) {
         19 => Record::Retract { server, incarnation, seen: meta.applied },
         18 => Record::Expire(any_expiry(random, meta)),
@@ -203,7 +209,9 @@ fn any_record(random: &mut StdRng, meta: &ClusterMeta) -> Record {
 /// of the mutated ones decoded.
 fn live_through(random: &mut StdRng, index: &Arc<dyn Index>) -> (State, Vec<Record>, u64) {
     let mut machine = Machine::open(index.clone(), Shape::new(5).unwrap()).unwrap();
-    let ((mut state, _), mut records, mut mutants) = (machine.publish(), Vec::new(), 0);
+    let (mut state, _) = machine.publish();
+    let mut records = Vec::new();
+    let mut mutants = 0;
     for _ in 0..400 {
         let sound = any_record(random, &state.meta).encode();
         let bytes = if random.random() { mutate(random, &sound) } else { sound.clone() };
@@ -276,8 +284,8 @@ fn any_record_that_decodes_can_be_applied_and_leaves_a_sound_state() {
 #[test]
 fn the_state_does_not_depend_on_where_rounds_end_or_voters_restart() {
     for seed in 0..scaled(100) {
-        let ([index, other], mut random) =
-            ([empty_index(), empty_index()], StdRng::seed_from_u64(seed));
+        let [index, other] = [empty_index(), empty_index()];
+        let mut random = StdRng::seed_from_u64(seed);
         let (state, records, _) = live_through(&mut random, &index);
         let open = || Machine::open(other.clone(), state.meta.shape).unwrap();
         let mut machine = open();
@@ -301,7 +309,8 @@ fn the_state_does_not_depend_on_where_rounds_end_or_voters_restart() {
 fn a_mutated_row_is_read_or_called_damaged() {
     let mut damaged = 0;
     for seed in 0..scaled(50) {
-        let (index, mut random) = (empty_index(), StdRng::seed_from_u64(seed));
+        let index = empty_index();
+        let mut random = StdRng::seed_from_u64(seed);
         let (state, ..) = live_through(&mut random, &index);
         let rows = state.all_rows().unwrap();
         for _ in 0..200 {

@@ -21,8 +21,8 @@ const RETRACT_INTERVAL: Duration = Duration::from_millis(250);
 impl Holder {
     /// This server's watermarks, if they differ from those in the replicated state.
     pub(super) fn unannounced(&self, planner: &PrunePlanner<Shares>) -> Option<Watermarks> {
-        let (watermarks, me) =
-            (planner.watermarks(), planner.set_view().member(self.context.identity.me));
+        let watermarks = planner.watermarks();
+        let me = planner.set_view().member(self.context.identity.me);
         (me.incarnation != self.incarnation || me.watermarks != watermarks).then_some(watermarks)
     }
 }

@@ -135,7 +135,8 @@ impl Holder {
 
     /// This server's room for shares.
     pub(super) fn headroom(&self) -> Headroom {
-        let (settings, mut disk) = (&self.context.settings, self.intake.disk.lock().limit);
+        let settings = &self.context.settings;
+        let mut disk = self.intake.disk.lock().limit;
         // Report the disk as full if it has just refused a write, whatever its free space. Do the
         // same while this voter waits for room for a snapshot, since new shares would take that
         // room.
@@ -172,7 +173,8 @@ impl Holder {
     }
 
     fn is_intact(&self, Delivery { pack, first_layer, layers }: &Delivery) -> bool {
-        let (owner, shape) = (self.context.identity.owner(), self.context.identity.shape);
+        let owner = self.context.identity.owner();
+        let shape = self.context.identity.shape;
         let fits = usize::from(*first_layer) + layers.len() <= shape.threshold();
         let opens = |(sealed, layer): (&Sealed, Level)| {
             sealed.open(Label { pack: *pack, owner, layer }, 0).is_ok()
@@ -216,8 +218,10 @@ impl Holder {
 
 pub(super) async fn run(holder: Arc<Holder>) -> Result<(), Stop> {
     loop {
-        let (writer, arrivals) = (holder.clone(), holder.intake.ordinary.take());
-        let (intake, started) = (&holder.intake, holder.env().now());
+        let writer = holder.clone();
+        let arrivals = holder.intake.ordinary.take();
+        let intake = &holder.intake;
+        let started = holder.env().now();
         *intake.writing_since.lock() = Some(started);
         let has_shares = !arrivals.is_empty();
         holder.env().blocking(move || writer.append_and_sync(arrivals, ShareStore::append)).await?;
@@ -237,7 +241,8 @@ pub(super) async fn run_volumes(holder: Arc<Holder>) -> Result<(), Stop> {
     let queue = &holder.intake.volumes;
     loop {
         queue.arrived.notified().await;
-        let (writer, arrivals) = (holder.clone(), queue.take());
+        let writer = holder.clone();
+        let arrivals = queue.take();
         if !arrivals.is_empty() {
             let write = move || writer.append_and_sync(arrivals, ShareStore::append_volumes);
             holder.env().blocking(write).await?;

@@ -67,7 +67,8 @@ impl LossSearch {
             None => Cursor::Packs { set: SetId::FIRST, from: Serial(0), found: None },
             Some(text) => Cursor::decode(text).ok_or(Error::from(Refusal::BadCursor))?,
         });
-        let (started, mut values) = (self.context.env.now(), Vec::new());
+        let started = self.context.env.now();
+        let mut values = Vec::new();
         while values.is_empty()
             && self.context.env.since(started) < PAGE_TIME
             && let Some(at) = cursor.take()
@@ -128,7 +129,8 @@ impl LossSearch {
     }
 
     async fn lost_among(&self, set: SetId, packs: BTreeSet<PackId>) -> BTreeMap<PackId, Loss> {
-        let (packs, mut lost) = (Vec::from_iter(packs), BTreeMap::new());
+        let packs = Vec::from_iter(packs);
+        let mut lost = BTreeMap::new();
         for chunk in packs.chunks(MAX_LISTED_PACKS) {
             match self.ask_set(set, LossQuery::Among(chunk.to_vec())).await {
                 Some(answer) => lost.extend(answer.packs),

@@ -36,7 +36,8 @@ pub(super) struct Doubts {
 }
 
 pub(super) async fn run(holder: Arc<Holder>) -> Result<(), Stop> {
-    let (env, limit) = (holder.env(), holder.context.settings.request_timeout() * TIMEOUTS);
+    let env = holder.env();
+    let limit = holder.context.settings.request_timeout() * TIMEOUTS;
     loop {
         let Some(id) = holder.doubts.packs.lock().first().copied() else {
             holder.doubts.raised.notified().await;
@@ -69,14 +70,16 @@ impl Holder {
 
     /// The right bytes for those layers of a pack that are held wrongly, if there are any.
     async fn corrections(&self, id: PackId) -> Option<Vec<(Level, Sealed)>> {
-        let (context, pack) = (&self.context, self.planner.lock().pack(id)?);
+        let context = &self.context;
+        let pack = self.planner.lock().pack(id)?;
         let level = self.shares.level(id)?;
         let mut helpers: Vec<_> =
             context.identity.peers().filter(|&peer| context.peers.is_serving(peer)).collect();
         helpers.sort_by_cached_key(|_| context.env.random());
 
         let coded = self.code_afresh(helpers.pop()?, id, pack, level).await?;
-        let (shares, layers) = (self.shares.clone(), (0..).zip(coded.clone()));
+        let shares = self.shares.clone();
+        let layers = (0..).zip(coded.clone());
         let differs = move |(layer, right): &(Level, Sealed)| {
             shares.read(id, *layer, 0..usize::MAX).is_some_and(|held| held != *right)
         };
@@ -96,8 +99,8 @@ impl Holder {
         pack: Pack,
         level: Level,
     ) -> Option<Vec<Sealed>> {
-        let (context, request) =
-            (&self.context, Request::Rebuild { id, pack, first_layer: 0, level });
+        let context = &self.context;
+        let request = Request::Rebuild { id, pack, first_layer: 0, level };
         let Reply::Rebuild(layers) = context.peers.call(helper, Lane::Background, request).await
         else {
             return None;

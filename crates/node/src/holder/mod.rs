@@ -105,7 +105,8 @@ impl Holder {
         incarnation: Incarnation,
         shares: ShareStore,
     ) -> Arc<Holder> {
-        let (shares, step_packs) = (Arc::new(shares), context.settings.upkeep_packs as usize);
+        let shares = Arc::new(shares);
+        let step_packs = context.settings.upkeep_packs as usize;
         let mut planner =
             PrunePlanner::new(Shares(shares.clone()), context.identity.shape, step_packs);
         shares.packs_set_aside().into_iter().for_each(|pack| planner.review(pack));
@@ -207,7 +208,8 @@ impl Holder {
 
     /// The holder's part of the status that this server sends its peers.
     pub(crate) fn report(&self) -> Report {
-        let (repair_level, compaction) = (self.repair_level(), self.compaction.lock().progress);
+        let repair_level = self.repair_level();
+        let compaction = self.compaction.lock().progress;
         // Read the store's usage under this lock, so that a share which has just been pruned shows
         // as space to reclaim.
         let planner = self.planner.lock();

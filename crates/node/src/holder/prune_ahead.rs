@@ -27,7 +27,8 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const PAUSE_FACTOR: u32 = 3;
 
 pub(super) async fn run(holder: &Arc<Holder>, order: &Order) {
-    let (context, env) = (&holder.context, holder.env());
+    let context = &holder.context;
+    let env = holder.env();
     loop {
         context.room_waits.any().await;
         env.sleep(INTERVAL).await;

@@ -76,9 +76,11 @@ impl RepairRate {
 
 pub(super) async fn run(holder: Arc<Holder>, order: Order) {
     // The time and the last serial of each earlier round, back to one that is at least `YOUNG` old.
-    let (env, mut looks) = (holder.env(), VecDeque::from([(Moment::ZERO, Serial(0))]));
+    let env = holder.env();
+    let mut looks = VecDeque::from([(Moment::ZERO, Serial(0))]);
     loop {
-        let (started, newest) = (env.now(), holder.last_serial());
+        let started = env.now();
+        let newest = holder.last_serial();
         while looks.get(1).is_some_and(|&(at, _)| at + YOUNG <= started) {
             looks.pop_front();
         }
@@ -130,7 +132,8 @@ impl Holder {
     /// Postpones the packs that have failed before and still cannot be rebuilt, and returns them.
     async fn postpone_lost(&self, order: &Order, wants: &[RepairTask]) -> BTreeSet<PackId> {
         let failed: Vec<_> = wants.iter().filter(|want| want.has_failed()).collect();
-        let (started, mut postponed) = (self.env().now(), BTreeSet::new());
+        let started = self.env().now();
+        let mut postponed = BTreeSet::new();
         for wants in failed.chunks(MAX_LISTED_PACKS) {
             let ids: Vec<_> = wants.iter().map(|want| want.id).collect();
             let time_left = ROUND_TIME.saturating_sub(self.env().since(started));
@@ -155,14 +158,16 @@ impl Holder {
     /// pack. If it skipped ahead, it would spend its room on scattered packs, and no server could
     /// prune.
     async fn repair_all(&self, wants: &[RepairTask]) {
-        let (env, window) = (self.env(), self.context.settings.repair_window_bytes);
+        let env = self.env();
+        let window = self.context.settings.repair_window_bytes;
         // A helper reads a volume a few MiB at a time, so that is all that it has in flight.
         let weight =
             |want: &RepairTask| u64::from(want.pack.len.min(MAX_PACK_BYTES)) + PACK_OVERHEAD_BYTES;
         let bytes = |want: &RepairTask| {
             bytes_wanted(&self.context.code, want.pack.len, want.held, want.level)
         };
-        let (started, mut wants) = (env.now(), wants.iter().peekable());
+        let started = env.now();
+        let mut wants = wants.iter().peekable();
         let mut coming_bytes = 0;
         let (mut repairs, mut in_flight) = (FuturesUnordered::new(), 0);
         loop {

@@ -18,7 +18,8 @@ const MAX_RECHECK_PAUSE: Duration = Duration::from_secs(20);
 /// Reads all shares in the background. Ordinary reads never touch parity, so nothing else would
 /// find it corrupt before it is needed.
 pub(super) async fn scrub(holder: Arc<Holder>) -> Result<(), Stop> {
-    let (env, settings) = (holder.env(), &holder.context.settings);
+    let env = holder.env();
+    let settings = &holder.context.settings;
     let pace = ScrubPace {
         least_bytes_per_s: settings.scrub_bytes_per_s,
         longest_round: Duration::from_secs(settings.scrub_round_days * 86_400),
@@ -29,7 +30,8 @@ pub(super) async fn scrub(holder: Arc<Holder>) -> Result<(), Stop> {
     let mut last_step = env.now();
     loop {
         env.tick(SCRUB_INTERVAL).await;
-        let (shares, elapsed) = (holder.shares.clone(), env.since(last_step));
+        let shares = holder.shares.clone();
+        let elapsed = env.since(last_step);
         last_step += elapsed;
         let scrubbed = env.blocking(move || shares.scrub_at(pace, elapsed)).await;
         scrubbed.map_err(|error| Stop::Fatal(error.to_string()))?;
@@ -41,7 +43,8 @@ pub(super) async fn scrub(holder: Arc<Holder>) -> Result<(), Stop> {
 pub(super) async fn recheck(holder: Arc<Holder>) -> Result<(), Stop> {
     let env = holder.env();
     loop {
-        let (shares, started) = (holder.shares.clone(), env.now());
+        let shares = holder.shares.clone();
+        let started = env.now();
         let step = env.blocking(move || shares.recheck()).await;
         let step = step.map_err(|error| Stop::Fatal(error.to_string()))?;
         if step.packs.is_empty() {

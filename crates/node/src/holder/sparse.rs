@@ -57,7 +57,8 @@ impl Holder {
         drop(planner);
 
         let idle_after = Duration::from_millis(self.context.settings.compaction_idle_ms);
-        let (shrunk, now) = (&mut self.compaction.lock().shrunk, self.env().now());
+        let shrunk = &mut self.compaction.lock().shrunk;
+        let now = self.env().now();
         shrunk.retain(|_, at| now < *at + idle_after);
         let changing = packs.iter().map(|pack| pack.id).filter(|id| shrunk.contains_key(id));
         SparsePacks {
@@ -107,7 +108,8 @@ impl Holder {
     }
 
     pub(super) fn note_shrunk(&self, changes: &Changes) {
-        let (shrunk, now) = (&mut self.compaction.lock().shrunk, self.env().now());
+        let shrunk = &mut self.compaction.lock().shrunk;
+        let now = self.env().now();
         for &(id, pack) in changes {
             match pack {
                 Some(pack) if pack.dead_bytes() > 0 => shrunk.insert(id, now),

@@ -76,7 +76,8 @@ fn direct(context: &Context, peer: ServerId, address: &Address) {
 
 pub(crate) async fn announce(context: Arc<Context>, order: Order, incarnation: Incarnation) {
     let me = context.identity.me;
-    let (at, cert_version) = (&context.address, context.network.cert_version());
+    let at = &context.address;
+    let cert_version = context.network.cert_version();
     loop {
         let catalog = order.set_view().catalog;
         let is_known = catalog

@@ -37,7 +37,8 @@ pub(crate) async fn run(context: Arc<Context>, voter: Arc<Voter>) {
 }
 
 async fn lead(context: &Context, voter: &Voter) -> Result<()> {
-    let (env, mut pending) = (&context.env, Searches::default());
+    let env = &context.env;
+    let mut pending = Searches::default();
     loop {
         env.tick(INTERVAL).await;
         let mut is_current = false;
@@ -62,8 +63,10 @@ async fn lead(context: &Context, voter: &Voter) -> Result<()> {
 async fn expire_some(context: &Context, voter: &Voter, mut search: Search) -> Result<Search> {
     let factor = if voter.disk_budget().room() >= Room::Reserve { RESERVE_RUN_FACTOR } else { 1 };
     let run_keys = context.settings.expiry_run_keys as usize * factor;
-    let (now_ms, nonce) = (context.env.wall_ms(), context.env.random());
-    let (state, read_before) = (voter.state(), search.read_rows());
+    let now_ms = context.env.wall_ms();
+    let nonce = context.env.random();
+    let state = voter.state();
+    let read_before = search.read_rows();
     let step = move || Ok((search.step(state.view(), now_ms, run_keys, nonce)?, search));
     let (expiry, search) = voter.read(step).await?;
     context.counters.expiry_reads.inc_by(search.read_rows() - read_before);
@@ -82,7 +85,8 @@ async fn unschedule_some(
     voter: &Voter,
     mut leftovers: ScheduleCleanup,
 ) -> Result<Option<ScheduleCleanup>> {
-    let (state, nonce) = (voter.state(), context.env.random());
+    let state = voter.state();
+    let nonce = context.env.random();
     let step = move || Ok((leftovers.step(state.view(), &state.meta.catalog, nonce)?, leftovers));
     let (Some(record), leftovers) = voter.read(step).await? else { return Ok(None) };
     tracing::debug!("removing the schedule of a rule that is gone");

@@ -63,7 +63,8 @@ pub(crate) async fn fence(context: Arc<Context>, order: Order) {
 
 /// On the leader, removes the sets that are drained, and trims history to its caps.
 pub(crate) async fn tidy(context: Arc<Context>, voter: Arc<Voter>) {
-    let (env, mut empty) = (&context.env, BTreeMap::new());
+    let env = &context.env;
+    let mut empty = BTreeMap::new();
     loop {
         env.tick(INTERVAL).await;
         if !voter.is_leader() {

@@ -56,7 +56,8 @@ impl Reader {
     /// The cache owner to ask for a value, or `None` if this server should read the fragments. The
     /// owner is the holder of the first fragment, which saves it one message.
     pub(super) fn cache_owner(&self, extent: &Extent) -> Option<ServerId> {
-        let (context, cache_owner) = (&self.context, self.first_holder(extent));
+        let context = &self.context;
+        let cache_owner = self.first_holder(extent);
         let pays = self.owner_hits.pays() || extent.checksum.is_multiple_of(SAMPLE);
         let is_available =
             cache_owner != context.identity.me && context.peers.is_healthy(cache_owner);
@@ -106,7 +107,8 @@ impl Reader {
         };
         let reader = self.clone();
         self.context.env.spawn(async move {
-            let (_admitted, context) = ((memory, permit.start()), &reader.context);
+            let _admitted = (memory, permit.start());
+            let context = &reader.context;
             let is_kept = range.len() == extent.len as usize
                 && (reader.is_scattered(&extent) || reader.cache.was_missed_lately(&extent));
             let fetch = reader.fetch_from_set(&extent, range, responder.rank());

@@ -60,11 +60,13 @@ impl Remaining {
         wanted: &Range<u64>,
         source: Source,
     ) {
-        let (position, mut start) = (value.info.position, 0);
+        let position = value.info.position;
+        let mut start = 0;
         for (number, &extent) in value.extents.iter().enumerate() {
             let held = start..start + u64::from(extent.len);
             if let Some(range) = overlap(&held, wanted) {
-                let (name, range) = (name.clone(), range.start as usize..range.end as usize);
+                let name = name.clone();
+                let range = range.start as usize..range.end as usize;
                 self.chunks.push_back(Chunk { name, position, number, extent, range, source });
             }
             start = held.end;
@@ -73,7 +75,8 @@ impl Remaining {
 
     pub(super) fn add_parts(&mut self, layout: &Layout, wanted: &Range<u64>) {
         self.parts.extend(layout.parts().filter_map(|(number, held)| {
-            let (size, range) = (held.end - held.start, overlap(&held, wanted)?);
+            let size = held.end - held.start;
+            let range = overlap(&held, wanted)?;
             Some(WantedPart { upload: layout.upload, number, size, range })
         }));
     }
@@ -90,7 +93,8 @@ impl Remaining {
             && let Some(&WantedPart { upload, .. }) = self.parts.front()
         {
             let numbers = self.parts.iter().take(PAGE_PARTS).map(|part| part.number).collect();
-            let (order, page) = (reader.order.clone(), PartValues { upload, numbers });
+            let order = reader.order.clone();
+            let page = PartValues { upload, numbers };
             for value in reader.spawn_for_request(async move { order.ask(page).await }).await? {
                 if value.layout.is_some() || !value.is_sound(reader.context.identity.shape) {
                     return Err(errors::invalid_peer_reply());

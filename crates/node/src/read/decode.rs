@@ -64,7 +64,8 @@ impl Reader {
     /// different subsets until the extent's checksum matches.
     pub(super) async fn search_shares(&self, extent: &Extent, lane: Lane) -> Option<Bytes> {
         tracing::error!(pack = %extent.pack, "intact fragments gave the wrong bytes; trying others");
-        let (env, servers) = (&self.context.env, self.context.identity.shape.servers());
+        let env = &self.context.env;
+        let servers = self.context.identity.shape.servers();
         let _memory =
             self.decodes.reserve(u64::from(extent.pack_len) * servers as u64).await.ok()?;
         let gather = async |stripe: Stripe| {
@@ -124,7 +125,8 @@ impl Reader {
         let (shape, extent) = (self.context.identity.shape, *extent);
         let Extent { pack, pack_len, .. } = extent;
         let by_layer = self.context.code.columns_by_layer(pack_len as usize, columns.clone());
-        let (start, end) = (columns.start as u32, columns.end as u32);
+        let start = columns.start as u32;
+        let end = columns.end as u32;
         let ask = |server| {
             let request = Request::Share { pack, pack_len, start, end };
             self.context.peers.call(server, lane, request).map(move |reply| (server, reply))

@@ -77,7 +77,8 @@ impl DownloadStream {
             rank,
         };
         let Some(first) = first else { return Ok(Some(download)) };
-        let (range, source) = (first.range.clone(), first.source(&first.range));
+        let range = first.range.clone();
+        let source = first.source(&first.range);
         let read = reader.read_chunk(client, &first.extent, range, source, rank);
         // The read is polled first, so it comes first in every queue.
         let (handle, ()) = join(read, async { download.fetch_ahead_of(&first) }).await;

@@ -183,8 +183,10 @@ impl Reader {
         extent: &Extent,
         rank: Rank,
     ) -> Fetched {
-        let (env, mut shortcut) = (&self.context.env, pin!(shortcut));
-        let (len, started) = (u64::from(extent.len), env.now());
+        let env = &self.context.env;
+        let mut shortcut = pin!(shortcut);
+        let len = u64::from(extent.len);
+        let started = env.now();
         let is_late = async {
             env.sleep(self.hedge_after(Lane::Read)).await;
             env.sleep(self.further_wait(Lane::Read, len, env.since(started))).await;

@@ -23,7 +23,8 @@ impl Reader {
     /// The holder of an extent's first byte. Everybody asks that server first, so the set caches
     /// the extent only once.
     pub(super) fn first_holder(&self, extent: &Extent) -> ServerId {
-        let (shape, start) = (self.context.identity.shape, extent.offset as usize);
+        let shape = self.context.identity.shape;
+        let start = extent.offset as usize;
         let first = self.context.code.locate(extent.pack_len as usize, start..start + 1).next();
         extent.set.server(shape, extent.pack.place(shape, first.map_or(CodeRow(0), |(row, _)| row)))
     }
@@ -43,8 +44,9 @@ impl Reader {
         rank: Rank,
     ) -> Result<Option<Bytes>> {
         self.context.peers.inbound.turn(rank, range.len() as u64).await;
-        let (env, peers, started) =
-            (&self.context.env, &self.context.peers, self.context.env.now());
+        let env = &self.context.env;
+        let peers = &self.context.peers;
+        let started = self.context.env.now();
         // Avoid the leader, unless it may hold so much of the value that it would send most of it
         // anyway.
         let avoided = self.order.leader().filter(|_| self.fragments_of(extent) > FEW_FRAGMENTS);

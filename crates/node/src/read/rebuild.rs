@@ -30,7 +30,9 @@ impl Reader {
     /// Reads and verifies a whole extent on the background lane. The extent may come from a peer,
     /// so it is validated first.
     pub(crate) async fn read_in_background(&self, extent: &Extent) -> Option<Bytes> {
-        let (code, len, lane) = (&self.context.code, extent.len as usize, Lane::Background);
+        let code = &self.context.code;
+        let len = extent.len as usize;
+        let lane = Lane::Background;
         if !extent.is_sound(self.context.identity.shape) {
             return None;
         }
@@ -99,7 +101,8 @@ impl Reader {
         responder: Responder,
     ) {
         let (reader, context, server) = (self.clone(), self.context.clone(), responder.asker);
-        let (shape, level) = (context.identity.shape, *layers.end());
+        let shape = context.identity.shape;
+        let level = *layers.end();
         let is_valid = pack.is_sound(shape) && !layers.is_empty() && level <= shape.faults();
         if !is_valid || context.code.share_len(pack.len as usize, level) > MAX_FRAME_BYTES / 2 {
             return responder.reply(Reply::Refused);

@@ -35,7 +35,8 @@ impl Stripe {
     /// The stripes that make up a range of an extent. A short range that crosses from one fragment
     /// into the next becomes two narrow stripes, since one stripe would have to span every column.
     pub(super) fn across(code: &Code, extent: &Extent, range: Range<usize>) -> Vec<Stripe> {
-        let (pack_len, start) = (extent.pack_len as usize, extent.offset as usize + range.start);
+        let pack_len = extent.pack_len as usize;
+        let start = extent.offset as usize + range.start;
         let fragment_len = code.layer_len(pack_len, 0);
         let pieces = code.locate(pack_len, start..start + range.len());
         if range.len() >= fragment_len {
@@ -94,7 +95,8 @@ impl<'a> StripeRead<'a> {
 
     pub(super) async fn run(mut self) -> Result<Vec<Bytes>, TooFew> {
         let (reader, env) = (self.reader, &self.reader.context.env);
-        let (lane, transfer) = (lane_of(self.rank), transfer_time(self.columns.len()));
+        let lane = lane_of(self.rank);
+        let transfer = transfer_time(self.columns.len());
         let mut degraded = !self.ask_for_wanted().await;
         let started = env.now();
         let observe = || reader.observe(lane, env.since(started).saturating_sub(transfer));
@@ -232,7 +234,8 @@ impl<'a> StripeRead<'a> {
             true => Vec::new(),
             false => self.reader.context.code.rebuild(&missing, &self.rows).map_err(|_| TooFew)?,
         };
-        let (mut rebuilt, start) = (rebuilt.into_iter(), self.columns.start);
+        let mut rebuilt = rebuilt.into_iter();
+        let start = self.columns.start;
         let piece = |((_, range), bytes): (Piece, Option<Bytes>)| {
             bytes.or_else(|| Some(rebuilt.next()?.slice(range.start - start..range.end - start)))
         };
@@ -240,7 +243,8 @@ impl<'a> StripeRead<'a> {
     }
 
     fn is_worth_asking(&self, row: CodeRow, avoids_slow: bool) -> bool {
-        let (peers, server) = (&self.reader.context.peers, self.server(row));
+        let peers = &self.reader.context.peers;
+        let server = self.server(row);
         if avoids_slow { peers.is_healthy(server) } else { peers.is_serving(server) }
     }
 

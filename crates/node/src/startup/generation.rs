@@ -77,7 +77,8 @@ fn set_aside(disk: &dyn Disk, names: &[&str], generation: Generation) -> Result<
 pub(crate) async fn await_recovery(context: Arc<Context>) -> Result<(), Stop> {
     let later = context.peers.later_generation().await;
     let save = move |context: &Context| {
-        let (disk, owner) = (&*context.disk, context.identity.owner());
+        let disk = &*context.disk;
+        let owner = context.identity.owner();
         let earlier = load(disk, owner)?;
         let note = Note { known: earlier.known.max(later), ..earlier };
         Ok::<_, Stop>(note::save(disk, owner, NOTE, &note)?)

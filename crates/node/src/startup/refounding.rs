@@ -149,7 +149,8 @@ fn replay(identity: Identity, disk: &dyn Disk, index: &dyn IndexDir) -> Result<R
     let checkpoint = Base { index: meta.applied, term: meta.term };
     let log = unless_damaged(RaftLog::read(disk, identity.owner()).map_err(Stop::from))?;
     let log = log.map(|(_, log)| log).unwrap_or_default();
-    let (mut continues, mut written_ms) = (log.base == checkpoint, None);
+    let mut continues = log.base == checkpoint;
+    let mut written_ms = None;
     for entry in log.entries {
         // A change of membership is passed over, since the recovery replaces every voter.
         let mut payload = Payload::Empty;

@@ -46,7 +46,8 @@ struct Repair {
 
 impl Events {
     pub(crate) fn look(&mut self, server: &Server) {
-        let (context, now) = (&server.context, server.context.env.now());
+        let context = &server.context;
+        let now = server.context.env.now();
         // Skip the first interval, in which no peer has been heard from yet.
         if now.saturating_sub(*self.looked_at.get_or_insert(now)) < INTERVAL {
             return;

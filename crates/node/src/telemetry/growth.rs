@@ -63,7 +63,8 @@ mod tests {
 
     #[test]
     fn the_rate_is_that_of_the_last_day_whatever_compaction_does() {
-        let (mut growth, day_s) = (Growth::default(), SPAN.as_secs());
+        let mut growth = Growth::default();
+        let day_s = SPAN.as_secs();
         for s in (0..3 * day_s).step_by(7) {
             let kept_bytes = 5000 * s.min(day_s) + 1000 * s.saturating_sub(day_s);
             let garbage_bytes = s % 3600 * 2000;

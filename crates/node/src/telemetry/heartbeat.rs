@@ -16,7 +16,8 @@ use super::window::Window;
 use crate::server::Server;
 
 pub(crate) async fn run(server: Arc<Server>) {
-    let (context, mut detector) = (&server.context, SlowDetector::default());
+    let context = &server.context;
+    let mut detector = SlowDetector::default();
     let (mut window, mut events) = (Window::default(), Events::default());
     let mut behind = LagDetector::default();
     let mut growth = Growth::default();
@@ -53,7 +54,8 @@ pub(crate) async fn run(server: Arc<Server>) {
             }
             let (bytes, free_bytes) = voter.disk_budget().index_and_free_bytes();
             growth.note(context.env.now(), bytes);
-            let (server, seconds_left) = (context.identity.me.0, growth.seconds_to_add(free_bytes));
+            let server = context.identity.me.0;
+            let seconds_left = growth.seconds_to_add(free_bytes);
             report.status.index = Some(IndexSpace { server, bytes, free_bytes, seconds_left });
         }
         report.unheard = context.peers.unheard();

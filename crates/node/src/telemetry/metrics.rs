@@ -57,8 +57,10 @@ struct Snapshot(Vec<MetricFamily>);
 
 impl Snapshot {
     fn of_set(&mut self, context: &Context) {
-        let (identity, set_report) = (context.identity, set_report::gather(context));
-        let (id, set) = (identity.me.to_string(), identity.set().0.to_string());
+        let identity = context.identity;
+        let set_report = set_report::gather(context);
+        let id = identity.me.to_string();
+        let set = identity.set().0.to_string();
         let labels = [&*id, &set, env!("CARGO_PKG_VERSION")];
         self.gauges("info", "Which server this is.", ["server", "set", "version"], [(labels, 1.)]);
         let states = [
@@ -143,7 +145,8 @@ impl Snapshot {
     }
 
     fn of_order(&mut self, server: &Server) {
-        let (set_view, set) = (server.order.set_view(), server.context.identity.set());
+        let set_view = server.order.set_view();
+        let set = server.context.identity.set();
         self.gauge("applied_index", "The last Raft entry that it knows.", set_view.applied);
         self.gauge("position", "The last position that it knows.", set_view.position);
         let is_refused = |adds_rows| server.order.room().check_write(adds_rows).is_err().into();
@@ -173,7 +176,8 @@ impl Snapshot {
             [("active", Phase::Active), ("draining", Phase::Draining), ("voting", Phase::Voting)];
         let sets = sets.map(|(name, phase)| ([name], count(phase)));
         self.gauges("sets", "The cluster's sets.", ["phase"], sets);
-        let (label, size) = (set.0.to_string(), set_view.set.size);
+        let label = set.0.to_string();
+        let size = set_view.set.size;
         let is_draining =
             set_view.catalog.phases.get_key_value(&set).map(shown) == Some(Phase::Draining);
         for (name, help, value) in [

@@ -23,8 +23,9 @@ pub(crate) async fn survey(server: &Server) -> Status {
     let (identity, env) = (context.identity, &context.env);
     // A subscriber hears of its own clients' writes a moment late, and would call that settled.
     let is_current = order.voter().is_some() || env.timeout(WAIT, order.current()).await.is_some();
-    let (mut status, set_view, sizes) =
-        (status::status(context, Some(server)), order.set_view(), order.sizes());
+    let mut status = status::status(context, Some(server));
+    let set_view = order.set_view();
+    let sizes = order.sizes();
     let report_of_set = async |(&set, &phase): (&SetId, &Phase)| match phase {
         Phase::Removed => None,
         _ if set == identity.set() => Some(set_report::gather(context)),
@@ -128,7 +129,8 @@ fn loss(set_report: &SetReport, shape: Shape) -> Option<String> {
     let is_refilling = |node: &&NodeStatus| {
         node.state == NodeState::Recovering && node.incarnation > 1 && node.repair_packs > 0
     };
-    let (lost, faults) = (set_report.nodes.iter().filter(is_refilling).count(), shape.faults());
+    let lost = set_report.nodes.iter().filter(is_refilling).count();
+    let faults = shape.faults();
     (lost > faults.into()).then(|| {
         format!(
             "{lost} of {} servers have lost their disks, and at most {faults} may; values may \

@@ -94,8 +94,8 @@ impl Gateway {
             return None;
         }
         tracing::debug!("gathered a pack to code its own share");
-        let (row, level) =
-            (pack.row(identity.shape, identity.me.place(identity.shape)), plan.level);
+        let row = pack.row(identity.shape, identity.me.place(identity.shape));
+        let level = plan.level;
         let share = context.code.encode_row(&bytes, row, level);
         let layers = seal_layers(pack, identity.owner(), &share, 0..=level);
         Some(Delivery { pack, first_layer: 0, layers })

@@ -121,7 +121,8 @@ impl GroupCommit {
 
 /// The task that takes groups of writes off one queue, and starts a batch for each.
 pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &GroupCommit) {
-    let (group, env) = (which(&gateway), &gateway.context.env);
+    let group = which(&gateway);
+    let env = &gateway.context.env;
     let longest_wait = Duration::from_millis(gateway.context.settings.pack_wait_ms);
     loop {
         let (count @ 1.., bytes) = group.next_size(&gateway) else {

@@ -52,7 +52,8 @@ impl Placement {
 impl Gateway {
     /// How well this server's own set can take new packs.
     pub(crate) fn fitness(&self) -> Fitness {
-        let (identity, catalog) = (self.context.identity, self.order.set_view().catalog);
+        let identity = self.context.identity;
+        let catalog = self.order.set_view().catalog;
         let phase = catalog.phases.get(&identity.set()).copied().unwrap_or(Phase::Removed);
         self.context.peers.set_health().fitness(phase)
     }
@@ -60,7 +61,8 @@ impl Gateway {
     /// The set for the next pack.
     pub(super) async fn place(&self, purpose: Purpose) -> SetId {
         loop {
-            let (own, catalog) = (self.context.identity.set(), self.order.set_view().catalog);
+            let own = self.context.identity.set();
+            let catalog = self.order.set_view().catalog;
             let is_move_within = purpose == Purpose::Upkeep && !catalog.is(own, Phase::Draining);
             if catalog.phases.len() == 1 || is_move_within {
                 return own;
@@ -110,8 +112,8 @@ impl Gateway {
                 peers.ask_any(contacts, (Lane::Background, || Request::Fitness), HEDGE, fitness);
             Some((asked.await?, env.random(), set))
         };
-        let (mut answers, mut found) =
-            (sets.into_iter().map(ask).collect::<FuturesUnordered<_>>(), Vec::new());
+        let mut answers = sets.into_iter().map(ask).collect::<FuturesUnordered<_>>();
+        let mut found = Vec::new();
         // Give all sets 100 ms to answer, or the nearest one would get every gateway's packs.
         for wait in [HEDGE, SEARCH] {
             let gather = async {
@@ -133,11 +135,13 @@ impl Gateway {
 
 /// The task that searches for a better set whenever [`Gateway::place`] wants one.
 pub(super) async fn run(gateway: Arc<Gateway>) {
-    let (placement, env, own) =
-        (&gateway.placement, &gateway.context.env, gateway.context.identity.set());
+    let placement = &gateway.placement;
+    let env = &gateway.context.env;
+    let own = gateway.context.identity.set();
     loop {
         placement.wanted.notified().await;
-        let ((searches, last), catalog) = (placement.found.get(), gateway.order.set_view().catalog);
+        let (searches, last) = placement.found.get();
+        let catalog = gateway.order.set_view().catalog;
         // Each change of set costs a session, so one that is still sound is kept.
         let mut found = gateway.fittest(last.iter().map(|&(_, set)| set).collect()).await;
         if found.is_none_or(|(fitness, _)| fitness != Fitness::Sound) {

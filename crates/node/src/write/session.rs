@@ -56,7 +56,9 @@ pub(super) struct Ticket {
 
 impl Sessions {
     pub(super) fn start(context: &Arc<Context>, order: &Order) -> Arc<Sessions> {
-        let (order, resident, guests) = (order.clone(), Watch::new(None), Mutex::default());
+        let order = order.clone();
+        let resident = Watch::new(None);
+        let guests = Mutex::default();
         let sessions = Arc::new(Sessions { context: context.clone(), order, resident, guests });
         context.env.spawn(sessions.clone().keep_resident_session());
         sessions
@@ -103,7 +105,8 @@ impl Sessions {
     }
 
     async fn open(&self, set: SetId) -> Option<Arc<Session>> {
-        let (server, nonce) = (self.context.identity.me, self.context.env.random());
+        let server = self.context.identity.me;
+        let nonce = self.context.env.random();
         let seen = self.order.current().await.applied;
         match self.order.propose(Record::OpenSession { set, server, nonce, seen }).await {
             Effect::Opened(id) => {
@@ -122,7 +125,8 @@ impl Sessions {
         let mut before = Release::default();
         loop {
             self.context.env.tick(INTERVAL).await;
-            let (set_view, release) = (self.order.set_view(), resident.release());
+            let set_view = self.order.set_view();
+            let release = resident.release();
             if set_view.is_closed(resident.id) || resident.batches.lock().is_over {
                 return;
             }
@@ -154,7 +158,9 @@ impl Sessions {
 
     /// Returns when a guest session is idle or closed.
     async fn wait_until_idle(&self, guest: &Arc<Session>) {
-        let (resident, mut next, mut quiet) = (self.resident.wait(Clone::clone).await, 0, 0);
+        let resident = self.resident.wait(Clone::clone).await;
+        let mut next = 0;
+        let mut quiet = 0;
         loop {
             self.context.env.sleep(INTERVAL).await;
             let is_evicted = resident.batches.lock().is_over;

@@ -83,7 +83,8 @@ impl Gateway {
         recipients: &Recipients,
     ) -> Result<()> {
         self.order.room().check_write(false)?;
-        let (env, _turn) = (&self.context.env, self.volumes.turn.lock().await);
+        let env = &self.context.env;
+        let _turn = self.volumes.turn.lock().await;
         let top_level = self.top_level(&extents).min(Some(recipients.top_level));
         let as_move = |(name, extent, value): (Name, Extent, Bytes)| {
             assert_eq!(value.len(), extent.len as usize, "a move copies the whole of its extent");
@@ -173,7 +174,8 @@ impl Gateway {
         recipients: &Recipients,
         top_level: Option<Level>,
     ) -> Result<NewPack> {
-        let (context, set_view) = (&self.context, self.order.set_view());
+        let context = &self.context;
+        let set_view = self.order.set_view();
         let mut dispersal = self.plan_volume(recipients);
         tracing::debug!(bytes = bytes.len(), level = dispersal.level(), "dispersing a volume");
         let is_viable = |dispersal: &Dispersal| {
@@ -222,11 +224,12 @@ impl Gateway {
     ) -> Vec<Shipment> {
         let (context, bytes) = (self.context.clone(), bytes.clone());
         let code = move || {
-            let (identity, shares) = (context.identity, context.code.encode(&bytes, level));
+            let identity = context.identity;
+            let shares = context.code.encode(&bytes, level);
             let seal = |(place, layers): (Place, RangeInclusive<Level>)| {
                 let owner = identity.owner_of(identity.set().server(identity.shape, place));
-                let (share, first_layer) =
-                    (&shares[pack.row(identity.shape, place).0], *layers.start());
+                let share = &shares[pack.row(identity.shape, place).0];
+                let first_layer = *layers.start();
                 Shipment { place, first_layer, layers: seal_layers(pack, owner, share, layers) }
             };
             sends.into_iter().map(seal).collect()

@@ -91,7 +91,8 @@ pub(crate) async fn run(
     };
     let mut wait = INTERVAL;
     loop {
-        let (order, set) = (&compactor.order, compactor.context.identity.set());
+        let order = &compactor.order;
+        let set = compactor.context.identity.set();
         let is_busy = if order.set_view().catalog.is(set, Phase::Draining) {
             let round = compactor.plan_draining();
             has_more(compactor.empty(round).await)
@@ -125,7 +126,8 @@ impl Compactor {
     async fn merge(&mut self) -> Result<bool> {
         let Some(round) = self.plan_merging() else { return Ok(false) };
         let found = self.find(&round.packs).await?;
-        let (context, catalog) = (&self.context, self.order.set_view().catalog);
+        let context = &self.context;
+        let catalog = self.order.set_view().catalog;
         let soon_ms = context.env.wall_ms().saturating_add(context.settings.merge_after_ms);
         let volumes =
             merging::merge(found.values, &catalog, soon_ms, self.volume_bytes(&round.recipients));
@@ -160,7 +162,8 @@ impl Compactor {
         let (env, order) = (&self.context.env, &self.order);
         let mut has_moved = false;
         for values in volumes {
-            let (started, position) = (env.now(), order.set_view().position);
+            let started = env.now();
+            let position = order.set_view().position;
             if let bytes @ 1.. = self.copy(values, recipients).await? {
                 count(bytes);
                 has_moved = true;

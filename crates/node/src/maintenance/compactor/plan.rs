@@ -40,11 +40,13 @@ fn fitting<'a>(packs: impl Iterator<Item = &'a Pack>) -> usize {
 impl Compactor {
     /// The emptiest packs that are worth moving, if the dead bytes are over their allowance.
     pub(super) fn plan_compaction(&mut self) -> Round {
-        let (context, set) = (self.context.clone(), self.order.set_view().set);
+        let context = self.context.clone();
+        let set = self.order.set_view().set;
         let set_health = context.peers.set_health();
         let workers = set_health.compactors(self.gateway.full_volume_bytes());
         let partitions = self.partitions(&workers);
-        let (absent, room) = (set_health.absent(Purpose::Upkeep), set_health.least_room());
+        let absent = set_health.absent(Purpose::Upkeep);
+        let room = set_health.least_room();
         let per_mille = match set_health.lack_room(Purpose::Write) {
             true => compaction::REFUSING_DEAD_PER_MILLE,
             false => compaction::allowance_per_mille(
@@ -113,14 +115,17 @@ impl Compactor {
     /// The oldest packs that are due for merging, or `None` if it is better to wait for a fuller
     /// round.
     pub(super) fn plan_merging(&mut self) -> Option<Round> {
-        let (context, short_since) = (self.context.clone(), self.short_since.take());
-        let (shape, set_health) = (context.identity.shape, context.peers.set_health());
+        let context = self.context.clone();
+        let short_since = self.short_since.take();
+        let shape = context.identity.shape;
+        let set_health = context.peers.set_health();
         // Merging takes room for a while and frees none, so it stops when disks are nearly full.
         // Such a set takes few new packs anyway.
         if !set_health.are_roomy() {
             return None;
         }
-        let (mut workers, recipients) = (set_health.workers(), set_health.recipients());
+        let mut workers = set_health.workers();
+        let recipients = set_health.recipients();
         let affordable_bytes = set_health.affordable_bytes(&recipients, workers.len());
         // Leave the leader out. Every request waits for its messages, which would queue behind its
         // volumes.
@@ -128,7 +133,8 @@ impl Compactor {
             let leader = self.order.leader();
             workers.retain(|&place| Some(context.identity.set().server(shape, place)) != leader);
         }
-        let (now_s, age_ms) = (self.now_s(), context.settings.merge_after_ms);
+        let now_s = self.now_s();
+        let age_ms = context.settings.merge_after_ms;
         let age_s = u32::try_from(age_ms.div_ceil(1000)).unwrap_or(u32::MAX);
         let (aged, is_more_coming) =
             self.holder.aged(&self.partitions(&workers), (now_s, age_s), ROUND_PACKS);
