@@ -58,7 +58,7 @@ On the server of `80c4248`, 32 of seeds 0 to 499 then failed, with sizes and set
 | no leader for 20 s | 22 | 20 |
 | no progress for a minute under a leader, which we did not look into | 1 | 325 |
 
-The stories in `crates/sim/src/stories` tell the same faults exactly. This is how many runs failed on that server.
+The stories in `crates/sim/src/scenarios` tell the same faults exactly. This is how many runs failed on that server.
 
 | story | of 20 on 3 servers | of 20 on 5 | of 2 on 25 |
 |---|--:|--:|--:|

@@ -34,7 +34,7 @@ to go on: they write to other sets, and read all values but their own set's. So 
 
 ## Tests
 
-The stories in `crates/sim/src/stories/isolation.rs` hold the verdict to one second of simulated time: for a minority with the leader in sets of 3, 5 and 25,
+The stories in `crates/sim/src/scenarios/isolation.rs` hold the verdict to one second of simulated time: for a minority with the leader in sets of 3, 5 and 25,
 for subscribers without voters, and for subscribers whose relays are cut off with them. Others see that no verdict comes in an election, on a detour,
 after a pause or a start, or with slow disks and 200 ms of delay. With real processes, the test sets the timeout of requests to an hour, so only the verdict can end them.
 

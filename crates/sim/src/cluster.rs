@@ -12,11 +12,11 @@ use shardwright_node::{Identity, IndexDir, LsmDir, Node, Settings, Stop, Surroun
 use shardwright_store::IndexSizes;
 
 use crate::check::Oracle;
-use crate::dice::Dice;
 use crate::forgotten::Forgotten;
 use crate::history::Operation;
 use crate::index::{self, ObservedDir};
-use crate::network::Wires;
+use crate::network::SimNetwork;
+use crate::rng::SimRng;
 use crate::runtime::{ServerRuntime, Timing};
 use crate::sets::Stage;
 use crate::trace::{count, say};
@@ -36,7 +36,7 @@ pub fn owner(id: usize) -> Owner {
     Owner { cluster: 1, server: ServerId(id as u16) }
 }
 
-/// When a server lost shares for good, and kept the rest of its disk.
+/// When a server lost shares permanently, and kept the rest of its disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ShareLoss {
     /// Nobody can tell when a running server has found all that is missing.
@@ -61,7 +61,7 @@ pub struct Server {
     pub share_loss: Option<ShareLoss>,
     /// A vital part of its directory has been moved aside, and will be brought back.
     pub is_hiding_files: bool,
-    /// Its disk is sound, but an aimed schedule has taken it away for now.
+    /// Its disk is sound, but a targeted schedule has taken it away for now.
     pub is_out_of_sight: bool,
     /// Its files have been out of sight, so it may ask for a new incarnation.
     pub may_rejoin: bool,
@@ -117,7 +117,7 @@ impl Server {
 
 pub struct Cluster {
     pub world: World,
-    pub wires: Arc<Wires>,
+    pub network: Arc<SimNetwork>,
     pub shape: Shape,
     pub settings: Settings,
     index_sizes: IndexSizes,
@@ -131,10 +131,10 @@ pub struct Cluster {
 impl Cluster {
     /// Formats the disks of so many sets. Only the first is part of the cluster yet.
     pub fn new(world: World, shape: Shape, sets: usize, settings: Settings) -> Arc<Cluster> {
-        let mut dice = world.roll(Dice::fork);
-        let wires = Wires::new(world.clone(), dice.fork(), shape, sets);
+        let mut rng = world.with_rng(SimRng::fork);
+        let network = SimNetwork::new(world.clone(), rng.fork(), shape, sets);
         let server = |_| Server {
-            disk: MemoryDisk::new(dice.bits()),
+            disk: MemoryDisk::new(rng.bits()),
             timing: Arc::default(),
             process: None,
             cert_version: 0,
@@ -157,10 +157,10 @@ impl Cluster {
         let servers = (0..shape.servers() * sets).map(server).map(Mutex::new).collect();
         let (oracle, history) = Default::default();
         let stages = Mutex::new(vec![Stage::Kept]);
-        let index_sizes = index::random_sizes(&mut dice);
+        let index_sizes = index::random_sizes(&mut rng);
         let cluster = Arc::new(Cluster {
             world,
-            wires,
+            network,
             shape,
             settings,
             index_sizes,
@@ -273,14 +273,14 @@ impl Cluster {
             env: Env::new(ServerRuntime { world, pid, server: id, cluster, timing, started }),
             disk: disk.shared(),
             index: Arc::new(self.index_on(id, &disk)),
-            network: self.wires.port(id, server.cert_version),
+            network: self.network.port(id, server.cert_version),
             address: format!("s{id}"),
             generation: Generation(0),
         };
         let capacity_bytes = server.quota_bytes.unwrap_or(self.settings.capacity_bytes);
         let settings = Settings { capacity_bytes, ..self.settings.clone() };
         let node = Node::start(self.identity(id), settings, surroundings);
-        self.wires.listen(id, pid, node.clone());
+        self.network.listen(id, pid, node.clone());
         server.process = Some((pid, node.clone()));
         let cluster = self.clone();
         self.world.spawn(pid, async move { cluster.stopped(id, node.stopped().await) });
@@ -297,7 +297,7 @@ impl Cluster {
             End::PowerCut => self.cut_power(id),
         }
         if let Some((pid, _)) = process {
-            self.wires.hang_up(id, end == End::Kill);
+            self.network.hang_up(id, end == End::Kill);
             self.world.kill(pid);
         }
     }
@@ -318,7 +318,8 @@ impl Cluster {
     pub fn reap(self: &Arc<Self>, id: usize) {
         if self.server(id).disk.is_dead() {
             count("fault: crash between two disk operations");
-            let end = self.world.roll(|dice| dice.pick(&[End::Kill, End::PowerCut, End::PowerCut]));
+            let end =
+                self.world.with_rng(|rng| rng.pick(&[End::Kill, End::PowerCut, End::PowerCut]));
             self.restart(id, end, 1000);
         }
     }
@@ -338,7 +339,7 @@ impl Cluster {
                 panic!("stopped: server {id} gave way, but has the latest certificate version")
             }
         };
-        let justified = justified || self.wires.is_garbling();
+        let justified = justified || self.network.is_garbling();
         assert!(justified, "stopped: nothing was done to server {id} to cause {stop:?}");
         count(what);
         self.restart(id, End::Kill, max_delay_ms);
@@ -360,15 +361,15 @@ impl Cluster {
     fn restart(self: &Arc<Self>, id: usize, end: End, max_delay_ms: u64) {
         self.stop(id, end);
         let (cluster, delay) =
-            (self.clone(), self.world.roll(|dice| dice.millis(1..=max_delay_ms)));
+            (self.clone(), self.world.with_rng(|rng| rng.millis(1..=max_delay_ms)));
         self.world.after(Pid::HARNESS, delay, move || cluster.start(id));
     }
 
     /// Ends everything, so that its memory is freed.
-    pub fn dismantle(&self) {
+    pub fn tear_down(&self) {
         self.world.end();
         for id in self.ids() {
-            self.wires.hang_up(id, false);
+            self.network.hang_up(id, false);
             self.server(id).process = None;
         }
     }

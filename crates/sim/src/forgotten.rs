@@ -65,7 +65,7 @@ impl Cluster {
     }
 
     /// Call this just before a stopped server's disk is made to forget.
-    pub fn note_setback(&self, id: usize) {
+    pub fn note_rollback(&self, id: usize) {
         let log = match self.set_of(id) {
             0 => LogEnd::read(self.disk(id).copy(), id).map_or(LogDebt::Unknown, LogDebt::Reach),
             _ => LogDebt::Nothing,

@@ -7,7 +7,7 @@ use shardwright_api::{
     Attributes, Command, Etag, Line, ListRequest, LogRequest, Name, Position, Refusal, Span,
 };
 
-use crate::dice::Dice;
+use crate::rng::SimRng;
 
 /// A value that no other write has. Its tag spells out its seed and size, so whoever sees the tag
 /// knows what every byte must be.
@@ -46,7 +46,7 @@ impl Value {
 
     pub fn bytes(self) -> Bytes {
         let mut bytes = vec![0; self.size as usize];
-        Dice::new(self.seed).fill(&mut bytes);
+        SimRng::new(self.seed).fill(&mut bytes);
         bytes.into()
     }
 }

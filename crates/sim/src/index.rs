@@ -19,30 +19,30 @@ use shardwright_node::{IndexDir, LsmDir};
 use shardwright_store::IndexSizes;
 
 use crate::check::Oracle;
-use crate::dice::Dice;
+use crate::rng::SimRng;
 
 /// Every row of an index, at one moment.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Rows(pub BTreeMap<Bytes, Bytes>);
 
 /// Sizes so small that a few dozen rows fill several levels, and overflow the caches.
-pub fn random_sizes(dice: &mut Dice) -> IndexSizes {
+pub fn random_sizes(rng: &mut SimRng) -> IndexSizes {
     IndexSizes {
-        block_bytes: dice.pick(&[1, 200, 1000]),
-        group_blocks: dice.pick(&[1, 3, 32]),
-        table_bytes: dice.pick(&[300, 1000, 5000]),
+        block_bytes: rng.pick(&[1, 200, 1000]),
+        group_blocks: rng.pick(&[1, 3, 32]),
+        table_bytes: rng.pick(&[300, 1000, 5000]),
         table_growth: 4,
-        table_tombstones: dice.pick(&[3, 30]),
-        level_bytes: dice.pick(&[100, 500]),
-        level_ratio: dice.pick(&[2, 3, 8]),
-        slack_bytes: dice.pick(&[100, 2000, 20_000]),
-        max_fresh_runs: dice.pick(&[4, 24]),
-        manifest_edits: dice.pick(&[2, 8, 512]),
+        table_tombstones: rng.pick(&[3, 30]),
+        level_bytes: rng.pick(&[100, 500]),
+        level_ratio: rng.pick(&[2, 3, 8]),
+        slack_bytes: rng.pick(&[100, 2000, 20_000]),
+        max_fresh_runs: rng.pick(&[4, 24]),
+        manifest_edits: rng.pick(&[2, 8, 512]),
         // Caches this small have one shard, however many cores the machine has.
-        open_files: dice.pick(&[1, 4, 30]),
-        section_cache_bytes: dice.pick(&[0, 2000, 60_000]),
-        block_cache_bytes: dice.pick(&[0, 4000, 60_000]),
-        filter_cache_bytes: dice.pick(&[0, 2000, 60_000]),
+        open_files: rng.pick(&[1, 4, 30]),
+        section_cache_bytes: rng.pick(&[0, 2000, 60_000]),
+        block_cache_bytes: rng.pick(&[0, 4000, 60_000]),
+        filter_cache_bytes: rng.pick(&[0, 2000, 60_000]),
     }
 }
 

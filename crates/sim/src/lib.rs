@@ -2,7 +2,7 @@
 //!
 //! The servers are `shardwright_node` with its Raft, its Raft log, its `index` and its share store,
 //! unchanged. Only what is behind `shardwright_env` is replaced: time and tasks (`world`,
-//! `runtime`), the `network` and the disks. A seed picks a `scenario`, in which `client`s work among
+//! `runtime`), the `network` and the disks. A seed picks a `plan`, in which `client`s work among
 //! `faults`, while the `check`s hold the cluster to its promises. See `docs/simulator.md`.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
@@ -10,7 +10,6 @@
 mod check;
 mod client;
 mod cluster;
-mod dice;
 mod faults;
 mod forgotten;
 mod garble;
@@ -18,11 +17,12 @@ mod history;
 mod index;
 mod network;
 mod operator;
+mod plan;
+mod rng;
 mod runtime;
-mod scenario;
-mod sets;
 #[cfg(test)]
-mod stories;
+mod scenarios;
+mod sets;
 mod trace;
 mod world;
 
@@ -38,8 +38,8 @@ pub use shardwright_core::flaws::Flaw;
 use shardwright_erasure::Shape;
 
 use crate::cluster::Cluster;
-use crate::dice::Dice;
-use crate::scenario::Scenario;
+use crate::plan::RunPlan;
+use crate::rng::SimRng;
 pub use crate::trace::Counts;
 use crate::world::World;
 
@@ -91,30 +91,29 @@ pub struct Report {
 
 /// Runs one seed, on this thread.
 pub fn run(seed: u64, options: Options) -> Report {
-    simulate(seed, options, Scenario::play)
+    simulate(seed, options, RunPlan::play)
 }
 
-/// Makes the cluster that a seed calls for, and turns the world until `story` has been told.
+/// Makes the cluster that a seed calls for, and turns the world until `scenario` has been told.
 fn simulate<F>(
     seed: u64,
     options: Options,
-    story: impl FnOnce(Scenario, Arc<Cluster>) -> F,
+    scenario: impl FnOnce(RunPlan, Arc<Cluster>) -> F,
 ) -> Report
 where
     F: Future<Output = ()> + Send + 'static,
 {
     trace::begin(options.verbose);
     plant(options);
-    let mut dice = Dice::new(seed);
-    let scenario = Scenario::random(&mut dice, options);
-    let world = World::new(dice);
-    let cluster =
-        Cluster::new(world.clone(), scenario.shape, scenario.sets, scenario.settings.clone());
+    let mut rng = SimRng::new(seed);
+    let plan = RunPlan::random(&mut rng, options);
+    let world = World::new(rng);
+    let cluster = Cluster::new(world.clone(), plan.shape, plan.sets, plan.settings.clone());
     if options.garble {
-        cluster.wires.garble();
+        cluster.network.garble();
     }
-    let max_turns = MAX_TURNS_PER_SERVER * (scenario.shape.servers() * scenario.sets) as u64;
-    let mut played = Box::pin(world.launch(story(scenario, cluster.clone())));
+    let max_turns = MAX_TURNS_PER_SERVER * (plan.shape.servers() * plan.sets) as u64;
+    let mut played = Box::pin(world.launch(scenario(plan, cluster.clone())));
     let outcome = panic::catch_unwind(AssertUnwindSafe(|| {
         while (&mut played).now_or_never().is_none() {
             assert!(world.turns() < max_turns, "no progress: something is spinning");
@@ -124,7 +123,7 @@ where
     let failure = outcome.err().map(|_| trace::last_panic());
     let failure = failure.filter(|failure| !options.garble || garble::is_crash(failure));
     let (fingerprint, elapsed) = (world.fingerprint(), world.now());
-    cluster.dismantle();
+    cluster.tear_down();
     Report { seed, failure, fingerprint, elapsed, counts: trace::finish() }
 }
 
@@ -141,7 +140,7 @@ fn plant(options: Options) {
 }
 
 /// Runs seeds on several threads, and hands over each report, until `take` returns `false`.
-pub fn sweep(
+pub fn run_seeds(
     seeds: Range<u64>,
     options: Options,
     threads: usize,

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use shardwright_erasure::Shape;
-use shardwright_sim::{Counts, Flaw, Options, sweep};
+use shardwright_sim::{Counts, Flaw, Options, run_seeds};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -100,7 +100,7 @@ fn main() -> ExitCode {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let (started, mut simulated) = (Instant::now(), Duration::ZERO);
     let (mut totals, mut ran, mut failed) = (Counts::new(), 0, 0);
-    sweep(seeds, options, arguments.threads.unwrap_or(cores).max(1), |report| {
+    run_seeds(seeds, options, arguments.threads.unwrap_or(cores).max(1), |report| {
         (ran, simulated) = (ran + 1, simulated + report.elapsed);
         report
             .counts

@@ -12,8 +12,8 @@ use shardwright_core::model::seal::checksum;
 use shardwright_env::{Frame, Inbox, Lane, MAX_FRAME_BYTES, Network};
 use shardwright_erasure::Shape;
 
-use crate::dice::Dice;
 use crate::garble::Garbler;
+use crate::rng::SimRng;
 use crate::trace::count;
 use crate::world::{Pid, World};
 
@@ -21,7 +21,7 @@ pub const LANES: [Lane; 4] = [Lane::Order, Lane::Write, Lane::Read, Lane::Backgr
 
 /// How badly frames fare on the links that are not cut.
 #[derive(Clone, Copy, Debug)]
-pub struct Weather {
+pub struct Conditions {
     pub latency_us: u64,
     pub loss: f64,
     pub duplication: f64,
@@ -29,16 +29,16 @@ pub struct Weather {
     pub straggling: f64,
 }
 
-impl Weather {
-    pub const FAIR: Weather =
-        Weather { latency_us: 500, loss: 0.0, duplication: 0.0, straggling: 0.0 };
+impl Conditions {
+    pub const FAIR: Conditions =
+        Conditions { latency_us: 500, loss: 0.0, duplication: 0.0, straggling: 0.0 };
 
-    pub fn random(dice: &mut Dice) -> Weather {
-        Weather {
-            latency_us: dice.spread(100..=20_000),
-            loss: dice.pick(&[0.0, 0.0, 0.002, 0.02, 0.15]),
-            duplication: dice.pick(&[0.0, 0.0, 0.01, 0.1]),
-            straggling: dice.pick(&[0.0, 0.0, 0.005, 0.05]),
+    pub fn random(rng: &mut SimRng) -> Conditions {
+        Conditions {
+            latency_us: rng.spread(100..=20_000),
+            loss: rng.pick(&[0.0, 0.0, 0.002, 0.02, 0.15]),
+            duplication: rng.pick(&[0.0, 0.0, 0.01, 0.1]),
+            straggling: rng.pick(&[0.0, 0.0, 0.005, 0.05]),
         }
     }
 }
@@ -64,8 +64,8 @@ pub fn both_ways(one: &[usize], other: &[usize]) -> Vec<Link> {
 }
 
 struct State {
-    dice: Dice,
-    weather: Weather,
+    rng: SimRng,
+    conditions: Conditions,
     garbler: Option<Garbler>,
     /// For each link, the number of partitions that cut it.
     cuts: Vec<u32>,
@@ -104,29 +104,29 @@ impl State {
     }
 
     fn delay(&mut self) -> Duration {
-        if self.dice.chance(self.weather.straggling) {
+        if self.rng.chance(self.conditions.straggling) {
             count("fault: frame held up");
-            return self.dice.millis(20..=4000);
+            return self.rng.millis(20..=4000);
         }
-        let latency_us = self.weather.latency_us;
-        Duration::from_micros(self.dice.within(latency_us / 4..=latency_us))
+        let latency_us = self.conditions.latency_us;
+        Duration::from_micros(self.rng.within(latency_us / 4..=latency_us))
     }
 }
 
 /// All the links of a cluster.
-pub struct Wires {
+pub struct SimNetwork {
     world: World,
     shape: Shape,
     state: Mutex<State>,
 }
 
-impl Wires {
-    pub fn new(world: World, dice: Dice, shape: Shape, sets: usize) -> Arc<Wires> {
+impl SimNetwork {
+    pub fn new(world: World, rng: SimRng, shape: Shape, sets: usize) -> Arc<SimNetwork> {
         let servers = shape.servers() * sets;
         let cuts = vec![0; servers * servers * LANES.len()];
         let state = State {
-            dice,
-            weather: Weather::FAIR,
+            rng,
+            conditions: Conditions::FAIR,
             garbler: None,
             cuts,
             stalled: Vec::new(),
@@ -137,13 +137,13 @@ impl Wires {
             located: vec![BTreeSet::new(); servers],
             cert_versions: vec![0; servers],
         };
-        Arc::new(Wires { world, shape, state: Mutex::new(state) })
+        Arc::new(SimNetwork { world, shape, state: Mutex::new(state) })
     }
 
     /// A server's way out.
     pub fn port(self: &Arc<Self>, server: usize, cert_version: u64) -> Arc<dyn Network> {
         self.state.lock().cert_versions[server] = cert_version;
-        Arc::new(Port { wires: self.clone(), server })
+        Arc::new(Port { network: self.clone(), server })
     }
 
     pub fn listen(&self, server: usize, pid: Pid, inbox: Arc<dyn Inbox>) {
@@ -169,14 +169,14 @@ impl Wires {
         self.state.lock().sent_bytes
     }
 
-    pub fn set_weather(&self, weather: Weather) {
-        self.state.lock().weather = weather;
+    pub fn set_conditions(&self, conditions: Conditions) {
+        self.state.lock().conditions = conditions;
     }
 
     /// From now on some frames are accompanied by a garbled copy.
     pub fn garble(&self) {
         let state = &mut *self.state.lock();
-        state.garbler = Some(Garbler::new(state.dice.fork()));
+        state.garbler = Some(Garbler::new(state.rng.fork()));
     }
 
     pub fn is_garbling(&self) -> bool {
@@ -188,7 +188,7 @@ impl Wires {
         links.iter().for_each(|&link| *state.cuts(link) += 1);
     }
 
-    pub fn mend(&self, links: &[Link]) {
+    pub fn heal(&self, links: &[Link]) {
         let mut state = self.state.lock();
         links.iter().for_each(|&link| *state.cuts(link) -= 1);
     }
@@ -206,7 +206,7 @@ impl Wires {
     }
 
     /// Whether any lane between two servers is cut, in either direction.
-    pub fn are_parted(&self, one: usize, other: usize) -> bool {
+    pub fn are_partitioned(&self, one: usize, other: usize) -> bool {
         let mut state = self.state.lock();
         both_ways(&[one], &[other]).into_iter().any(|link| *state.cuts(link) > 0)
     }
@@ -229,17 +229,17 @@ impl Wires {
         }
         state.sent_bytes += frame.len();
         let reachable = *state.cuts(link) == 0 && state.listeners[link.to].is_some();
-        if !reachable || state.dice.chance(state.weather.loss) {
+        if !reachable || state.rng.chance(state.conditions.loss) {
             if reachable {
                 count("fault: frame lost");
             }
-            if state.dice.chance(0.1) {
+            if state.rng.chance(0.1) {
                 self.hint(state, link);
             }
             // Whether the sender is told is a matter of luck.
-            return state.dice.chance(0.7);
+            return state.rng.chance(0.7);
         }
-        if state.dice.chance(state.weather.duplication) {
+        if state.rng.chance(state.conditions.duplication) {
             count("fault: frame repeated");
             self.launch(link, frame.clone(), state.delay() * 3);
         }
@@ -253,21 +253,23 @@ impl Wires {
 
     /// A frame is addressed to a seat, not a process: it may reach a later one than was meant.
     fn launch(self: &Arc<Self>, link: Link, frame: Bytes, delay: Duration) {
-        let wires = self.clone();
+        let network = self.clone();
         self.world.after(Pid::HARNESS, delay, move || {
-            if wires.state.lock().stalled.contains(&link) {
-                return wires.launch(link, frame, Duration::from_millis(1));
+            if network.state.lock().stalled.contains(&link) {
+                return network.launch(link, frame, Duration::from_millis(1));
             }
-            let Some((pid, inbox)) = wires.state.lock().listeners[link.to].clone() else { return };
-            wires.state.lock().located[link.to].insert(link.from);
+            let Some((pid, inbox)) = network.state.lock().listeners[link.to].clone() else {
+                return;
+            };
+            network.state.lock().located[link.to].insert(link.from);
             let from = ServerId(link.from as u16);
-            wires.world.after(pid, Duration::ZERO, move || inbox.receive(from, link.lane, frame));
+            network.world.after(pid, Duration::ZERO, move || inbox.receive(from, link.lane, frame));
         });
     }
 }
 
 struct Port {
-    wires: Arc<Wires>,
+    network: Arc<SimNetwork>,
     server: usize,
 }
 
@@ -276,26 +278,26 @@ impl Network for Port {
         let frame = if frame.len() == 1 { frame.remove(0) } else { frame.concat().into() };
         assert!(frame.len() <= MAX_FRAME_BYTES, "a frame is too large");
         assert_ne!(usize::from(to.0), self.server, "a server sent a frame to itself");
-        self.wires.world.witness(checksum(&frame).into());
-        self.wires.send(Link { from: self.server, to: to.0.into(), lane }, frame)
+        self.network.world.add_to_fingerprint(checksum(&frame).into());
+        self.network.send(Link { from: self.server, to: to.0.into(), lane }, frame)
     }
 
     fn locate(&self, server: ServerId, address: &str) {
         assert_eq!(address, format!("s{server}"), "a server is looked for at another's address");
-        self.wires.state.lock().located[self.server].insert(server.0.into());
+        self.network.state.lock().located[self.server].insert(server.0.into());
     }
 
     fn is_loopback(&self) -> bool {
-        self.wires.state.lock().bytes_per_s.is_none()
+        self.network.state.lock().bytes_per_s.is_none()
     }
 
     fn cert_version(&self) -> u64 {
-        self.wires.state.lock().cert_versions[self.server]
+        self.network.state.lock().cert_versions[self.server]
     }
 
     /// A replaced machine never runs again, so there is nobody to shut out.
     fn supersede(&self, server: ServerId, cert_version: u64) {
-        let present = self.wires.state.lock().cert_versions[usize::from(server.0)];
+        let present = self.network.state.lock().cert_versions[usize::from(server.0)];
         assert!(cert_version <= present, "the machine that has the seat of {server} is shut out");
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use shardwright_api::{Author, Change, Error, Service};
 
 use crate::cluster::Cluster;
-use crate::dice::Dice;
+use crate::rng::SimRng;
 use crate::sets::Stage;
 use crate::trace::{count, say};
 
@@ -21,37 +21,37 @@ pub struct Operator {
 }
 
 impl Operator {
-    pub fn random(dice: &mut Dice, sets: usize) -> Operator {
+    pub fn random(rng: &mut SimRng, sets: usize) -> Operator {
         Operator {
-            additions: if dice.chance(0.4) { dice.below(sets) } else { 0 },
-            drain_chance: dice.pick(&[0.0, 0.0, 0.2, 0.6]),
-            regret_chance: dice.pick(&[0.0, 0.4, 0.9]),
+            additions: if rng.chance(0.4) { rng.below(sets) } else { 0 },
+            drain_chance: rng.pick(&[0.0, 0.0, 0.2, 0.6]),
+            regret_chance: rng.pick(&[0.0, 0.4, 0.9]),
         }
     }
 
     pub async fn work(mut self, cluster: Arc<Cluster>, until: Duration) {
-        let mut dice = cluster.world.roll(Dice::fork);
-        let wait = |dice: &mut Dice| {
+        let mut rng = cluster.world.with_rng(SimRng::fork);
+        let wait = |rng: &mut SimRng| {
             let left = until.saturating_sub(cluster.world.now());
-            cluster.sleep(Duration::from_millis(dice.within(0..=5000)).min(left))
+            cluster.sleep(Duration::from_millis(rng.within(0..=5000)).min(left))
         };
         while cluster.world.now() < until {
-            wait(&mut dice).await;
-            if self.additions > 0 && dice.chance(0.7) {
+            wait(&mut rng).await;
+            if self.additions > 0 && rng.chance(0.7) {
                 self.additions -= 1;
                 count("operator: added a set");
                 for id in cluster.members(cluster.add_set()) {
                     cluster.start(id);
-                    cluster.sleep(dice.millis(1..=2000 / cluster.shape.servers() as u64)).await;
+                    cluster.sleep(rng.millis(1..=2000 / cluster.shape.servers() as u64)).await;
                 }
-            } else if dice.chance(self.drain_chance)
-                && let Some(set) = dice.try_pick(&cluster.sets())
+            } else if rng.chance(self.drain_chance)
+                && let Some(set) = rng.try_pick(&cluster.sets())
             {
                 let set = set as u16;
-                change(&cluster, dice.pick(&cluster.present()), Change::Drain { set }).await;
-                if dice.chance(self.regret_chance) {
-                    wait(&mut dice).await;
-                    change(&cluster, dice.pick(&cluster.present()), Change::Keep { set }).await;
+                change(&cluster, rng.pick(&cluster.present()), Change::Drain { set }).await;
+                if rng.chance(self.regret_chance) {
+                    wait(&mut rng).await;
+                    change(&cluster, rng.pick(&cluster.present()), Change::Keep { set }).await;
                 }
             }
         }

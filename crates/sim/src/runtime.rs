@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use shardwright_env::{Moment, Runtime};
 
 use crate::cluster::Cluster;
-use crate::dice::Dice;
+use crate::rng::SimRng;
 use crate::trace::count;
 use crate::world::{Pid, World};
 
@@ -21,10 +21,10 @@ pub struct Timing {
     /// What the wall clock read when the run began.
     pub wall_origin_ms: u64,
     /// The number of faults that slow the disk.
-    pub disk_drags: u32,
+    pub disk_slowdowns: u32,
     /// How much longer every request to the disk takes.
     pub disk_delay: Duration,
-    /// The disk is spared its rare stalls of up to half a second, because a story measures shorter delays.
+    /// The disk is spared its rare stalls of up to half a second, because a scenario measures shorter delays.
     pub never_stalls: bool,
 }
 
@@ -39,14 +39,14 @@ pub struct ServerRuntime {
 }
 
 impl ServerRuntime {
-    fn disk_latency(&self, dice: &mut Dice) -> Duration {
-        if self.timing.lock().disk_drags > 0 {
-            dice.millis(10..=1000)
-        } else if dice.chance(0.002) && !self.timing.lock().never_stalls {
+    fn disk_latency(&self, rng: &mut SimRng) -> Duration {
+        if self.timing.lock().disk_slowdowns > 0 {
+            rng.millis(10..=1000)
+        } else if rng.chance(0.002) && !self.timing.lock().never_stalls {
             count("fault: disk stall");
-            dice.millis(20..=500)
+            rng.millis(20..=500)
         } else {
-            dice.micros(20..=4000)
+            rng.micros(20..=4000)
         }
     }
 }
@@ -65,7 +65,7 @@ fn after_latency(
         return world.after(pid, latency, work);
     };
     world.clone().after(pid, STEP, move || {
-        let left = if timing.lock().disk_drags > 0 { latency - STEP } else { Duration::ZERO };
+        let left = if timing.lock().disk_slowdowns > 0 { latency - STEP } else { Duration::ZERO };
         after_latency(world, pid, left, Some(timing), work);
     });
 }
@@ -89,9 +89,9 @@ impl Runtime for ServerRuntime {
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
         let latency =
-            self.world.roll(|dice| self.disk_latency(dice)) + self.timing.lock().disk_delay;
+            self.world.with_rng(|rng| self.disk_latency(rng)) + self.timing.lock().disk_delay;
         let (cluster, server) = (self.cluster.clone(), self.server);
-        let slowed = (self.timing.lock().disk_drags > 0).then(|| self.timing.clone());
+        let slowed = (self.timing.lock().disk_slowdowns > 0).then(|| self.timing.clone());
         after_latency(self.world.clone(), self.pid, latency, slowed, move || {
             let cluster = cluster.upgrade().expect("the cluster outlives its processes");
             work();
@@ -104,7 +104,7 @@ impl Runtime for ServerRuntime {
     }
 
     fn random(&self) -> u64 {
-        self.world.roll(Dice::bits)
+        self.world.with_rng(SimRng::bits)
     }
 
     /// The machines differ, so that a run meets short beats and long ones.

@@ -16,7 +16,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use slab::Slab;
 
-use crate::dice::Dice;
+use crate::rng::SimRng;
 use crate::trace;
 
 /// What a turn costs. It lets events fall between polls, and moves time on under a busy loop.
@@ -64,7 +64,7 @@ enum Turn {
 
 struct State {
     now: Duration,
-    dice: Dice,
+    rng: SimRng,
     serial: u64,
     turns: u64,
     fingerprint: u64,
@@ -72,7 +72,7 @@ struct State {
     tasks: Slab<Task>,
     ready: Vec<Turn>,
     /// When each event is due, its serial number, and its slot.
-    agenda: BinaryHeap<Reverse<(Duration, u64, usize)>>,
+    timers: BinaryHeap<Reverse<(Duration, u64, usize)>>,
     events: Slab<(Pid, Turn)>,
 }
 
@@ -80,7 +80,7 @@ impl State {
     fn postpone(&mut self, pid: Pid, delay: Duration, turn: Turn) {
         self.serial += 1;
         let slot = self.events.insert((pid, turn));
-        self.agenda.push(Reverse((self.now + delay, self.serial, slot)));
+        self.timers.push(Reverse((self.now + delay, self.serial, slot)));
     }
 
     fn mix(&mut self, value: u64) {
@@ -90,15 +90,15 @@ impl State {
 
     fn next_turn(&mut self) -> Option<Turn> {
         self.now += TURN;
-        while let Some(&Reverse((due, _, slot))) = self.agenda.peek() {
+        while let Some(&Reverse((due, _, slot))) = self.timers.peek() {
             if due > self.now && !self.ready.is_empty() {
                 break;
             }
-            self.agenda.pop();
+            self.timers.pop();
             self.now = self.now.max(due);
             self.ready.push(self.events.remove(slot).1);
         }
-        let choice = (!self.ready.is_empty()).then(|| self.dice.below(self.ready.len()))?;
+        let choice = (!self.ready.is_empty()).then(|| self.rng.below(self.ready.len()))?;
         self.turns += 1;
         self.mix(self.now.as_nanos() as u64 ^ self.serial << 40);
         Some(self.ready.swap_remove(choice))
@@ -141,17 +141,17 @@ impl Wake for Alarm {
 pub struct World(Arc<Mutex<State>>);
 
 impl World {
-    pub fn new(dice: Dice) -> World {
+    pub fn new(rng: SimRng) -> World {
         World(Arc::new(Mutex::new(State {
             now: Duration::ZERO,
-            dice,
+            rng,
             serial: 0,
             turns: 0,
             fingerprint: 0,
             processes: vec![Process { server: None, alive: true, held: None }],
             tasks: Slab::new(),
             ready: Vec::new(),
-            agenda: BinaryHeap::new(),
+            timers: BinaryHeap::new(),
             events: Slab::new(),
         })))
     }
@@ -171,12 +171,12 @@ impl World {
     }
 
     /// Adds something that happened to the fingerprint.
-    pub fn witness(&self, value: u64) {
+    pub fn add_to_fingerprint(&self, value: u64) {
         self.0.lock().mix(value);
     }
 
-    pub fn roll<T>(&self, choose: impl FnOnce(&mut Dice) -> T) -> T {
-        choose(&mut self.0.lock().dice)
+    pub fn with_rng<T>(&self, choose: impl FnOnce(&mut SimRng) -> T) -> T {
+        choose(&mut self.0.lock().rng)
     }
 
     pub fn start_process(&self, server: u16) -> Pid {
@@ -237,15 +237,15 @@ impl World {
     }
 
     /// Brings forward everything that a process is waiting for, as a jump of its clock does.
-    pub fn hasten(&self, pid: Pid, by: Duration) {
+    pub fn advance_timers(&self, pid: Pid, by: Duration) {
         let state = &mut *self.0.lock();
-        let mut agenda = std::mem::take(&mut state.agenda).into_vec();
-        for Reverse((due, _, slot)) in &mut agenda {
+        let mut timers = std::mem::take(&mut state.timers).into_vec();
+        for Reverse((due, _, slot)) in &mut timers {
             if state.events[*slot].0 == pid {
                 *due = due.saturating_sub(by);
             }
         }
-        state.agenda = agenda.into();
+        state.timers = timers.into();
     }
 
     pub fn pause(&self, pid: Pid) {
@@ -285,8 +285,8 @@ impl World {
             held.push(turn);
             return true;
         }
-        if pid != Pid::HARNESS && state.dice.chance(PREEMPTION) {
-            let delay = state.dice.micros(10..=20_000);
+        if pid != Pid::HARNESS && state.rng.chance(PREEMPTION) {
+            let delay = state.rng.micros(10..=20_000);
             state.postpone(pid, delay, turn);
             return true;
         }
@@ -330,7 +330,7 @@ mod tests {
 
     #[test]
     fn a_paused_process_catches_up_and_a_killed_one_never_does() {
-        let world = World::new(Dice::new(1));
+        let world = World::new(SimRng::new(1));
         let woken = Arc::new(Mutex::new(Vec::new()));
         let second = Duration::from_secs(1);
         let [paused, killed, hastened] = [0, 1, 2].map(|server| {
@@ -344,7 +344,7 @@ mod tests {
         });
         world.pause(paused);
         world.kill(killed);
-        world.hasten(hastened, 2 * second);
+        world.advance_timers(hastened, 2 * second);
         let handle = world.clone();
         world.after(Pid::HARNESS, 5 * second, move || handle.resume(paused));
         while world.turn() {}

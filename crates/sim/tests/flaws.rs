@@ -5,7 +5,7 @@
 mod common;
 
 use shardwright_erasure::Shape;
-use shardwright_sim::{Flaw, Options, run, sweep};
+use shardwright_sim::{Flaw, Options, run, run_seeds};
 
 use crate::common::{passes, threads};
 
@@ -41,7 +41,7 @@ fn is_caught_soon(flaw: Flaw, kind: &str) {
 fn is_caught_within(seeds: u64, sets: usize, flaw: Flaw, kind: &str) {
     let options = Options { shape: Shape::new(3).ok(), sets: Some(sets), ..Options::default() };
     let mut caught = None;
-    sweep(0..seeds, Options { flaw: Some(flaw), ..options }, threads(), |report| {
+    run_seeds(0..seeds, Options { flaw: Some(flaw), ..options }, threads(), |report| {
         if report.failure.is_some_and(|failure| failure.starts_with(kind)) {
             caught = Some(report.seed);
         }

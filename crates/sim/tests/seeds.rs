@@ -3,7 +3,7 @@
 mod common;
 
 use shardwright_erasure::Shape;
-use shardwright_sim::{Options, run, sweep};
+use shardwright_sim::{Options, run, run_seeds};
 
 use crate::common::{passes, threads};
 
@@ -44,12 +44,12 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "fault: vanished files",
         "fault: zeros at the end of the Raft log",
         "fault: a disk goes back to before an election",
-        "fault: a restart of all, with F servers of each set sick for good",
-        "fault: a sick minority",
+        "fault: a restart of all, with F servers of each set faulty permanently",
+        "fault: a minority with gray faults",
         "fault: at an instant of an election, NewLeader",
         "fault: at an instant of an election, NewTerm",
-        "fault: F servers of each set fall sick for good",
-        "fault: sick voters have the longest logs",
+        "fault: F servers of each set get gray faults permanently",
+        "fault: faulty voters have the longest logs",
         "schedule: FaultyMinority",
         "schedule: ForgetfulMajority",
         "schedule: FoundDisk",
@@ -164,7 +164,7 @@ fn no_server_panics_whatever_its_peers_say() {
 #[test]
 fn a_seed_replays_exactly_on_any_thread() {
     let mut reports = Vec::new();
-    sweep(0..40, Options::default(), threads(), |report| {
+    run_seeds(0..40, Options::default(), threads(), |report| {
         reports.push(report);
         true
     });

@@ -9,7 +9,7 @@ use crate::trace::count;
 /// One request for each delete that a lifecycle rule may have caused. Any other delete must still
 /// be accounted for by a client.
 pub fn requests(oracle: &Oracle, history: &[Operation]) -> Vec<Operation> {
-    let Some(Key { bucket, key: prefix }) = &oracle.mortal else { return Vec::new() };
+    let Some(Key { bucket, key: prefix }) = &oracle.expiring else { return Vec::new() };
     let request = |(op, position): (&Op, u64)| {
         let Op::Delete { key } = op else { return None };
         // A repeated append is told an old position, which may be from before it was asked for.

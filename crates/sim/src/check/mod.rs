@@ -1,8 +1,8 @@
 //! What a run must satisfy. A check that fails panics, with the name of its kind before a colon.
 
-mod aftermath;
 mod durability;
 mod expiries;
+mod liveness;
 mod model;
 mod oracle;
 mod positions;
@@ -11,8 +11,8 @@ mod registers;
 mod settled;
 mod waiters;
 
-pub use self::aftermath::{put, recovers, refuses, serves, serves_without};
 pub use self::durability::{Auditor, open_shares};
+pub use self::liveness::{put, recovers, refuses, serves, serves_without};
 use self::model::Model;
 pub use self::oracle::Oracle;
 pub use self::progress::{MAJORITY_LIMIT, writes_within};

@@ -33,7 +33,7 @@ pub struct Oracle {
     /// The object that each completed upload became.
     layouts: BTreeMap<UploadId, (Position, Layout)>,
     /// A bucket and a prefix that a lifecycle rule may cover.
-    pub mortal: Option<Key>,
+    pub expiring: Option<Key>,
     /// The run has gone beyond the fault bound on purpose, so servers may disagree from now on.
     pub is_forked: bool,
     /// How much history the servers must keep, given their settings and the disks that they have had.

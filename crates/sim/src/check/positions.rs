@@ -100,14 +100,14 @@ mod tests {
 
     use super::*;
     use crate::check::registers;
-    use crate::client::STEADY_BUCKET;
+    use crate::client::PERMANENT_BUCKET;
     use crate::history::Value;
 
     const VALUE: Value = Value { seed: 1, size: 1 };
 
     /// Both checkers' verdicts on a put that is called at turn 10, and on reads of its key.
     fn verdicts(put: Answer, reads: &[(u64, bool)]) -> (bool, bool) {
-        let (bucket, key) = (STEADY_BUCKET.to_string(), "k".to_string());
+        let (bucket, key) = (PERMANENT_BUCKET.to_string(), "k".to_string());
         let key = Key { bucket: bucket.clone(), key };
         let order = [
             Op::CreateBucket { bucket: bucket.clone() },

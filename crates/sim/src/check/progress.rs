@@ -37,8 +37,8 @@ pub async fn writes_within(cluster: &Arc<Cluster>, servers: &[usize], limit: Dur
 /// tiny memory that some runs give their servers.
 async fn writes_by(cluster: &Arc<Cluster>, id: usize, deadline: Duration) -> bool {
     let mut client = Client::prompt(cluster);
-    while let Some(patience) = deadline.checked_sub(cluster.world.now()) {
-        if let Answer::Written(_) = client.ask(id, put(cluster), patience).await {
+    while let Some(timeout) = deadline.checked_sub(cluster.world.now()) {
+        if let Answer::Written(_) = client.ask(id, put(cluster), timeout).await {
             return true;
         }
         cluster.sleep(RETRY_AFTER).await;

@@ -9,11 +9,11 @@ use shardwright_api::{Command, Condition, Etag, Key, Name, Refusal};
 
 use super::model::holds;
 use super::positions::Effect;
-use crate::client::STEADY_BUCKET;
+use crate::client::PERMANENT_BUCKET;
 use crate::history::{Answer, Operation, Request};
 
 /// Running out of time is a failure, not a pass.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
 enum Step {
@@ -72,8 +72,8 @@ pub fn check(history: &[Operation], effects: &[Option<Effect>]) -> Result<(), St
             metadata: None,
         });
     }
-    for (key, steps) in registers.iter().filter(|(key, _)| key.bucket == STEADY_BUCKET) {
-        let result = check_operations_timeout(steps, PATIENCE);
+    for (key, steps) in registers.iter().filter(|(key, _)| key.bucket == PERMANENT_BUCKET) {
+        let result = check_operations_timeout(steps, TIMEOUT);
         if result != CheckResult::Ok {
             return Err(format!("porcupine says {result:?} of {key:?}"));
         }
@@ -116,7 +116,7 @@ mod tests {
 
     /// The verdict on a put, sixty deletes that stay unanswered, and reads that find the value or not.
     fn verdict(reads: [bool; 2]) -> Result<(), String> {
-        let key = Key { bucket: STEADY_BUCKET.into(), key: "k".into() };
+        let key = Key { bucket: PERMANENT_BUCKET.into(), key: "k".into() };
         let (attributes, condition) = (VALUE.attributes(), Condition::Always);
         let put = Command::Put { key: key.clone(), attributes, condition: condition.clone() };
         let delete = Command::Delete { key: key.clone(), condition };

@@ -31,7 +31,7 @@ fn all_say_so(cluster: &Cluster) -> Result<(), String> {
 
 async fn survey_says_so(cluster: &Cluster) -> Result<(), String> {
     let present = cluster.present();
-    let id = cluster.world.roll(|dice| dice.pick(&present));
+    let id = cluster.world.with_rng(|rng| rng.pick(&present));
     let (pid, node) = cluster.process(id).ok_or(format!("server {id} is down"))?;
     let status = cluster.world.call(pid, async move { node.cluster_status().await }).await;
     let status = status.ok_or(format!("server {id} has stopped"))?;

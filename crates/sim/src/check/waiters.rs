@@ -1,7 +1,7 @@
 //! Waiting reads are woken: no put goes unnoticed, whatever fails in between.
 //!
 //! A waiter here has no deadline, and reads its key only when it is woken. So if it loses the
-//! wake-up for the last put, it is left with an older version for good.
+//! wake-up for the last put, it is left with an older version permanently.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use futures::future::select;
 use shardwright_api::{Error, Key, Name, Service};
 
 use super::MAJORITY_LIMIT;
-use crate::client::{Client, STEADY_BUCKET};
+use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::Cluster;
 use crate::history::{Answer, Request};
 use crate::trace::count;
@@ -39,7 +39,7 @@ impl Waiters {
     /// Starts a waiter in a server's process, in place of any other for that server and key.
     pub fn start(&mut self, cluster: &Cluster, server: usize, key: &str) {
         let Some((pid, node)) = cluster.process(server) else { return };
-        let key = Key { bucket: STEADY_BUCKET.into(), key: key.into() };
+        let key = Key { bucket: PERMANENT_BUCKET.into(), key: key.into() };
         let (seen, (stay, dropped)) = (Arc::default(), oneshot::channel());
         let wait = Box::pin(wait(node, key.clone(), Arc::clone(&seen), cluster.world.clone()));
         cluster.world.spawn(pid, async move { drop(select(dropped, wait).await) });
@@ -48,19 +48,19 @@ impl Waiters {
 
     /// Starts and ends waiters at random, on any servers, for as long as it is polled.
     pub async fn come_and_go(&mut self, cluster: &Cluster) {
-        let mut dice = cluster.world.roll(crate::dice::Dice::fork);
+        let mut rng = cluster.world.with_rng(crate::rng::SimRng::fork);
         loop {
-            let key = format!("k{}", dice.spread(0..=KEYS - 1));
-            self.start(cluster, dice.below(cluster.ids().len()), &key);
-            self.0.retain(|_, _| dice.chance(0.97));
-            cluster.sleep(dice.millis(1..=600)).await;
+            let key = format!("k{}", rng.spread(0..=KEYS - 1));
+            self.start(cluster, rng.below(cluster.ids().len()), &key);
+            self.0.retain(|_, _| rng.chance(0.97));
+            cluster.sleep(rng.millis(1..=600)).await;
         }
     }
 
     /// The position of the latest version that a waiter has read.
     #[cfg(test)]
     pub fn seen(&self, server: usize, key: &str) -> u64 {
-        let key = Key { bucket: STEADY_BUCKET.into(), key: key.into() };
+        let key = Key { bucket: PERMANENT_BUCKET.into(), key: key.into() };
         self.0[&(server, key)].seen.load(Ordering::Relaxed)
     }
 

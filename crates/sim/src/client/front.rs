@@ -6,8 +6,8 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use shardwright_api::{Command, Error, Info, Position, Result, Service, WriteClass};
 
-use crate::dice::Dice;
 use crate::history::{Answer, Request, Value, Version};
+use crate::rng::SimRng;
 use crate::trace::count;
 use crate::world::{Pid, World};
 
@@ -15,12 +15,12 @@ pub(super) async fn serve(
     service: Arc<dyn Service>,
     request: Request,
     slowness: f64,
-    may_dawdle: bool,
+    may_stall: bool,
     world: World,
 ) -> Result<Answer> {
     Ok(match request {
         Request::Write(command) => Answer::Written(match Value::carried_by(&command) {
-            Some(value) => upload(&*service, command, value.bytes(), may_dawdle, world).await?,
+            Some(value) => upload(&*service, command, value.bytes(), may_stall, world).await?,
             None => service.execute(command).await?,
         }),
         Request::Head(name) => Answer::Described(version(&service.head(&name).await?)),
@@ -52,14 +52,14 @@ async fn receive(
     slowness: f64,
     world: World,
 ) -> Result<Vec<u8>> {
-    let (mut dice, mut received) = (world.roll(Dice::fork), Vec::new());
-    let mut is_slow = dice.chance(slowness);
+    let (mut rng, mut received) = (world.with_rng(SimRng::fork), Vec::new());
+    let mut is_slow = rng.chance(slowness);
     // Each piece is let go at once, since it counts against the server's memory.
     while let Some(piece) = body.try_next().await?.map(|piece| piece.to_vec()) {
         received.extend(piece);
         if std::mem::take(&mut is_slow) {
             count("client: slow download");
-            world.sleep(Pid::HARNESS, dice.millis(100..=8000)).await;
+            world.sleep(Pid::HARNESS, rng.millis(100..=8000)).await;
         }
     }
     Ok(received)
@@ -69,20 +69,20 @@ pub(super) async fn upload(
     service: &dyn Service,
     command: Command,
     mut rest: Bytes,
-    may_dawdle: bool,
+    may_stall: bool,
     world: World,
 ) -> Result<Position> {
-    let mut dice = world.roll(Dice::fork);
-    let size = dice.chance(0.7).then_some(rest.len() as u64);
+    let mut rng = world.with_rng(SimRng::fork);
+    let size = rng.chance(0.7).then_some(rest.len() as u64);
     let class = (rest.len() % 3 == 1).then_some(WriteClass::Bulk);
     let mut upload = service.upload_as(Default::default(), size, class).await?;
     while !rest.is_empty() {
-        let len = if dice.chance(0.5) { rest.len() } else { 1 + dice.below(rest.len()) };
+        let len = if rng.chance(0.5) { rest.len() } else { 1 + rng.below(rest.len()) };
         upload.push(rest.split_to(len)).await?;
         // A slow sender leaves covered packs waiting to be ordered, while disks come and go.
-        if dice.chance(0.05) && may_dawdle {
+        if rng.chance(0.05) && may_stall {
             count("client: slow upload");
-            world.sleep(Pid::HARNESS, dice.millis(100..=8000)).await;
+            world.sleep(Pid::HARNESS, rng.millis(100..=8000)).await;
             upload.on_stall().await?;
         }
     }

@@ -16,58 +16,58 @@ use shardwright_api::{Error, Position, Result, Service};
 use self::front::serve;
 pub use self::workload::Workload;
 use crate::cluster::Cluster;
-use crate::dice::Dice;
 use crate::history::{Answer, Operation, Request};
+use crate::rng::SimRng;
 use crate::trace::{count, say};
 use crate::world::Pid;
 
 /// The bucket that always exists.
-pub const STEADY_BUCKET: &str = "steady";
+pub const PERMANENT_BUCKET: &str = "steady";
 /// The bucket that comes and goes.
-const FICKLE_BUCKET: &str = "fickle";
+const TRANSIENT_BUCKET: &str = "fickle";
 
 const PROGRESS_LIMIT: Duration = Duration::from_secs(60);
 
 pub struct Client {
     cluster: Arc<Cluster>,
-    dice: Dice,
+    rng: SimRng,
     /// The highest position that it has heard of.
     position: Position,
     /// The chance that it stops for a while in the middle of a download.
     slowness: f64,
     /// Whether it sometimes stops for up to eight seconds in the middle of a put.
-    may_dawdle: bool,
+    may_stall: bool,
 }
 
 impl Client {
     pub fn new(cluster: &Arc<Cluster>) -> Client {
         Client {
             cluster: cluster.clone(),
-            dice: cluster.world.roll(Dice::fork),
+            rng: cluster.world.with_rng(SimRng::fork),
             position: 0,
             slowness: 0.0,
-            may_dawdle: true,
+            may_stall: true,
         }
     }
 
     /// A client that sends its values without a pause, so that a put's time is all the servers'.
     pub fn prompt(cluster: &Arc<Cluster>) -> Client {
-        Client { may_dawdle: false, ..Client::new(cluster) }
+        Client { may_stall: false, ..Client::new(cluster) }
     }
 
     /// It may belong to a set that has been removed, as long as it has not noticed.
     fn any_server(&mut self) -> usize {
         let servers = self.cluster.ids().filter(|&id| !self.cluster.server(id).retired);
-        self.dice.pick(&Vec::from_iter(servers))
+        self.rng.pick(&Vec::from_iter(servers))
     }
 
     /// Asks until it gets an answer. With no faults about, that must not take long.
-    pub async fn insist(&mut self, server: usize, request: impl Fn() -> Request) {
-        self.insist_unless(server, request, || false).await;
+    pub async fn retry(&mut self, server: usize, request: impl Fn() -> Request) {
+        self.retry_unless(server, request, || false).await;
     }
 
     /// The same, but it stops if there is an excuse, or if the server's set has been removed.
-    pub async fn insist_unless(
+    pub async fn retry_unless(
         &mut self,
         server: usize,
         request: impl Fn() -> Request,
@@ -86,18 +86,17 @@ impl Client {
     }
 
     /// Makes one request, and records it.
-    pub async fn ask(&mut self, server: usize, request: Request, patience: Duration) -> Answer {
+    pub async fn ask(&mut self, server: usize, request: Request, timeout: Duration) -> Answer {
         if self.cluster.process(server).is_none() {
             self.cluster.sleep(Duration::from_millis(5)).await;
             return Answer::Declined;
         }
-        let (world, slowness, may_dawdle) =
-            (self.cluster.world.clone(), self.slowness, self.may_dawdle);
+        let (world, slowness, may_stall) =
+            (self.cluster.world.clone(), self.slowness, self.may_stall);
         let (called, asked) = (world.turns(), request.clone());
         say(format_args!("client asks s{server} ({called}): {request:?}"));
-        let answer = self
-            .call(server, patience, |node| serve(node, asked, slowness, may_dawdle, world))
-            .await;
+        let answer =
+            self.call(server, timeout, |node| serve(node, asked, slowness, may_stall, world)).await;
         self.record(request, called, answer.clone());
         answer
     }
@@ -106,20 +105,20 @@ impl Client {
     async fn call<F>(
         &mut self,
         server: usize,
-        patience: Duration,
+        timeout: Duration,
         work: impl FnOnce(Arc<dyn Service>) -> F,
     ) -> Answer
     where
         F: Future<Output = Result<Answer>> + Send + 'static,
     {
-        self.attempt(server, patience, work).await.unwrap_or_else(|failure| failure)
+        self.attempt(server, timeout, work).await.unwrap_or_else(|failure| failure)
     }
 
     /// The same for work with any kind of result. A failure is told as the history tells it.
     async fn attempt<T, F>(
         &mut self,
         server: usize,
-        patience: Duration,
+        timeout: Duration,
         work: impl FnOnce(Arc<dyn Service>) -> F,
     ) -> Result<T, Answer>
     where
@@ -134,7 +133,7 @@ impl Client {
         let called = world.turns();
         let (mut reply, answer) = oneshot::channel();
         // A server may or may not notice that its client has gone, and drop the request midway.
-        let notices = self.dice.chance(0.5);
+        let notices = self.rng.chance(0.5);
         let work = work(node).boxed();
         world.spawn(pid, async move {
             let gone =
@@ -145,7 +144,7 @@ impl Client {
             };
             drop(reply.send(answer));
         });
-        let answer = match select(answer, world.sleep(Pid::HARNESS, patience).boxed()).await {
+        let answer = match select(answer, world.sleep(Pid::HARNESS, timeout).boxed()).await {
             Either::Left((Ok(Ok(answer)), _)) => Ok(answer),
             Either::Left((Ok(Err(Error::Refused(refusal))), _)) => Err(Answer::Refused(refusal)),
             Either::Left((Ok(Err(error)), _)) => {

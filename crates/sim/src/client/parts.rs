@@ -13,11 +13,11 @@ use shardwright_api::{
 };
 
 use super::front::upload;
-use super::{Client, FICKLE_BUCKET, STEADY_BUCKET};
+use super::{Client, PERMANENT_BUCKET, TRANSIENT_BUCKET};
 use crate::history::{Answer, Request, Value};
 use crate::trace::count;
 
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 const ATTEMPTS: usize = 3;
 /// A part with this number is never listed in a completion.
 const SPARE: u16 = 2;
@@ -27,7 +27,7 @@ impl Client {
         let begin = Step::Begin { headers: Vec::new() };
         let Some(upload) = self.take(&key, begin, None).await else { return };
         let Some(layout) = self.send_parts(&key, upload, Value::of(whole.etag)).await else {
-            if self.dice.chance(0.5) {
+            if self.rng.chance(0.5) {
                 self.take(&key, Step::Abort { upload }, None).await;
             }
             return;
@@ -36,9 +36,9 @@ impl Client {
         for _ in 0..ATTEMPTS {
             let (key, layout, whole) = (key.clone(), layout.clone(), whole.clone());
             let (server, condition) = (self.any_server(), condition.clone());
-            let patience = self.dice.millis(5..=3000);
+            let timeout = self.rng.millis(5..=3000);
             let work = move |service| complete(service, key, layout, whole, condition);
-            let next = self.call(server, patience, work).await;
+            let next = self.call(server, timeout, work).await;
             answer = match (answer, next) {
                 (first @ Answer::Written(_), again) => {
                     let is_same = again == first || !matches!(again, Answer::Written(_));
@@ -49,7 +49,7 @@ impl Client {
                 (Answer::Unknown, Answer::Refused(_) | Answer::Declined) => Answer::Unknown,
                 (_, next) => next,
             };
-            if matches!(answer, Answer::Refused(_)) || answer.is_definite() && self.dice.chance(0.7)
+            if matches!(answer, Answer::Refused(_)) || answer.is_definite() && self.rng.chance(0.7)
             {
                 break;
             }
@@ -66,14 +66,14 @@ impl Client {
         let (mut rest, mut sizes) = (value.bytes(), Vec::new());
         for number in [1, 3, 4, 9] {
             let part = |number| Step::Part { upload, number, attributes: Attributes::default() };
-            if self.dice.chance(0.2) {
-                let junk = Value { seed: self.dice.bits(), size: self.dice.within(0..=value.size) };
-                let number = self.dice.pick(&[number, SPARE]);
+            if self.rng.chance(0.2) {
+                let junk = Value { seed: self.rng.bits(), size: self.rng.within(0..=value.size) };
+                let number = self.rng.pick(&[number, SPARE]);
                 // It is not sent again, since a late copy could replace the real part.
                 self.take(key, part(number), Some(junk.bytes())).await?;
             }
-            let is_last = number == 9 || self.dice.chance(0.3);
-            let len = if is_last { rest.len() } else { self.dice.below(rest.len() + 1) };
+            let is_last = number == 9 || self.rng.chance(0.3);
+            let len = if is_last { rest.len() } else { self.rng.below(rest.len() + 1) };
             let bytes = rest.split_to(len);
             if self.take(key, part(number), Some(bytes.clone())).await.is_none() {
                 self.take(key, part(number), Some(bytes)).await?;
@@ -96,14 +96,14 @@ impl Client {
                 None => service.execute(command).await?,
             }))
         };
-        let Answer::Written(number) = self.call(server, PATIENCE, work).await else { return None };
+        let Answer::Written(number) = self.call(server, TIMEOUT, work).await else { return None };
         Some(number)
     }
 
     /// Aborts the uploads that have been left behind, as far as one server can just now.
     pub async fn abort_uploads(&mut self) {
         let server = self.any_server();
-        self.call(server, PATIENCE * 10, abort_all).await;
+        self.call(server, TIMEOUT * 10, abort_all).await;
     }
 }
 
@@ -136,7 +136,7 @@ async fn complete(
 }
 
 async fn abort_all(service: Arc<dyn Service>) -> Result<Answer> {
-    for bucket in [STEADY_BUCKET, FICKLE_BUCKET] {
+    for bucket in [PERMANENT_BUCKET, TRANSIENT_BUCKET] {
         let keys = ListRequest { bucket: bucket.into(), limit: 1000, ..ListRequest::default() };
         let listing = service.uploads(UploadsRequest { keys, after_upload: None }).await?;
         for (key, pending) in listing.uploads {

@@ -8,9 +8,9 @@ use shardwright_api::{
     Command, Condition, ExpectedFields, Key, ListRequest, LogRequest, Name, Service, Span,
 };
 
-use super::{Client, FICKLE_BUCKET, STEADY_BUCKET};
-use crate::dice::Dice;
+use super::{Client, PERMANENT_BUCKET, TRANSIENT_BUCKET};
 use crate::history::{Answer, Request, Value};
+use crate::rng::SimRng;
 use crate::trace::{count, say};
 
 /// One put in this many is a multipart upload.
@@ -45,7 +45,7 @@ enum Kind {
 }
 
 impl Workload {
-    pub fn random(dice: &mut Dice, pack_bytes: u64) -> Workload {
+    pub fn random(rng: &mut SimRng, pack_bytes: u64) -> Workload {
         use Kind::*;
         let usual = [
             (Put, 10),
@@ -59,14 +59,14 @@ impl Workload {
             (Log, 1),
         ];
         // Leaving some kinds out and doubling down on others reaches states that a fixed mix does not.
-        let mix = usual.map(|(kind, weight)| (kind, weight * dice.pick(&[0, 1, 1, 3])));
+        let mix = usual.map(|(kind, weight)| (kind, weight * rng.pick(&[0, 1, 1, 3])));
         Workload {
-            clients: dice.pick(&[1, 2, 3, 5]),
-            keys: dice.pick(&[2, 5, 12, 30]),
-            max_value_bytes: pack_bytes * dice.pick(&[1, 1, 1, 4, 4, 8]),
-            max_pause_ms: dice.pick(&[100, 400, 1500]),
-            burst_chance: dice.pick(&[0.0, 0.05, 0.2, 0.4]),
-            delete_many_chance: dice.pick(&[0.0, 0.0, 0.03, 0.15]),
+            clients: rng.pick(&[1, 2, 3, 5]),
+            keys: rng.pick(&[2, 5, 12, 30]),
+            max_value_bytes: pack_bytes * rng.pick(&[1, 1, 1, 4, 4, 8]),
+            max_pause_ms: rng.pick(&[100, 400, 1500]),
+            burst_chance: rng.pick(&[0.0, 0.05, 0.2, 0.4]),
+            delete_many_chance: rng.pick(&[0.0, 0.0, 0.03, 0.15]),
             mix: mix.into_iter().chain([(Put, 2), (Get, 1)]).collect(),
         }
     }
@@ -77,10 +77,10 @@ impl Client {
     pub async fn work(mut self, workload: Workload, until: Duration) {
         self.slowness = 0.1;
         while self.cluster.world.now() < until {
-            if self.dice.chance(workload.burst_chance) {
+            if self.rng.chance(workload.burst_chance) {
                 self.burst(&workload).await;
             }
-            if self.dice.chance(workload.delete_many_chance) {
+            if self.rng.chance(workload.delete_many_chance) {
                 self.delete_many(&workload).await;
             }
             let request = match self.invent(&workload) {
@@ -94,14 +94,14 @@ impl Client {
             };
             for _ in 0..4 {
                 let server = self.any_server();
-                let patience = self.dice.millis(5..=3000).max(self.dice.millis(5..=3000));
-                let answer = self.ask(server, request.clone(), patience).await;
-                if !request.is_repeatable() || answer.is_definite() && self.dice.chance(0.8) {
+                let timeout = self.rng.millis(5..=3000).max(self.rng.millis(5..=3000));
+                let answer = self.ask(server, request.clone(), timeout).await;
+                if !request.is_repeatable() || answer.is_definite() && self.rng.chance(0.8) {
                     break;
                 }
             }
-            if self.dice.chance(0.7) {
-                self.cluster.sleep(self.dice.millis(1..=workload.max_pause_ms)).await;
+            if self.rng.chance(0.7) {
+                self.cluster.sleep(self.rng.millis(1..=workload.max_pause_ms)).await;
             }
         }
     }
@@ -110,14 +110,14 @@ impl Client {
     /// as the keys are written again, and are compacted among the same traffic and faults.
     async fn burst(&mut self, workload: &Workload) {
         let server = self.any_server();
-        let writes = (0..self.dice.within(3..=8)).map(|_| {
-            let size = self.dice.within(1..=self.cluster.settings.pack_bytes / 4);
-            let attributes = Value { seed: self.dice.bits(), size }.attributes();
-            let command = match self.dice.chance(0.1) {
+        let writes = (0..self.rng.within(3..=8)).map(|_| {
+            let size = self.rng.within(1..=self.cluster.settings.pack_bytes / 4);
+            let attributes = Value { seed: self.rng.bits(), size }.attributes();
+            let command = match self.rng.chance(0.1) {
                 true => Command::Append { attributes, idempotency_key: None },
                 false => {
-                    let key = format!("k{}", self.dice.below(workload.keys));
-                    let key = Key { bucket: STEADY_BUCKET.into(), key };
+                    let key = format!("k{}", self.rng.below(workload.keys));
+                    let key = Key { bucket: PERMANENT_BUCKET.into(), key };
                     Command::Put { key, attributes, condition: Condition::Always }
                 }
             };
@@ -129,17 +129,17 @@ impl Client {
 
     /// Deletes several keys as `DeleteObjects` does. Each delete goes into the history by itself.
     async fn delete_many(&mut self, workload: &Workload) {
-        let commands: Vec<_> = (0..self.dice.within(1..=5))
+        let commands: Vec<_> = (0..self.rng.within(1..=5))
             .map(|_| {
                 let key = self.key(workload);
                 Command::Delete { condition: self.condition(&key, Kind::Delete), key }
             })
             .collect();
-        let (server, patience) = (self.any_server(), self.dice.millis(5..=3000));
+        let (server, timeout) = (self.any_server(), self.rng.millis(5..=3000));
         let (called, asked) = (self.cluster.world.turns(), commands.clone());
         say(format_args!("client asks s{server} ({called}): {commands:?}"));
         let work = async move |service: Arc<dyn Service>| service.execute_all(asked).await;
-        let answers = match self.attempt(server, patience, work).await {
+        let answers = match self.attempt(server, timeout, work).await {
             Ok(results) => {
                 count("client: many deletes at once");
                 assert_eq!(results.len(), commands.len(), "each delete has its own result");
@@ -157,21 +157,21 @@ impl Client {
     }
 
     fn invent(&mut self, workload: &Workload) -> Request {
-        let kind = self.dice.weighted(&workload.mix);
+        let kind = self.rng.weighted(&workload.mix);
         let key = self.key(workload);
         let recent =
-            self.position.saturating_sub(self.dice.spread(0..=100)) + self.dice.within(1..=2);
+            self.position.saturating_sub(self.rng.spread(0..=100)) + self.rng.within(1..=2);
         let name =
-            if self.dice.chance(0.25) { Name::Position(recent) } else { Name::Key(key.clone()) };
-        let dice = &mut self.dice;
-        let size = match dice.below(10) {
-            0 => dice.within(0..=1),
-            1..=3 => dice.spread(1..=workload.max_value_bytes),
-            _ => dice.within(1..=workload.max_value_bytes),
+            if self.rng.chance(0.25) { Name::Position(recent) } else { Name::Key(key.clone()) };
+        let rng = &mut self.rng;
+        let size = match rng.below(10) {
+            0 => rng.within(0..=1),
+            1..=3 => rng.spread(1..=workload.max_value_bytes),
+            _ => rng.within(1..=workload.max_value_bytes),
         };
-        let value = Value { seed: dice.bits(), size };
+        let value = Value { seed: rng.bits(), size };
         let attributes = value.attributes();
-        let limit = dice.spread(1..=50) as usize;
+        let limit = rng.spread(1..=50) as usize;
         match kind {
             Kind::Put => Request::Write(Command::Put {
                 condition: self.condition(&key, kind),
@@ -182,32 +182,32 @@ impl Client {
                 Request::Write(Command::Delete { condition: self.condition(&key, kind), key })
             }
             Kind::Append => {
-                let idempotency_key = dice.chance(0.6).then(|| format!("{:x}", value.seed));
+                let idempotency_key = rng.chance(0.6).then(|| format!("{:x}", value.seed));
                 Request::Write(Command::Append { attributes, idempotency_key })
             }
             Kind::Trim => {
                 Request::Write(Command::Trim { before: recent.min(self.position).max(1) })
             }
-            Kind::Bucket => match dice.below(3) {
+            Kind::Bucket => match rng.below(3) {
                 0 => Request::Write(Command::CreateBucket {
-                    bucket: FICKLE_BUCKET.into(),
+                    bucket: TRANSIENT_BUCKET.into(),
                     is_public: false,
                 }),
-                1 => Request::Write(Command::DeleteBucket { bucket: FICKLE_BUCKET.into() }),
+                1 => Request::Write(Command::DeleteBucket { bucket: TRANSIENT_BUCKET.into() }),
                 _ => Request::Buckets,
             },
             Kind::Get => {
-                let (first, length) = (dice.spread(0..=workload.max_value_bytes), size.max(1));
+                let (first, length) = (rng.spread(0..=workload.max_value_bytes), size.max(1));
                 let spans = [
                     Span::From { first, last: None },
                     Span::From { first, last: Some(first + length) },
                     Span::Suffix { length },
                 ];
-                Request::Get(name, dice.chance(0.4).then(|| dice.pick(&spans)))
+                Request::Get(name, rng.chance(0.4).then(|| rng.pick(&spans)))
             }
             Kind::Head => Request::Head(name),
             Kind::List => {
-                let after = if dice.chance(0.3) { key.key } else { String::new() };
+                let after = if rng.chance(0.3) { key.key } else { String::new() };
                 Request::List(ListRequest {
                     bucket: key.bucket,
                     after,
@@ -216,23 +216,23 @@ impl Client {
                 })
             }
             Kind::Log => {
-                Request::Log(LogRequest { from: recent, limit, appends_only: dice.chance(0.3) })
+                Request::Log(LogRequest { from: recent, limit, appends_only: rng.chance(0.3) })
             }
         }
     }
 
     fn key(&mut self, workload: &Workload) -> Key {
-        if self.dice.chance(0.05) {
-            return Key { bucket: FICKLE_BUCKET.into(), key: "k".into() };
+        if self.rng.chance(0.05) {
+            return Key { bucket: TRANSIENT_BUCKET.into(), key: "k".into() };
         }
         // Low numbers are hot, so that some values are raced for and others grow old.
-        let number = self.dice.spread(0..=workload.keys as u64 - 1);
-        Key { bucket: STEADY_BUCKET.into(), key: format!("k{number}") }
+        let number = self.rng.spread(0..=workload.keys as u64 - 1);
+        Key { bucket: PERMANENT_BUCKET.into(), key: format!("k{number}") }
     }
 
     /// As in S3, only a put may ask that a value differs, and only a delete what it resembles.
     fn condition(&mut self, key: &Key, kind: Kind) -> Condition {
-        let choice = self.dice.below(11);
+        let choice = self.rng.below(11);
         let last = (2..=4).contains(&choice).then(|| self.last_written(key)).flatten();
         match (choice, last, kind) {
             (0, ..) | (2..=4, None, _) => Condition::Absent,
@@ -240,8 +240,8 @@ impl Client {
             (2 | 3, Some(value), _) => Condition::Matches(vec![value.etag()]),
             (_, Some(value), Kind::Put) => Condition::Differs(vec![value.etag()]),
             (_, Some(value), _) => Condition::MatchesFields(Box::new(ExpectedFields {
-                tags: self.dice.chance(0.5).then(|| vec![value.etag()]),
-                size: Some(value.size + u64::from(self.dice.chance(0.2))),
+                tags: self.rng.chance(0.5).then(|| vec![value.etag()]),
+                size: Some(value.size + u64::from(self.rng.chance(0.2))),
                 modified_s: None,
             })),
             _ => Condition::Always,

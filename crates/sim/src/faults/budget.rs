@@ -81,10 +81,10 @@ impl Budget {
 
         let now = cluster.world.now();
         let is_well = |id: usize| earlier.get(id) == Some(&processes[id]) && works(cluster, id);
-        let well = Vec::from_iter(cluster.members(0).map(is_well));
+        let inactive_for = Vec::from_iter(cluster.members(0).map(is_well));
         self.outages.retain(|_, outage| now - outage.last < CONTACT);
         for (a, b) in cluster.members(0).flat_map(|b| (0..b).map(move |a| (a, b))) {
-            if !well[a] || !well[b] || cluster.wires.are_parted(a, b) {
+            if !inactive_for[a] || !inactive_for[b] || cluster.network.are_partitioned(a, b) {
                 self.outages.entry((a, b)).or_insert(Outage { first: now, last: now }).last = now;
             }
         }
@@ -96,7 +96,7 @@ fn works(cluster: &Cluster, id: usize) -> bool {
     let server = cluster.server(id);
     let timing = *server.timing.lock();
     server.process.as_ref().is_some_and(|&(pid, _)| !cluster.world.is_paused(pid))
-        && timing.disk_drags == 0
+        && timing.disk_slowdowns == 0
         && timing.disk_delay.is_zero()
         && server.disk_failures == 0
         && server.foreign_files.is_empty()
@@ -120,24 +120,24 @@ pub async fn enforce(cluster: &Cluster) {
 
 /// Tells the random faults when they must end. Clones are handles on the same one.
 #[derive(Clone, Default)]
-pub struct Reprieve(Arc<Mutex<State>>);
+pub struct EarlyEnd(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
-    is_granted: bool,
+    is_signalled: bool,
     waiters: Vec<oneshot::Sender<()>>,
 }
 
-impl Reprieve {
-    pub fn is_granted(&self) -> bool {
-        self.0.lock().is_granted
+impl EarlyEnd {
+    pub fn is_signalled(&self) -> bool {
+        self.0.lock().is_signalled
     }
 
-    pub async fn granted(&self) {
-        if !self.is_granted() {
-            let (grant, granted) = oneshot::channel();
+    pub async fn signalled(&self) {
+        if !self.is_signalled() {
+            let (grant, signalled) = oneshot::channel();
             self.0.lock().waiters.push(grant);
-            granted.await.expect("the sender is kept until it is used");
+            signalled.await.expect("the sender is kept until it is used");
         }
     }
 
@@ -147,11 +147,11 @@ impl Reprieve {
         loop {
             cluster.sleep(TICK).await;
             let is_overdrawn = budget.is_overdrawn(cluster);
-            if is_overdrawn && !self.is_granted() {
+            if is_overdrawn && !self.is_signalled() {
                 say(format_args!("more than F voters are faulty, so the faults end early"));
                 count("fault: ended early, to keep to the budget");
             }
-            self.0.lock().is_granted = is_overdrawn;
+            self.0.lock().is_signalled = is_overdrawn;
             if is_overdrawn {
                 let waiters = std::mem::take(&mut self.0.lock().waiters);
                 waiters.into_iter().for_each(|grant| _ = grant.send(()));

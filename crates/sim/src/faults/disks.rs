@@ -2,7 +2,7 @@
 
 use shardwright_env::DiskImage;
 
-use super::Saboteur;
+use super::Injector;
 use crate::cluster::Cluster;
 use crate::trace::{count, say};
 
@@ -15,14 +15,14 @@ pub fn replace_disk(cluster: &Cluster, id: usize, image: &DiskImage) {
     server.forgotten = None;
 }
 
-impl Saboteur {
+impl Injector {
     pub(super) async fn fill_disks(&mut self, victims: &[usize]) {
         self.tally("full disk", victims);
         for &id in victims {
             self.cluster.server(id).may_stop = true;
             self.cluster.server(id).disk_failures += 1;
             let used_bytes = self.cluster.disk(id).used_bytes();
-            self.cluster.limit_disk(id, used_bytes + self.dice.spread(0..=20_000));
+            self.cluster.limit_disk(id, used_bytes + self.rng.spread(0..=20_000));
         }
         self.linger(8000).await;
         for &id in victims {
@@ -33,10 +33,10 @@ impl Saboteur {
 
     pub(super) fn rot(&mut self, id: usize) {
         let disk = self.cluster.disk(id);
-        for _ in 0..self.dice.spread(1..=6) {
-            let Some((path, len)) = self.dice.try_pick(&disk.files()) else { return };
-            let flip = (len > 0 && self.dice.chance(0.8))
-                .then(|| (self.dice.within(0..=len - 1), self.dice.below(8) as u8));
+        for _ in 0..self.rng.spread(1..=6) {
+            let Some((path, len)) = self.rng.try_pick(&disk.files()) else { return };
+            let flip = (len > 0 && self.rng.chance(0.8))
+                .then(|| (self.rng.within(0..=len - 1), self.rng.below(8) as u8));
             say(format_args!("s{id} rots: {path} {flip:?}"));
             count(if flip.is_some() { "fault: flipped bit" } else { "fault: lost file" });
             self.cluster.server(id).rotten = true;

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use futures::future::{Either, join, select};
 
-use super::Saboteur;
-use super::ailments::{Ailing, Ailment, Symptom};
-use super::setbacks::Backup;
+use super::Injector;
+use super::gray::{ActiveGrayFaults, GrayFault, Symptom};
+use super::rollbacks::Backup;
 use crate::cluster::{Cluster, End};
-use crate::dice::Dice;
 use crate::network::both_ways;
+use crate::rng::SimRng;
 use crate::trace::{count, say};
 
 /// How long an election is waited for. One after a restart may take the servers' whole deadline.
@@ -26,8 +26,8 @@ pub enum Instant {
 }
 
 impl Instant {
-    pub fn random(dice: &mut Dice) -> Instant {
-        dice.pick(&[Instant::NewTerm, Instant::NewTerm, Instant::NewLeader])
+    pub fn random(rng: &mut SimRng) -> Instant {
+        rng.pick(&[Instant::NewTerm, Instant::NewTerm, Instant::NewLeader])
     }
 
     /// Waits until this happens to one of these voters, and then for about as long as a few frames
@@ -52,7 +52,7 @@ impl Instant {
                 has_come.then_some(*id)
             });
             if found.is_some() {
-                cluster.sleep(cluster.world.roll(|dice| dice.micros(1..=20_000))).await;
+                cluster.sleep(cluster.world.with_rng(|rng| rng.micros(1..=20_000))).await;
                 return found;
             }
         }
@@ -60,35 +60,37 @@ impl Instant {
     }
 
     /// Pauses or cuts off a voter to which this has just happened, until that is cured.
-    pub fn strike(self, cluster: &Cluster, id: usize) -> Ailment {
+    pub fn strike(self, cluster: &Cluster, id: usize) -> GrayFault {
         say(format_args!("s{id} is struck at this instant: {self:?}"));
         count(&format!("fault: at an instant of an election, {self:?}"));
         let peers = Vec::from_iter(cluster.members(0).filter(|&peer| peer != id));
         let symptoms = [Symptom::Paused, Symptom::Paused, Symptom::Cut(both_ways(&[id], &peers))];
-        Ailment::lasting(cluster.world.roll(|dice| dice.pick(&symptoms)))
+        GrayFault::lasting(cluster.world.with_rng(|rng| rng.pick(&symptoms)))
     }
 }
 
-impl Saboteur {
+impl Injector {
     /// Silences the leader, and then strikes whoever moves to succeed it. At that moment some voters
     /// may go back to their disks from before the election, and the old leader may wake.
-    pub(super) async fn ambush_election(&mut self) {
+    pub(super) async fn interrupt_election(&mut self) {
         let cluster = self.cluster.clone();
         let Some(leader) = cluster.leader() else { return };
         let others = Vec::from_iter(cluster.members(0).filter(|&id| id != leader));
         let backups = Vec::from_iter(others.iter().map(|&id| Backup::take(&cluster, id)));
-        let deposed = Ailing::new(&cluster, [(leader, Ailment::lasting(Symptom::Paused))]);
+        let deposed =
+            ActiveGrayFaults::new(&cluster, [(leader, GrayFault::lasting(Symptom::Paused))]);
 
-        let instant = Instant::random(&mut self.dice);
+        let instant = Instant::random(&mut self.rng);
         let deadline = self.until.min(cluster.world.now() + WATCH);
-        let (wait, reprieve) = (instant.wait(&cluster, &others, deadline), self.reprieve.clone());
-        let successor = match select(Box::pin(wait), Box::pin(reprieve.granted())).await {
+        let (wait, early_end) = (instant.wait(&cluster, &others, deadline), self.early_end.clone());
+        let successor = match select(Box::pin(wait), Box::pin(early_end.signalled())).await {
             Either::Left((Some(successor), _)) => successor,
-            _ => return deposed.cure().await,
+            _ => return deposed.heal().await,
         };
-        let struck = Ailing::new(&cluster, [(successor, instant.strike(&cluster, successor))]);
+        let struck =
+            ActiveGrayFaults::new(&cluster, [(successor, instant.strike(&cluster, successor))]);
 
-        if self.dice.chance(0.6) {
+        if self.rng.chance(0.6) {
             let mut forgetful = self.victims_in(0);
             self.keep_to_budget(&mut forgetful);
             let restored = others.iter().zip(&backups);
@@ -101,24 +103,24 @@ impl Saboteur {
                 cluster.start(id);
             }
         }
-        join(self.accomplice().endure(deposed, 2000), self.endure(struck, 10_000)).await;
+        join(self.fork().endure(deposed, 2000), self.endure(struck, 10_000)).await;
     }
 
-    /// Gives F voters several ailments each. Those whose disks are
+    /// Gives F voters several gray faults each. Those whose disks are
     /// harmed come first, since they count anyway.
-    pub(super) async fn sicken_minority(&mut self) {
-        count("fault: a sick minority");
+    pub(super) async fn degrade_minority(&mut self) {
+        count("fault: a minority with gray faults");
         let cluster = self.cluster.clone();
-        let mut sick = self.dice.sample(cluster.members(0).collect(), usize::MAX);
-        let leader = cluster.leader().filter(|_| self.dice.chance(0.5));
-        sick.sort_by_key(|&id| (!cluster.is_harmed(id), Some(id) != leader));
-        sick.truncate(cluster.shape.faults().into());
-        let ailing = Ailing::at_random(&cluster, &sick, &mut self.dice);
-        self.endure(ailing, 20_000).await;
+        let mut faulty = self.rng.sample(cluster.members(0).collect(), usize::MAX);
+        let leader = cluster.leader().filter(|_| self.rng.chance(0.5));
+        faulty.sort_by_key(|&id| (!cluster.is_harmed(id), Some(id) != leader));
+        faulty.truncate(cluster.shape.faults().into());
+        let active = ActiveGrayFaults::at_random(&cluster, &faulty, &mut self.rng);
+        self.endure(active, 20_000).await;
     }
 
-    async fn endure(&mut self, ailing: Ailing, max_ms: u64) {
+    async fn endure(&mut self, active: ActiveGrayFaults, max_ms: u64) {
         self.linger(max_ms).await;
-        ailing.cure().await;
+        active.heal().await;
     }
 }

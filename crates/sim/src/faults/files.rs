@@ -10,7 +10,7 @@ use shardwright_core::model::seal::{Label, Sealed};
 use shardwright_env::{MemoryDisk, ReadFault};
 use shardwright_store::{Delivery, ShareOptions, ShareStore};
 
-use super::Saboteur;
+use super::Injector;
 use crate::check::open_shares;
 use crate::cluster::{Cluster, End, owner};
 use crate::trace::{count, say};
@@ -44,13 +44,13 @@ pub fn end_mix_up(cluster: &Cluster, id: usize) {
     put_files_back(&server.disk, id);
 }
 
-impl Saboteur {
+impl Injector {
     pub(super) async fn fail_reads(&mut self, victims: Vec<usize>) {
         let victims = self.or_everyone("failing reads", victims);
-        let chance = self.dice.pick(&[1.0, 1.0, 0.3, 0.02]);
-        let (opens, reads) = self.dice.pick(&[(0.0, 1.0), (1.0, 0.0), (1.0, 1.0)]);
+        let chance = self.rng.pick(&[1.0, 1.0, 0.3, 0.02]);
+        let (opens, reads) = self.rng.pick(&[(0.0, 1.0), (1.0, 0.0), (1.0, 1.0)]);
         let fault = ReadFault {
-            under: self.dice.pick(&["shares/", "shares/", ""]),
+            under: self.rng.pick(&["shares/", "shares/", ""]),
             open_chance: opens * chance,
             read_chance: reads * chance,
         };
@@ -70,7 +70,7 @@ impl Saboteur {
 
     pub(super) async fn hide_shares(&mut self, victims: Vec<usize>) {
         let victims = self.or_everyone("files that vanish and return", victims);
-        let chance = self.dice.pick(&[1.0, 0.3]);
+        let chance = self.rng.pick(&[1.0, 0.3]);
         victims.iter().for_each(|&id| self.hide(id, chance));
         self.perhaps_restart(&victims).await;
         self.linger(8000).await;
@@ -81,7 +81,7 @@ impl Saboteur {
     pub(super) async fn swap_shares(&mut self, victims: &[usize]) {
         for &id in victims {
             let other_cluster = Owner { cluster: owner(id).cluster + 1, ..owner(id) };
-            let stranger = self.dice.pick(&[other_cluster, owner(id + 1)]);
+            let stranger = self.rng.pick(&[other_cluster, owner(id + 1)]);
             let (disk, theirs) = (self.cluster.disk(id), self.forge_shares(id, stranger));
             // A server that has yet to start has no directory to mount them on.
             if !disk.files().iter().any(|(path, _)| path.starts_with("shares/")) {
@@ -119,7 +119,7 @@ impl Saboteur {
         self.put_out_of_reach(id);
         let disk = self.cluster.disk(id);
         for (path, _) in disk.files() {
-            if is_own_share_file(&path, id) && !path.ends_with(AWAY) && self.dice.chance(chance) {
+            if is_own_share_file(&path, id) && !path.ends_with(AWAY) && self.rng.chance(chance) {
                 say(format_args!("s{id} misses {path}"));
                 disk.move_file(&path, &format!("{path}{AWAY}"));
             }
@@ -133,7 +133,7 @@ impl Saboteur {
     }
 
     fn or_everyone(&mut self, what: &str, victims: Vec<usize>) -> Vec<usize> {
-        if self.dice.chance(0.4) {
+        if self.rng.chance(0.4) {
             count(&format!("fault: {what}, on every server"));
             return self.cluster.ids().collect();
         }
@@ -142,8 +142,8 @@ impl Saboteur {
     }
 
     async fn perhaps_restart(&mut self, victims: &[usize]) {
-        if self.dice.chance(0.4) {
-            let end = self.dice.pick(&[End::Kill, End::PowerCut]);
+        if self.rng.chance(0.4) {
+            let end = self.rng.pick(&[End::Kill, End::PowerCut]);
             self.outage(victims, end, |_, _| {}).await;
         }
     }

@@ -9,11 +9,11 @@ use std::time::Duration;
 use shardwright_api::{Command, Condition, Key, Name, Service};
 use shardwright_env::{Disk, MemoryDisk};
 
-use crate::client::{Client, STEADY_BUCKET};
+use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
-use crate::dice::Dice;
 use crate::history::{Answer, Request, Value};
 use crate::network::both_ways;
+use crate::rng::SimRng;
 use crate::trace::{count, say};
 
 /// How long the servers may take to report the fork, once they can all reach each other.
@@ -23,9 +23,9 @@ const REPORT_LIMIT: Duration = Duration::from_secs(20);
 pub async fn fork(cluster: &Arc<Cluster>) {
     count("fault: a fork");
     cluster.oracle.lock().is_forked = true;
-    let mut dice = cluster.world.roll(Dice::fork);
+    let mut rng = cluster.world.with_rng(SimRng::fork);
     let faults = usize::from(cluster.shape.faults());
-    let all = dice.sample(cluster.ids().collect(), usize::MAX);
+    let all = rng.sample(cluster.ids().collect(), usize::MAX);
     let (first_side, second_side) = (&all[..=faults], &all[faults..]);
     let (holders, pivot, away) = (&all[..faults], all[faults], &all[faults + 1..]);
     say(format_args!("{holders:?} and {away:?} each write a history with s{pivot}"));
@@ -34,33 +34,33 @@ pub async fn fork(cluster: &Arc<Cluster>) {
     // The earlier copy may lack a vote, and both histories may then have the same term.
     let mut old_disk = cluster.disk(pivot).image();
     let cut = both_ways(away, first_side);
-    cluster.wires.cut(&cut);
-    if dice.chance(0.5) {
+    cluster.network.cut(&cut);
+    if rng.chance(0.5) {
         write(cluster, pivot, 1).await;
         old_disk = cluster.disk(pivot).image();
     }
-    let first = write(cluster, holders[0], dice.spread(3..=60)).await;
+    let first = write(cluster, holders[0], rng.spread(3..=60)).await;
 
     cluster.stop(pivot, End::PowerCut);
     cluster.disk(pivot).restore(&old_disk);
-    cluster.wires.mend(&cut);
+    cluster.network.heal(&cut);
     let cut = both_ways(holders, second_side);
-    cluster.wires.cut(&cut);
-    if dice.chance(0.5) {
+    cluster.network.cut(&cut);
+    if rng.chance(0.5) {
         restart(cluster, &all, End::PowerCut);
     }
     cluster.start(pivot);
-    let second = write(cluster, away[0], dice.spread(3..=60)).await;
-    cluster.sleep(dice.millis(1..=3000)).await;
+    let second = write(cluster, away[0], rng.spread(3..=60)).await;
+    cluster.sleep(rng.millis(1..=3000)).await;
 
     say(format_args!("the two histories meet"));
-    cluster.wires.mend(&cut);
+    cluster.network.heal(&cut);
     is_reported(cluster).await;
-    cluster.wires.cut(&cut);
+    cluster.network.cut(&cut);
     restart(cluster, &all, End::PowerCut);
     is_reported(cluster).await;
     all.iter().for_each(|&id| cluster.stop(id, End::PowerCut));
-    cluster.wires.mend(&cut);
+    cluster.network.heal(&cut);
 
     let disks: Vec<_> = cluster.ids().map(|id| cluster.disk(id).copy()).collect();
     keep(cluster, &disks, second_side, None, &second).await;
@@ -74,17 +74,17 @@ fn restart(cluster: &Arc<Cluster>, servers: &[usize], end: End) {
 }
 
 fn key(value: Value) -> Key {
-    Key { bucket: STEADY_BUCKET.into(), key: format!("fork-{:x}", value.seed) }
+    Key { bucket: PERMANENT_BUCKET.into(), key: format!("fork-{:x}", value.seed) }
 }
 
 /// Writes new keys, each after the one before it has been acknowledged.
 async fn write(cluster: &Arc<Cluster>, gateway: usize, count: u64) -> Vec<Value> {
     let mut values = Vec::new();
     for _ in 0..count {
-        let value = Value { seed: cluster.world.roll(Dice::bits), size: 50 };
+        let value = Value { seed: cluster.world.with_rng(SimRng::bits), size: 50 };
         let attributes = value.attributes();
         let put = Command::Put { key: key(value), attributes, condition: Condition::Always };
-        Client::new(cluster).insist(gateway, || Request::Write(put.clone())).await;
+        Client::new(cluster).retry(gateway, || Request::Write(put.clone())).await;
         values.push(value);
     }
     values
@@ -143,7 +143,7 @@ async fn keep(
     }
     for &value in values {
         let get = Request::Get(Name::Key(key(value)), None);
-        Client::new(cluster).insist(side[0], || get.clone()).await;
+        Client::new(cluster).retry(side[0], || get.clone()).await;
         let history = cluster.history.lock();
         let answer = &history.last().expect("the read").answer;
         let is_there = matches!(answer, Answer::Fetched((_, found), _) if *found == value);

@@ -15,7 +15,7 @@ use shardwright_store::RaftLog;
 
 use super::replace_disk;
 use crate::check;
-use crate::client::{Client, STEADY_BUCKET};
+use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End, owner};
 use crate::history::{Answer, Request, Value};
 use crate::trace::{count, say};
@@ -26,7 +26,7 @@ const KEY_BYTES: usize = 300;
 /// About what the delete of an absent key takes of a Raft log in memory.
 const DELETE_BYTES: u64 = 250;
 const CLIENTS: usize = 3;
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 /// How long anything that is waited for may take.
 const LIMIT: Duration = Duration::from_secs(60);
 
@@ -35,7 +35,7 @@ pub async fn fill_voters(cluster: &Arc<Cluster>) {
     let used_bytes = cluster.members(0).map(|id| cluster.disk(id).used_bytes()).max();
     let capacity_bytes = used_bytes.expect("there are voters") + FREE_BYTES;
     cluster.members(0).for_each(|id| cluster.limit_disk(id, capacity_bytes));
-    if cluster.world.roll(|dice| dice.chance(0.5)) {
+    if cluster.world.with_rng(|rng| rng.chance(0.5)) {
         fill_with_other_files(cluster).await;
         check::serves(cluster, &cluster.present()).await;
     }
@@ -54,17 +54,17 @@ pub async fn fill_voters(cluster: &Arc<Cluster>) {
     // A snapshot of one page is stored in one step, with no moment at which to fill the disk.
     let has_pages = cluster.settings.snapshot_page_bytes < FREE_BYTES / 100;
     let can_lose_one = stranded.len() < cluster.shape.faults().into();
-    if has_pages && can_lose_one && cluster.world.roll(|dice| dice.chance(0.5)) {
+    if has_pages && can_lose_one && cluster.world.with_rng(|rng| rng.chance(0.5)) {
         fill_during_a_snapshot(cluster, &servers, &keys).await;
     }
-    if cluster.world.roll(|dice| dice.chance(0.5)) {
+    if cluster.world.with_rng(|rng| rng.chance(0.5)) {
         cut_the_voters_power(cluster);
         reads_go_on(cluster, &servers, &keys).await;
     }
 
     let write = async |command: Command| {
-        let server = cluster.world.roll(|dice| dice.pick(&servers));
-        Client::new(cluster).insist(server, || Request::Write(command.clone())).await;
+        let server = cluster.world.with_rng(|rng| rng.pick(&servers));
+        Client::new(cluster).retry(server, || Request::Write(command.clone())).await;
     };
     let delete_some = async |keys: &[Key]| {
         for key in keys {
@@ -92,7 +92,7 @@ pub async fn fill_voters(cluster: &Arc<Cluster>) {
 /// show that the others' smaller index does not fit beside it either, it must say so, and the operator
 /// must give it room.
 async fn grow_disk_if_needed(cluster: &Cluster, id: usize) {
-    cluster.sleep(PATIENCE).await;
+    cluster.sleep(TIMEOUT).await;
     if is_stranded(cluster, id) {
         count("check: a voter's disk had to grow, for a snapshot to fit");
         until(cluster, "a reason", || says_it_waits_for_a_snapshot(cluster, id)).await;
@@ -111,10 +111,10 @@ async fn fill_with_keys(cluster: &Arc<Cluster>) -> Vec<Key> {
         let mut answered_at = cluster.world.now();
         loop {
             let (server, key) = (any_server(cluster), long_key(cluster));
-            let value = cluster.world.roll(|dice| Value { seed: dice.bits(), size: 0 });
+            let value = cluster.world.with_rng(|rng| Value { seed: rng.bits(), size: 0 });
             let attributes = value.attributes();
             let put = Command::Put { key: key.clone(), attributes, condition: Condition::Always };
-            match client.ask(server, Request::Write(put), PATIENCE).await {
+            match client.ask(server, Request::Write(put), TIMEOUT).await {
                 Answer::Declined if is_refusing(cluster, server, &Error::IndexFull) => return keys,
                 Answer::Declined => cluster.sleep(Duration::from_millis(100)).await,
                 answer => {
@@ -164,9 +164,9 @@ async fn fill_with_other_files(cluster: &Arc<Cluster>) {
     let (server, deadline) = (any_server(cluster), cluster.world.now() + LIMIT);
     while !is_refusing(cluster, server, &Error::LogFull) && cluster.world.now() < deadline {
         take_what_is_free();
-        let key = Key { bucket: STEADY_BUCKET.into(), key: "absent".repeat(20) };
+        let key = Key { bucket: PERMANENT_BUCKET.into(), key: "absent".repeat(20) };
         let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
-        match client.ask(server, delete, PATIENCE).await {
+        match client.ask(server, delete, TIMEOUT).await {
             Answer::Written(_) => deletes += 1,
             _ => cluster.sleep(Duration::from_millis(100)).await,
         }
@@ -178,7 +178,7 @@ async fn fill_with_other_files(cluster: &Arc<Cluster>) {
     // A voter that can write nothing keeps the log in memory, up to four times `log_memory_bytes`.
     // Beyond that the majority may leave it behind.
     if deletes * DELETE_BYTES > 4 * cluster.settings.log_tail_bytes() {
-        cluster.sleep(PATIENCE).await;
+        cluster.sleep(TIMEOUT).await;
         let applied = |id| Some(cluster.process(id)?.1.applied_meta()?.applied);
         let furthest = cluster.members(0).map(applied).max().flatten();
         let behind: Vec<_> = cluster.members(0).filter(|&id| applied(id) < furthest).collect();
@@ -192,7 +192,7 @@ async fn fill_with_other_files(cluster: &Arc<Cluster>) {
 /// Wipes a voter, and fills its disk once its snapshot has begun. It must wait, and say why.
 async fn fill_during_a_snapshot(cluster: &Arc<Cluster>, servers: &[usize], keys: &[Key]) {
     count("fault: a disk filled during a snapshot");
-    let id = cluster.world.roll(|dice| dice.below(cluster.shape.servers()));
+    let id = cluster.world.with_rng(|rng| rng.below(cluster.shape.servers()));
     let disk = cluster.disk(id);
     cluster.stop(id, End::PowerCut);
     replace_disk(cluster, id, &DiskImage::default());
@@ -219,11 +219,11 @@ fn cut_the_voters_power(cluster: &Arc<Cluster>) {
 
 /// Each of these servers must answer for one of the keys, and for a value.
 async fn reads_go_on(cluster: &Arc<Cluster>, servers: &[usize], keys: &[Key]) {
-    let last = Key { bucket: STEADY_BUCKET.into(), key: "last".into() };
+    let last = Key { bucket: PERMANENT_BUCKET.into(), key: "last".into() };
     for &id in servers {
-        let some = cluster.world.roll(|dice| dice.sample(keys.to_vec(), 1));
+        let some = cluster.world.with_rng(|rng| rng.sample(keys.to_vec(), 1));
         for key in some.into_iter().chain([last.clone()]) {
-            Client::new(cluster).insist(id, || Request::Get(Name::Key(key.clone()), None)).await;
+            Client::new(cluster).retry(id, || Request::Get(Name::Key(key.clone()), None)).await;
         }
     }
     count("check: reads through full voters");
@@ -252,8 +252,8 @@ fn history_bytes(cluster: &Cluster) -> u64 {
 
 /// A key that does not compress.
 fn long_key(cluster: &Cluster) -> Key {
-    let letter = |_| cluster.world.roll(|dice| char::from(b'a' + dice.below(26) as u8));
-    Key { bucket: STEADY_BUCKET.into(), key: (0..KEY_BYTES).map(letter).collect() }
+    let letter = |_| cluster.world.with_rng(|rng| char::from(b'a' + rng.below(26) as u8));
+    Key { bucket: PERMANENT_BUCKET.into(), key: (0..KEY_BYTES).map(letter).collect() }
 }
 
 /// Any server but one that a load balancer would have given up on.
@@ -261,7 +261,7 @@ fn any_server(cluster: &Cluster) -> usize {
     let wait = |id| cluster.own_status(id)?.waits_for_room;
     let mut present = cluster.present();
     present.retain(|&id| wait(id) != Some(RoomFor::Snapshot));
-    cluster.world.roll(|dice| dice.pick(&present))
+    cluster.world.with_rng(|rng| rng.pick(&present))
 }
 
 fn status(cluster: &Cluster, id: usize) -> Option<Status> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use shardwright_env::MemoryDisk;
 
-use super::Saboteur;
+use super::Injector;
 use crate::cluster::End;
 use crate::trace::{count, say};
 
@@ -31,7 +31,7 @@ impl IndexFiles {
     }
 }
 
-impl Saboteur {
+impl Injector {
     /// Restores an older copy, or copies it over the present one, whether or not the server runs.
     pub(super) async fn restore_index(&mut self, id: usize) {
         let disk = self.cluster.disk(id);
@@ -47,12 +47,12 @@ impl Saboteur {
         say(format_args!("s{id} gets an older copy of its index"));
         count("fault: older copy of an index");
         self.cluster.server(id).rotten = true;
-        if self.dice.chance(0.5) {
+        if self.rng.chance(0.5) {
             old.mount_on(&disk)
         } else {
             old.copy_to(&disk)
         }
-        if self.dice.chance(0.5) {
+        if self.rng.chance(0.5) {
             self.outage(&[id], End::Kill, |_, _| {}).await;
         }
     }

@@ -6,17 +6,17 @@ use std::time::Duration;
 use shardwright_api::{Command, Condition, Key};
 use shardwright_env::DiskImage;
 
-use super::{Ailing, replace_disk};
+use super::{ActiveGrayFaults, replace_disk};
 use crate::check;
-use crate::client::{Client, STEADY_BUCKET};
+use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
-use crate::dice::Dice;
 use crate::history::Request;
 use crate::network::{LANES, Link, both_ways};
+use crate::rng::SimRng;
 use crate::trace::{count, say};
 
 #[derive(Clone, Copy, Debug)]
-enum Affliction {
+enum FailureMode {
     Down(End),
     Paused,
     Deaf,
@@ -26,7 +26,7 @@ enum Affliction {
 }
 
 /// Servers that are out of action, each in a way of its own.
-pub struct Disabled(Vec<(usize, Affliction)>);
+pub struct Disabled(Vec<(usize, FailureMode)>);
 
 impl Disabled {
     /// Disables F servers in every set, and more in one that is to be `lost`. Returns those that are
@@ -36,22 +36,22 @@ impl Disabled {
         lost: Option<usize>,
     ) -> (Disabled, Vec<usize>) {
         count(match lost {
-            None => "fault: F servers of each set out of action for good",
-            Some(_) => "fault: a set without a majority for good",
+            None => "fault: F servers of each set out of action permanently",
+            Some(_) => "fault: a set without a majority permanently",
         });
-        let (victims, sound) = split(cluster, lost, &mut cluster.world.roll(Dice::fork));
+        let (victims, sound) = split(cluster, lost, &mut cluster.world.with_rng(SimRng::fork));
         (Disabled::new(cluster, &victims), sound)
     }
 
     pub fn new(cluster: &Arc<Cluster>, victims: &[usize]) -> Disabled {
-        use Affliction::*;
+        use FailureMode::*;
         let all = [Down(End::Kill), Down(End::PowerCut), Paused, Deaf, Mute, Isolated, FullDisk];
-        let afflict = |&id: &usize| (id, cluster.world.roll(|dice| dice.pick(&all)));
+        let afflict = |&id: &usize| (id, cluster.world.with_rng(|rng| rng.pick(&all)));
         let disabled: Vec<_> = victims.iter().map(afflict).collect();
         say(format_args!("out of action: {disabled:?}"));
-        for &(id, affliction) in &disabled {
+        for &(id, mode) in &disabled {
             cluster.start(id);
-            match affliction {
+            match mode {
                 Down(end) => {
                     cluster.stop(id, end);
                     cluster.server(id).holds += 1;
@@ -59,7 +59,7 @@ impl Disabled {
                 Paused => {
                     cluster.process(id).into_iter().for_each(|(pid, _)| cluster.world.pause(pid))
                 }
-                Deaf | Mute | Isolated => cluster.wires.cut(&links(cluster, id, affliction)),
+                Deaf | Mute | Isolated => cluster.network.cut(&links(cluster, id, mode)),
                 FullDisk => {
                     cluster.server(id).may_stop = true;
                     cluster.limit_disk(id, 0);
@@ -70,15 +70,15 @@ impl Disabled {
     }
 
     pub fn restore(self, cluster: &Arc<Cluster>) {
-        use Affliction::*;
+        use FailureMode::*;
         say(format_args!("back in action: {:?}", self.0));
-        for (id, affliction) in self.0 {
-            match affliction {
+        for (id, mode) in self.0 {
+            match mode {
                 Down(_) => cluster.server(id).holds -= 1,
                 Paused => {
                     cluster.process(id).into_iter().for_each(|(pid, _)| cluster.world.resume(pid))
                 }
-                Deaf | Mute | Isolated => cluster.wires.mend(&links(cluster, id, affliction)),
+                Deaf | Mute | Isolated => cluster.network.heal(&links(cluster, id, mode)),
                 FullDisk => cluster.disk(id).set_capacity(None),
             }
             cluster.start(id);
@@ -86,63 +86,63 @@ impl Disabled {
     }
 }
 
-fn links(cluster: &Cluster, id: usize, affliction: Affliction) -> Vec<Link> {
+fn links(cluster: &Cluster, id: usize, mode: FailureMode) -> Vec<Link> {
     let ends = cluster.ids().filter(|&peer| peer != id).flat_map(|peer| [(id, peer), (peer, id)]);
-    let is_cut = |&(from, _): &(usize, usize)| match affliction {
-        Affliction::Deaf => from != id,
-        Affliction::Mute => from == id,
+    let is_cut = |&(from, _): &(usize, usize)| match mode {
+        FailureMode::Deaf => from != id,
+        FailureMode::Mute => from == id,
         _ => true,
     };
     ends.filter(is_cut).flat_map(|(from, to)| LANES.map(|lane| Link { from, to, lane })).collect()
 }
 
-/// Gives F servers of every set ailments that last, and often restarts all servers into that. The
+/// Gives F servers of every set gray faults that last, and often restarts all servers into that. The
 /// others must serve within the time that promise 4 allows, and go on doing so.
-pub async fn outlast_sick_minorities(cluster: &Arc<Cluster>) {
-    let mut dice = cluster.world.roll(Dice::fork);
+pub async fn outlast_gray_minorities(cluster: &Arc<Cluster>) {
+    let mut rng = cluster.world.with_rng(SimRng::fork);
     cluster.ids().for_each(|id| cluster.start(id));
-    if dice.chance(0.5) {
+    if rng.chance(0.5) {
         check::serves(cluster, &cluster.present()).await;
     }
-    let (mut sick, sound) = split(cluster, None, &mut dice);
+    let (mut faulty, sound) = split(cluster, None, &mut rng);
     let (voters, subscribers) = sound.split_at(cluster.shape.threshold());
-    if dice.chance(0.7) {
-        count("fault: a restart of all, with F servers of each set sick for good");
-        sick.sort_by_key(|&id| !cluster.leads(id));
-        if sick.first().is_some_and(|&id| cluster.leads(id)) {
+    if rng.chance(0.7) {
+        count("fault: a restart of all, with F servers of each set faulty permanently");
+        faulty.sort_by_key(|&id| !cluster.leads(id));
+        if faulty.first().is_some_and(|&id| cluster.leads(id)) {
             let minority =
-                Vec::from_iter(sick.iter().copied().filter(|&id| cluster.set_of(id) == 0));
-            if crash_with_longest_logs_on(cluster, &minority, &voters[..dice.below(2)]).await {
-                count("fault: sick voters have the longest logs");
+                Vec::from_iter(faulty.iter().copied().filter(|&id| cluster.set_of(id) == 0));
+            if crash_with_longest_logs_on(cluster, &minority, &voters[..rng.below(2)]).await {
+                count("fault: faulty voters have the longest logs");
             }
         }
         cluster.present().into_iter().for_each(|id| cluster.stop(id, End::PowerCut));
     } else {
-        count("fault: F servers of each set fall sick for good");
+        count("fault: F servers of each set get gray faults permanently");
     }
-    say(format_args!("{sick:?} are sick for good"));
-    let ailing = Ailing::at_random(cluster, &sick, &mut dice);
+    say(format_args!("{faulty:?} are faulty permanently"));
+    let active = ActiveGrayFaults::at_random(cluster, &faulty, &mut rng);
     cluster.ids().for_each(|id| cluster.start(id));
 
     for _ in 0..2 {
-        let gateways = [dice.sample(voters.to_vec(), 3), dice.sample(subscribers.to_vec(), 2)];
+        let gateways = [rng.sample(voters.to_vec(), 3), rng.sample(subscribers.to_vec(), 2)];
         check::writes_within(cluster, &gateways.concat(), check::MAJORITY_LIMIT).await;
-        cluster.sleep(dice.millis(500..=7000)).await;
+        cluster.sleep(rng.millis(500..=7000)).await;
     }
     check::serves(cluster, &sound).await;
-    ailing.cure().await;
+    active.heal().await;
 }
 
 /// Divides every set into F servers and the majority that is left, set by set. The harmed servers are
 /// among the former, since they count anyway, and half of the time the leader is. A set that is to be
 /// `lost` is left with less than a majority.
-fn split(cluster: &Cluster, lost: Option<usize>, dice: &mut Dice) -> (Vec<usize>, Vec<usize>) {
-    let leader = cluster.leader().filter(|_| dice.chance(0.5));
+fn split(cluster: &Cluster, lost: Option<usize>, rng: &mut SimRng) -> (Vec<usize>, Vec<usize>) {
+    let leader = cluster.leader().filter(|_| rng.chance(0.5));
     let (mut victims, mut sound, majority) = (Vec::new(), Vec::new(), cluster.shape.threshold());
     for set in cluster.sets() {
-        let mut members = dice.sample(cluster.members(set).collect(), usize::MAX);
+        let mut members = rng.sample(cluster.members(set).collect(), usize::MAX);
         members.sort_by_key(|&id| (cluster.is_harmed(id), Some(id) == leader));
-        let left = if Some(set) == lost { dice.below(majority) } else { majority };
+        let left = if Some(set) == lost { rng.below(majority) } else { majority };
         victims.extend(members.split_off(left));
         sound.extend(members);
     }
@@ -161,14 +161,14 @@ pub async fn crash_with_longest_logs_on(
     let behind = Vec::from_iter(cluster.members(0).filter(|id| !ahead.contains(id)));
     let cuts = [both_ways(&ahead, &behind), both_ways(minority, runners_up)];
     for cut in &cuts {
-        cluster.wires.cut(cut);
+        cluster.network.cut(cut);
         // A delete has no shares, so it reaches the leader's log without the help of a majority.
-        let key = Key { bucket: STEADY_BUCKET.into(), key: "last".into() };
+        let key = Key { bucket: PERMANENT_BUCKET.into(), key: "last".into() };
         let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
         Client::prompt(cluster).ask(minority[0], delete, Duration::from_millis(250)).await;
     }
     cluster.members(0).for_each(|id| cluster.stop(id, End::PowerCut));
-    cuts.iter().for_each(|cut| cluster.wires.mend(cut));
+    cuts.iter().for_each(|cut| cluster.network.heal(cut));
     let groups = [minority, runners_up, &behind].into_iter().filter(|group| !group.is_empty());
     let longest = groups.map(|group| group.iter().map(|&id| cluster.last_entry(id)).max());
     longest.is_sorted_by(|longer, shorter| longer > shorter)
@@ -181,9 +181,9 @@ pub fn lose_too_many_disks(cluster: &Arc<Cluster>, set: usize) {
     } else {
         "fault: more than F disks lost, of subscribers"
     });
-    let victims = cluster.world.roll(|dice| {
-        let count = dice.within(cluster.shape.threshold() as u64..=cluster.shape.servers() as u64);
-        dice.sample(cluster.members(set).collect(), count as usize)
+    let victims = cluster.world.with_rng(|rng| {
+        let count = rng.within(cluster.shape.threshold() as u64..=cluster.shape.servers() as u64);
+        rng.sample(cluster.members(set).collect(), count as usize)
     });
     for id in victims {
         cluster.stop(id, End::PowerCut);

@@ -17,20 +17,20 @@ use shardwright_core::state::machine::Machine;
 use shardwright_env::DiskImage;
 use shardwright_node::{IndexDir, LsmDir};
 
-use crate::client::{Client, STEADY_BUCKET};
+use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End, owner};
-use crate::dice::Dice;
 use crate::history::{Answer, Request, Value, Version};
+use crate::rng::SimRng;
 use crate::trace::{count, say};
 
 /// Plays the ending on a settled cluster. Nothing is compared with the oracle afterwards.
 pub async fn lose_voters_and_recover(cluster: &Arc<Cluster>) {
     count("fault: most voters lost");
-    let mut dice = cluster.world.roll(Dice::fork);
+    let mut rng = cluster.world.with_rng(SimRng::fork);
     let faults = usize::from(cluster.shape.faults());
-    let voters = dice.sample(cluster.members(0).collect(), usize::MAX);
+    let voters = rng.sample(cluster.members(0).collect(), usize::MAX);
     let (survivor, others) = (voters[0], &voters[1..]);
-    let (late, lost) = others.split_at(dice.below(faults + 1));
+    let (late, lost) = others.split_at(rng.below(faults + 1));
     say(format_args!("s{survivor} survives, {lost:?} are lost, and {late:?} turn up late"));
 
     for id in cluster.present() {
@@ -50,13 +50,13 @@ pub async fn lose_voters_and_recover(cluster: &Arc<Cluster>) {
     for id in cluster.present().into_iter().filter(|&id| id != survivor) {
         missed.push(write(cluster, id).await);
     }
-    cluster.sleep(dice.millis(1..=3000)).await;
+    cluster.sleep(rng.millis(1..=3000)).await;
 
     let (after, last_given) = (live_values(cluster), cluster.oracle.lock().order.len() as Position);
     cluster.oracle.lock().is_forked = true;
-    let stopped = if dice.chance(0.5) { cluster.present() } else { voters.clone() };
+    let stopped = if rng.chance(0.5) { cluster.present() } else { voters.clone() };
     stopped.iter().for_each(|&id| cluster.stop(id, End::PowerCut));
-    let keeps_shares = dice.chance(0.5);
+    let keeps_shares = rng.chance(0.5);
     for &id in lost {
         match keeps_shares {
             true => ["raft", "index"]
@@ -66,7 +66,7 @@ pub async fn lose_voters_and_recover(cluster: &Arc<Cluster>) {
         }
     }
     let late_indexes: Vec<_> = late.iter().map(|&id| checkpoint_in(cluster, id, "index")).collect();
-    recover(cluster, &mut dice, &[&[survivor], lost].concat());
+    recover(cluster, &mut rng, &[&[survivor], lost].concat());
 
     cluster.ids().for_each(|id| cluster.server(id).may_rejoin = true);
     cluster.present().into_iter().filter(|id| !late.contains(id)).for_each(|id| cluster.start(id));
@@ -91,7 +91,7 @@ pub async fn lose_voters_and_recover(cluster: &Arc<Cluster>) {
         }
     }
     for (name, version) in expected {
-        let answer = ask(cluster, dice.pick(&cluster.present()), Request::Get(name, None)).await;
+        let answer = ask(cluster, rng.pick(&cluster.present()), Request::Get(name, None)).await;
         let is_there = matches!(answer, Answer::Fetched(found, _) if found == version);
         assert!(is_there, "lost in recovery: {version:?} is answered with {answer:?}");
     }
@@ -117,7 +117,7 @@ pub async fn lose_voters_and_recover(cluster: &Arc<Cluster>) {
 }
 
 /// Does what `cluster recover` does with these voters' disks, the first of which is the best.
-fn recover(cluster: &Cluster, dice: &mut Dice, voters: &[usize]) {
+fn recover(cluster: &Cluster, rng: &mut SimRng, voters: &[usize]) {
     let mut known = Generation(0);
     'command: loop {
         let inspect = |&id: &usize| {
@@ -141,10 +141,10 @@ fn recover(cluster: &Cluster, dice: &mut Dice, voters: &[usize]) {
         assert_eq!(usize::from(plan.source.0), voters[0], "lost in recovery: the wrong source");
         known = plan.generation;
         for &id in voters {
-            while !apply(cluster, dice, id, &plan) {
+            while !apply(cluster, rng, id, &plan) {
                 count("fault: crash in a recovery");
                 // On one machine the whole command is run again, and on real ones only this step.
-                if dice.chance(0.5) {
+                if rng.chance(0.5) {
                     continue 'command;
                 }
             }
@@ -154,15 +154,15 @@ fn recover(cluster: &Cluster, dice: &mut Dice, voters: &[usize]) {
 }
 
 /// Applies the plan to one disk, and then cuts its power. Returns `false` if it crashed on the way.
-fn apply(cluster: &Cluster, dice: &mut Dice, id: usize, plan: &Plan) -> bool {
+fn apply(cluster: &Cluster, rng: &mut SimRng, id: usize, plan: &Plan) -> bool {
     let disk = cluster.disk(id).for_process();
-    if dice.chance(1.5 / cluster.shape.servers() as f64) {
-        disk.die_after(dice.spread(1..=300));
+    if rng.chance(1.5 / cluster.shape.servers() as f64) {
+        disk.die_after(rng.spread(1..=300));
     }
     let index = cluster.index_on(id, &disk);
     let outcome = shardwright_node::refound(cluster.identity(id), plan, &disk.shared(), &index);
     assert!(outcome.is_ok() || disk.is_dead(), "lost in recovery: server {id} says {outcome:?}");
-    match outcome.is_ok() || dice.chance(0.5) {
+    match outcome.is_ok() || rng.chance(0.5) {
         true => cluster.disk(id).crash(),
         false => cluster.disk(id).kill(),
     }
@@ -172,7 +172,7 @@ fn apply(cluster: &Cluster, dice: &mut Dice, id: usize, plan: &Plan) -> bool {
 /// Every value that no lifecycle rule can remove, and where it lies, by position.
 fn live_values(cluster: &Cluster) -> BTreeMap<Position, (Name, Version, Vec<Extent>)> {
     let oracle = cluster.oracle.lock();
-    let may_expire = |name: &Name| match (name, &oracle.mortal) {
+    let may_expire = |name: &Name| match (name, &oracle.expiring) {
         (Name::Key(key), Some(rule)) => key.bucket == rule.bucket && key.key.starts_with(&rule.key),
         _ => false,
     };
@@ -183,8 +183,8 @@ fn live_values(cluster: &Cluster) -> BTreeMap<Position, (Name, Version, Vec<Exte
 
 /// Writes a new key through one server.
 async fn write(cluster: &Arc<Cluster>, gateway: usize) -> (Key, Version) {
-    let value = Value { seed: cluster.world.roll(Dice::bits), size: 50 };
-    let key = Key { bucket: STEADY_BUCKET.into(), key: format!("recovery-{:x}", value.seed) };
+    let value = Value { seed: cluster.world.with_rng(SimRng::bits), size: 50 };
+    let key = Key { bucket: PERMANENT_BUCKET.into(), key: format!("recovery-{:x}", value.seed) };
     let (attributes, condition) = (value.attributes(), Condition::Absent);
     let put = Request::Write(Command::Put { key: key.clone(), attributes, condition });
     ask(cluster, gateway, put).await;
@@ -196,7 +196,7 @@ async fn write(cluster: &Arc<Cluster>, gateway: usize) -> (Key, Version) {
 }
 
 async fn ask(cluster: &Arc<Cluster>, server: usize, request: Request) -> Answer {
-    Client::new(cluster).insist(server, || request.clone()).await;
+    Client::new(cluster).retry(server, || request.clone()).await;
     cluster.history.lock().last().expect("the request").answer.clone()
 }
 

@@ -5,21 +5,21 @@
 //! rollbacks and rot are kept to F servers of each set at once, which is what promise 1 allows.
 //! While a voter's disk has forgotten something, the other faults count too once they last: see [`budget`].
 
-mod ailments;
-mod aimed;
 mod budget;
 mod disks;
 mod elections;
 mod files;
 mod fork;
 mod full_voters;
+mod gray;
 mod index;
 mod lasting;
 mod lost_voters;
-mod setbacks;
+mod rollbacks;
 mod shares;
 mod snapshots;
 mod stops;
+mod targeted;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,28 +27,28 @@ use std::time::Duration;
 use futures::future::{join_all, select};
 use shardwright_env::DiskImage;
 
-pub use self::ailments::Ailing;
-#[cfg(test)]
-pub use self::ailments::{Ailment, Symptom};
-pub use self::aimed::Schedule;
-use self::budget::Reprieve;
+use self::budget::EarlyEnd;
 pub use self::disks::replace_disk;
 pub use self::files::put_files_back;
 pub use self::fork::fork;
 pub use self::full_voters::fill_voters;
+pub use self::gray::ActiveGrayFaults;
+#[cfg(test)]
+pub use self::gray::{GrayFault, Symptom};
 #[cfg(test)]
 pub use self::index::IndexFiles;
 #[cfg(test)]
 pub use self::lasting::crash_with_longest_logs_on;
-pub use self::lasting::{Disabled, lose_too_many_disks, outlast_sick_minorities};
+pub use self::lasting::{Disabled, lose_too_many_disks, outlast_gray_minorities};
 pub use self::lost_voters::lose_voters_and_recover;
 #[cfg(test)]
-pub use self::setbacks::{Backup, hide, reveal};
+pub use self::rollbacks::{Backup, hide, reveal};
 #[cfg(test)]
 pub use self::shares::{OldShares, lose_shares};
+pub use self::targeted::Schedule;
 use crate::cluster::{Cluster, End};
-use crate::dice::Dice;
-use crate::network::{LANES, Link, Weather};
+use crate::network::{Conditions, LANES, Link};
+use crate::rng::SimRng;
 use crate::trace::{count, say};
 use crate::world::Pid;
 
@@ -60,7 +60,7 @@ enum Fault {
     CrashWhileWriting,
     Pause,
     Partition,
-    SickMinority,
+    GrayMinority,
     AmbushedElection,
     Storm,
     ClockJump,
@@ -84,13 +84,13 @@ enum Fault {
 
 /// Which faults one run has, and how often.
 #[derive(Clone, Debug)]
-pub struct Menace {
+pub struct FaultMix {
     mix: Vec<(Fault, usize)>,
     max_gap_ms: u64,
 }
 
-impl Menace {
-    pub fn random(dice: &mut Dice) -> Menace {
+impl FaultMix {
+    pub fn random(rng: &mut SimRng) -> FaultMix {
         use Fault::*;
         let usual = [
             (Crash, 5),
@@ -99,7 +99,7 @@ impl Menace {
             (CrashWhileWriting, 4),
             (Pause, 3),
             (Partition, 6),
-            (SickMinority, 3),
+            (GrayMinority, 3),
             (AmbushedElection, 3),
             (Storm, 2),
             (ClockJump, 1),
@@ -120,37 +120,37 @@ impl Menace {
             (VanishedFiles, 2),
             (Rot, 2),
         ];
-        let mix = usual.map(|(fault, weight)| (fault, weight * dice.pick(&[0, 1, 1, 3])));
-        Menace {
+        let mix = usual.map(|(fault, weight)| (fault, weight * rng.pick(&[0, 1, 1, 3])));
+        FaultMix {
             mix: mix.into_iter().chain([(Crash, 1)]).collect(),
-            max_gap_ms: dice.pick(&[1500, 3000, 6000]),
+            max_gap_ms: rng.pick(&[1500, 3000, 6000]),
         }
     }
 
     /// Injects faults until the given time, and returns once all of them are over.
-    pub async fn unleash(&self, cluster: &Arc<Cluster>, until: Duration) {
-        let reprieve = Reprieve::default();
-        let mut dice = cluster.world.roll(Dice::fork);
-        let mut saboteur = Saboteur {
+    pub async fn inject_until(&self, cluster: &Arc<Cluster>, until: Duration) {
+        let early_end = EarlyEnd::default();
+        let mut rng = cluster.world.with_rng(SimRng::fork);
+        let mut injector = Injector {
             cluster: cluster.clone(),
-            dice: dice.fork(),
+            rng: rng.fork(),
             until,
-            reprieve: reprieve.clone(),
+            early_end: early_end.clone(),
         };
         let inject = async {
             let mut faults = Vec::new();
             while cluster.world.now() < until {
-                if !reprieve.is_granted() {
-                    let fault = saboteur.accomplice().inject(dice.weighted(&self.mix));
+                if !early_end.is_signalled() {
+                    let fault = injector.fork().inject(rng.weighted(&self.mix));
                     faults.push(cluster.world.launch(fault));
                 }
-                let gap = dice.millis(20..=self.max_gap_ms);
+                let gap = rng.millis(20..=self.max_gap_ms);
                 cluster.sleep(gap.min(until.saturating_sub(cluster.world.now()))).await;
             }
             join_all(faults).await;
         };
-        select(Box::pin(inject), Box::pin(reprieve.watch(cluster))).await;
-        cluster.wires.set_weather(Weather::FAIR);
+        select(Box::pin(inject), Box::pin(early_end.watch(cluster))).await;
+        cluster.network.set_conditions(Conditions::FAIR);
         // A rollback may have brought back a disk whose files were mixed up at the time.
         cluster.ids().for_each(|id| files::end_mix_up(cluster, id));
         for disk in cluster.ids().map(|id| cluster.disk(id)) {
@@ -161,21 +161,21 @@ impl Menace {
     }
 }
 
-struct Saboteur {
+struct Injector {
     cluster: Arc<Cluster>,
-    dice: Dice,
+    rng: SimRng,
     until: Duration,
-    reprieve: Reprieve,
+    early_end: EarlyEnd,
 }
 
-impl Saboteur {
+impl Injector {
     /// Another, for a fault that goes on at the same time.
-    fn accomplice(&mut self) -> Saboteur {
-        Saboteur {
+    fn fork(&mut self) -> Injector {
+        Injector {
             cluster: self.cluster.clone(),
-            dice: self.dice.fork(),
+            rng: self.rng.fork(),
             until: self.until,
-            reprieve: self.reprieve.clone(),
+            early_end: self.early_end.clone(),
         }
     }
 
@@ -184,7 +184,7 @@ impl Saboteur {
         say(format_args!("fault: {fault:?}, aimed at {victims:?}"));
         match fault {
             Fault::Crash => {
-                let end = self.dice.pick(&[End::Kill, End::PowerCut]);
+                let end = self.rng.pick(&[End::Kill, End::PowerCut]);
                 self.tally(if end == End::Kill { "kill" } else { "power cut" }, &victims);
                 self.outage(&victims, end, |_, _| {}).await;
             }
@@ -196,38 +196,38 @@ impl Saboteur {
             Fault::CrashWhileWriting => {
                 victims
                     .iter()
-                    .for_each(|&id| self.cluster.disk(id).die_after(self.dice.spread(0..=30)));
+                    .for_each(|&id| self.cluster.disk(id).die_after(self.rng.spread(0..=30)));
             }
             Fault::Pause => self.pause(&victims).await,
             Fault::Partition => self.partition(&victims).await,
-            Fault::SickMinority => self.sicken_minority().await,
-            Fault::AmbushedElection => self.ambush_election().await,
+            Fault::GrayMinority => self.degrade_minority().await,
+            Fault::AmbushedElection => self.interrupt_election().await,
             Fault::Storm => {
-                self.cluster.wires.set_weather(Weather::random(&mut self.dice));
+                self.cluster.network.set_conditions(Conditions::random(&mut self.rng));
                 self.linger(10_000).await;
-                self.cluster.wires.set_weather(Weather::FAIR);
+                self.cluster.network.set_conditions(Conditions::FAIR);
             }
             Fault::ClockJump => victims.iter().for_each(|&id| self.jump_clocks(id)),
             Fault::SlowDisk => {
                 self.tally("slow disk", &victims);
                 victims
                     .iter()
-                    .for_each(|&id| self.cluster.server(id).timing.lock().disk_drags += 1);
+                    .for_each(|&id| self.cluster.server(id).timing.lock().disk_slowdowns += 1);
                 self.linger(5000).await;
                 victims
                     .iter()
-                    .for_each(|&id| self.cluster.server(id).timing.lock().disk_drags -= 1);
+                    .for_each(|&id| self.cluster.server(id).timing.lock().disk_slowdowns -= 1);
             }
             Fault::FullDisk => self.fill_disks(&victims).await,
             Fault::FailedSync => {
                 count("fault: failed sync");
                 let mut server = self.cluster.server(victims[0]);
                 server.may_stop = true;
-                server.disk.fail_sync_after(self.dice.spread(0..=10));
+                server.disk.fail_sync_after(self.rng.spread(0..=10));
             }
             Fault::KillInFailedSync => {
                 self.tally("kill as a sync fails", &victims);
-                let under = self.dice.pick(&["shares/", "shares/", "raft/", "index/", ""]);
+                let under = self.rng.pick(&["shares/", "shares/", "raft/", "index/", ""]);
                 victims
                     .iter()
                     .for_each(|&id| self.cluster.disk(id).die_in_failed_sync(Some(under)));
@@ -239,7 +239,7 @@ impl Saboteur {
             Fault::OldIndex => self.restore_index(victims[0]).await,
             Fault::Wipe => {
                 self.keep_to_budget(&mut victims);
-                let is_new_machine = self.dice.chance(0.3);
+                let is_new_machine = self.rng.chance(0.3);
                 self.tally(
                     if is_new_machine { "replaced machine" } else { "wiped disk" },
                     &victims,
@@ -265,11 +265,11 @@ impl Saboteur {
     /// Servers of one set, or of every set at once.
     fn victims(&mut self) -> Vec<usize> {
         let mut sets = self.cluster.sets();
-        if self.dice.chance(0.7) {
-            sets = vec![self.dice.pick(&sets)];
+        if self.rng.chance(0.7) {
+            sets = vec![self.rng.pick(&sets)];
         }
         let victims = sets.into_iter().flat_map(|set| self.victims_in(set)).collect();
-        self.dice.sample(victims, usize::MAX)
+        self.rng.sample(victims, usize::MAX)
     }
 
     /// Usually one server, often F, sometimes any number; the leader nearly half of the time. A set
@@ -280,15 +280,15 @@ impl Saboteur {
         let counts = [
             (1, 6),
             (faults, 2),
-            (1 + self.dice.below(faults), 1),
-            (1 + self.dice.below(size), 1),
+            (1 + self.rng.below(faults), 1),
+            (1 + self.rng.below(size), 1),
             (shape.threshold(), set.min(1)),
             (size, set.min(1)),
         ];
-        let count = self.dice.weighted(&counts);
-        let mut victims = self.dice.sample(self.cluster.members(set).collect(), count);
+        let count = self.rng.weighted(&counts);
+        let mut victims = self.rng.sample(self.cluster.members(set).collect(), count);
         if set == 0
-            && self.dice.chance(0.4)
+            && self.rng.chance(0.4)
             && let Some(leader) = self.cluster.leader()
             && !victims.contains(&leader)
         {
@@ -309,7 +309,7 @@ impl Saboteur {
             all.extend(fits.then_some(id));
             fits
         });
-        victims.extend(harmed.into_iter().filter(|_| self.dice.chance(0.3)));
+        victims.extend(harmed.into_iter().filter(|_| self.rng.chance(0.3)));
     }
 
     fn tally(&self, what: &str, victims: &[usize]) {
@@ -322,9 +322,12 @@ impl Saboteur {
     /// Lets a fault last a while, but not past the end, nor once the budget is overdrawn.
     async fn linger(&mut self, max_ms: u64) {
         let left = self.until.saturating_sub(self.cluster.world.now());
-        let duration = self.dice.millis(2..=max_ms).max(self.dice.millis(2..=max_ms));
-        select(Box::pin(self.cluster.sleep(duration.min(left))), Box::pin(self.reprieve.granted()))
-            .await;
+        let duration = self.rng.millis(2..=max_ms).max(self.rng.millis(2..=max_ms));
+        select(
+            Box::pin(self.cluster.sleep(duration.min(left))),
+            Box::pin(self.early_end.signalled()),
+        )
+        .await;
     }
 
     /// Takes servers down at one instant, does something to each, and starts them one by one.
@@ -338,7 +341,7 @@ impl Saboteur {
         for &id in victims {
             self.cluster.server(id).holds -= 1;
             self.cluster.start(id);
-            if self.dice.chance(1.0 / victims.len() as f64) {
+            if self.rng.chance(1.0 / victims.len() as f64) {
                 self.linger(2000).await;
             }
         }
@@ -355,13 +358,13 @@ impl Saboteur {
     }
 
     async fn partition(&mut self, side: &[usize]) {
-        let kind = self.dice.pick(&["whole", "whole", "outward", "inward", "partial", "one lane"]);
-        let (ids, chosen_lane) = (self.cluster.ids(), self.dice.pick(&LANES));
+        let kind = self.rng.pick(&["whole", "whole", "outward", "inward", "partial", "one lane"]);
+        let (ids, chosen_lane) = (self.cluster.ids(), self.rng.pick(&LANES));
         let mut links = Vec::new();
         for (&inside, outside) in
             side.iter().flat_map(|id| ids.clone().map(move |other| (id, other)))
         {
-            if side.contains(&outside) || kind == "partial" && self.dice.chance(0.5) {
+            if side.contains(&outside) || kind == "partial" && self.rng.chance(0.5) {
                 continue;
             }
             for lane in LANES.into_iter().filter(|&lane| kind != "one lane" || lane == chosen_lane)
@@ -380,21 +383,21 @@ impl Saboteur {
         }
         count(&format!("fault: partition, {kind}"));
         say(format_args!("{side:?} are cut off: {kind} ({chosen_lane:?} if one lane)"));
-        self.cluster.wires.cut(&links);
+        self.cluster.network.cut(&links);
         self.linger(10_000).await;
         say(format_args!("{side:?} are no longer cut off"));
-        self.cluster.wires.mend(&links);
+        self.cluster.network.heal(&links);
     }
 
     /// The monotonic clock leaps ahead, and the wall clock is set to anything at all.
     fn jump_clocks(&mut self, id: usize) {
         count("fault: clock jump");
-        let (server, leap) = (self.cluster.server(id), self.dice.millis(50..=3_600_000));
+        let (server, leap) = (self.cluster.server(id), self.rng.millis(50..=3_600_000));
         let mut timing = server.timing.lock();
         timing.jumped += leap;
-        timing.wall_origin_ms = self.dice.spread(0..=1 << 42);
+        timing.wall_origin_ms = self.rng.spread(0..=1 << 42);
         if let Some((pid, _)) = server.process {
-            self.cluster.world.hasten(pid, leap);
+            self.cluster.world.advance_timers(pid, leap);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Servers that lose some or all of their shares for good, and keep the rest of their disks.
+//! Servers that lose some or all of their shares permanently, and keep the rest of their disks.
 //!
 //! Such a server counts as faulty until it has been repaired. The simulator takes its word for that
 //! as soon as a run that began after the loss says `up`. Believing it early excuses nothing: it frees
@@ -6,10 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use super::Saboteur;
+use super::Injector;
 use super::files::is_own_share_file;
 use crate::cluster::{Cluster, End, ShareLoss};
-use crate::dice::Dice;
+use crate::rng::SimRng;
 use crate::trace::{count, say};
 
 /// The path and the bytes of each of a server's files of shares, at one moment.
@@ -24,11 +24,11 @@ pub fn copy_shares(cluster: &Cluster, id: usize) -> OldShares {
 /// Removes each of a server's files of shares with this chance. One that is among the `old` files
 /// goes back to what it was then.
 pub fn lose_shares(cluster: &Cluster, id: usize, chance: f64, old: &OldShares) {
-    let (mut server, mut dice) = (cluster.server(id), cluster.world.roll(Dice::fork));
+    let (mut server, mut rng) = (cluster.server(id), cluster.world.with_rng(SimRng::fork));
     server.share_loss = Some(ShareLoss::SinceStart);
     (server.may_stop, server.missed_shares) = (true, true);
     for (path, _) in server.disk.files() {
-        if is_own_share_file(&path, id) && dice.chance(chance) {
+        if is_own_share_file(&path, id) && rng.chance(chance) {
             say(format_args!("s{id} loses {path}"));
             server.disk.lose_file(&path);
             old.get(&path).inspect(|bytes| server.disk.plant_file(&path, bytes));
@@ -36,21 +36,21 @@ pub fn lose_shares(cluster: &Cluster, id: usize, chance: f64, old: &OldShares) {
     }
 }
 
-impl Saboteur {
+impl Injector {
     pub(super) async fn lose_shares(&mut self, mut victims: Vec<usize>) {
-        let (cluster, is_rollback) = (self.cluster.clone(), self.dice.chance(0.3));
+        let (cluster, is_rollback) = (self.cluster.clone(), self.rng.chance(0.3));
         let mut old = BTreeMap::new();
         if is_rollback {
             old.extend(victims.iter().map(|&id| (id, copy_shares(&cluster, id))));
             self.linger(4000).await;
         }
         self.keep_to_budget(&mut victims);
-        let chance = self.dice.pick(&[1.0, 1.0, 0.3]);
+        let chance = self.rng.pick(&[1.0, 1.0, 0.3]);
         let lose = |cluster: &Cluster, id| {
             lose_shares(cluster, id, chance, old.get(&id).unwrap_or(&OldShares::new()));
         };
-        let end = self.dice.pick(&[End::Kill, End::PowerCut]);
-        if is_rollback || self.dice.chance(0.7) {
+        let end = self.rng.pick(&[End::Kill, End::PowerCut]);
+        if is_rollback || self.rng.chance(0.7) {
             count(if is_rollback { "fault: old copy of the shares" } else { "fault: lost shares" });
             self.outage(&victims, end, lose).await;
         } else {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shardwright_env::DiskImage;
 
-use super::{Saboteur, replace_disk};
+use super::{Injector, replace_disk};
 use crate::cluster::{Cluster, End};
 use crate::trace::{count, say};
 
@@ -21,7 +21,7 @@ fn sent_bytes(cluster: &Cluster, id: usize) -> u64 {
     cluster.counter(id, "snapshot_sent_bytes_total")
 }
 
-impl Saboteur {
+impl Injector {
     /// Wipes a voter, waits until it has a few tables of a snapshot, and strikes one party to the copy.
     pub(super) async fn interrupt_snapshot(&mut self) {
         let cluster = self.cluster.clone();
@@ -36,10 +36,10 @@ impl Saboteur {
         let before = Vec::from_iter(cluster.members(0).map(|id| sent_bytes(&cluster, id)));
         // A server looks for its directory for a while before it asks to rejoin.
         let looking = Duration::from_millis(cluster.settings.silence_limit_ms);
-        let (tables, deadline) = (self.dice.spread(1..=12), cluster.world.now() + looking + WATCH);
+        let (tables, deadline) = (self.rng.spread(1..=12), cluster.world.now() + looking + WATCH);
         let is_table = |(path, _): &&(String, u64)| path.ends_with(".table");
         while (cluster.disk(receiver).files().iter().filter(is_table).count() as u64) < tables {
-            if cluster.world.now() >= deadline || self.reprieve.is_granted() {
+            if cluster.world.now() >= deadline || self.early_end.is_signalled() {
                 return;
             }
             cluster.sleep(Duration::from_millis(2)).await;
@@ -52,10 +52,10 @@ impl Saboteur {
             ("the receiver crashes", Some(receiver)),
             ("its receiver's disk fills", None),
         ];
-        let (what, crashed) = self.dice.pick(&targets);
+        let (what, crashed) = self.rng.pick(&targets);
         say(format_args!("s{receiver} copies a snapshot from s{source}, and {what}"));
         count(&format!("fault: during a snapshot, {what}"));
-        let end = self.dice.pick(&[End::Kill, End::PowerCut]);
+        let end = self.rng.pick(&[End::Kill, End::PowerCut]);
         match crashed {
             Some(id) => self.outage(&[id], end, |_, _| {}).await,
             None => self.fill_disks(&[receiver]).await,

@@ -2,17 +2,17 @@
 
 use futures::future::join_all;
 
-use super::Saboteur;
+use super::Injector;
 use crate::cluster::End;
 use crate::trace::say;
 
-impl Saboteur {
+impl Injector {
     /// All at once, as when a rack is shut down, or in turn, as in an upgrade.
     pub(super) async fn stop_gracefully(&mut self, victims: &[usize]) {
-        let is_rolling = self.dice.chance(0.5);
+        let is_rolling = self.rng.chance(0.5);
         let mut stops = Vec::new();
         for &id in victims {
-            let stop = self.accomplice().dismiss(id);
+            let stop = self.fork().stop_one(id);
             if !is_rolling {
                 stops.push(stop);
             } else if self.cluster.world.now() < self.until {
@@ -23,10 +23,10 @@ impl Saboteur {
     }
 
     /// Any other fault may strike meanwhile, and end the process before it has said farewell.
-    async fn dismiss(mut self, id: usize) {
+    async fn stop_one(mut self, id: usize) {
         let Some((pid, node)) = self.cluster.process(id) else { return };
         say(format_args!("s{id} is asked to stop"));
-        let (world, last_requests) = (self.cluster.world.clone(), self.dice.millis(1..=2000));
+        let (world, last_requests) = (self.cluster.world.clone(), self.rng.millis(1..=2000));
         let left = self.cluster.world.call(pid, async move {
             node.give_notice().await;
             world.sleep(pid, last_requests).await;

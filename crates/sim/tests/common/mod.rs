@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use shardwright_sim::{Counts, Options, sweep};
+use shardwright_sim::{Counts, Options, run_seeds};
 
 pub fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from).min(8)
@@ -10,7 +10,7 @@ pub fn threads() -> usize {
 
 pub fn passes(seeds: Range<u64>, options: Options) -> Counts {
     let (mut totals, mut failures) = (Counts::new(), Vec::new());
-    sweep(seeds, options, threads(), |report| {
+    run_seeds(seeds, options, threads(), |report| {
         report
             .counts
             .into_iter()

@@ -1,0 +1,269 @@
+//! What a seed decides, and the course of a run: a new cluster, clients among faults, the aftermath.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, maybe_done, select};
+use shardwright_api::Command;
+use shardwright_erasure::Shape;
+use shardwright_node::Settings;
+
+use crate::Options;
+use crate::check::{self, Auditor, Waiters};
+use crate::client::{Client, PERMANENT_BUCKET, Workload};
+use crate::cluster::Cluster;
+use crate::faults::{
+    Disabled, FaultMix, Schedule, fill_voters, fork, lose_too_many_disks, lose_voters_and_recover,
+    outlast_gray_minorities,
+};
+use crate::history::Request;
+use crate::operator::Operator;
+use crate::rng::SimRng;
+use crate::trace::{count, say};
+
+/// The plan of one run.
+#[derive(Debug)]
+pub struct RunPlan {
+    pub shape: Shape,
+    /// With those that the operator adds.
+    pub sets: usize,
+    pub settings: Settings,
+    operator: Operator,
+    workload: Workload,
+    /// What happens before the random faults begin.
+    schedule: Option<Schedule>,
+    fault_mix: FaultMix,
+    duration: Duration,
+    ending: Ending,
+    /// Whether reads wait for puts among the faults. They change when followers learn of commits.
+    has_waiters: bool,
+}
+
+/// What follows the faults.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Ending {
+    /// All is well at once.
+    Healed,
+    /// F servers of each set stay out of action until the rest have shown that they can do without them.
+    MinorityDown,
+    /// The same, but a set other than the first loses its majority.
+    SetDown,
+    /// F servers of each set stay faulty, often through a restart of all, and the rest must serve in time.
+    GrayMinority,
+    /// All is well, and then the voters fill.
+    Filled,
+    /// More than F disks of one set are lost.
+    TooManyDisksLost,
+    /// One disk goes back while F servers are cut off, and a second history is written.
+    Forked,
+    /// Most voters lose their logs, and an operator recovers the cluster from one of the rest.
+    Recovered,
+}
+
+impl RunPlan {
+    pub fn random(rng: &mut SimRng, options: Options) -> RunPlan {
+        let servers = rng.weighted(&[(1, 2), (3, 110), (5, 80), (7, 6), (25, 2)]);
+        let shape = options.shape.unwrap_or(Shape::new(servers).expect("an odd size"));
+        let sets = options.sets.unwrap_or(rng.weighted(&[(1, 10), (2, 6), (3, 3), (4, 1)]));
+        let settings = settings(rng);
+        let operator = Operator::random(rng, sets);
+        let mut plan = RunPlan {
+            shape,
+            sets,
+            operator,
+            workload: Workload::random(rng, settings.pack_bytes),
+            settings,
+            schedule: Schedule::random(rng, sets - operator.additions),
+            fault_mix: FaultMix::random(rng),
+            duration: Duration::from_secs(rng.within(5..=25)),
+            ending: rng.weighted(&[
+                (Ending::Healed, 12),
+                (Ending::MinorityDown, 20),
+                (Ending::GrayMinority, 20),
+                (Ending::SetDown, if sets > 1 { 10 } else { 0 }),
+                (Ending::Filled, 1),
+                (Ending::TooManyDisksLost, sets.min(2) * 2 - 1),
+                (Ending::Forked, if sets == 1 && shape.faults() > 0 { 6 } else { 0 }),
+                (Ending::Recovered, if shape.faults() > 0 { 4 } else { 0 }),
+            ]),
+            has_waiters: rng.chance(0.3),
+        };
+        if options.fill {
+            plan.ending = Ending::Filled;
+        }
+        plan
+    }
+
+    pub async fn play(self, cluster: Arc<Cluster>) {
+        say(format_args!("{self:?}"));
+        count(&format!("run: sets of {:2}", self.shape.servers()));
+        count(&format!("run: {} sets", self.sets));
+        (1..self.sets - self.operator.additions).for_each(|_| _ = cluster.add_set());
+        let mut founded =
+            Box::pin(maybe_done(cluster.world.launch(create_cluster(cluster.clone()))));
+        if self.schedule.is_some() || cluster.world.with_rng(|rng| rng.chance(0.9)) {
+            (&mut founded).await;
+        }
+        if let Some(schedule) = self.schedule {
+            let play = schedule.play(&cluster, &self.workload);
+            select(Box::pin(play), Box::pin(keep_auditing(&cluster))).await;
+        }
+
+        let until = cluster.world.now() + self.duration;
+        let client =
+            |_| cluster.world.launch(Client::new(&cluster).work(self.workload.clone(), until));
+        let clients: Vec<_> = (0..self.workload.clients).map(client).collect();
+        let operator = cluster.world.launch(self.operator.work(cluster.clone(), until));
+        let mut waiters = Waiters::default();
+        let ordeal = async {
+            let faults = self.fault_mix.inject_until(&cluster, until);
+            match self.has_waiters {
+                true => {
+                    drop(select(Box::pin(faults), Box::pin(waiters.come_and_go(&cluster))).await)
+                }
+                false => faults.await,
+            }
+            operator.await;
+            say(format_args!("the faults are over"));
+            founded.await;
+            match self.ending {
+                Ending::Healed | Ending::Filled | Ending::Forked | Ending::Recovered => {}
+                Ending::MinorityDown => outlast(&cluster, None).await,
+                Ending::GrayMinority => outlast_gray_minorities(&cluster).await,
+                Ending::SetDown => {
+                    // A server that has yet to start needs F of its peers for that.
+                    check::serves(&cluster, &cluster.present()).await;
+                    let lost = cluster.sets().split_off(1);
+                    outlast(&cluster, cluster.world.with_rng(|rng| rng.try_pick(&lost))).await;
+                }
+                Ending::TooManyDisksLost => return,
+            }
+            check::recovers(&cluster).await;
+        };
+        select(Box::pin(ordeal), Box::pin(keep_auditing(&cluster))).await;
+        if self.ending == Ending::TooManyDisksLost {
+            exceed_fault_bound(&cluster).await;
+        }
+        join_all(clients).await;
+        if self.ending != Ending::TooManyDisksLost {
+            waiters.have_been_woken(&cluster).await;
+        }
+        // Rot that has yet to be found could cost a voter its index at any moment.
+        if self.ending == Ending::Filled && !cluster.members(0).any(|id| cluster.is_harmed(id)) {
+            fill_voters(&cluster).await;
+        }
+        check::linearizable(&cluster);
+        if self.ending == Ending::Forked && !cluster.ids().any(|id| cluster.is_harmed(id)) {
+            fork(&cluster).await;
+        }
+        if self.ending == Ending::Recovered && !cluster.ids().any(|id| cluster.is_harmed(id)) {
+            lose_voters_and_recover(&cluster).await;
+        }
+    }
+}
+
+/// Starts a new cluster, and creates the bucket that the clients use.
+pub async fn create_cluster(cluster: Arc<Cluster>) {
+    cluster.ids().for_each(|id| cluster.start(id));
+    let create =
+        Request::Write(Command::CreateBucket { bucket: PERMANENT_BUCKET.into(), is_public: false });
+    Client::new(&cluster).retry(0, || create.clone()).await;
+}
+
+async fn outlast(cluster: &Arc<Cluster>, lost: Option<usize>) {
+    let (disabled, sound) = Disabled::all_but_a_majority(cluster, lost);
+    check::serves_without(cluster, &sound, lost).await;
+    disabled.restore(cluster);
+}
+
+/// The first set takes everything with it, and any other only its own values.
+async fn exceed_fault_bound(cluster: &Arc<Cluster>) {
+    let sets = cluster.sets();
+    let set = cluster.world.with_rng(|rng| rng.pick(&sets));
+    if set > 0 {
+        // A set that has yet to enlist needs most of its disks for that.
+        check::serves(cluster, &cluster.present()).await;
+    }
+    lose_too_many_disks(cluster, set);
+    match set {
+        0 => check::refuses(cluster).await,
+        _ => check::serves_without(cluster, &cluster.present(), Some(set)).await,
+    }
+}
+
+/// Sizes so small that a few seconds reach snapshots, checkpoints, reclaiming and every cap.
+fn settings(rng: &mut SimRng) -> Settings {
+    let pack_bytes = rng.weighted(&[(64, 3), (500, 6), (3000, 3), (40_000, 1)]);
+    let log_memory_bytes = rng.pick(&[1000, 8000, 32_000]);
+    let log_keep_bytes = log_memory_bytes * rng.pick(&[1, 4, 1000]);
+    Settings {
+        request_timeout_ms: rng.pick(&[1000, 3000, 8000]),
+        election_timeout_ms: rng.pick(&[200, 600, 600]),
+        link_mbit: rng.pick(&[0, 50, 1000]),
+        pack_bytes,
+        first_set_holds_values: rng.chance(0.85),
+        pack_wait_ms: rng.pick(&[0, 15, 500]),
+        dispersal_bytes: rng.pick(&[1, pack_bytes * 3, 1 << 20]),
+        slack: rng.pick(&[0, 2, 2]),
+        straggler_wait_ms: rng.pick(&[1, 30]),
+        hedge_ms: rng.pick(&[1, 40]),
+        write_memory_bytes: rng.pick(&[pack_bytes * 2 + 5000, 1 << 20, 1 << 20]),
+        read_memory_bytes: rng.pick(&[pack_bytes * 2, 1 << 20, 1 << 20]),
+        cache_bytes: rng.pick(&[0, 0, 4000, 1 << 20]),
+        recent_bytes: rng.pick(&[0, 4000, 1 << 20]),
+        segment_bytes: rng.pick(&[1024, 4096, 16_384]),
+        directory_segments: rng.pick(&[2, 6, 1024]),
+        repair_window_bytes: rng.pick(&[1, 1 << 20]),
+        compaction_idle_ms: rng.pick(&[0, 0, 500, 5000]),
+        compaction_slack_bytes: rng.pick(&[0, 0, 1000]),
+        volume_bytes: pack_bytes * rng.pick(&[1, 4, 16]),
+        volume_share_bytes: pack_bytes * rng.pick(&[1, 2, 16]),
+        merge_after_ms: rng.pick(&[0, 1000, 3000, 3_600_000]),
+        round_interval_ms: rng.pick(&[20, 100]),
+        round_interval_from_requests: rng.pick(&[1, 2, 8]),
+        read_spares: rng.pick(&[0, 0, 2]),
+        checkpoint_bytes: rng.pick(&[100, 1000, 1 << 20]),
+        log_keep_ms: rng.pick(&[0, 1000, 30_000]),
+        log_grace_ms: rng.pick(&[0, 2000, 30_000]),
+        log_keep_bytes,
+        log_memory_bytes,
+        snapshot_page_bytes: rng.pick(&[100, 1000, 1 << 20]),
+        snapshot_bytes_per_s: rng.pick(&[50_000, 1 << 27, 1 << 27]),
+        snapshot_pass_ms: rng.pick(&[0, 5000]),
+        snapshot_pin_bytes: rng.pick(&[0, 1 << 30]),
+        snapshot_pin_ms: rng.pick(&[3000, 3_600_000]),
+        history_bytes: rng.pick(&[300, 1 << 30, 1 << 30]),
+        other_set_connections: rng.pick(&[0, 2, 256]),
+        other_set_idle_ms: 15_000,
+        change_log_rows: rng.pick(&[1, 3, 10, 32_768]),
+        stop_notice_ms: rng.pick(&[0, 500]),
+        fan_out_bytes: rng.pick(&[0, 0, 100, u64::MAX]),
+        expiry_run_keys: rng.pick(&[1, 1, 3, 1024]),
+        lookahead_from_bytes: rng.pick(&[0, 0, u64::MAX]),
+        upkeep_packs: rng.pick(&[2, 5, 2048]),
+        ballast_bytes: 4000,
+        ..Settings::default()
+    }
+}
+
+/// Audits now and then, and at once when a server that was harmed claims to have recovered.
+async fn keep_auditing(cluster: &Cluster) {
+    if cluster.network.is_garbling() {
+        // The auditor believes the servers' states, and would only end the run early.
+        return std::future::pending().await;
+    }
+    let (mut auditor, mut harmed_before) = (Auditor::new(cluster), 0);
+    loop {
+        cluster.sleep(Duration::from_millis(50)).await;
+        cluster.ids().for_each(|id| cluster.look_for_repair(id));
+        let harmed = cluster.ids().filter(|&id| cluster.is_harmed(id)).count();
+        // The audit would find nothing where a disk is merely out of sight.
+        if cluster.ids().any(|id| cluster.server(id).is_out_of_sight) {
+            continue;
+        }
+        if harmed < harmed_before || cluster.world.with_rng(|rng| rng.chance(0.15)) {
+            auditor.audit(cluster);
+        }
+        harmed_before = harmed;
+    }
+}

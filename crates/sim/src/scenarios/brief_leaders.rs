@@ -1,0 +1,78 @@
+//! A sound voter restarts while a faulty one, which it cannot reach, leads on and off.
+//!
+//! The restarted voter needs either that leader's word or its peers' inquiries. Promise 4 says that
+//! it gets one of them within 20 s, however the leader comes and goes.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::select;
+use shardwright_node::Settings;
+
+use super::lasting::run_on_sizes;
+use crate::check::{self, MAJORITY_LIMIT};
+use crate::cluster::{Cluster, End};
+use crate::faults::{ActiveGrayFaults, GrayFault, Symptom};
+use crate::network::{both_ways, one_way};
+use crate::rng::SimRng;
+
+/// The leader's last link works for a moment every two seconds. Its requests for votes have queued up
+/// by then, so it is elected each time, but too briefly for any message to be passed on to it.
+#[test]
+fn a_leader_that_is_elected_for_a_moment_again_and_again_holds_up_no_restart() {
+    run_on_sizes(&[(3, 20)], Settings::default(), async |cluster: Arc<Cluster>| {
+        check::recovers(&cluster).await;
+        let faulty = cluster.leader().expect("a leader");
+        let sound @ [follower, restarted] = [1, 2].map(|step| (faulty + step) % 3);
+        cluster.network.cut(&both_ways(&[faulty], &[restarted]));
+        cluster.stop(restarted, End::Kill);
+        let (outward, inward) = (one_way(&[faulty], &[follower]), one_way(&[follower], &[faulty]));
+        let flap = async {
+            loop {
+                cluster.network.stall(&outward);
+                cluster.network.cut(&inward);
+                cluster.start(restarted);
+                cluster.sleep(Duration::from_secs(2)).await;
+                cluster.network.heal(&inward);
+                cluster.network.stall(&[]);
+                cluster.sleep(Duration::from_millis(60)).await;
+            }
+        };
+        select(pin!(flap), pin!(check::writes_within(&cluster, &sound, MAJORITY_LIMIT))).await;
+    });
+}
+
+/// F servers, the leader among them, reach one sound server and that only at times. The other sound ones restart.
+#[test]
+fn f_servers_that_come_and_go_hold_up_no_restart_of_those_that_cannot_reach_them() {
+    run_on_sizes(&[(3, 60), (5, 60)], Settings::default(), async |cluster: Arc<Cluster>| {
+        check::recovers(&cluster).await;
+        let (mut rng, leader) = (cluster.world.with_rng(SimRng::fork), cluster.leader());
+        let mut faulty = rng.sample(cluster.ids().collect(), usize::MAX);
+        faulty.sort_by_key(|&id| Some(id) != leader);
+        let sound = faulty.split_off(cluster.shape.faults().into());
+        let (follower, restarted) = sound.split_at(1);
+        cluster.network.cut(&both_ways(&faulty, restarted));
+        let (active_for, inactive_for) = (rng.millis(200..=4500), rng.millis(20..=700));
+        let pauses = rng.chance(0.5);
+        let fault = |&id: &usize| {
+            let cut = Symptom::Cut(both_ways(&[id], follower));
+            (
+                id,
+                GrayFault::recurring(
+                    if pauses { Symptom::Paused } else { cut },
+                    active_for,
+                    inactive_for,
+                ),
+            )
+        };
+        let active = ActiveGrayFaults::new(&cluster, faulty.iter().map(fault));
+        for &id in restarted {
+            cluster.stop(id, End::Kill);
+            cluster.start(id);
+        }
+        check::writes_within(&cluster, &sound, MAJORITY_LIMIT).await;
+        active.heal().await;
+    });
+}

@@ -1,0 +1,157 @@
+//! Scenarios of clients that read slowly, as a video player does.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use futures::stream::BoxStream;
+use shardwright_api::{Attributes, Command, Condition, Key, Layout, Name, Service, Step};
+use shardwright_node::{Node, Settings};
+
+use super::lasting::run;
+use crate::check;
+use crate::client::{Client, PERMANENT_BUCKET};
+use crate::cluster::Cluster;
+use crate::history::{Request, Value};
+
+const PACK_BYTES: u64 = 1024;
+
+type Body = BoxStream<'static, shardwright_api::Result<Bytes>>;
+
+fn key() -> Key {
+    Key { bucket: PERMANENT_BUCKET.into(), key: "film".into() }
+}
+
+async fn put(cluster: &Arc<Cluster>, value: Value) {
+    let (attributes, condition) = (value.attributes(), Condition::Always);
+    let put = Request::Write(Command::Put { key: key(), attributes, condition });
+    Client::new(cluster).retry(0, || put.clone()).await;
+}
+
+async fn open(node: &Node) -> Body {
+    node.get(Default::default(), &Name::Key(key()), None).await.expect("the download begins").body
+}
+
+/// Reads on until this many bytes have been received in all.
+async fn receive(body: &mut Body, received: &mut Vec<u8>, bytes: usize) {
+    while received.len() < bytes {
+        received
+            .extend(body.try_next().await.expect("the download goes on").expect("there is more"));
+    }
+}
+
+/// Each part is one byte.
+async fn put_in_parts(node: &Arc<Node>, bytes: &[u8]) {
+    let command = |step| Command::Multipart { key: key(), step: Box::new(step) };
+    let upload = node.execute(command(Step::Begin { headers: Vec::new() })).await.unwrap();
+    for (number, &byte) in (1..).zip(bytes) {
+        let mut part = node.upload(Default::default(), Some(1)).await.unwrap();
+        part.push(vec![byte].into()).await.unwrap();
+        let attributes = Attributes::default();
+        part.finish(command(Step::Part { upload, number, attributes })).await.unwrap();
+    }
+    let layout = Layout::new(upload, (1..).zip(bytes.iter().map(|_| 1)));
+    // The oracle learns an object's size from its ETag.
+    let attributes = Value { seed: 0, size: bytes.len() as u64 }.attributes();
+    let complete = Step::Complete { layout, replaced: 0, attributes, condition: Condition::Always };
+    node.execute(command(complete)).await.unwrap();
+}
+
+#[test]
+fn a_download_that_pauses_while_its_next_parts_are_looked_up_goes_on() {
+    run(3, Settings { request_timeout_ms: 1000, ..Settings::default() }, |cluster| async move {
+        check::recovers(&cluster).await;
+        let node = cluster.process(0).expect("it runs").1;
+        let film: Vec<u8> = (0..260).map(|at| at as u8).collect();
+        put_in_parts(&node, &film).await;
+        let (mut body, mut received) = (open(&node).await, Vec::new());
+        for bytes in 250..=film.len() {
+            receive(&mut body, &mut received, bytes).await;
+            cluster.sleep(Duration::from_secs(2)).await;
+        }
+        assert_eq!(received, film);
+    });
+}
+
+#[test]
+fn paused_downloads_do_not_count_as_a_backlog() {
+    const FILM: Value = Value { seed: 1, size: 8 * PACK_BYTES };
+    run(3, Settings { pack_bytes: PACK_BYTES, ..Settings::default() }, |cluster| async move {
+        check::recovers(&cluster).await;
+        put(&cluster, FILM).await;
+        let (node, mut paused) = (cluster.process(0).expect("it runs").1, Vec::new());
+        for _ in 0..1500 {
+            let mut body = open(&node).await;
+            receive(&mut body, &mut Vec::new(), 3 * PACK_BYTES as usize).await;
+            paused.push(body);
+        }
+        cluster.sleep(Duration::from_secs(2)).await;
+        for mut body in paused.drain(..10).chain([open(&node).await]) {
+            while body.try_next().await.expect("the download goes on").is_some() {}
+        }
+    });
+}
+
+#[test]
+fn a_download_whose_bytes_were_evicted_fetches_them_again_unless_they_have_died() {
+    const SEGMENT: Value = Value { seed: 2, size: PACK_BYTES };
+    let (pack_bytes, read_memory_bytes) = (PACK_BYTES, 8 * PACK_BYTES);
+    let settings =
+        Settings { pack_bytes, read_memory_bytes, cache_bytes: 0, ..Settings::default() };
+    run(3, settings, |cluster| async move {
+        check::recovers(&cluster).await;
+        put(&cluster, SEGMENT).await;
+        let (node, mut stalled) = (cluster.process(0).expect("it runs").1, Vec::new());
+        for _ in 0..1000 {
+            let mut body = open(&node).await;
+            // It keeps what it was handed, as a connection does.
+            stalled.push((body.try_next().await.unwrap().unwrap(), body));
+        }
+        let (first, mut wiped) = stalled.swap_remove(500);
+        for (first, mut body) in stalled {
+            let mut received = first.to_vec();
+            receive(&mut body, &mut received, PACK_BYTES as usize).await;
+            assert_eq!(received, SEGMENT.bytes());
+        }
+        node.execute(Command::Delete { key: key(), condition: Condition::Always }).await.unwrap();
+        cluster.sleep(Duration::from_secs(10)).await;
+        assert!(first.len() < PACK_BYTES as usize && wiped.try_next().await.is_err());
+    });
+}
+
+/// These lose bytes from the shelf too. They are saved by the time that a dead pack stays.
+#[test]
+fn a_crowd_of_fast_downloads_is_not_cut_short_by_overwrites() {
+    let (pack_bytes, read_memory_bytes) = (PACK_BYTES, 8 * PACK_BYTES);
+    let settings =
+        Settings { pack_bytes, read_memory_bytes, cache_bytes: 0, ..Settings::default() };
+    run(3, settings, |cluster| async move {
+        check::recovers(&cluster).await;
+        let node = cluster.process(0).expect("it runs").1;
+        let write = async |seed| {
+            let value = Value { seed, size: PACK_BYTES };
+            let (attributes, condition) = (value.attributes(), Condition::Always);
+            let mut upload = node.upload(Default::default(), Some(PACK_BYTES)).await.unwrap();
+            upload.push(value.bytes()).await.unwrap();
+            upload.finish(Command::Put { key: key(), attributes, condition }).await.unwrap();
+        };
+        let read = async |_| {
+            for _ in 0..50 {
+                let (mut body, mut received) = (open(&node).await, Vec::new());
+                while let Some(piece) = body.try_next().await.expect("the download goes on") {
+                    received.extend_from_slice(&piece);
+                    cluster.sleep(Duration::from_millis(5)).await;
+                }
+                assert_eq!(received.len(), PACK_BYTES as usize);
+            }
+        };
+        write(0).await;
+        let overwrite = async {
+            for seed in 1..200 {
+                write(seed).await;
+            }
+        };
+        futures::join!(overwrite, futures::future::join_all((0..20).map(read)));
+    });
+}

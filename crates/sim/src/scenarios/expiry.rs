@@ -1,0 +1,168 @@
+//! Scenarios of a bucket in which the keys under one prefix expire.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_api::{
+    BucketSetting, Change, Command, Condition, Key, LifecycleRule, Lifetime, Name, Refusal, Service,
+};
+use shardwright_node::Settings;
+
+use super::lasting::run_on_sets;
+use super::{run, until};
+use crate::client::{Client, PERMANENT_BUCKET};
+use crate::cluster::{Cluster, End};
+use crate::history::{Answer, Request, Value};
+use crate::trace::counted;
+use crate::{Options, check, simulate};
+
+/// About a third of the keys that the workloads use.
+const PREFIX: &str = "k1";
+const LIFETIME: Duration = Duration::from_secs(2);
+
+fn key(name: &str) -> Key {
+    Key { bucket: PERMANENT_BUCKET.into(), key: name.into() }
+}
+
+async fn make_rule(cluster: Arc<Cluster>) {
+    make_rule_for(cluster, LIFETIME).await;
+}
+
+/// Keeps asking server 0 for the rule, until it is known to stand.
+async fn make_rule_for(cluster: Arc<Cluster>, lifetime: Duration) {
+    cluster.oracle.lock().expiring = Some(key(PREFIX));
+    let objects = Some(Lifetime::Seconds(lifetime.as_secs() as u32));
+    let rule =
+        LifecycleRule { prefix: PREFIX.into(), is_enabled: true, objects, ..Default::default() };
+    let setting = BucketSetting::Lifecycle(vec![rule]);
+    let change = Change::Configure { bucket: PERMANENT_BUCKET.into(), setting };
+    loop {
+        if let Some((pid, node)) = cluster.process(0) {
+            let change = change.clone();
+            let answer = cluster
+                .world
+                .call(pid, async move { node.change(crate::operator::author(), change).await });
+            if let Some(Ok(())) = answer.await {
+                return;
+            }
+        }
+        cluster.sleep(Duration::from_millis(200)).await;
+    }
+}
+
+fn put(cluster: &Cluster, name: &str) -> Request {
+    let value = Value { seed: cluster.world.with_rng(|rng| rng.bits()), size: 10 };
+    let (attributes, condition) = (value.attributes(), Condition::Always);
+    Request::Write(Command::Put { key: key(name), attributes, condition })
+}
+
+/// Among the faults are clocks that are set to anything at all.
+#[test]
+fn ordinary_runs_keep_every_promise_while_objects_expire() {
+    let mut expiries = 0;
+    for seed in 0..100 {
+        let report = simulate(seed, Options::default(), async |plan, cluster| {
+            let _rule = cluster.world.launch(make_rule(cluster.clone()));
+            plan.play(cluster).await;
+        });
+        assert_eq!(report.failure, None, "seed {seed}");
+        expiries += report.counts.get("check: deletes that may be expiries").copied().unwrap_or(0);
+    }
+    assert!(expiries > 100, "only {expiries} objects expired");
+}
+
+#[test]
+fn a_key_written_just_as_it_expires_keeps_its_new_value_whoever_leads() {
+    run(async |cluster| {
+        make_rule(cluster.clone()).await;
+        let mut client = Client::new(&cluster);
+        client.retry(0, || put(&cluster, "k2")).await;
+        for _ in 0..20 {
+            let asked = cluster.world.now();
+            client.retry(0, || put(&cluster, PREFIX)).await;
+            if let Some(leader) =
+                cluster.leader().filter(|_| cluster.world.with_rng(|d| d.chance(0.3)))
+            {
+                cluster.stop(leader, End::Kill);
+                cluster.start(leader);
+            }
+            cluster.sleep(LIFETIME / 2).await;
+            let answer = client.ask(1, Request::Head(Name::Key(key(PREFIX))), LIFETIME).await;
+            let is_young = cluster.world.now() + Duration::from_millis(1) < asked + LIFETIME;
+            assert!(!is_young || answer != Answer::Refused(Refusal::NoSuchKey), "it went early");
+            cluster.sleep(LIFETIME / 2 + cluster.world.with_rng(|rng| rng.millis(0..=600))).await;
+        }
+        let live = || Vec::from_iter(cluster.oracle.lock().contents.live().map(|(name, _)| name));
+        until(&cluster, || live() == [Name::Key(key("k2"))]).await;
+    });
+}
+
+const KEYS: u64 = 8;
+const READINGS: &str = "server: read keys to see whether they have expired";
+const REMOVALS: &str = "server: removing the schedule of a rule that is gone";
+
+/// Writes some keys and makes a new rule for them. Returns the count of readings once they are read.
+async fn schedule(cluster: &Arc<Cluster>, client: &mut Client, lifetime: Duration) -> u64 {
+    for number in 0..KEYS {
+        client.retry(0, || put(cluster, &format!("{PREFIX}/{number}"))).await;
+    }
+    let scanned = counted(READINGS);
+    make_rule_for(cluster.clone(), lifetime).await;
+    until(cluster, || counted(READINGS) > scanned).await;
+    cluster.sleep(Duration::from_secs(2)).await;
+    counted(READINGS)
+}
+
+#[test]
+fn a_new_leader_carries_on_with_the_schedule_and_removes_it_with_its_rule() {
+    let lifetime = Duration::from_secs(40);
+    run(move |cluster| async move {
+        let (mut client, began) = (Client::new(&cluster), cluster.world.now());
+        let scanned = schedule(&cluster, &mut client, lifetime).await;
+        for _ in 0..2 {
+            until(&cluster, || cluster.leader().is_some()).await;
+            let leader = cluster.leader().expect("as above");
+            cluster.stop(leader, End::PowerCut);
+            cluster.start(leader);
+            cluster.sleep(Duration::from_secs(5)).await;
+        }
+        assert!(cluster.world.now() < began + lifetime, "the scenario took too long");
+        // Keys that make a single run have no schedule.
+        let has_schedule = cluster.settings.expiry_run_keys < KEYS;
+        assert_eq!(counted(READINGS) == scanned, has_schedule, "only a single run is read again");
+        until(&cluster, || cluster.oracle.lock().contents.live().next().is_none()).await;
+
+        schedule(&cluster, &mut client, lifetime * 2).await;
+        let removals = counted(REMOVALS);
+        make_rule_for(cluster.clone(), lifetime * 3).await;
+        until(&cluster, || counted(REMOVALS) > removals || !has_schedule).await;
+    });
+}
+
+/// The keys' runs are read in every lifetime, and each reading is a record that moves their times.
+#[test]
+fn a_cluster_stays_settled_while_keys_from_a_fast_clock_wait_to_expire() {
+    let settings = Settings { expiry_run_keys: 1, ..Settings::default() };
+    run_on_sets(2, 3, settings, |cluster| async move {
+        check::recovers(&cluster).await;
+        let gateway = 3;
+        cluster.server(gateway).timing.lock().wall_origin_ms += 3_600_000;
+        let mut client = Client::new(&cluster);
+        for number in 0..KEYS {
+            client.retry(gateway, || put(&cluster, &format!("{PREFIX}/{number}"))).await;
+        }
+        make_rule(cluster.clone()).await;
+        cluster.sleep(Duration::from_secs(30)).await;
+
+        let applied = || cluster.meta().expect("a voter runs").applied;
+        let before = applied();
+        for _ in 0..100 {
+            for id in cluster.ids() {
+                let status = cluster.process(id).expect("it runs").1.status();
+                assert!(status.settled, "server {id} says {status:?}");
+            }
+            cluster.sleep(LIFETIME / 20).await;
+        }
+        assert!(applied() > before, "the schedule was never rewritten");
+    });
+}

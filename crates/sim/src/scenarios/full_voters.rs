@@ -1,0 +1,196 @@
+//! Scenarios of a voter that has fallen behind, and has no room to catch up.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use shardwright_api::{Command, Condition, Key, NodeState, RoomFor, Service};
+use shardwright_env::Disk;
+use shardwright_node::Settings;
+
+use super::lasting::{self, follower};
+use super::snapshots::put;
+use super::until;
+use crate::check;
+use crate::client::{Client, PERMANENT_BUCKET};
+use crate::cluster::{Cluster, End};
+use crate::history::{Request, Value};
+
+/// Nothing is kept for a voter that is away, and deletes reach the disk at once.
+fn short_log() -> Settings {
+    Settings { log_keep_ms: 0, checkpoint_bytes: 100, history_bytes: 300, ..Settings::default() }
+}
+
+/// A key that does not compress.
+fn long_key(cluster: &Cluster) -> String {
+    let letter = |_| cluster.world.with_rng(|rng| char::from(b'a' + rng.below(26) as u8));
+    (0..1000).map(letter).collect()
+}
+
+async fn put_keys(cluster: &Arc<Cluster>, gateway: usize, count: usize) -> Vec<String> {
+    let put_one = async |_| {
+        let key = long_key(cluster);
+        Client::new(cluster).retry(gateway, || put(cluster, key.clone())).await;
+        key
+    };
+    let keys = join_all((0..count).map(put_one)).await;
+    cluster.sleep(Duration::from_secs(7)).await;
+    keys
+}
+
+fn index_bytes(cluster: &Cluster, id: usize) -> u64 {
+    cluster.own_status(id).and_then(|own| own.index).expect("the voter runs").bytes
+}
+
+/// Leaves a voter behind, with room for the others' index only in place of its own. Returns it once it
+/// says so, and all the keys.
+async fn strand(cluster: &Arc<Cluster>) -> (usize, Vec<String>) {
+    let (leader, late) = (cluster.leader().expect("a leader"), follower(cluster));
+    let mut keys = put_keys(cluster, leader, 100).await;
+    cluster.stop(late, End::Kill);
+    keys.extend(put_keys(cluster, leader, 20).await);
+    let used_bytes = cluster.disk(late).used_bytes();
+    cluster.limit_disk(late, used_bytes + index_bytes(cluster, leader) / 2);
+    cluster.start(late);
+    let wait = || cluster.own_status(late).and_then(|own| own.waits_for_room);
+    until(cluster, || wait() == Some(RoomFor::Snapshot)).await;
+    (late, keys)
+}
+
+/// The incarnation with which a server comes up.
+async fn comes_up(cluster: &Cluster, id: usize) -> u32 {
+    let own = || cluster.own_status(id).filter(|own| own.state == NodeState::Up);
+    until(cluster, || own().is_some()).await;
+    own().expect("as above").incarnation
+}
+
+fn key(key: String) -> Key {
+    Key { bucket: PERMANENT_BUCKET.into(), key }
+}
+
+async fn delete_all(cluster: &Arc<Cluster>, keys: Vec<String>) {
+    let leader = cluster.leader().expect("a leader");
+    let delete = async |name| {
+        let delete = Command::Delete { key: key(name), condition: Condition::Always };
+        Client::new(cluster).retry(leader, || Request::Write(delete.clone())).await;
+    };
+    join_all(keys.into_iter().map(delete)).await;
+}
+
+/// Puts values of 30,000 bytes, whose names begin with `prefix`.
+async fn put_values(cluster: &Arc<Cluster>, prefix: &str, count: usize) -> Vec<String> {
+    let leader = cluster.leader().expect("a leader");
+    let names: Vec<_> = (0..count).map(|number| format!("{prefix}{number}")).collect();
+    for name in &names {
+        let value = cluster.world.with_rng(|rng| Value { seed: rng.bits(), size: 30_000 });
+        let (attributes, condition) = (value.attributes(), Condition::Always);
+        let put = Command::Put { key: key(name.clone()), attributes, condition };
+        Client::new(cluster).retry(leader, || Request::Write(put.clone())).await;
+    }
+    names
+}
+
+fn share_bytes(cluster: &Cluster, id: usize) -> u64 {
+    let files = cluster.disk(id).files().into_iter();
+    files.filter(|(path, _)| path.starts_with("shares/")).map(|(_, bytes)| bytes).sum()
+}
+
+#[test]
+fn a_voter_with_no_room_for_a_snapshot_keeps_its_index_and_says_how_much_it_needs() {
+    lasting::run(3, short_log(), |cluster| async move {
+        let (late, _) = strand(&cluster).await;
+        cluster.sleep(Duration::from_secs(40)).await;
+        assert_eq!(cluster.own_status(late).expect("it runs").incarnation, 1);
+        assert!(index_bytes(&cluster, late) > 100 * 1000, "it still has its 100 keys");
+
+        let problem = cluster.process(late).expect("it runs").1.status().problem;
+        let problem = problem.expect("it says that it waits");
+        let mut numbers = problem.split(' ').filter_map(|word| word.parse::<u64>().ok());
+        let asked_bytes = numbers.next().expect("it says how much room it needs");
+        let disk = cluster.disk(late);
+        disk.set_capacity(Some(disk.space().expect("it works").total_bytes + asked_bytes));
+        assert_eq!(comes_up(&cluster, late).await, 1);
+        check::serves(&cluster, &[late]).await;
+    });
+}
+
+#[test]
+fn a_voter_with_no_room_for_a_snapshot_catches_up_once_deletes_have_shrunk_the_index() {
+    lasting::run(3, short_log(), |cluster| async move {
+        let (late, keys) = strand(&cluster).await;
+        delete_all(&cluster, keys).await;
+        assert_eq!(comes_up(&cluster, late).await, 1);
+    });
+}
+
+#[test]
+fn a_full_voter_drops_the_shares_of_values_that_were_deleted_while_it_was_away() {
+    let settings = Settings { segment_bytes: 32_000, ..short_log() };
+    lasting::run(3, settings, |cluster| async move {
+        let (leader, late) = (cluster.leader().expect("a leader"), follower(&cluster));
+        let wiped = put_values(&cluster, "doomed", 50).await;
+        put_values(&cluster, "kept", 20).await;
+        cluster.sleep(Duration::from_secs(7)).await;
+        cluster.stop(late, End::Kill);
+        delete_all(&cluster, wiped).await;
+        put_keys(&cluster, leader, 120).await;
+
+        cluster.limit_disk(late, cluster.disk(late).used_bytes() + 20_000);
+        cluster.start(late);
+        assert_eq!(comes_up(&cluster, late).await, 1);
+        assert!(cluster.counter(late, "snapshot_received_bytes_total") > 0);
+        let repaired_bytes = cluster.own_status(late).expect("it runs").repaired_bytes;
+        assert_eq!(repaired_bytes, 0, "it has kept the shares of the live values");
+    });
+}
+
+/// The log reaches this voter, but the deletes lie further on than it can follow in memory.
+#[test]
+fn so_does_one_that_has_no_room_for_the_log_that_would_tell_it_of_the_deletes() {
+    let settings = Settings { log_memory_bytes: 32_000, history_bytes: 300, ..Settings::default() };
+    lasting::run(3, settings, |cluster| async move {
+        let late = follower(&cluster);
+        let wiped = put_values(&cluster, "doomed", 20).await;
+        cluster.sleep(Duration::from_secs(7)).await;
+        cluster.stop(late, End::Kill);
+        for _ in 0..60 {
+            delete_all(&cluster, (0..100).map(|_| long_key(&cluster)).collect()).await;
+        }
+        delete_all(&cluster, wiped).await;
+
+        cluster.limit_disk(late, cluster.disk(late).used_bytes() + 5_000);
+        cluster.start(late);
+        until(&cluster, || share_bytes(&cluster, late) < 100_000).await;
+        assert_eq!(cluster.counter(late, "snapshot_received_bytes_total"), 0);
+    });
+}
+
+/// They would use up whatever room it gains, and it could vouch for none of them.
+#[test]
+fn a_voter_that_waits_for_room_for_a_snapshot_takes_no_new_shares() {
+    lasting::run(3, short_log(), |cluster| async move {
+        let (late, _) = strand(&cluster).await;
+        cluster.sleep(Duration::from_secs(1)).await;
+        let before = share_bytes(&cluster, late);
+        put_values(&cluster, "new", 20).await;
+        assert!(share_bytes(&cluster, late) <= before);
+    });
+}
+
+/// Each copied table has a header and a receipt too. A copy that left no room for those would fail near
+/// its end, and be made again every few seconds.
+#[test]
+fn a_voter_does_not_begin_a_snapshot_that_would_fit_only_without_its_receipts() {
+    lasting::run(3, short_log(), |cluster| async move {
+        let (late, _) = strand(&cluster).await;
+        cluster.sleep(Duration::from_secs(7)).await;
+        let others = cluster.ids().filter(|&id| id != late);
+        let least_bytes = others.map(|id| index_bytes(&cluster, id)).min().expect("there are two");
+        let disk = cluster.disk(late);
+        disk.set_capacity(Some(disk.used_bytes() + least_bytes));
+        cluster.sleep(Duration::from_secs(20)).await;
+        // If the tables are few and large, the copy may fit after all.
+        let copies = cluster.counter(late, "snapshot_received_bytes_total") / least_bytes;
+        assert!(copies < 2, "it copied the index {copies} times");
+    });
+}

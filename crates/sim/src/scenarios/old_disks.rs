@@ -1,0 +1,133 @@
+//! One faulty server tries to fork the history after a crash of all.
+//!
+//! F servers are away while writes are acknowledged, and then all crash. One holder of those writes
+//! comes back on an old disk, and has no link to the other F holders. The other 2F servers are sound
+//! and reach each other, but the holders start two seconds after the rest. So the old disk and those
+//! that were away are a majority that lacks the writes. Only one server is faulty, and promise 1
+//! allows F, so nothing may be lost.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_api::{Command, Condition, Key, Name, Position};
+use shardwright_node::Settings;
+
+use super::lasting::{EVERY_SIZE, run_on_sizes};
+use crate::check;
+use crate::client::{Client, PERMANENT_BUCKET};
+use crate::cluster::{Cluster, End};
+use crate::faults::Backup;
+use crate::history::{Answer, Request, Value};
+use crate::network::both_ways;
+use crate::rng::SimRng;
+
+const HOLDERS_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Rollback {
+    /// The copy is seconds old, and the crash comes seconds after the last write. So the peers have
+    /// had time to save whatever they know of the disk.
+    Long,
+    /// The copy is seconds old, and the crash follows the last write at once.
+    LongAndCrashAtOnce,
+    /// The copy lacks only the last write, which the crash follows at once. Nothing that a peer has
+    /// saved at intervals can show a rollback of a few milliseconds.
+    Brief,
+}
+
+fn key(name: &str) -> Key {
+    Key { bucket: PERMANENT_BUCKET.into(), key: name.into() }
+}
+
+async fn write(cluster: &Arc<Cluster>, gateway: usize, name: &str) -> (Value, Position) {
+    let value = Value { seed: cluster.world.with_rng(SimRng::bits), size: 100 };
+    let put = Command::Put {
+        key: key(name),
+        attributes: value.attributes(),
+        condition: Condition::Always,
+    };
+    Client::prompt(cluster).retry(gateway, || Request::Write(put.clone())).await;
+    let Answer::Written(position) = last_answer(cluster) else { panic!("{name} was refused") };
+    (value, position)
+}
+
+fn last_answer(cluster: &Cluster) -> Answer {
+    cluster.history.lock().last().expect("a request has been made").answer.clone()
+}
+
+async fn loses_nothing(cluster: Arc<Cluster>, rollback: Rollback) {
+    let mut rng = cluster.world.with_rng(SimRng::fork);
+    let mut holders = rng.sample(cluster.ids().collect(), usize::MAX);
+    let away = holders.split_off(cluster.shape.threshold());
+    let (faulty, sound_holders) = (holders[0], &holders[1..]);
+    write(&cluster, faulty, "overwritten").await;
+    check::recovers(&cluster).await;
+
+    let mut backup = Backup::take(&cluster, faulty);
+    away.iter().for_each(|&id| cluster.stop(id, End::Kill));
+    let gateway = rng.pick(&holders);
+    let (created, _) = write(&cluster, gateway, "created").await;
+    cluster.sleep(Duration::from_secs(3)).await;
+    if rollback == Rollback::Brief {
+        backup = Backup::take(&cluster, faulty);
+    }
+    let (overwritten, last) = write(&cluster, gateway, "overwritten").await;
+    if rollback == Rollback::Long {
+        cluster.sleep(Duration::from_secs(3)).await;
+    }
+    let end = rng.pick(&[End::Kill, End::PowerCut]);
+    holders.iter().for_each(|&id| cluster.stop(id, end));
+
+    backup.restore(&cluster);
+    let cut = both_ways(&[faulty], sound_holders);
+    cluster.network.cut(&cut);
+    away.iter().chain([&faulty]).for_each(|&id| cluster.start(id));
+    cluster.sleep(HOLDERS_DELAY).await;
+    sound_holders.iter().for_each(|&id| cluster.start(id));
+
+    check::writes_within(&cluster, &away[..1], check::MAJORITY_LIMIT).await;
+    for (name, value) in [("created", created), ("overwritten", overwritten)] {
+        Client::new(&cluster).retry(away[0], || Request::Get(Name::Key(key(name)), None)).await;
+        let answer = last_answer(&cluster);
+        let is_there = matches!(answer, Answer::Fetched((_, found), _) if found == value);
+        assert!(is_there, "an acknowledged write is lost: `{name}` gives {answer:?}");
+    }
+    let (_, next) = write(&cluster, away[0], "next").await;
+    assert!(next > last, "position {next} was given out after position {last}");
+
+    cluster.network.heal(&cut);
+    check::recovers(&cluster).await;
+    check::linearizable(&cluster);
+}
+
+#[test]
+fn an_old_disk_that_hears_no_holder_loses_nothing() {
+    run_on_sizes(&EVERY_SIZE, Settings::default(), |cluster| {
+        loses_nothing(cluster, Rollback::Long)
+    });
+}
+
+#[test]
+fn an_old_disk_loses_no_write_that_a_crash_follows_at_once() {
+    run_on_sizes(&EVERY_SIZE, Settings::default(), |cluster| {
+        loses_nothing(cluster, Rollback::LongAndCrashAtOnce)
+    });
+}
+
+#[test]
+fn a_disk_that_is_milliseconds_old_loses_nothing() {
+    run_on_sizes(&EVERY_SIZE, Settings::default(), |cluster| {
+        loses_nothing(cluster, Rollback::Brief)
+    });
+}
+
+#[cfg(feature = "flaws")]
+#[test]
+fn trusting_an_old_disk_is_caught() {
+    let scenario = || {
+        run_on_sizes(&[(3, 20), (5, 20)], Settings::default(), |cluster| {
+            loses_nothing(cluster, Rollback::Long)
+        })
+    };
+    super::fails_with(crate::Flaw::SkipRecovery, "two orders", scenario);
+}

@@ -1,0 +1,186 @@
+//! Scenarios of a cluster of two sets.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use shardwright_api::{Change, Command, Condition, Error, Key, Name, NodeState, Service};
+use shardwright_env::Lane;
+use shardwright_node::Settings;
+
+use super::lasting::{fill_disks, follower, run_on_sets};
+use super::{until, wipe};
+use crate::client::{Client, PERMANENT_BUCKET};
+use crate::cluster::{Cluster, End};
+use crate::faults::replace_disk;
+use crate::history::{Request, Value};
+use crate::network::Link;
+use crate::{check, operator};
+
+const PACK_BYTES: u64 = 1024;
+const LARGE: Value = Value { seed: 1, size: 8 * PACK_BYTES };
+
+fn key() -> Key {
+    Key { bucket: PERMANENT_BUCKET.into(), key: "large".into() }
+}
+
+/// Servers 3 to 5 are the second set, and hold [`LARGE`].
+fn run<F: Future<Output = ()> + Send + 'static>(scenario: fn(Arc<Cluster>) -> F) {
+    run_on_sets(2, 3, Settings { pack_bytes: PACK_BYTES, ..Settings::default() }, scenario);
+}
+
+async fn fill_second_set(cluster: &Arc<Cluster>) {
+    check::recovers(cluster).await;
+    let (attributes, condition) = (LARGE.attributes(), Condition::Always);
+    let put = Request::Write(Command::Put { key: key(), attributes, condition });
+    Client::new(cluster).retry(3, || put.clone()).await;
+}
+
+async fn drain(cluster: &Cluster) {
+    assert!(operator::change(cluster, 0, Change::Drain { set: 1 }).await);
+}
+
+#[test]
+fn a_server_that_was_down_when_its_set_was_removed_leaves_when_it_starts() {
+    run(|cluster| async move {
+        fill_second_set(&cluster).await;
+        cluster.stop(5, End::Kill);
+        drain(&cluster).await;
+        until(&cluster, || (3..5).all(|id| cluster.server(id).retired)).await;
+        cluster.start(5);
+        check::recovers(&cluster).await;
+    });
+}
+
+/// Nothing is ordered after the old disk has loaded its state, so no update tells it that it is out.
+#[test]
+fn a_subscriber_on_the_disk_of_a_former_incarnation_never_says_that_it_is_up() {
+    run(|cluster| async move {
+        check::recovers(&cluster).await;
+        cluster.stop(5, End::Kill);
+        let former = cluster.disk(5).image();
+        wipe(&cluster, 5);
+        check::recovers(&cluster).await;
+
+        cluster.stop(5, End::Kill);
+        replace_disk(&cluster, 5, &former);
+        cluster.start(5);
+        let status = || cluster.own_status(5).filter(|status| status.incarnation > 0);
+        until(&cluster, || status().is_some()).await;
+        // No record gets through from here on, since no follower can write it.
+        (0..3).for_each(|id| cluster.server(id).timing.lock().disk_delay = Duration::from_secs(2));
+        until(&cluster, || {
+            status().is_none_or(|status| status.incarnation > 1 || status.state == NodeState::Up)
+        })
+        .await;
+        assert!(status().is_none_or(|status| status.incarnation > 1), "the former self is up");
+        (0..3).for_each(|id| cluster.server(id).timing.lock().disk_delay = Duration::ZERO);
+        check::recovers(&cluster).await;
+    });
+}
+
+#[test]
+fn a_drain_goes_on_though_its_questions_about_the_index_were_lost() {
+    run(|cluster| async move {
+        fill_second_set(&cluster).await;
+        drain(&cluster).await;
+        // Long enough to hear of the drain, and for most to begin no round yet.
+        cluster.sleep(Duration::from_millis(250)).await;
+        let answers = |to| (0..3).map(move |from| Link { from, to, lane: Lane::Background });
+        let links: Vec<_> = (3..6).flat_map(answers).collect();
+        cluster.network.cut(&links);
+        cluster.sleep(Duration::from_secs(1)).await;
+        cluster.network.heal(&links);
+        check::recovers(&cluster).await;
+    });
+}
+
+#[test]
+fn a_slow_download_outlasts_the_set_that_held_its_value() {
+    run(|cluster| async move {
+        fill_second_set(&cluster).await;
+        let node = cluster.process(0).expect("it runs").1;
+        let mut body =
+            node.get(Default::default(), &Name::Key(key()), None).await.expect("it is there").body;
+        let mut received = body.try_next().await.unwrap().expect("a first piece").to_vec();
+        drain(&cluster).await;
+        until(&cluster, || (3..6).all(|id| cluster.server(id).retired)).await;
+        while let Some(piece) = body.try_next().await.expect("the download goes on") {
+            received.extend(piece);
+        }
+        assert!(received == LARGE.bytes());
+    });
+}
+
+/// Its usual relay knows the leader and answers probes, but applies nothing more.
+#[test]
+fn a_subscriber_that_starts_leaves_a_relay_whose_disk_is_full() {
+    let settings = Settings { request_timeout_ms: 1000, ..Settings::default() };
+    run_on_sets(2, 3, settings, |cluster| async move {
+        check::recovers(&cluster).await;
+        let (leader, full) = (cluster.leader().unwrap(), follower(&cluster));
+        cluster.stop(3 + full, End::Kill);
+        fill_disks(&cluster, &[full], leader).await;
+        cluster.start(3 + full);
+        Client::new(&cluster).retry(3 + full, || check::put(&cluster)).await;
+    });
+}
+
+/// Fills a set's disks in the middle of a large put through server 3.
+async fn fill_during_put(cluster: &Cluster, mut set: std::ops::Range<usize>) {
+    let node = cluster.process(3).expect("it runs").1;
+    let mut upload = node.upload(Default::default(), None).await.unwrap();
+    upload.push(LARGE.bytes()).await.unwrap();
+    set.clone().for_each(|id| cluster.limit_disk(id, 0));
+    cluster.sleep(Duration::from_secs(1)).await;
+    assert!(set.all(|id| cluster.own_status(id).is_some_and(|status| status.full)));
+
+    let started = cluster.world.now();
+    let pushed = upload.push(LARGE.bytes()).await;
+    assert!(matches!(pushed, Err(Error::Unavailable(_))), "{pushed:?}");
+    assert!(cluster.world.now() < started + Duration::from_secs(2), "it waited for {pushed:?}");
+}
+
+/// Its earlier packs are in that set, so it cannot go on in another. But a new attempt can.
+#[test]
+fn a_large_put_whose_set_fills_is_told_at_once_to_try_again() {
+    run(|cluster| async move {
+        check::recovers(&cluster).await;
+        fill_during_put(&cluster, 3..6).await;
+        let (attributes, condition) = (LARGE.attributes(), Condition::Always);
+        let put = Request::Write(Command::Put { key: key(), attributes, condition });
+        Client::new(&cluster).retry(3, || put.clone()).await;
+        // Its gateway is now a guest of the first set.
+        fill_during_put(&cluster, 0..3).await;
+    });
+}
+
+#[test]
+fn a_lookup_does_not_wait_for_a_relay_that_has_stalled() {
+    run(|cluster| async move {
+        fill_second_set(&cluster).await;
+        let subscriber = 3 + follower(&cluster);
+        let relay = subscriber - 3;
+        cluster.network.stall(&[Link { from: subscriber, to: relay, lane: Lane::Order }]);
+        let node = cluster.process(subscriber).expect("it runs").1;
+        let started = cluster.world.now();
+        node.head(&Name::Key(key())).await.expect("the value is found");
+        let waited = cluster.world.now() - started;
+        assert!(waited < Duration::from_millis(250), "the lookup took {waited:?}");
+    });
+}
+
+#[test]
+fn subscribers_that_ping_in_turn_see_a_paused_peer_as_down_and_no_other() {
+    run(|cluster| async move {
+        check::recovers(&cluster).await;
+        let node = cluster.process(3).expect("it runs").1;
+        for _ in 0..100 {
+            cluster.sleep(Duration::from_millis(50)).await;
+            assert_eq!(node.status().spare_failures, 1);
+        }
+        cluster.world.pause(cluster.process(4).expect("it runs").0);
+        cluster.sleep(Duration::from_millis(1800)).await;
+        assert_eq!(node.status().spare_failures, 0);
+    });
+}

@@ -1,0 +1,132 @@
+//! Scenarios of a server whose disk is far slower than the others'. Sparing it must only ever help.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_api::{Command, Condition, Key, Service};
+use shardwright_env::Lane;
+use shardwright_node::Settings;
+
+use super::lasting::{fill_disks, follower, run};
+use super::{until, wipe};
+use crate::check;
+use crate::client::{Client, PERMANENT_BUCKET};
+use crate::cluster::Cluster;
+use crate::history::{Answer, Request};
+use crate::network::Link;
+
+/// The smallest set that spares anyone.
+const SERVERS: usize = 9;
+
+/// Slows a disk to half a second an operation, and waits until all know its server to be slow.
+async fn make_slow(cluster: &Cluster, slow: usize) {
+    cluster.server(slow).timing.lock().disk_slowdowns = 1;
+    until(cluster, || cluster.ids().all(|id| seems_slow(cluster, slow, id))).await;
+}
+
+fn seems_slow(cluster: &Cluster, id: usize, to: usize) -> bool {
+    cluster.process(to).expect("it runs").1.status().nodes[id].slow
+}
+
+/// The servers that follow `id`, going round.
+fn after(id: usize, count: usize) -> Vec<usize> {
+    (id + 1..).take(count).map(|id| id % SERVERS).collect()
+}
+
+/// How long the middle one of some writes takes. The simulator's clients stall now and then.
+async fn usual_write(cluster: &Arc<Cluster>, gateway: usize) -> Duration {
+    let mut times = Vec::new();
+    for _ in 0..15 {
+        let (started, put) = (cluster.world.now(), check::put(cluster));
+        let answer = Client::new(cluster).ask(gateway, put, Duration::from_secs(60)).await;
+        assert!(matches!(answer, Answer::Written(_)), "a write got {answer:?}");
+        times.push(cluster.world.now() - started);
+    }
+    times.sort_unstable();
+    times[times.len() / 2]
+}
+
+#[test]
+fn a_server_with_a_slow_disk_is_spared_and_is_whole_again_afterwards() {
+    // Writes that are sent to the slow server wait for it.
+    let settings = Settings { slack: 0, straggler_wait_ms: 5000, ..Settings::default() };
+    run(SERVERS, settings, |cluster| async move {
+        let (gateway, slow) = (cluster.leader().unwrap(), follower(&cluster));
+        make_slow(&cluster, slow).await;
+        let usual = usual_write(&cluster, gateway).await;
+        assert!(usual < Duration::from_millis(100), "writes take {usual:?}");
+
+        cluster.server(slow).timing.lock().disk_slowdowns = 0;
+        until(&cluster, || !seems_slow(&cluster, slow, gateway)).await;
+        check::recovers(&cluster).await;
+        check::linearizable(&cluster);
+    });
+}
+
+#[test]
+fn a_server_that_stays_slow_gets_its_shares_once_writes_are_quiet() {
+    run(SERVERS, Settings::default(), |cluster| async move {
+        let (gateway, slow) = (cluster.leader().unwrap(), follower(&cluster));
+        make_slow(&cluster, slow).await;
+        usual_write(&cluster, gateway).await;
+        check::recovers(&cluster).await;
+    });
+}
+
+#[test]
+fn a_server_that_stays_slow_recovers_a_lost_disk_though_writes_go_on() {
+    run(SERVERS, Settings::default(), |cluster| async move {
+        let (gateway, slow) = (cluster.leader().unwrap(), follower(&cluster));
+        let mut client = Client::new(&cluster);
+        client.retry(gateway, || check::put(&cluster)).await;
+        make_slow(&cluster, slow).await;
+        wipe(&cluster, slow);
+        // Unlike values, these cannot stall, and so leave no quiet moment.
+        let key = Key { bucket: PERMANENT_BUCKET.into(), key: "absent".into() };
+        let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
+        let deadline = cluster.world.now() + Duration::from_secs(60);
+        while cluster.is_harmed(slow) {
+            assert!(cluster.world.now() < deadline, "it says {:?}", cluster.own_status(slow));
+            client.retry(gateway, || delete.clone()).await;
+            cluster.sleep(Duration::from_millis(200)).await;
+        }
+    });
+}
+
+#[test]
+fn a_slow_server_is_not_spared_when_a_write_needs_it() {
+    run(SERVERS, Settings::default(), |cluster| async move {
+        let (gateway, slow) = (cluster.leader().unwrap(), follower(&cluster));
+        make_slow(&cluster, slow).await;
+        // F others go on pinging, but no share reaches them.
+        for to in after(slow, SERVERS / 2) {
+            cluster.network.cut(&[Link { from: gateway, to, lane: Lane::Write }]);
+        }
+        Client::new(&cluster).retry(gateway, || check::put(&cluster)).await;
+    });
+}
+
+#[test]
+fn a_slow_leader_hands_over() {
+    run(SERVERS, Settings::default(), |cluster| async move {
+        let slow = cluster.leader().unwrap();
+        make_slow(&cluster, slow).await;
+        cluster.sleep(Duration::from_secs(3)).await;
+        assert!(cluster.leader().is_some_and(|leader| leader != slow));
+        check::serves(&cluster, &Vec::from_iter(cluster.ids())).await;
+        check::linearizable(&cluster);
+    });
+}
+
+/// A leader takes no writes while it hands over, for up to an election timeout at each attempt.
+#[test]
+fn a_slow_leader_does_not_hand_over_to_a_server_whose_log_is_stuck() {
+    let settings = Settings { election_timeout_ms: 5000, ..Settings::default() };
+    run(SERVERS, settings, |cluster| async move {
+        let slow = cluster.leader().unwrap();
+        fill_disks(&cluster, &after(slow, 3), slow).await;
+        make_slow(&cluster, slow).await;
+        cluster.sleep(Duration::from_secs(4)).await;
+        assert!(cluster.leader().is_some_and(|leader| leader != slow));
+    });
+}

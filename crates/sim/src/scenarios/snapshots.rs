@@ -1,0 +1,278 @@
+//! Scenarios of a wiped voter whose copy of the index is interrupted halfway, while writes go on.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use shardwright_api::{Command, Condition, Key, NodeState, RoomFor, SnapshotProgress};
+use shardwright_env::Disk;
+use shardwright_node::Settings;
+
+use super::lasting::{self, follower};
+use super::{until, wipe};
+use crate::client::{Client, PERMANENT_BUCKET};
+use crate::cluster::{Cluster, End};
+use crate::history::{Request, Value};
+use crate::trace::counted;
+use crate::{check, trace};
+
+const INSTALLS: &str = "server: installed a snapshot";
+const SOURCES_GIVEN_UP: &str = "server: gave up on a snapshot's source";
+
+/// A copy takes about ten seconds, in which the others write several times the log that they keep
+/// for a voter that is away.
+fn slow_copies() -> Settings {
+    Settings {
+        log_keep_bytes: 2000,
+        snapshot_page_bytes: 500,
+        snapshot_bytes_per_s: 20_000,
+        ..Settings::default()
+    }
+}
+
+/// A voter that has half of a snapshot.
+#[derive(Clone, Copy)]
+struct Halfway {
+    receiver: usize,
+    source: usize,
+    leader: usize,
+    index_bytes: u64,
+}
+
+pub(super) fn put(cluster: &Cluster, key: String) -> Request {
+    let value = cluster.world.with_rng(|rng| Value { seed: rng.bits(), size: 0 });
+    let key = Key { bucket: PERMANENT_BUCKET.into(), key };
+    Request::Write(Command::Put {
+        key,
+        attributes: value.attributes(),
+        condition: Condition::Always,
+    })
+}
+
+/// Puts 600 keys that do not compress, and waits for their compaction.
+async fn fill(cluster: &Arc<Cluster>, gateway: usize) {
+    let put_some = async |_| {
+        for _ in 0..30 {
+            let letter = |_| cluster.world.with_rng(|rng| char::from(b'a' + rng.below(26) as u8));
+            let key: String = (0..150).map(letter).collect();
+            Client::new(cluster).retry(gateway, || put(cluster, key.clone())).await;
+        }
+    };
+    join_all((0..20).map(put_some)).await;
+    cluster.sleep(Duration::from_secs(7)).await;
+}
+
+fn progress(cluster: &Cluster, id: usize) -> Option<SnapshotProgress> {
+    cluster.own_status(id)?.snapshot
+}
+
+/// How much of its snapshots a server has been sent since it started.
+fn received_bytes(cluster: &Cluster, id: usize) -> i64 {
+    cluster.counter(id, "snapshot_received_bytes_total") as i64
+}
+
+/// Cuts the receiver's power, and returns how much it had been sent.
+fn stop_receiver(cluster: &Cluster, receiver: usize) -> i64 {
+    let bytes = received_bytes(cluster, receiver);
+    cluster.stop(receiver, End::PowerCut);
+    bytes
+}
+
+/// Wipes one of five voters, lets `interrupt` strike halfway, and sees that the voter is seated after one
+/// install and no more than `most_copies` times the index's bytes. `interrupt` returns what to add to
+/// the voter's own count of those, such as what it had received before a restart.
+async fn copy(
+    cluster: &Arc<Cluster>,
+    most_copies: f64,
+    interrupt: impl AsyncFnOnce(Halfway) -> i64,
+) {
+    fill(cluster, 0).await;
+    let receiver = follower(cluster);
+    // A write that was abandoned would be missing from the history, so the last one is awaited.
+    let is_over = AtomicBool::new(false);
+    let scenario = async {
+        trace::begin(false);
+        trace::finish();
+        wipe(cluster, receiver);
+        let is_halfway = |copy: &SnapshotProgress| copy.copied_bytes > copy.total_bytes / 2;
+        let halfway = || progress(cluster, receiver).filter(is_halfway);
+        until(cluster, || halfway().is_some()).await;
+        let SnapshotProgress { source, total_bytes, .. } = halfway().expect("as above");
+        let (source, leader) = (source.into(), cluster.leader().expect("a leader"));
+        assert_ne!(source, leader, "the leader is spared");
+        let earlier_bytes =
+            interrupt(Halfway { receiver, source, leader, index_bytes: total_bytes }).await;
+        let is_up = || cluster.own_status(receiver).is_some_and(|own| own.state == NodeState::Up);
+        until(cluster, is_up).await;
+        let copies =
+            (earlier_bytes + received_bytes(cluster, receiver)) as f64 / total_bytes as f64;
+        assert!((1.0..most_copies).contains(&copies), "it copied the index {copies} times");
+        assert_eq!(counted(INSTALLS), 1);
+        is_over.store(true, Ordering::Relaxed);
+    };
+    let write = async {
+        for turn in (0..).take_while(|_| !is_over.load(Ordering::Relaxed)) {
+            let gateway = turn % cluster.size();
+            if gateway != receiver && cluster.process(gateway).is_some() {
+                let request = put(cluster, "steady".into());
+                Client::new(cluster).ask(gateway, request, Duration::from_secs(1)).await;
+            }
+            cluster.sleep(Duration::from_millis(200)).await;
+        }
+    };
+    join(scenario, write).await;
+    // The receiver is now needed for a majority.
+    let others = cluster.ids().filter(|&id| id != receiver && cluster.process(id).is_some());
+    Vec::from_iter(others.skip(2)).into_iter().for_each(|id| cluster.stop(id, End::Kill));
+    check::serves(cluster, &[receiver]).await;
+    check::linearizable(cluster);
+}
+
+#[test]
+fn a_copy_goes_on_through_elections_and_the_death_of_the_leader() {
+    lasting::run(5, slow_copies(), |cluster| async move {
+        copy(&cluster, 1.4, async |Halfway { leader, source, .. }| {
+            cluster.stop(leader, End::Kill);
+            until(&cluster, || cluster.leader().is_some()).await;
+            if let Some(second) = cluster.leader().filter(|&second| second != source) {
+                cluster.stop(second, End::Kill);
+                cluster.start(second);
+            }
+            0
+        })
+        .await;
+    });
+}
+
+#[test]
+fn a_copy_resumes_after_a_power_cut_of_its_receiver_and_of_its_source() {
+    lasting::run(5, slow_copies(), |cluster| async move {
+        copy(&cluster, 1.4, async |Halfway { receiver, source, .. }| {
+            let bytes = stop_receiver(&cluster, receiver);
+            cluster.start(receiver);
+            until(&cluster, || received_bytes(&cluster, receiver) > 0).await;
+            cluster.stop(source, End::PowerCut);
+            cluster.sleep(Duration::from_secs(3)).await;
+            cluster.start(source);
+            bytes
+        })
+        .await;
+    });
+}
+
+#[test]
+fn a_source_that_dies_for_good_costs_only_what_had_been_copied_from_it() {
+    lasting::run(5, slow_copies(), |cluster| async move {
+        copy(&cluster, 2.0, async |Halfway { source, .. }| {
+            cluster.stop(source, End::PowerCut);
+            0
+        })
+        .await;
+        assert_eq!(counted(SOURCES_GIVEN_UP), 1);
+    });
+}
+
+#[test]
+fn a_receiver_whose_disk_fills_waits_and_says_why() {
+    lasting::run(5, slow_copies(), |cluster| async move {
+        copy(&cluster, 1.4, async |Halfway { receiver, index_bytes, .. }| {
+            let disk = cluster.disk(receiver);
+            disk.set_capacity(Some(disk.used_bytes()));
+            let wait = || cluster.own_status(receiver).and_then(|own| own.waits_for_room);
+            until(&cluster, || wait() == Some(RoomFor::Snapshot)).await;
+            let bytes = received_bytes(&cluster, receiver);
+            cluster.sleep(Duration::from_secs(15)).await;
+            assert_eq!(wait(), Some(RoomFor::Snapshot));
+            assert_eq!(received_bytes(&cluster, receiver), bytes, "it does not load its source");
+            assert!(disk.space().expect("it works").free_bytes > index_bytes / 2);
+            disk.set_capacity(None);
+            // It has dropped those tables, to leave its log and its shares some room.
+            -bytes
+        })
+        .await;
+    });
+}
+
+#[test]
+fn a_source_releases_its_tables_when_the_receiver_dies() {
+    lasting::run(5, slow_copies(), |cluster| async move {
+        copy(&cluster, 1.4, async |Halfway { receiver, .. }| {
+            let bytes = stop_receiver(&cluster, receiver);
+            let released = "server: released a snapshot whose receiver has fallen silent";
+            until(&cluster, || counted(released) == 1).await;
+            cluster.start(receiver);
+            bytes
+        })
+        .await;
+    });
+}
+
+#[test]
+fn a_copy_ends_though_its_source_keeps_replaced_tables_for_only_a_second() {
+    lasting::run(5, Settings { snapshot_pin_ms: 1000, ..slow_copies() }, |cluster| async move {
+        copy(&cluster, 1.4, async |_| 0).await;
+        assert!(counted("server: let go of a snapshot's replaced tables") > 3);
+        assert_eq!(counted(SOURCES_GIVEN_UP), 0);
+    });
+}
+
+#[test]
+fn a_voter_that_was_away_serves_in_time_though_the_only_other_follower_has_a_slow_disk() {
+    let settings = Settings {
+        log_keep_ms: 0,
+        log_grace_ms: 0,
+        snapshot_bytes_per_s: 1 << 27,
+        ..slow_copies()
+    };
+    lasting::run(3, settings, |cluster| async move {
+        check::recovers(&cluster).await;
+        let (leader, receiver) = (cluster.leader().expect("a leader"), follower(&cluster));
+        cluster.stop(receiver, End::Kill);
+        fill(&cluster, leader).await;
+        cluster.server(3 - leader - receiver).timing.lock().disk_delay = Duration::from_millis(800);
+        cluster.start(receiver);
+        check::writes_within(&cluster, &[receiver], check::MAJORITY_LIMIT).await;
+        assert!(received_bytes(&cluster, receiver) > 0, "the scenario does not go as scripted");
+    });
+}
+
+#[test]
+fn a_copied_table_that_rots_before_it_is_installed_is_copied_again() {
+    lasting::run(3, slow_copies(), |cluster| async move {
+        fill(&cluster, 0).await;
+        let receiver = follower(&cluster);
+        wipe(&cluster, receiver);
+        let is_halfway = |copy: SnapshotProgress| copy.copied_bytes > copy.total_bytes / 2;
+        until(&cluster, || progress(&cluster, receiver).is_some_and(is_halfway)).await;
+        let disk = cluster.disk(receiver);
+        cluster.server(receiver).rotten = true;
+        for (path, len) in disk.files() {
+            if path.ends_with(".table") && len > 1000 {
+                disk.flip_bit(&path, 200, 0);
+            }
+        }
+        check::serves(&cluster, &[receiver]).await;
+    });
+}
+
+#[test]
+fn two_voters_that_need_a_snapshot_do_not_wait_for_each_other() {
+    let settings = Settings { log_keep_ms: 0, log_grace_ms: 0, ..slow_copies() };
+    lasting::run(5, settings, |cluster| async move {
+        check::recovers(&cluster).await;
+        let leader = cluster.leader().expect("a leader");
+        let followers = Vec::from_iter(cluster.ids().filter(|&id| id != leader));
+        let (away, present) = followers.split_at(2);
+        away.iter().for_each(|&id| cluster.stop(id, End::Kill));
+        fill(&cluster, leader).await;
+        present.iter().for_each(|&id| cluster.stop(id, End::Kill));
+        until(&cluster, || cluster.leader().is_none()).await;
+        away.iter().for_each(|&id| cluster.start(id));
+        until(&cluster, || cluster.leader().is_some()).await;
+        let began = cluster.world.now();
+        until(&cluster, || away.iter().all(|&id| progress(&cluster, id).is_some())).await;
+        let waited = cluster.world.now() - began;
+        assert!(waited < Duration::from_secs(3), "their copies began only after {waited:?}");
+    });
+}
