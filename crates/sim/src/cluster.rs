@@ -31,7 +31,7 @@ pub enum End {
     PowerCut,
 }
 
-/// The name that a server's files bear.
+/// The owner that a server's files are labelled with.
 pub fn owner(id: usize) -> Owner {
     Owner { cluster: 1, server: ServerId(id as u16) }
 }
@@ -39,7 +39,8 @@ pub fn owner(id: usize) -> Owner {
 /// When a server lost shares permanently, and kept the rest of its disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ShareLoss {
-    /// Nobody can tell when a running server has found all that is missing.
+    /// The loss happened while it ran, so there is no telling when it has found all that is
+    /// missing.
     SinceStart,
     BeforeStart,
 }
@@ -49,7 +50,7 @@ pub struct Server {
     pub disk: MemoryDisk,
     pub timing: Arc<Mutex<Timing>>,
     pub process: Option<(Pid, Arc<Node>)>,
-    /// How many machines have had its seat before it. All have the same address.
+    /// How many machines have had this server id before. All have the same address.
     pub cert_version: u64,
     /// The highest incarnation that it has been seen to have.
     pub incarnation: u32,
@@ -61,19 +62,19 @@ pub struct Server {
     pub share_loss: Option<ShareLoss>,
     /// A vital part of its directory has been moved aside, and will be brought back.
     pub is_hiding_files: bool,
-    /// Its disk is sound, but a targeted schedule has taken it away for now.
+    /// Its disk is sound, but a targeted schedule has unmounted it for now.
     pub is_out_of_sight: bool,
-    /// Its files have been out of sight, so it may ask for a new incarnation.
+    /// Its files have been missing for a while, so it may ask for a new incarnation.
     pub may_rejoin: bool,
-    /// Some of its files have been damaged. Nobody can tell when the last of it has been found, so
-    /// this lasts.
+    /// Some of its files have been corrupted. There is no telling when all the damage has been
+    /// found, so this stays set until the disk is replaced.
     pub rotten: bool,
     /// Its disk has been made to fail requests, so it may stop.
     pub may_stop: bool,
     /// The number of faults that make its disk fail requests now.
     pub disk_failures: u32,
-    /// Some of its shares have been out of its reach. A subscriber counts its progress in them, so
-    /// it may be taken for an old disk, and rejoin. That excuses no loss.
+    /// Some of its shares have been unreadable for a while. A subscriber counts its progress in
+    /// them, so it may be taken for an old disk, and rejoin. That excuses no loss.
     pub missed_shares: bool,
     /// The paths and bytes of the files on its disk that belong to another server.
     pub foreign_files: Vec<(String, Vec<u8>)>,
@@ -86,7 +87,7 @@ pub struct Server {
 }
 
 impl Server {
-    /// What it says of itself, if it runs.
+    /// The status that the server reports for itself, if it runs.
     fn own_status(&mut self, id: usize) -> Option<NodeStatus> {
         let status = self
             .process
@@ -97,7 +98,7 @@ impl Server {
             .into_iter()
             .find(|node| usize::from(node.id) == id)?;
         self.incarnation = self.incarnation.max(status.incarnation);
-        // A subscriber has no vote to lose, so its word is taken whatever its incarnation.
+        // A subscriber has no vote to lose, so its `up` is believed whatever its incarnation.
         let is_new = |lost| status.incarnation > lost || status.set > 0;
         self.lost.take_if(|lost| is_new(*lost) && status.state == NodeState::Up);
         self.forgotten.take_if(|forgotten| {
@@ -129,7 +130,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Formats the disks of so many sets. Only the first is part of the cluster yet.
+    /// Formats the disks of `sets` sets. Only the first is part of the cluster yet.
     pub fn new(world: World, shape: Shape, sets: usize, settings: Settings) -> Arc<Cluster> {
         let mut rng = world.with_rng(SimRng::fork);
         let network = SimNetwork::new(world.clone(), rng.fork(), shape, sets);
@@ -225,7 +226,7 @@ impl Cluster {
         }
     }
 
-    /// Whether a server counts among its set's F failures that the promises allow for.
+    /// Whether a server's disk counts as one of the F failures that its set may have.
     pub fn is_harmed(&self, id: usize) -> bool {
         let mut server = self.server(id);
         if server.lost.is_some() || server.forgotten.is_some() || server.share_loss.is_some() {
@@ -291,7 +292,7 @@ impl Cluster {
         say(format_args!("s{id} ends: {end:?}"));
         self.own_status(id);
         let process = self.server(id).process.take();
-        // The disk comes first, since dropping the tasks runs destructors that would tidy it.
+        // Stop the disk first, since dropping the tasks runs destructors that would write to it.
         match end {
             End::Kill => self.disk(id).kill(),
             End::PowerCut => self.cut_power(id),
@@ -302,7 +303,8 @@ impl Cluster {
         }
     }
 
-    /// A power cut must not damage a sound index. The server would rejoin, and so hide the fault.
+    /// Cuts a server's power, and checks that a sound index still opens. Otherwise the server would
+    /// rejoin, and so hide the bug.
     fn cut_power(&self, id: usize) {
         let disk = self.disk(id);
         let open = || self.index_on(id, &disk.copy()).real.open().map(drop);
@@ -324,7 +326,8 @@ impl Cluster {
         }
     }
 
-    /// A server has asked to stop. It must have a reason that was really given to it.
+    /// Handles a server that has stopped by itself. The reason must be a fault that was really
+    /// injected.
     fn stopped(self: &Arc<Self>, id: usize, stop: Stop) {
         say(format_args!("s{id} stops: {stop:?}"));
         let seems_old = self.set_of(id) > 0 && self.server(id).missed_shares;
@@ -345,7 +348,7 @@ impl Cluster {
         self.restart(id, End::Kill, max_delay_ms);
     }
 
-    /// A server has left with its set, and its machine is put to other uses.
+    /// Retires a server whose set has been removed. It never starts again.
     fn retire(&self, id: usize) {
         let set = self.set_of(id);
         let stage = std::mem::replace(&mut self.stages.lock()[set], Stage::Removed);

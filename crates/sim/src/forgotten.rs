@@ -1,4 +1,5 @@
-//! Disks that have forgotten something and still look sound, and when they count as repaired.
+//! Tracking disks that have *forgotten* acknowledged writes and still look sound, as after a
+//! rollback, until they count as repaired.
 //!
 //! Promise 1 counts such a disk as a failure whether or not anyone has noticed. So the simulator
 //! keeps its own record of what was on the disk, and never asks whether a peer could have noticed.
@@ -10,8 +11,8 @@ use shardwright_store::RaftLog;
 use crate::cluster::{Cluster, owner};
 use crate::trace::{count, say};
 
-/// What a disk must have again before it stops counting as a failure. A later incarnation that says
-/// that it is up owes none of this.
+/// What a disk must regain before it stops counting as a failure. A later incarnation that reports
+/// `up` needs none of this.
 #[derive(Clone, Copy, Debug)]
 pub struct Forgotten {
     /// The latest incarnation that the server had.
@@ -29,7 +30,7 @@ enum LogDebt {
     Unknown,
 }
 
-/// The promises in a Raft log.
+/// How far a Raft log reaches: its vote and its last entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct LogEnd {
     /// The latest term, and whether a vote was cast in it.
@@ -97,15 +98,15 @@ impl Cluster {
         server.forgotten = Some(Forgotten { incarnation, log });
     }
 
-    /// Whether a server may go back on a vote or an acknowledgement without knowing it.
+    /// Whether a server may contradict a vote or an acknowledgement of its own without knowing it.
     pub fn may_mislead(&self, id: usize) -> bool {
         self.is_harmed(id)
             && self.server(id).forgotten.is_some_and(|forgotten| forgotten.log != LogDebt::Nothing)
     }
 
-    /// Lets a disk off that has been repaired in place. Its Raft log must durably have got as far as
-    /// it had. Its shares are known to be back only when its whole set has settled, since until then
-    /// a pack that it once acknowledged may still be committed.
+    /// Stops counting a disk as a failure if it has been repaired in place. Its Raft log must
+    /// durably reach as far as it once did. Its shares are known to be back only when its whole set
+    /// has settled, since until then a pack that it once acknowledged may still be committed.
     pub fn look_for_repair(&self, id: usize) {
         let Some(mut forgotten) = self.server(id).forgotten else { return };
         let Some((_, node)) = self.process(id) else { return };

@@ -1,4 +1,4 @@
-//! Peers that talk nonsense: frames that are well formed, but have a wrong number in them.
+//! Fuzzing the peers' frames: they stay well formed, but have a wrong number in them.
 //!
 //! Servers trust their peers, so a run with such frames may break any promise, and ends when a check
 //! notices. But no server may panic. An assertion is for the server's own mistakes, and one that a
@@ -12,7 +12,7 @@ use shardwright_env::Lane;
 use crate::rng::SimRng;
 use crate::trace::count;
 
-/// Numbers at the edges of every width, since postcard writes them all alike.
+/// Boundary values of every integer width, since postcard encodes all widths alike.
 const EDGES: [u64; 9] = [0, 1, 255, 65_535, 1 << 31, (1 << 32) - 1, 1 << 61, 1 << 63, u64::MAX];
 /// A long frame is mostly payload, and its fields come first.
 const FIELDS_BYTES: usize = 96;
@@ -31,7 +31,8 @@ impl Garbler {
         Garbler { rng, rate, seen: BTreeMap::new() }
     }
 
-    /// Perhaps a garbled copy of a frame. Rare kinds are favoured, or pings would take every turn.
+    /// Sometimes returns a garbled copy of a frame. Rare kinds are favoured, or nearly all copies
+    /// would be of pings.
     pub fn copy(&mut self, lane: Lane, frame: &[u8]) -> Option<Bytes> {
         let seen = self.seen.entry((lane as u8, frame.len())).or_default();
         *seen += 1;

@@ -1,4 +1,5 @@
-//! What the clients asked, what they were told, and when.
+//! The history of a run: the clients' requests, their answers, and when each was called and
+//! returned.
 
 use std::ops::Range;
 
@@ -9,8 +10,8 @@ use shardwright_api::{
 
 use crate::rng::SimRng;
 
-/// A value that no other write has. Its tag spells out its seed and size, so whoever sees the tag
-/// knows what every byte must be.
+/// A value that no other write has. Its ETag encodes its seed and size, from which every byte can
+/// be regenerated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Value {
     pub seed: u64,
@@ -71,7 +72,7 @@ impl Request {
     }
 }
 
-/// The bytes of values are not here: clients compare them on arrival.
+/// The answer to a request. It omits the bytes of values, which clients check on arrival.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Answer {
     Written(Position),
@@ -90,7 +91,7 @@ pub enum Answer {
     Unknown,
 }
 
-/// One request. Its moments are counted in the world's turns.
+/// One request and its answer. Its times are counted in the world's turns.
 #[derive(Clone, Debug)]
 pub struct Operation {
     pub request: Request,

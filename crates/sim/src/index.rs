@@ -1,4 +1,4 @@
-//! The real index, observed.
+//! A wrapper that observes and checks the real index.
 //!
 //! Each server's index is wrapped, for two purposes. The [`Oracle`] is shown every change, and so
 //! learns what was committed. And a plain map is kept beside the index, against which every row
@@ -187,7 +187,7 @@ impl Staged for ObservedReplacement {
     fn install(&self) -> Result<()> {
         let ObservedReplacement { real, index } = self;
         let rows = Arc::new(Rows(real.view()?.scan(b"", b"\xff").collect::<Result<_>>()?));
-        // The oracle comes first, since an install that fails may have reached the disk.
+        // Tell the oracle first, since an install that fails may have reached the disk.
         index.oracle.lock().observe_snapshot(&rows);
         real.install()?;
         *index.expected.lock() = rows;

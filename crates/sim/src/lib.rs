@@ -2,8 +2,11 @@
 //!
 //! The servers are `shardwright_node` with its Raft, its Raft log, its `index` and its share store,
 //! unchanged. Only what is behind `shardwright_env` is replaced: time and tasks (`world`,
-//! `runtime`), the `network` and the disks. A seed picks a `plan`, in which `client`s work among
-//! `faults`, while the `check`s hold the cluster to its promises. See `docs/simulator.md`.
+//! `runtime`), the `network` and the disks.
+//!
+//! There are two kinds of run. In a random one, a seed picks a `plan`, in which `client`s make
+//! requests while `faults` are injected, and the `check`s hold the cluster to its promises. In one
+//! of the `scenarios`, a script reproduces a particular bug. See `docs/simulator.md`.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
@@ -43,23 +46,23 @@ use crate::rng::SimRng;
 pub use crate::trace::Counts;
 use crate::world::World;
 
-/// Far more than any honest run takes for each server, so only a busy loop gets here.
+/// A correct run takes far fewer turns for each server, so reaching this means a busy loop.
 const MAX_TURNS_PER_SERVER: u64 = 2_000_000;
 
-/// What is not left to the seed.
+/// The choices that the caller fixes. The seed decides the rest.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
     /// The size of each set.
     pub shape: Option<Shape>,
     /// The number of sets, with those that are added on the way.
     pub sets: Option<usize>,
-    /// A mistake for the servers to make.
+    /// A deliberate bug to plant in the servers.
     pub flaw: Option<Flaw>,
     /// Whether every value that is deleted or replaced is left to part GC, as only large ones are.
     pub defer_frees: bool,
     /// Whether packs get wrong tables of contents.
     pub spoil_tables: bool,
-    /// Whether peers also send nonsense. Only a panic in a server then counts as a failure.
+    /// Whether peers also send garbled frames. Only a panic in a server then counts as a failure.
     pub garble: bool,
     /// Whether every run ends with voters that fill.
     pub fill: bool,
@@ -68,7 +71,8 @@ pub struct Options {
 }
 
 impl Options {
-    /// Whether they change the servers' code, which only a build with the `flaws` feature can do.
+    /// Whether these options change the servers' code, which only a build with the `flaws` feature
+    /// can do.
     pub fn needs_flaws(&self) -> bool {
         self.flaw.is_some() || self.defer_frees || self.spoil_tables
     }
@@ -77,7 +81,7 @@ impl Options {
 /// How a run went. The same seed and options give the same report.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
-    /// Its seed.
+    /// The seed of the run.
     pub seed: u64,
     /// What went wrong: a kind, a colon and the details.
     pub failure: Option<String>,
@@ -85,7 +89,7 @@ pub struct Report {
     pub fingerprint: u64,
     /// How long it took, in virtual time.
     pub elapsed: Duration,
-    /// The faults injected, the answers given, and what the servers reached.
+    /// Counts of the faults injected, the answers given, and the servers' code paths reached.
     pub counts: Counts,
 }
 
@@ -94,7 +98,7 @@ pub fn run(seed: u64, options: Options) -> Report {
     simulate(seed, options, RunPlan::play)
 }
 
-/// Makes the cluster that a seed calls for, and turns the world until `scenario` has been told.
+/// Builds the cluster that a seed calls for, and runs the event loop until `scenario` has finished.
 fn simulate<F>(
     seed: u64,
     options: Options,

@@ -1,4 +1,4 @@
-//! Runs many seeds and sums them up, or one seed with its log.
+//! The command line: it runs many seeds and summarises them, or replays one with its log.
 
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
@@ -17,7 +17,7 @@ struct Arguments {
     /// How many seeds to run.
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
-    /// The first of them.
+    /// The first seed to run.
     #[arg(long, default_value_t = 0)]
     from: u64,
     /// Runs only this seed, and prints all that happens.
@@ -29,7 +29,7 @@ struct Arguments {
     /// The number of sets in every cluster. By default each seed picks its own.
     #[arg(long)]
     sets: Option<NonZeroUsize>,
-    /// Plants a flaw in the servers, to see it caught.
+    /// Plants a deliberate bug in the servers, to check that it is caught.
     #[arg(long, value_parser = parse_flaw)]
     flaw: Option<Flaw>,
     /// Leaves every value that is deleted or replaced to part GC, as only large ones are.
@@ -38,7 +38,7 @@ struct Arguments {
     /// Gives packs wrong tables of contents.
     #[arg(long)]
     spoil_tables: bool,
-    /// Has peers send nonsense too. Only a panic in a server then counts as a failure.
+    /// Has peers send garbled frames too. Only a panic in a server then counts as a failure.
     #[arg(long)]
     garble: bool,
     /// Ends every run with voters that fill.

@@ -19,7 +19,7 @@ use crate::world::{Pid, World};
 
 pub const LANES: [Lane; 4] = [Lane::Order, Lane::Write, Lane::Read, Lane::Background];
 
-/// How badly frames fare on the links that are not cut.
+/// The loss, delay and duplication of frames on the links that are not cut.
 #[derive(Clone, Copy, Debug)]
 pub struct Conditions {
     pub latency_us: u64,
@@ -81,7 +81,7 @@ struct State {
     /// For each process, the servers that it has been told of or has heard from. Its configuration
     /// names only its own set and the voters.
     located: Vec<BTreeSet<usize>>,
-    /// For each seat, the certificate version of the last machine to start in it.
+    /// For each server id, the certificate version of the last machine to start with it.
     cert_versions: Vec<u64>,
 }
 
@@ -140,7 +140,7 @@ impl SimNetwork {
         Arc::new(SimNetwork { world, shape, state: Mutex::new(state) })
     }
 
-    /// A server's way out.
+    /// The network interface through which one server sends.
     pub fn port(self: &Arc<Self>, server: usize, cert_version: u64) -> Arc<dyn Network> {
         self.state.lock().cert_versions[server] = cert_version;
         Arc::new(Port { network: self.clone(), server })
@@ -150,7 +150,8 @@ impl SimNetwork {
         self.state.lock().listeners[server] = Some((pid, inbox));
     }
 
-    /// A server's process has ended. Its peers hear of it only if its kernel is there to say so.
+    /// Disconnects a server whose process has ended. Its peers are told after a kill, but not after
+    /// a power cut.
     pub fn hang_up(&self, server: usize, loudly: bool) {
         let mut state = self.state.lock();
         let listener = state.listeners[server].take();
@@ -193,7 +194,7 @@ impl SimNetwork {
         links.iter().for_each(|&link| *state.cuts(link) -= 1);
     }
 
-    /// Keeps frames waiting on these links, and lets go of those on any others.
+    /// Holds up the frames on these links, and releases those on any others.
     #[cfg(test)]
     pub fn stall(&self, links: &[Link]) {
         self.state.lock().stalled = links.to_vec();
@@ -236,7 +237,7 @@ impl SimNetwork {
             if state.rng.chance(0.1) {
                 self.hint(state, link);
             }
-            // Whether the sender is told is a matter of luck.
+            // The sender may or may not be told that the frame was lost.
             return state.rng.chance(0.7);
         }
         if state.rng.chance(state.conditions.duplication) {
@@ -251,7 +252,7 @@ impl SimNetwork {
         true
     }
 
-    /// A frame is addressed to a seat, not a process: it may reach a later one than was meant.
+    /// A frame is addressed to a server id and not to a process, so it may arrive after a restart.
     fn launch(self: &Arc<Self>, link: Link, frame: Bytes, delay: Duration) {
         let network = self.clone();
         self.world.after(Pid::HARNESS, delay, move || {
@@ -295,9 +296,9 @@ impl Network for Port {
         self.network.state.lock().cert_versions[self.server]
     }
 
-    /// A replaced machine never runs again, so there is nobody to shut out.
+    /// A replaced machine never runs again in the simulator, so there is none to refuse.
     fn supersede(&self, server: ServerId, cert_version: u64) {
         let present = self.network.state.lock().cert_versions[usize::from(server.0)];
-        assert!(cert_version <= present, "the machine that has the seat of {server} is shut out");
+        assert!(cert_version <= present, "the machine that runs as {server} is shut out");
     }
 }

@@ -1,4 +1,4 @@
-//! The operator, who adds sets, drains them and thinks better of it, whatever else is going on.
+//! The operator, who adds sets, drains them and cancels drains, regardless of the faults.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +15,8 @@ use crate::trace::{count, say};
 pub struct Operator {
     /// The sets that are not there from the start.
     pub additions: usize,
-    /// The chance that a visit is to drain a set, and that the set is then kept after all.
+    /// The chance that one of the operator's actions is to drain a set, and that the drain is then
+    /// cancelled.
     drain_chance: f64,
     regret_chance: f64,
 }

@@ -1,4 +1,7 @@
-//! What a seed decides, and the course of a run: a new cluster, clients among faults, the aftermath.
+//! The plan that a seed decides, and the course of a random run.
+//!
+//! A run creates a cluster, may play a targeted schedule, runs the clients among random faults, and
+//! finishes with one of the [`Ending`]s. Durability is audited throughout.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +28,7 @@ use crate::trace::{count, say};
 #[derive(Debug)]
 pub struct RunPlan {
     pub shape: Shape,
-    /// With those that the operator adds.
+    /// The number of sets, including those that the operator adds during the run.
     pub sets: usize,
     pub settings: Settings,
     operator: Operator,
@@ -35,26 +38,29 @@ pub struct RunPlan {
     fault_mix: FaultMix,
     duration: Duration,
     ending: Ending,
-    /// Whether reads wait for puts among the faults. They change when followers learn of commits.
+    /// Whether some reads wait for puts during the faults. Not every run has them, because they
+    /// make followers learn of commits sooner.
     has_waiters: bool,
 }
 
 /// What follows the faults.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Ending {
-    /// All is well at once.
+    /// Every fault is healed at once.
     Healed,
-    /// F servers of each set stay out of action until the rest have shown that they can do without them.
+    /// F servers of each set stay out of action until the rest have shown that they can serve
+    /// without them.
     MinorityDown,
-    /// The same, but a set other than the first loses its majority.
+    /// Like `MinorityDown`, but a set other than the first loses its majority.
     SetDown,
-    /// F servers of each set stay faulty, often through a restart of all, and the rest must serve in time.
+    /// F servers of each set keep gray faults, often through a restart of all, and the rest must
+    /// serve in time.
     GrayMinority,
-    /// All is well, and then the voters fill.
+    /// Every fault is healed, and then the voters' disks fill.
     Filled,
     /// More than F disks of one set are lost.
     TooManyDisksLost,
-    /// One disk goes back while F servers are cut off, and a second history is written.
+    /// One disk is rolled back while F servers are cut off, and a second history is written.
     Forked,
     /// Most voters lose their logs, and an operator recovers the cluster from one of the rest.
     Recovered,
@@ -131,7 +137,8 @@ impl RunPlan {
                 Ending::MinorityDown => outlast(&cluster, None).await,
                 Ending::GrayMinority => outlast_gray_minorities(&cluster).await,
                 Ending::SetDown => {
-                    // A server that has yet to start needs F of its peers for that.
+                    // Wait until all servers serve, since one that is still starting needs F of its
+                    // peers.
                     check::serves(&cluster, &cluster.present()).await;
                     let lost = cluster.sets().split_off(1);
                     outlast(&cluster, cluster.world.with_rng(|rng| rng.try_pick(&lost))).await;
@@ -148,7 +155,8 @@ impl RunPlan {
         if self.ending != Ending::TooManyDisksLost {
             waiters.have_been_woken(&cluster).await;
         }
-        // Rot that has yet to be found could cost a voter its index at any moment.
+        // Skip this ending if a voter is harmed, since undetected corruption could cost it its
+        // index at any moment.
         if self.ending == Ending::Filled && !cluster.members(0).any(|id| cluster.is_harmed(id)) {
             fill_voters(&cluster).await;
         }
@@ -176,12 +184,14 @@ async fn outlast(cluster: &Arc<Cluster>, lost: Option<usize>) {
     disabled.restore(cluster);
 }
 
-/// The first set takes everything with it, and any other only its own values.
+/// Wipes more than F disks of one set. If that is the first set, the whole cluster must refuse
+/// requests. Otherwise only that set's values are lost.
 async fn exceed_fault_bound(cluster: &Arc<Cluster>) {
     let sets = cluster.sets();
     let set = cluster.world.with_rng(|rng| rng.pick(&sets));
     if set > 0 {
-        // A set that has yet to enlist needs most of its disks for that.
+        // Wait until all servers serve, since a set that is still being added needs most of its
+        // disks.
         check::serves(cluster, &cluster.present()).await;
     }
     lose_too_many_disks(cluster, set);
@@ -191,7 +201,8 @@ async fn exceed_fault_bound(cluster: &Arc<Cluster>) {
     }
 }
 
-/// Sizes so small that a few seconds reach snapshots, checkpoints, reclaiming and every cap.
+/// Random settings, with sizes so small that a few seconds reach snapshots, checkpoints, reclaiming
+/// and every cap.
 fn settings(rng: &mut SimRng) -> Settings {
     let pack_bytes = rng.weighted(&[(64, 3), (500, 6), (3000, 3), (40_000, 1)]);
     let log_memory_bytes = rng.pick(&[1000, 8000, 32_000]);
@@ -249,7 +260,8 @@ fn settings(rng: &mut SimRng) -> Settings {
 /// Audits now and then, and at once when a server that was harmed claims to have recovered.
 async fn keep_auditing(cluster: &Cluster) {
     if cluster.network.is_garbling() {
-        // The auditor believes the servers' states, and would only end the run early.
+        // The auditor trusts the servers' states, so with garbled frames it would only end the run
+        // early.
         return std::future::pending().await;
     }
     let (mut auditor, mut harmed_before) = (Auditor::new(cluster), 0);
@@ -257,7 +269,7 @@ async fn keep_auditing(cluster: &Cluster) {
         cluster.sleep(Duration::from_millis(50)).await;
         cluster.ids().for_each(|id| cluster.look_for_repair(id));
         let harmed = cluster.ids().filter(|&id| cluster.is_harmed(id)).count();
-        // The audit would find nothing where a disk is merely out of sight.
+        // Skip the audit while a sound disk is unmounted, since it would look empty.
         if cluster.ids().any(|id| cluster.server(id).is_out_of_sight) {
             continue;
         }

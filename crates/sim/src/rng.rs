@@ -1,4 +1,4 @@
-//! Seeded choices. Everything that varies from one run to another comes from here.
+//! The seeded random number generator. Everything that varies between runs comes from here.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 
-/// A stream of choices.
+/// A deterministic stream of random numbers.
 pub struct SimRng(SmallRng);
 
 impl SimRng {
@@ -14,7 +14,7 @@ impl SimRng {
         SimRng(SmallRng::seed_from_u64(seed))
     }
 
-    /// A stream of its own, for another part of the run.
+    /// An independent stream, for another part of the run.
     pub fn fork(&mut self) -> SimRng {
         SimRng::new(self.bits())
     }
@@ -71,7 +71,7 @@ impl SimRng {
                 None => return option,
             }
         }
-        unreachable!("the roll is below the sum of the weights")
+        unreachable!("the number drawn is below the sum of the weights")
     }
 
     /// Up to `count` of the options, in any order.

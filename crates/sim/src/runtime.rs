@@ -1,4 +1,4 @@
-//! The world as one server process sees it: its own clocks, and a disk that takes time.
+//! The `Env` of one simulated server process: its own clocks, and a disk with latency.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -13,7 +13,7 @@ use crate::rng::SimRng;
 use crate::trace::count;
 use crate::world::{Pid, World};
 
-/// What faults do to a machine's sense of time.
+/// How faults have changed a machine's clocks and its disk's latency.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Timing {
     /// How far the monotonic clock has jumped ahead.
@@ -24,7 +24,8 @@ pub struct Timing {
     pub disk_slowdowns: u32,
     /// How much longer every request to the disk takes.
     pub disk_delay: Duration,
-    /// The disk is spared its rare stalls of up to half a second, because a scenario measures shorter delays.
+    /// Turns off the disk's rare stalls of up to half a second, for a scenario that measures
+    /// shorter delays.
     pub never_stalls: bool,
 }
 
@@ -107,7 +108,8 @@ impl Runtime for ServerRuntime {
         self.world.with_rng(SimRng::bits)
     }
 
-    /// The machines differ, so that a run meets short beats and long ones.
+    /// Machines report different CPU pressure, so that a run has both short and long batching
+    /// delays.
     fn cpu_wait(&self) -> Option<Duration> {
         let percent = [None, Some(30), Some(100), Some(100)][self.server % 4];
         percent.map(|percent| self.now() * percent / 100)

@@ -1,4 +1,4 @@
-//! The sets of a run: who is in which, and what has become of each.
+//! The sets of a run: their members, and how far each is in being drained or removed.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,11 +12,11 @@ use crate::cluster::Cluster;
 /// What the operator knows of a set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
-    /// It has no reason to leave.
+    /// It is not being drained.
     Kept,
     /// It is being drained.
     Draining,
-    /// A request to drain it had no answer, and may yet overtake any later one.
+    /// A request to drain it got no answer, and may still take effect after any later one.
     Doubtful,
     /// Some server knows that it has been removed.
     Removed,
@@ -43,7 +43,7 @@ impl Cluster {
         (0..self.set_of(self.size())).filter(|&set| !self.is_removed(set)).collect()
     }
 
-    /// Their servers.
+    /// The servers of the sets that have been added and not removed.
     pub fn present(&self) -> Vec<usize> {
         self.sets().into_iter().flat_map(|set| self.members(set)).collect()
     }

@@ -1,4 +1,4 @@
-//! What a run says about itself: counts of what it reached, and on request a log in virtual time.
+//! A run's trace: counts of the code paths that it reached, and on request a log in virtual time.
 //!
 //! The servers' own log messages double as the counters, so the product needs no probes. A run
 //! keeps to one thread, so all of this is per thread.
@@ -45,7 +45,7 @@ pub fn begin(verbose: bool) {
     locate(Duration::ZERO, None);
 }
 
-/// Ends it.
+/// Ends the run on this thread, and returns its counts.
 pub fn finish() -> Counts {
     RUNNING.set(false);
     COUNTS.take()

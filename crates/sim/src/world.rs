@@ -1,8 +1,9 @@
-//! One thread, one virtual clock and one seed, on which every process of a run takes turns.
+//! The deterministic scheduler: one thread, one virtual clock and one seed, on which every process
+//! of a run takes turns.
 //!
-//! The world does one of two things at a time: it polls a task that is ready, chosen at random, or
-//! it lets an event happen that is due (a timer, a frame's arrival, some work on a disk). With
-//! nothing to do it skips to the next event, so waiting costs nothing.
+//! In each *turn* the world either polls a ready task, chosen at random, or fires an event that is
+//! due (a timer, a frame's arrival, some work on a disk). With nothing to do it skips to the next
+//! event, so waiting costs no real time.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -19,13 +20,14 @@ use slab::Slab;
 use crate::rng::SimRng;
 use crate::trace;
 
-/// What a turn costs. It lets events fall between polls, and moves time on under a busy loop.
+/// The virtual time that a turn takes. It lets events fall between polls, and moves time on under a
+/// busy loop.
 const TURN: Duration = Duration::from_nanos(200);
 
-/// How often a ready task is left waiting, as on a busy machine.
+/// The probability that a ready task is delayed, as on a busy machine.
 const PREEMPTION: f64 = 0.002;
 
-/// One run of one program. [`Pid::HARNESS`] holds the clients, the faults and the checks.
+/// The id of a simulated process. [`Pid::HARNESS`] holds the clients, the faults and the checks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Pid(usize);
 
@@ -42,7 +44,7 @@ struct Event {
 
 struct Task {
     pid: Pid,
-    /// Tells it from earlier tasks that had its slot.
+    /// Distinguishes this task from earlier ones that had its slot.
     serial: u64,
     queued: bool,
     /// Absent while it is being polled.
@@ -53,7 +55,7 @@ struct Process {
     /// The server that it runs, for the trace.
     server: Option<u16>,
     alive: bool,
-    /// While it is paused: what it would have done.
+    /// While the process is paused, the turns that it would have taken.
     held: Option<Vec<Turn>>,
 }
 
@@ -160,7 +162,7 @@ impl World {
         self.0.lock().now
     }
 
-    /// How many turns have been taken. It orders moments more finely than the clock needs to.
+    /// How many turns have been taken. It orders events that have the same virtual time.
     pub fn turns(&self) -> u64 {
         self.0.lock().turns
     }
@@ -224,7 +226,8 @@ impl World {
         state.ready.push(Turn::Poll { slot, serial });
     }
 
-    /// Has a process do something after a delay, if it still lives, and once it is not paused.
+    /// Runs an action in a process after a delay. A pause puts it off, and the end of the process
+    /// cancels it.
     pub fn after(&self, pid: Pid, delay: Duration, action: impl FnOnce() + Send + 'static) {
         let event = Event { pid, action: Box::new(action) };
         self.0.lock().postpone(pid, delay, Turn::Happen(event));

@@ -1,8 +1,8 @@
 //! Promise 1: every live value can be rebuilt from what is durable on any F+1 servers of its set.
 //!
 //! The audit opens the real share store on a copy of each disk without its unsynced writes. It
-//! leaves out the harmed servers, then the best stocked of the rest until F are gone, decodes each
-//! pack from those that remain, and compares each value with what its client wrote.
+//! leaves out the harmed servers, and then those that hold the most layers until F are gone. It
+//! decodes each pack from the rest, and compares each value with what its client wrote.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,7 +28,8 @@ pub fn open_shares(copy: MemoryDisk, id: usize) -> ShareStore {
         .expect("damage never fails it")
 }
 
-/// What follows a pack's values does not count as dead, so it may be nothing but a table of contents.
+/// The bytes after a pack's values are not counted as dead, so they must be nothing but a table of
+/// contents.
 fn assert_is_table(rest: &[u8]) {
     let is_table = rest.is_empty() || rows::encode(&contents::decode(rest)) == rest;
     assert!(is_table, "wasted: a pack ends with {} bytes that nothing accounts for", rest.len());
@@ -36,7 +37,7 @@ fn assert_is_table(rest: &[u8]) {
 
 pub struct Auditor {
     code: Code,
-    /// Who each pack was last rebuilt from, so as not to do the same work again.
+    /// The servers that each pack was last rebuilt from, so that the same work is not repeated.
     rebuilt: BTreeMap<PackId, Survivors>,
 }
 

@@ -1,4 +1,4 @@
-//! The deletes that no client asked for. To the checkers each is a request that was never answered.
+//! Deletes by a lifecycle rule. The checkers treat each as a request that was never answered.
 
 use shardwright_api::{Command, Condition, Key, Op};
 
@@ -12,7 +12,8 @@ pub fn requests(oracle: &Oracle, history: &[Operation]) -> Vec<Operation> {
     let Some(Key { bucket, key: prefix }) = &oracle.expiring else { return Vec::new() };
     let request = |(op, position): (&Op, u64)| {
         let Op::Delete { key } = op else { return None };
-        // A repeated append is told an old position, which may be from before it was asked for.
+        // A retried append gets the original's position, which may be from before the retry was
+        // called.
         let written = || {
             history.iter().filter_map(|operation| match operation.answer {
                 Answer::Written(at) if !operation.request.is_repeatable() => {

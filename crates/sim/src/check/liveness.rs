@@ -1,4 +1,4 @@
-//! What must come true once the faults are over.
+//! What must become true once the faults are over.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,17 +13,18 @@ use crate::trace::count;
 
 /// How long settling may take, in virtual time.
 const LIMIT: Duration = Duration::from_secs(60);
-/// Each takes as long as a request may.
+/// How often a lost value may be refused before the check moves on. Each refusal takes a whole
+/// request timeout.
 const MAX_REFUSALS: u32 = 2;
 const POLL: Duration = Duration::from_millis(250);
 
-/// These servers take writes, and can read every live value.
+/// Checks that these servers take writes, and can read every live value.
 pub async fn serves(cluster: &Arc<Cluster>, servers: &[usize]) {
     serves_without(cluster, servers, None).await;
 }
 
-/// The same, but for the values in a set that is `lost`. Those are asked for too, since whatever is
-/// said of them goes into the history.
+/// Like [`serves`], but the values in a `lost` set need not be readable. They are still requested,
+/// since every answer about them goes into the history.
 pub async fn serves_without(cluster: &Arc<Cluster>, servers: &[usize], lost: Option<usize>) {
     let mut client = Client::new(cluster);
     for set in cluster.sets() {
@@ -61,7 +62,8 @@ pub async fn serves_without(cluster: &Arc<Cluster>, servers: &[usize], lost: Opt
     }
 }
 
-/// The cluster settles with nothing missing and nothing to spare, and every server serves.
+/// Checks that the cluster settles with no share missing and none surplus, and that every server
+/// serves.
 pub async fn recovers(cluster: &Arc<Cluster>) {
     let deadline = cluster.world.now() + LIMIT;
     while let Err(why) = settled::check(cluster).await {
@@ -74,7 +76,8 @@ pub async fn recovers(cluster: &Arc<Cluster>) {
     serves(cluster, &cluster.present()).await;
 }
 
-/// With more than F of the voters' disks lost, no server answers anything, and each says why.
+/// Checks that no server answers anything, and that each says why, after more than F voters' disks
+/// are lost.
 pub async fn refuses(cluster: &Arc<Cluster>) {
     cluster.sleep(Duration::from_secs(5)).await;
     let mut client = Client::new(cluster);

@@ -19,7 +19,7 @@ pub use self::progress::{MAJORITY_LIMIT, writes_within};
 pub use self::waiters::Waiters;
 use crate::cluster::Cluster;
 
-/// Checks all that the clients were told.
+/// Checks that the clients' history is linearizable.
 pub fn linearizable(cluster: &Cluster) {
     let (oracle, mut history) = (cluster.oracle.lock(), cluster.history.lock());
     let expiries = expiries::requests(&oracle, &history);

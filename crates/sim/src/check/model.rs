@@ -1,4 +1,5 @@
-//! What a single server with no faults would answer, at each position of a given order.
+//! The reference model: what a single server with no faults would answer, at each position of a
+//! given order.
 //!
 //! It shares no code with the real state machine, so that the two do not share mistakes.
 
@@ -11,7 +12,7 @@ use shardwright_api::{
 
 use crate::history::{Answer, Request, Value, Version};
 
-/// What a write would come to.
+/// The result that a write would have.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Verdict {
     Takes(Op),
@@ -25,7 +26,7 @@ pub enum Verdict {
 pub struct Contents {
     buckets: BTreeSet<String>,
     objects: BTreeMap<Key, Version>,
-    /// Those that have not been trimmed.
+    /// The appended values that have not been trimmed.
     appends: BTreeMap<Position, Value>,
     pub trimmed_before: Position,
 }
@@ -137,7 +138,7 @@ impl<'a> Model<'a> {
         self.order.get(position.checked_sub(1)? as usize)
     }
 
-    /// What a write would come to, if it came just after position `at`.
+    /// The result that a write would have just after position `at`.
     pub fn decide(&self, at: Position, command: &Command) -> Verdict {
         let contents = &self.states[at as usize];
         match command.clone() {

@@ -1,7 +1,8 @@
-//! What has been committed, learned by looking over every server's shoulder as it applies.
+//! The oracle: it learns what has been committed by observing every server's index as entries are
+//! applied.
 //!
-//! Clients could not piece the order together themselves: lines are trimmed, and a server that is
-//! cut off answers nobody. This is also where servers that disagree are caught.
+//! Clients could not reconstruct the order themselves, because log lines are trimmed and a
+//! partitioned server answers nobody. The oracle also catches servers that disagree.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use crate::trace::count;
 #[derive(Default)]
 pub struct Oracle {
     pub order: Vec<Op>,
-    /// The store at the frontier.
+    /// The model's contents at the furthest position that any server has applied.
     pub contents: Contents,
     /// Where the value of each position is now.
     pub extents: BTreeMap<Position, Vec<Extent>>,
@@ -81,11 +82,12 @@ impl Oracle {
         self.compare_checkpoint(index);
     }
 
-    /// The server has finished a piece of work, and this is the cluster metadata that it has published.
+    /// Ends a server's round of applying, with the cluster metadata that it has published.
     ///
-    /// Where values lie is learned only from a round that gets further than any before it. A server
-    /// that lags may show a place that no other did, since a round shows only how each row ended.
-    /// One that stops instead of publishing still shows an old cluster metadata, and so counts as lagging.
+    /// The locations of values are learned only from a round that gets further than any before it.
+    /// A lagging server may show a location that no other did, since a round shows only each row's
+    /// final value. A server that stops instead of publishing still shows old metadata, and so
+    /// counts as lagging.
     pub fn end_round(&mut self, meta: Option<&ClusterMeta>) {
         let round = std::mem::take(&mut self.round);
         let Some(meta) = meta.filter(|meta| meta.applied > self.frontier && !self.is_forked) else {
@@ -165,7 +167,7 @@ impl Oracle {
         }
     }
 
-    /// An object lies where its parts do. Those without bytes lie nowhere.
+    /// Sets a multipart object's extents to those of its parts. Empty parts have none.
     fn assemble(&mut self, upload: UploadId) {
         let Some((position, layout)) = self.layouts.get(&upload) else { return };
         let parts = layout.parts().filter(|(_, range)| !range.is_empty());

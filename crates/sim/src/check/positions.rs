@@ -1,9 +1,9 @@
 //! An exact test of linearizability, in linear time, given the order that the servers applied.
 //!
-//! The order is a claim, and this tests it. Every line must be the doing of one request of its own.
-//! Every answer must be what the model gives at some position, no earlier than that of any request
-//! which had returned before this one was made. Choosing the earliest such position each time
-//! leaves the most room for later requests, so no search is needed.
+//! The servers' order is not trusted. Every line of it must be caused by a distinct request. Every
+//! answer must be what the model gives at some position, no earlier than that of any request which
+//! had returned before this one was made. Choosing the earliest such position each time leaves the
+//! most room for later requests, so no search is needed.
 
 use shardwright_api::{Command, Condition, Position};
 
@@ -42,7 +42,8 @@ pub fn check(model: &Model, history: &[Operation]) -> Result<Vec<Option<Effect>>
                 && effects[number].is_none()
                 && frontier.at(operation.called) < position
                 && model.wrote(position, command);
-            // A choosy request is of no use for other lines, so it goes before an undemanding one.
+            // Prefer the request with the strictest condition, since it could explain the fewest
+            // other lines.
             possible.then(|| (!acknowledged, generality(command), operation.called, number))
         };
         let Some((.., writer)) = history.iter().enumerate().filter_map(could_write).min() else {

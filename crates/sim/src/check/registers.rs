@@ -47,9 +47,10 @@ impl porcupine_rs::Model for Register {
     }
 }
 
-/// Each unanswered write would double the search. So it is left out if it had no effect, and
-/// otherwise must have had it by the turn given in `effects`. So would each of many writes that
-/// overlap, so all must keep the order of their positions. All this only narrows what may pass.
+/// Checks every key's history. Each unanswered write would double the search, so it is left out if
+/// it had no effect, and otherwise must take effect by the turn given in `effects`. Overlapping
+/// writes would too, so they must keep the order of their positions. These hints only narrow what
+/// may pass.
 pub fn check(history: &[Operation], effects: &[Option<Effect>]) -> Result<(), String> {
     let mut registers = BTreeMap::<&Key, Vec<porcupine_rs::Operation<Register>>>::new();
     let mut writes = BTreeMap::<&Key, usize>::new();

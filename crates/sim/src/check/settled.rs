@@ -1,4 +1,4 @@
-//! A cluster at rest: nothing is missing, and nothing is left over.
+//! Checking that a cluster has settled: no share is missing, and none is left over.
 
 use std::collections::BTreeMap;
 
@@ -93,7 +93,8 @@ fn sets_are_in_order(cluster: &Cluster) -> Result<(), String> {
     Ok(())
 }
 
-/// The first set stays to vote, so its drain ends when it is empty. Somebody must have asked for that.
+/// The first set stays to vote, so its drain ends when it is empty. The operator must have asked
+/// for the drain.
 fn first_set_is_drained(cluster: &Cluster, meta: &ClusterMeta) -> bool {
     let is_wanted =
         cluster.stages.lock()[0] != Stage::Kept || !cluster.settings.first_set_holds_values;
@@ -101,7 +102,8 @@ fn first_set_is_drained(cluster: &Cluster, meta: &ClusterMeta) -> bool {
     is_wanted && is_empty && meta.catalog.is(SetId::FIRST, Phase::Draining)
 }
 
-/// Whether the catalog names the machine that has each seat now, which shuts out those before it.
+/// Whether the catalog has each machine's certificate version, which shuts out the machines that it
+/// replaced.
 fn machines_are_known(cluster: &Cluster) -> Result<(), String> {
     let meta = cluster.meta().ok_or("no voter runs")?;
     cluster.present().into_iter().try_for_each(|id| {

@@ -64,7 +64,7 @@ impl Waiters {
         self.0[&(server, key)].seen.load(Ordering::Relaxed)
     }
 
-    /// Each waiter whose process still runs comes to have read its key's present version.
+    /// Checks that each waiter whose process still runs eventually reads its key's current version.
     pub async fn have_been_woken(self, cluster: &Arc<Cluster>) {
         let mut client = Client::new(cluster);
         for ((server, key), Waiter { pid, seen, .. }) in &self.0 {
@@ -92,8 +92,8 @@ impl Waiters {
     }
 }
 
-/// After a failure it keeps its watch and repeats only the step that failed, since a further read
-/// could cover for a lost wake-up.
+/// The loop of one waiter. After a failure it keeps its watch and repeats only the step that
+/// failed, since an extra read could hide a lost wake-up.
 async fn wait(service: Arc<dyn Service>, key: Key, seen: Arc<AtomicU64>, world: World) {
     let pause = || world.sleep(Pid::HARNESS, RETRY_AFTER);
     let mut watch = loop {

@@ -1,4 +1,4 @@
-//! What stands in for the HTTP front end. It runs in the server's process, and dies with it.
+//! A stand-in for the HTTP front end. It runs in the server's process, and dies with it.
 
 use std::sync::Arc;
 
@@ -54,7 +54,7 @@ async fn receive(
 ) -> Result<Vec<u8>> {
     let (mut rng, mut received) = (world.with_rng(SimRng::fork), Vec::new());
     let mut is_slow = rng.chance(slowness);
-    // Each piece is let go at once, since it counts against the server's memory.
+    // Drop each piece at once, since it counts against the server's memory.
     while let Some(piece) = body.try_next().await?.map(|piece| piece.to_vec()) {
         received.extend(piece);
         if std::mem::take(&mut is_slow) {

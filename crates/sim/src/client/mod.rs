@@ -23,7 +23,7 @@ use crate::world::Pid;
 
 /// The bucket that always exists.
 pub const PERMANENT_BUCKET: &str = "steady";
-/// The bucket that comes and goes.
+/// The bucket that clients create and delete.
 const TRANSIENT_BUCKET: &str = "fickle";
 
 const PROGRESS_LIMIT: Duration = Duration::from_secs(60);
@@ -55,18 +55,19 @@ impl Client {
         Client { may_stall: false, ..Client::new(cluster) }
     }
 
-    /// It may belong to a set that has been removed, as long as it has not noticed.
+    /// A random server. Its set may have been removed, if the server has not noticed yet.
     fn any_server(&mut self) -> usize {
         let servers = self.cluster.ids().filter(|&id| !self.cluster.server(id).retired);
         self.rng.pick(&Vec::from_iter(servers))
     }
 
-    /// Asks until it gets an answer. With no faults about, that must not take long.
+    /// Retries a request until it gets an answer. Without faults, that must not take long.
     pub async fn retry(&mut self, server: usize, request: impl Fn() -> Request) {
         self.retry_unless(server, request, || false).await;
     }
 
-    /// The same, but it stops if there is an excuse, or if the server's set has been removed.
+    /// Like [`Client::retry`], but stops if the caller's condition holds, or the server's set has
+    /// been removed.
     pub async fn retry_unless(
         &mut self,
         server: usize,
@@ -101,7 +102,7 @@ impl Client {
         answer
     }
 
-    /// Has a server do some work, and waits for only so long.
+    /// Runs some work on a server, with a timeout.
     async fn call<F>(
         &mut self,
         server: usize,
@@ -114,7 +115,8 @@ impl Client {
         self.attempt(server, timeout, work).await.unwrap_or_else(|failure| failure)
     }
 
-    /// The same for work with any kind of result. A failure is told as the history tells it.
+    /// Like [`Client::call`], for any type of result. A failure is returned as the history's
+    /// [`Answer`].
     async fn attempt<T, F>(
         &mut self,
         server: usize,

@@ -1,7 +1,7 @@
-//! Puts that are made in parts, each through any server.
+//! Multipart uploads, each step of which goes through a random server.
 //!
-//! Only the completion goes into the history, as the put that it must amount to. So the model need
-//! know nothing of uploads: a part that showed in the order, or in a read, would be unaccounted for.
+//! Only the completion goes into the history, as the equivalent put. So the model need know nothing
+//! of uploads, and a part that showed in the log or in a read would fail the check.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,7 +45,7 @@ impl Client {
                     assert!(is_same, "applied twice: a completion got {first:?}, then {again:?}");
                     first
                 }
-                // A refusal says nothing of an attempt that is still on its way.
+                // A refusal says nothing about an earlier attempt that is still in flight.
                 (Answer::Unknown, Answer::Refused(_) | Answer::Declined) => Answer::Unknown,
                 (_, next) => next,
             };
@@ -86,7 +86,7 @@ impl Client {
         Some(Layout::new(upload, sizes))
     }
 
-    /// Takes a step that has no position, through any server.
+    /// Performs a step of an upload that takes no log position, through any server.
     async fn take(&mut self, key: &Key, step: Step, part: Option<Bytes>) -> Option<u64> {
         let command = Command::Multipart { key: key.clone(), step: Box::new(step) };
         let (server, world) = (self.any_server(), self.cluster.world.clone());
@@ -127,7 +127,8 @@ async fn complete(
     };
     let step = Box::new(Step::Complete { layout, replaced, attributes, condition });
     match service.execute(Command::Multipart { key, step }).await {
-        // The model has no word for these. Like this error, they promise that nothing happened.
+        // The model lacks these refusals. Like the error returned here, they promise that nothing
+        // happened.
         Err(Error::Refused(Refusal::NoSuchUpload | Refusal::PartsChanged)) => {
             Err(Error::Overloaded)
         }

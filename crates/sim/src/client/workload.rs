@@ -1,4 +1,4 @@
-//! The requests that clients make up while the faults last. Each seed has a mix of its own.
+//! The random requests that clients make during the faults. Each seed has its own mix.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,7 +58,8 @@ impl Workload {
             (List, 1),
             (Log, 1),
         ];
-        // Leaving some kinds out and doubling down on others reaches states that a fixed mix does not.
+        // Swarm testing: leaving some kinds out and tripling others reaches states that a fixed mix
+        // does not.
         let mix = usual.map(|(kind, weight)| (kind, weight * rng.pick(&[0, 1, 1, 3])));
         Workload {
             clients: rng.pick(&[1, 2, 3, 5]),
@@ -230,7 +231,8 @@ impl Client {
         Key { bucket: PERMANENT_BUCKET.into(), key: format!("k{number}") }
     }
 
-    /// As in S3, only a put may ask that a value differs, and only a delete what it resembles.
+    /// As in S3, only a put may require that the ETag differs, and only a delete that the value's
+    /// fields match.
     fn condition(&mut self, key: &Key, kind: Kind) -> Condition {
         let choice = self.rng.below(11);
         let last = (2..=4).contains(&choice).then(|| self.last_written(key)).flatten();

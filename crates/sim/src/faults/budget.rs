@@ -10,8 +10,8 @@
 //! they have lasted for longer than [`GRACE`]. That is the one assumption about time that the
 //! servers may make.
 //!
-//! Random faults are drawn without regard to this. When they make more than F voters faulty, every
-//! fault that lasts is ended early.
+//! Random faults are drawn without regard to the budget. When they make more than F voters faulty,
+//! all those in progress are ended early.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -34,8 +34,8 @@ const TICK: Duration = Duration::from_millis(25);
 /// Two voters, the lower id first.
 type Pair = (usize, usize);
 
-/// A time in which two voters cannot count on exchanging messages. It is kept for the pair, since
-/// short faults of one, of the other and of their link may follow each other.
+/// A period in which two voters cannot count on exchanging messages. It is tracked for the pair,
+/// since short faults of either voter and of their link may follow each other.
 #[derive(Clone, Copy)]
 struct Outage {
     first: Duration,
@@ -45,8 +45,8 @@ struct Outage {
 /// The record of the faults that count. It must be brought up to date at every [`TICK`].
 #[derive(Default)]
 struct Budget {
-    /// A server has run on a Raft log that has forgotten something. Until it does, nothing can depend
-    /// on what its disk holds.
+    /// Set once a server has run on a Raft log that has forgotten something. Until then nothing can
+    /// depend on what that disk holds.
     is_in_force: bool,
     /// The process of each voter at the last tick, which shows a restart between two ticks.
     processes: Vec<Option<Pid>>,
@@ -102,14 +102,14 @@ fn works(cluster: &Cluster, id: usize) -> bool {
         && server.foreign_files.is_empty()
 }
 
-/// Whether so many servers can be chosen that one of them is in every pair.
+/// Whether some choice of `servers` servers includes one of every pair: a vertex cover.
 fn can_cover(pairs: &[Pair], servers: usize) -> bool {
     let Some(&(a, b)) = pairs.first() else { return true };
     let without = |id| Vec::from_iter(pairs.iter().copied().filter(|&(a, b)| a != id && b != id));
     servers > 0 && [a, b].into_iter().any(|id| can_cover(&without(id), servers - 1))
 }
 
-/// Sees that a schedule, which is meant to stay within the bound, really does. It never returns.
+/// Panics if a targeted schedule exceeds the fault bound. It never returns.
 pub async fn enforce(cluster: &Cluster) {
     let mut budget = Budget::default();
     loop {
@@ -118,7 +118,7 @@ pub async fn enforce(cluster: &Cluster) {
     }
 }
 
-/// Tells the random faults when they must end. Clones are handles on the same one.
+/// A signal that tells the random faults to end early. Clones share it.
 #[derive(Clone, Default)]
 pub struct EarlyEnd(Arc<Mutex<State>>);
 
@@ -141,7 +141,7 @@ impl EarlyEnd {
         }
     }
 
-    /// Grants a reprieve for as long as the budget is overdrawn. It never returns.
+    /// Raises the signal for as long as the budget is exceeded. It never returns.
     pub async fn watch(&self, cluster: &Arc<Cluster>) {
         let mut budget = Budget::default();
         loop {
@@ -155,7 +155,7 @@ impl EarlyEnd {
             if is_overdrawn {
                 let waiters = std::mem::take(&mut self.0.lock().waiters);
                 waiters.into_iter().for_each(|grant| _ = grant.send(()));
-                // The supervisor would take up to a second more.
+                // Start the voters now, since the supervisor would take up to a second more.
                 cluster.members(0).for_each(|id| cluster.start(id));
             }
         }

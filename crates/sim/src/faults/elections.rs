@@ -59,7 +59,7 @@ impl Instant {
         None
     }
 
-    /// Pauses or cuts off a voter to which this has just happened, until that is cured.
+    /// A fault that pauses or cuts off the voter to which this has just happened.
     pub fn strike(self, cluster: &Cluster, id: usize) -> GrayFault {
         say(format_args!("s{id} is struck at this instant: {self:?}"));
         count(&format!("fault: at an instant of an election, {self:?}"));
@@ -70,8 +70,8 @@ impl Instant {
 }
 
 impl Injector {
-    /// Silences the leader, and then strikes whoever moves to succeed it. At that moment some voters
-    /// may go back to their disks from before the election, and the old leader may wake.
+    /// Pauses the leader, and then hits whichever voter moves to succeed it. At that moment some
+    /// voters' disks may be rolled back to before the election, and the old leader may resume.
     pub(super) async fn interrupt_election(&mut self) {
         let cluster = self.cluster.clone();
         let Some(leader) = cluster.leader() else { return };

@@ -1,8 +1,8 @@
 //! Faults that change no byte of a server's own: reads that fail, files that are away for a while,
 //! and another server's files in their place.
 //!
-//! They strike any number of servers, and make none of them count as harmed. So whatever a server
-//! destroys in response, the audit of durability holds against it.
+//! They hit any number of servers, and make none of them count as harmed. So if a server destroys a
+//! share in response, the audit of durability fails.
 
 use bytes::Bytes;
 use shardwright_core::model::ids::Owner;
@@ -81,8 +81,8 @@ impl Injector {
     pub(super) async fn swap_shares(&mut self, victims: &[usize]) {
         for &id in victims {
             let other_cluster = Owner { cluster: owner(id).cluster + 1, ..owner(id) };
-            let stranger = self.rng.pick(&[other_cluster, owner(id + 1)]);
-            let (disk, theirs) = (self.cluster.disk(id), self.forge_shares(id, stranger));
+            let other_owner = self.rng.pick(&[other_cluster, owner(id + 1)]);
+            let (disk, theirs) = (self.cluster.disk(id), self.forge_shares(id, other_owner));
             // A server that has yet to start has no directory to mount them on.
             if !disk.files().iter().any(|(path, _)| path.starts_with("shares/")) {
                 continue;

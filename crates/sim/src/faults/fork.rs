@@ -1,4 +1,4 @@
-//! An ending beyond the fault bound: one disk goes back while F other servers are cut off.
+//! An ending beyond the fault bound: one disk is rolled back while F other servers are cut off.
 //!
 //! No protocol can tell that from a restart, so a second history is written. When the two meet,
 //! every server must stop and say so, and either history must still be there for an operator to keep.

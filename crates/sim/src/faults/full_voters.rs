@@ -41,7 +41,7 @@ pub async fn fill_voters(cluster: &Arc<Cluster>) {
     }
     let keys = fill_with_keys(cluster).await;
     let full_history_bytes = history_bytes(cluster);
-    // Only these are excused. From here on the leader must leave nobody else behind.
+    // Only the voters that are already stranded are excused. The leader must leave no other behind.
     let stranded: Vec<_> = cluster.members(0).filter(|&id| is_stranded(cluster, id)).collect();
     for &id in &stranded {
         count("check: a voter was left behind with no room for a snapshot");
@@ -104,7 +104,7 @@ async fn grow_disk_if_needed(cluster: &Cluster, id: usize) {
 /// Returns those that may exist.
 async fn fill_with_keys(cluster: &Arc<Cluster>) -> Vec<Key> {
     count("fault: voters filled with keys");
-    // A put without an answer is no growth, or a cluster that has halted would be filled for ever.
+    // An unanswered put does not count as growth, or this would never end on a halted cluster.
     let grown_at = Mutex::new(cluster.world.now());
     let put_until_refused = async || {
         let (mut client, mut keys) = (Client::new(cluster), Vec::new());

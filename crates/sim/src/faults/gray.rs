@@ -1,8 +1,9 @@
-//! What can be wrong with a server that has lost no byte, permanently or on and off.
+//! Gray faults: a server has lost no data, but does only a part of its job, permanently or on and
+//! off.
 //!
 //! A server that is down is the easiest kind of faulty server, because its peers can ignore it. The
-//! hard ones do a part of their job: they keep restarting, answer seconds late, or reach only some
-//! peers. Promise 4 allows F of those, and they may have any number of gray faults each.
+//! hard ones keep restarting, answer seconds late, or reach only some peers. Promise 4 allows F of
+//! those, and each may have any number of gray faults.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,25 +29,25 @@ pub enum Symptom {
     Cut(Vec<Link>),
 }
 
-/// A symptom, and when it shows.
+/// A symptom, and when it is active.
 #[derive(Clone, Debug)]
 pub struct GrayFault {
     symptom: Symptom,
-    /// How long the server is spared at first.
+    /// The delay before the fault first appears.
     onset: Duration,
-    /// How long each bout lasts, and how long the server is well between two.
-    /// `None` stands for ever.
+    /// How long the fault is active each time, and how long it is inactive in between. `None` means
+    /// for ever.
     active_for: Option<Duration>,
     inactive_for: Option<Duration>,
 }
 
 impl GrayFault {
-    /// A gray fault that begins at once, and lasts until it is cured.
+    /// A fault that begins at once, and lasts until it is healed.
     pub fn lasting(symptom: Symptom) -> GrayFault {
         GrayFault { symptom, onset: Duration::ZERO, active_for: None, inactive_for: None }
     }
 
-    /// One that comes and goes. With [`Symptom::Down`] that is a crash loop.
+    /// A fault that comes and goes. With [`Symptom::Down`] that is a crash loop.
     pub fn recurring(symptom: Symptom, active_for: Duration, inactive_for: Duration) -> GrayFault {
         GrayFault {
             symptom,
@@ -56,7 +57,7 @@ impl GrayFault {
         }
     }
 
-    /// One that passes after some time.
+    /// A fault that ends after some time.
     pub fn passing(symptom: Symptom, active_for: Duration) -> GrayFault {
         GrayFault {
             symptom,
@@ -73,10 +74,11 @@ impl GrayFault {
 
     fn random(cluster: &Cluster, id: usize, rng: &mut SimRng) -> GrayFault {
         let symptom = Symptom::random(cluster, id, rng);
-        // A server that is down or paused permanently would hide whatever else ails it.
+        // A server that is permanently down or paused would hide its other faults.
         let is_disabling = matches!(symptom, Symptom::Down(_) | Symptom::Paused);
         let (active_for, inactive_for) = match rng.below(3) {
-            // About as long as the servers wait for each other, so that their timers are just reset.
+            // About as long as the servers wait for each other, so that it returns just in time to
+            // reset their timers.
             0 => (Duration::from_millis(rng.within(4000..=6500)), rng.millis(50..=1500)),
             _ => (rng.millis(50..=8000), rng.millis(50..=8000)),
         };
@@ -88,7 +90,7 @@ impl GrayFault {
         fault.after(if rng.chance(0.5) { Duration::ZERO } else { rng.millis(20..=7000) })
     }
 
-    /// Runs its course until `heal` is ready. If it begins at once, it has begun when this returns.
+    /// Runs the fault until `heal` is ready. If it begins at once, it has begun when this returns.
     fn start(self, cluster: Arc<Cluster>, id: usize, heal: HealSignal) -> BoxFuture<'static, ()> {
         let mut bout = self.onset.is_zero().then(|| self.symptom.begin(&cluster, id));
         let world = cluster.world.clone();
@@ -110,7 +112,7 @@ impl GrayFault {
 
 type HealSignal = Shared<oneshot::Receiver<()>>;
 
-/// Waits for some time, or for ever. Returns `false` as soon as the cure comes.
+/// Waits for some time, or for ever. Returns `false` as soon as the fault is healed.
 async fn passes_before(cluster: &Cluster, time: Option<Duration>, heal: &HealSignal) -> bool {
     let timer = time.map_or_else(|| pending().boxed(), |time| cluster.sleep(time).boxed());
     matches!(select(heal.clone(), timer).await, Either::Right(_))
@@ -127,7 +129,7 @@ impl Symptom {
         }
     }
 
-    /// Returns the process that was running.
+    /// Makes the symptom appear. Returns the process that was running.
     fn begin(&self, cluster: &Cluster, id: usize) -> Option<Pid> {
         let process = cluster.process(id).map(|(pid, _)| pid);
         match self {
@@ -216,7 +218,7 @@ fn describe(links: &[Link]) -> String {
     format!("{} on {:?}", ends.join(" "), Vec::from_iter(lanes))
 }
 
-/// Gray faults that are running their course.
+/// The gray faults that are in progress.
 pub struct ActiveGrayFaults {
     heal: oneshot::Sender<()>,
     courses: Vec<BoxFuture<'static, ()>>,
@@ -228,10 +230,10 @@ impl ActiveGrayFaults {
         cluster: &Arc<Cluster>,
         cases: impl IntoIterator<Item = (usize, GrayFault)>,
     ) -> ActiveGrayFaults {
-        let (heal, cured) = oneshot::channel();
-        let cured = cured.shared();
+        let (heal, healed) = oneshot::channel();
+        let healed = healed.shared();
         let start =
-            |(id, fault): (usize, GrayFault)| fault.start(cluster.clone(), id, cured.clone());
+            |(id, fault): (usize, GrayFault)| fault.start(cluster.clone(), id, healed.clone());
         ActiveGrayFaults { courses: cases.into_iter().map(start).collect(), heal }
     }
 

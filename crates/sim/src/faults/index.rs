@@ -1,4 +1,4 @@
-//! A voter's `index/` goes back in time by itself, while its Raft log does not.
+//! A voter's `index/` is rolled back, while its Raft log is not.
 
 use std::collections::BTreeMap;
 
@@ -19,13 +19,13 @@ impl IndexFiles {
         IndexFiles(paths.filter(|path| path.starts_with("index/")).filter_map(read).collect())
     }
 
-    /// Puts them in the place of all that are there.
+    /// Replaces the disk's index files with these.
     pub fn mount_on(&self, disk: &MemoryDisk) {
         IndexFiles::of(disk).0.keys().for_each(|path| disk.lose_file(path));
         self.copy_to(disk);
     }
 
-    /// Adds them to those that are there, and overwrites any of the same name.
+    /// Adds these to the disk's index files, and overwrites any of the same name.
     fn copy_to(&self, disk: &MemoryDisk) {
         self.0.iter().for_each(|(path, bytes)| disk.plant_file(path, bytes));
     }
@@ -36,7 +36,7 @@ impl Injector {
     pub(super) async fn restore_index(&mut self, id: usize) {
         let disk = self.cluster.disk(id);
         let mut old = IndexFiles::of(&disk);
-        // A running server would not notice one of these coming back, and so would keep it.
+        // A running server would not notice an old manifest coming back, and so would keep it.
         old.0.retain(|path, _| !path.ends_with(".manifest"));
         self.linger(10_000).await;
         let mut victims = vec![id];

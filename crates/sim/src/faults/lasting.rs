@@ -107,7 +107,7 @@ pub async fn outlast_gray_minorities(cluster: &Arc<Cluster>) {
     let (mut faulty, sound) = split(cluster, None, &mut rng);
     let (voters, subscribers) = sound.split_at(cluster.shape.threshold());
     if rng.chance(0.7) {
-        count("fault: a restart of all, with F servers of each set faulty permanently");
+        count("fault: a restart of all, with F servers of each set permanently faulty");
         faulty.sort_by_key(|&id| !cluster.leads(id));
         if faulty.first().is_some_and(|&id| cluster.leads(id)) {
             let minority =
@@ -118,9 +118,9 @@ pub async fn outlast_gray_minorities(cluster: &Arc<Cluster>) {
         }
         cluster.present().into_iter().for_each(|id| cluster.stop(id, End::PowerCut));
     } else {
-        count("fault: F servers of each set get gray faults permanently");
+        count("fault: F servers of each set get permanent gray faults");
     }
-    say(format_args!("{faulty:?} are faulty permanently"));
+    say(format_args!("{faulty:?} are permanently faulty"));
     let active = ActiveGrayFaults::at_random(cluster, &faulty, &mut rng);
     cluster.ids().for_each(|id| cluster.start(id));
 

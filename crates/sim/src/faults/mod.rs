@@ -1,9 +1,10 @@
-//! Everything that goes wrong. Each fault is a task: it does its damage, waits, and undoes whatever
-//! an operator or the passing of time would.
+//! Fault injection. Each fault is a task: it does its damage, waits, and undoes whatever an
+//! operator or the passing of time would.
 //!
 //! Crashes, pauses and partitions hit any number of servers, since they may cost only time. Wipes,
-//! rollbacks and rot are kept to F servers of each set at once, which is what promise 1 allows.
-//! While a voter's disk has forgotten something, the other faults count too once they last: see [`budget`].
+//! rollbacks and corruption *harm* a disk, and are limited to F servers of each set at once, which
+//! is what promise 1 allows. While a voter's disk has forgotten something, the other faults count
+//! too if they last: see [`budget`].
 
 mod budget;
 mod disks;
@@ -169,7 +170,7 @@ struct Injector {
 }
 
 impl Injector {
-    /// Another, for a fault that goes on at the same time.
+    /// Another injector, for a concurrent fault.
     fn fork(&mut self) -> Injector {
         Injector {
             cluster: self.cluster.clone(),
@@ -272,8 +273,9 @@ impl Injector {
         self.rng.sample(victims, usize::MAX)
     }
 
-    /// Usually one server, often F, sometimes any number; the leader nearly half of the time. A set
-    /// that the others can do without often loses its majority, or everyone.
+    /// Picks victims: usually one server, often F, and sometimes any number. The leader is among
+    /// them nearly half of the time. A set other than the first often loses its majority, or all
+    /// its servers.
     fn victims_in(&mut self, set: usize) -> Vec<usize> {
         let shape = self.cluster.shape;
         let (size, faults) = (shape.servers(), usize::from(shape.faults()).max(1));
@@ -297,8 +299,8 @@ impl Injector {
         victims
     }
 
-    /// Spares those victims whose harm would make more than F in a set. Sometimes it turns on the servers
-    /// that are harmed already, to catch them in the middle of recovering.
+    /// Drops the victims that would make more than F harmed servers in a set. Sometimes it picks
+    /// servers that are harmed already instead, to hit them while they recover.
     fn keep_to_budget(&mut self, victims: &mut Vec<usize>) {
         let harmed: Vec<usize> =
             self.cluster.ids().filter(|&id| self.cluster.is_harmed(id)).collect();
@@ -319,7 +321,8 @@ impl Injector {
         }
     }
 
-    /// Lets a fault last a while, but not past the end, nor once the budget is overdrawn.
+    /// Waits while a fault lasts, but not past the end of the faults, nor once the budget is
+    /// exceeded.
     async fn linger(&mut self, max_ms: u64) {
         let left = self.until.saturating_sub(self.cluster.world.now());
         let duration = self.rng.millis(2..=max_ms).max(self.rng.millis(2..=max_ms));

@@ -1,4 +1,4 @@
-//! Disks that go back in time, lose the end of their Raft log, or are lost and then found.
+//! Disks that are rolled back, lose the end of their Raft log, or are lost and then found.
 
 use shardwright_env::{Disk, DiskImage, MemoryDisk};
 
@@ -43,8 +43,8 @@ impl Backup {
         self.put_in_place(cluster);
     }
 
-    /// The same for a copy that was taken at the moment when the disk was lost. Unless a successor
-    /// has run since, it has forgotten nothing.
+    /// Restores a copy that was taken at the moment when the disk was lost. Unless a successor has
+    /// run since, it has forgotten nothing.
     fn find(&self, cluster: &Cluster) {
         if self.was_harmed || cluster.server(self.id).incarnation > self.incarnation {
             return self.restore(cluster);
@@ -109,7 +109,7 @@ fn hidden(name: &str) -> String {
     format!("unmounted-{name}")
 }
 
-/// Takes files or directories out of a server's sight.
+/// Hides files or directories from a server.
 pub fn hide(cluster: &Cluster, id: usize, names: &[&str]) {
     say(format_args!("s{id} loses sight of {names:?}"));
     let mut server = cluster.server(id);

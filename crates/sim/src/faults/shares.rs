@@ -1,8 +1,8 @@
 //! Servers that lose some or all of their shares permanently, and keep the rest of their disks.
 //!
-//! Such a server counts as faulty until it has been repaired. The simulator takes its word for that
-//! as soon as a run that began after the loss says `up`. Believing it early excuses nothing: it frees
-//! the budget for the next loss, and makes the audit of durability count on that server again.
+//! Such a server counts as faulty until a process that started after the loss reports `up`. A false
+//! claim excuses nothing: it frees the budget for the next loss, and makes the audit of durability
+//! count on that server again.
 
 use std::collections::BTreeMap;
 

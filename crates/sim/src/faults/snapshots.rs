@@ -22,7 +22,8 @@ fn sent_bytes(cluster: &Cluster, id: usize) -> u64 {
 }
 
 impl Injector {
-    /// Wipes a voter, waits until it has a few tables of a snapshot, and strikes one party to the copy.
+    /// Wipes a voter, waits until it has a few tables of a snapshot, and then hits the receiver,
+    /// its source or the leader.
     pub(super) async fn interrupt_snapshot(&mut self) {
         let cluster = self.cluster.clone();
         let mut victims = self.victims_in(0);

@@ -22,7 +22,8 @@ impl Injector {
         join_all(stops).await;
     }
 
-    /// Any other fault may strike meanwhile, and end the process before it has said farewell.
+    /// Stops one server gracefully. Any other fault may end the process before it has told its
+    /// peers.
     async fn stop_one(mut self, id: usize) {
         let Some((pid, node)) = self.cluster.process(id) else { return };
         say(format_args!("s{id} is asked to stop"));

@@ -1,4 +1,5 @@
-//! Schedules that aim at recovery. Random faults would take millions of seeds to line up like this.
+//! Fault schedules that target recovery. Random faults would take millions of seeds to line up like
+//! this.
 //!
 //! Each is played on a sound cluster with no other fault, and stays within what promise 1 allows.
 
@@ -30,15 +31,16 @@ pub enum Schedule {
     /// Writes are made with exactly F away. Their holders crash, up to F of them forget those
     /// writes, and then all servers return.
     ForgetfulMajority,
-    /// The same among the voters, but exactly F stay faulty: those that have forgotten, and as many
-    /// others as it takes. Each has several faults at once, and may be struck again in the election.
+    /// Like `ForgetfulMajority` among the voters, but exactly F stay faulty: those that have
+    /// forgotten, and enough others. Each has several faults at once, and may be hit again during
+    /// the election.
     FaultyMinority,
     /// F+1 voters start on empty disks, and then one real disk is found.
     FoundDisk,
     /// Most voters or all start without a vital part of their directories, which then returns.
     LateVolumes,
-    /// Subscribers go back in time while their peers keep running, so they must find out. A pack
-    /// that they have acknowledged is committed only afterwards.
+    /// Subscribers' disks are rolled back while their peers keep running, so they must find out by
+    /// themselves. A pack that they have acknowledged is committed only afterwards.
     StaleSubscribers,
     /// Up to F servers lose their shares and are up again, while one gateway's records are held up.
     LateRecords,
@@ -83,7 +85,7 @@ struct Stage<'a> {
     rng: SimRng,
 }
 
-/// The parts that the servers of a set have played in writes that some have since forgotten.
+/// The roles of a set's servers in writes that some have since forgotten.
 struct Roles {
     /// The F servers that missed the writes. They are back in action.
     away: Vec<usize>,
@@ -184,7 +186,8 @@ impl Stage<'_> {
         Some(Roles { away, forgetful: forgetful.to_vec(), remembering: remembering.to_vec() })
     }
 
-    /// Starts those who remember last, and often as late as they can be without counting as faulty.
+    /// Starts the servers that remember the writes after the others, and often as late as is
+    /// possible without counting as faulty.
     async fn start_late(&mut self, servers: &[usize]) {
         let latest_ms = GRACE.as_millis() as u64 - 100;
         let delay_ms =
@@ -255,7 +258,7 @@ impl Stage<'_> {
         late.iter().for_each(|&id| cluster.server(id).may_rejoin = false);
     }
 
-    /// Here a server's word that it is up is taken at once, so that the audit tests that word.
+    /// Here a server's claim to be up is believed at once, so that the audit tests that claim.
     async fn stale_subscribers(&mut self) {
         let cluster = self.cluster;
         let Some(set) = self.rng.try_pick(&cluster.sets()[1..]) else { return };

@@ -1,7 +1,7 @@
 //! A sound voter restarts while a faulty one, which it cannot reach, leads on and off.
 //!
-//! The restarted voter needs either that leader's word or its peers' inquiries. Promise 4 says that
-//! it gets one of them within 20 s, however the leader comes and goes.
+//! To finish its start-up check, the restarted voter must hear from either that leader or its
+//! peers. Promise 4 says that it does within 20 s, however the leader comes and goes.
 
 use std::pin::pin;
 use std::sync::Arc;

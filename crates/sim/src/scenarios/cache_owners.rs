@@ -1,4 +1,4 @@
-//! Scenarios of a small value that lies in every plain fragment, and so has a home.
+//! Scenarios of a small value that lies in every plain fragment, and so has a cache owner.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -44,7 +44,7 @@ fn a_value_that_one_server_has_read_takes_another_one_request() {
     run(SERVERS, Settings::default(), |cluster| async move {
         let name = write(&cluster).await;
         assert!(is_read(&cluster, &name, 0, &[]).await);
-        // One of the two may be the home itself.
+        // One of the two may be the cache owner itself.
         for reader in [1, 2] {
             let mut was_read = false;
             for cache_owner in cluster.ids() {

@@ -75,7 +75,7 @@ fn a_download_that_pauses_while_its_next_parts_are_looked_up_goes_on() {
 }
 
 #[test]
-fn paused_downloads_do_not_count_as_a_backlog() {
+fn paused_downloads_hold_no_admission_permit() {
     const FILM: Value = Value { seed: 1, size: 8 * PACK_BYTES };
     run(3, Settings { pack_bytes: PACK_BYTES, ..Settings::default() }, |cluster| async move {
         check::recovers(&cluster).await;
@@ -120,7 +120,8 @@ fn a_download_whose_bytes_were_evicted_fetches_them_again_unless_they_have_died(
     });
 }
 
-/// These lose bytes from the shelf too. They are saved by the time that a dead pack stays.
+/// These downloads have bytes evicted too. They still finish, because a dead pack's shares are kept
+/// for a second.
 #[test]
 fn a_crowd_of_fast_downloads_is_not_cut_short_by_overwrites() {
     let (pack_bytes, read_memory_bytes) = (PACK_BYTES, 8 * PACK_BYTES);

@@ -1,4 +1,5 @@
-//! Scenarios of a lost disk that is put back while its server's successor is being seated.
+//! Scenarios of a lost disk that is put back while its server's next incarnation is becoming a
+//! voter.
 
 use super::{run, until, wipe};
 use crate::check;

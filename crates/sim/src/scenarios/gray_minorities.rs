@@ -1,4 +1,5 @@
-//! After a restart of all, up to F servers are faulty in a way that is harder to ignore than death.
+//! After a restart of all servers, up to F have gray faults, which are harder to ignore than a
+//! crash.
 //!
 //! Promise 4 says that the sound majority serves within 20 s, whatever the others do. No disk has
 //! forgotten anything in these scenarios, but no server can know that.
@@ -214,7 +215,7 @@ fn a_restart_from_which_all_come_back_takes_three_seconds_at_most() {
     });
 }
 
-/// A pack is lent out in runs, and its two other holders cannot borrow them from each other.
+/// A pack is fanned out in parts, and its two other holders cannot fetch them from each other.
 #[test]
 fn a_broken_link_between_two_fan_out_sources_stops_no_write() {
     let settings = Settings { fan_out_bytes: 0, request_timeout_ms: 1000, ..Settings::default() };

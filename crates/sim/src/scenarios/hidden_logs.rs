@@ -1,4 +1,4 @@
-//! `raft/` is out of a running voter's sight for a second, and comes back with every byte.
+//! A running voter's `raft/` disappears for a second, and comes back with every byte.
 //!
 //! A missing file says nothing about its bytes. A voter that gave up its log and its index for so
 //! little would make itself one of the F failures, and a real one could then be too many.

@@ -65,8 +65,8 @@ async fn none_refuses(cluster: &Cluster, servers: &[usize], time: Duration) {
     assert_eq!(failures(cluster, servers, time).await.concat(), []);
 }
 
-/// The same for servers that were away for so long that their sessions may have been closed. That costs
-/// each of them one write.
+/// Like [`none_refuses`], for servers that were away for so long that their sessions may have been
+/// closed. That costs each of them one write.
 async fn none_refuses_after_absence(cluster: &Cluster, servers: &[usize], time: Duration) {
     for errors in failures(cluster, servers, time).await {
         let is_closed = |error: &Error| error.to_string().contains("during the write");
@@ -87,7 +87,7 @@ async fn failures(cluster: &Cluster, servers: &[usize], time: Duration) -> Vec<V
     join_all(servers.iter().map(of_server)).await
 }
 
-/// Cuts some servers off from some others, just as requests arrive, and then mends the links.
+/// Cuts some servers off from some others, just as requests arrive, and then heals the links.
 async fn refuse_while_parted(cluster: &Arc<Cluster>, parted: &[usize], others: &[usize]) {
     let links = both_ways(parted, others);
     cluster.network.cut(&links);

@@ -11,14 +11,14 @@ use crate::trace::counted;
 
 /// A request with an id that its server does not know asks for the current keyring.
 #[test]
-fn a_crowd_of_strangers_costs_twenty_reads_a_second_at_most() {
-    const STRANGERS: u64 = 200;
+fn many_unknown_key_ids_cost_twenty_reads_a_second_at_most() {
+    const CLIENTS: u64 = 200;
     run(async |cluster| {
         let (pid, node) = cluster.process(1).expect("it runs");
         let (answers, reads) =
             (Arc::new(AtomicU64::new(0)), || counted("server: confirmed the keyring"));
         let before = reads();
-        for _ in 0..STRANGERS {
+        for _ in 0..CLIENTS {
             let (node, answers) = (node.clone(), answers.clone());
             cluster.world.spawn(pid, async move {
                 while node.current_keyring().await.is_ok() {
@@ -29,6 +29,6 @@ fn a_crowd_of_strangers_costs_twenty_reads_a_second_at_most() {
         cluster.sleep(Duration::from_secs(2)).await;
         let (reads, answers) = (reads() - before, answers.load(Ordering::Relaxed));
         assert!((1..=41).contains(&reads), "{reads} reads in two seconds");
-        assert!(answers >= STRANGERS, "only {answers} answers");
+        assert!(answers >= CLIENTS, "only {answers} answers");
     });
 }

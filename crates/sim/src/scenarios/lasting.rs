@@ -1,4 +1,5 @@
-//! Scenarios with fixed settings, of faults that last longer or lie further out than those that a seed draws.
+//! The functions that run a scenario with fixed settings, and scenarios whose faults last longer or
+//! are more extreme than those of random runs.
 
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Arc;

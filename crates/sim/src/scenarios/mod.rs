@@ -1,5 +1,6 @@
-//! The bugs that seeds have found, each told as a script. A seed stops meaning the same run as soon
-//! as the servers change; a scenario does not.
+//! Scripted regression tests, one for each bug that random runs have found. A seed gives a
+//! different run as soon as the servers' code changes, whereas a scenario keeps reproducing the
+//! same situation.
 
 mod admission;
 mod brief_leaders;
@@ -45,7 +46,7 @@ use crate::plan::create_cluster;
 use crate::trace::counted;
 use crate::{Options, check, simulate};
 
-/// Tells a scenario of three servers, under many settings and schedules.
+/// Runs a scenario on three servers, under many random settings and task orders.
 fn run<F: Future<Output = ()> + Send + 'static>(
     scenario: impl Fn(Arc<Cluster>) -> F + Copy + Send + 'static,
 ) {
@@ -60,7 +61,7 @@ fn run<F: Future<Output = ()> + Send + 'static>(
     }
 }
 
-/// Sees that a scenario can fail: with this flaw planted it must, and with these words.
+/// Checks that a scenario can fail: with this flaw planted it must, and with this message.
 #[cfg(feature = "flaws")]
 fn fails_with(flaw: crate::Flaw, complaint: &str, scenario: fn()) {
     shardwright_core::flaws::plant(Some(flaw));

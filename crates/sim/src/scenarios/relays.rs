@@ -16,7 +16,7 @@ use crate::cluster::Cluster;
 use crate::history::Request;
 use crate::network::Link;
 
-/// The largest set in which no server is spared for slowness, which would also turn its subscribers away.
+/// The largest set in which no server is avoided for slowness, which would also turn its subscribers away.
 const SERVERS: usize = 7;
 const SETS: usize = 4;
 const SLOW_ROUND: Duration = Duration::from_millis(1500);

@@ -1,4 +1,4 @@
-//! Scenarios of disks that change behind their servers' backs, at the worst moment.
+//! Scenarios of disks that are rolled back or mounted late, at the worst moment.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Scenarios of a server whose disk is far slower than the others'. Sparing it must only ever help.
+//! Scenarios of a server whose disk is far slower than the others'. Avoiding it must only ever help.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use crate::cluster::Cluster;
 use crate::history::{Answer, Request};
 use crate::network::Link;
 
-/// The smallest set that spares anyone.
+/// The smallest set in which a slow server is avoided.
 const SERVERS: usize = 9;
 
 /// Slows a disk to half a second an operation, and waits until all know its server to be slow.
@@ -33,7 +33,7 @@ fn after(id: usize, count: usize) -> Vec<usize> {
     (id + 1..).take(count).map(|id| id % SERVERS).collect()
 }
 
-/// How long the middle one of some writes takes. The simulator's clients stall now and then.
+/// The median time of some writes. The simulator's clients stall now and then.
 async fn usual_write(cluster: &Arc<Cluster>, gateway: usize) -> Duration {
     let mut times = Vec::new();
     for _ in 0..15 {
@@ -47,7 +47,7 @@ async fn usual_write(cluster: &Arc<Cluster>, gateway: usize) -> Duration {
 }
 
 #[test]
-fn a_server_with_a_slow_disk_is_spared_and_is_whole_again_afterwards() {
+fn a_server_with_a_slow_disk_is_avoided_and_is_whole_again_afterwards() {
     // Writes that are sent to the slow server wait for it.
     let settings = Settings { slack: 0, straggler_wait_ms: 5000, ..Settings::default() };
     run(SERVERS, settings, |cluster| async move {
@@ -94,7 +94,7 @@ fn a_server_that_stays_slow_recovers_a_lost_disk_though_writes_go_on() {
 }
 
 #[test]
-fn a_slow_server_is_not_spared_when_a_write_needs_it() {
+fn a_slow_server_is_not_avoided_when_a_write_needs_it() {
     run(SERVERS, Settings::default(), |cluster| async move {
         let (gateway, slow) = (cluster.leader().unwrap(), follower(&cluster));
         make_slow(&cluster, slow).await;

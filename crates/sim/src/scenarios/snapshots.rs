@@ -79,7 +79,7 @@ fn stop_receiver(cluster: &Cluster, receiver: usize) -> i64 {
     bytes
 }
 
-/// Wipes one of five voters, lets `interrupt` strike halfway, and sees that the voter is seated after one
+/// Wipes one of five voters, lets `interrupt` strike halfway, and sees that the voter is a full voter again after one
 /// install and no more than `most_copies` times the index's bytes. `interrupt` returns what to add to
 /// the voter's own count of those, such as what it had received before a restart.
 async fn copy(
