@@ -52,7 +52,7 @@ describes the code of its time, so the mechanism that it names may have been rep
   `a_read_of_whole_shares_does_not_wait_for_a_server_that_talks_but_cannot_hear`.
 - **Sparing a strained server could stop all writes** (review). If F others pinged but took no
   shares, every attempt left out the one server that would have completed the cover. Only the first
-  attempt now spares anyone. Test: `a_slow_server_is_not_spared_when_a_write_needs_it`.
+  attempt now spares anyone. Test: `a_slow_server_is_not_avoided_when_a_write_needs_it`.
 - **A strained leader could try for ever to hand over to a server whose log was stuck** (review).
   It takes no writes during an attempt, and by default the next began on the tick that ended the
   last. The heir must now have all that is committed, and attempts are eight election timeouts apart.
@@ -111,7 +111,7 @@ describes the code of its time, so the mechanism that it names may have been rep
 - **Paused downloads made a server refuse other reads** (review). What a download fetched ahead was polled only
   when its client read. So it kept its place in the backlog for as long as a player paused, and 8 MiB of that,
   or three such downloads of large values, was enough for `SlowDown`. Fetching ahead now has tasks of its own.
-  Test: `paused_downloads_do_not_count_as_a_backlog`.
+  Test: `paused_downloads_hold_no_admission_permit`.
 - **A slow download of an object of over 256 parts was cut short** (review), for the same reason: the lookup of the
   next parts stood still while its time ran out. Test:
   `a_download_that_pauses_while_its_next_parts_are_looked_up_goes_on`.
@@ -507,7 +507,7 @@ that only its peers can reach now counts as having room. Test: `a_full_leader_th
 
 **One broken link between two borrowers failed every lent write,** if `request_timeout_ms` was 1,000 or less (the same check). The first attempt at a
 dispersal now has at most a quarter of the request's time. Each such write still waits for that attempt to fail, which takes 1 s by default.
-Test: `a_write_outlasts_a_lender_that_only_its_gateway_reaches`.
+Test: `a_write_outlasts_a_fan_out_source_that_only_its_gateway_reaches`.
 
 **Queued bulk writes waited for each other's memory,** until they were refused after 25 s (the same check, on a server with little memory). The bound
 on the memory of that queue prevents it. Test: `bulk_writes_that_hold_most_of_the_memory_do_not_wait_for_each_other`.
