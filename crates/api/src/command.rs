@@ -6,10 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketSetting, Credential, Info, Secret, Step, TokenRecord, TokenSerial};
-
-/// A write's place in the one total order: 1, 2, 3… without gaps.
-pub type Position = u64;
+use crate::{BucketSetting, Credential, Info, Position, Secret, Step, TokenRecord, TokenSerial};
 
 /// An object's full name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ mod error;
 pub mod fair;
 mod loss;
 mod multipart;
+mod position;
 mod read;
 mod status;
 mod token;
@@ -27,7 +28,7 @@ pub use access::{
     Author, Credential, CredentialKind, Grant, HeldKeyring, IssuedCredential, Keyring,
     ListedCredential, MAX_KEYS, NewCredential, Right, Secret, WriteClass,
 };
-pub use command::{Attributes, Change, Command, Condition, Etag, ExpectedFields, Key, Position};
+pub use command::{Attributes, Change, Command, Condition, Etag, ExpectedFields, Key};
 pub use config::{
     BucketConfig, BucketSetting, CorsRule, LifecycleRule, Lifetime, Policy, PrefixPattern,
 };
@@ -38,6 +39,7 @@ pub use multipart::{
     Layout, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Pending, Step, UploadId,
     UploadListing, UploadsRequest, upload_id_text,
 };
+pub use position::Position;
 pub use read::{Bucket, Download, Info, Line, ListRequest, Listing, LogRequest, Name, Op, Span};
 pub use status::{
     BucketUsage, IndexSpace, NodeState, NodeStatus, Phase, RoomFor, SetStatus, SnapshotProgress,
@@ -68,7 +70,8 @@ pub trait Service: Send + Sync + 'static {
         class: Option<WriteClass>,
     ) -> Result<Box<dyn Upload>>;
 
-    /// Performs a write that carries no value.
+    /// Performs a write that carries no value. Beginning a multipart upload takes no position, so
+    /// the number returned for that is the upload's id.
     async fn execute(&self, command: Command) -> Result<Position>;
 
     /// Performs up to 1,000 writes that carry no value, in their order and with no other between

@@ -2,8 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Position;
-
 /// Why some bytes cannot be rebuilt, the less serious reason first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -32,11 +30,11 @@ pub struct LostValue {
 #[allow(missing_docs, reason = "the fields are named as in requests")]
 pub enum ValueName {
     /// An object, whether it was put whole or in parts, and the position of the write that made it.
-    Object { bucket: String, key: String, position: Position },
+    Object { bucket: String, key: String, position: u64 },
     /// A part of a multipart upload that has been neither completed nor aborted.
     Part { bucket: String, key: String, upload_id: String, number: u16 },
     /// A value that was appended to the log.
-    Append { position: Position },
+    Append { position: u64 },
 }
 
 /// One page of the search for lost values. A page may be empty although more follow.

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, Traffic};
+use crate::Traffic;
 
 /// The state of the whole cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,7 +12,7 @@ pub struct Status {
     /// The Raft leader, if this server knows one.
     pub leader: Option<u16>,
     /// The last position that this server has applied.
-    pub position: Position,
+    pub position: u64,
     /// The bytes of all objects and appended values.
     pub live_bytes: u64,
     /// The size of all voters' indexes together. It is part of their [`NodeStatus::disk_bytes`].

@@ -46,9 +46,8 @@ mod trust;
 
 pub use shardwright_api::{
     BucketUsage, CredentialKind, Grant, IndexSpace, IssuedCredential, ListedCredential, Loss,
-    LostPage, LostValue, NewCredential, NodeState, NodeStatus, Phase, Position, RequestStats,
-    Right, RoomFor, Secret, SetStatus, SnapshotProgress, Span, Status, Traffic, ValueName,
-    WriteClass,
+    LostPage, LostValue, NewCredential, NodeState, NodeStatus, Phase, RequestStats, Right, RoomFor,
+    Secret, SetStatus, SnapshotProgress, Span, Status, Traffic, ValueName, WriteClass,
 };
 
 pub use buckets::Expiry;
@@ -67,6 +66,9 @@ pub use request::Route;
 pub use resume::{Reader, Tail};
 pub use routing::{KeyRouter, Routed};
 pub use trust::Trust;
+
+/// A write's number in the one total order, as the HTTP interface gives it: 1, 2, 3…
+pub type Position = u64;
 
 /// The operations on objects and the log. Clones share their connections.
 #[derive(Clone)]

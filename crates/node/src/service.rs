@@ -104,7 +104,7 @@ impl Service for Node {
         signing_key: Secret,
     ) -> Result<TokenSerial> {
         let change = Change::IssueToken { token: Box::new(token), signing_key };
-        self.commit_and_catch_up(Action::Change(author, change)).await
+        self.commit_and_catch_up(Action::Change(author, change)).await.map(|number| number.0)
     }
 
     async fn tokens_after(&self, serial: TokenSerial) -> Result<Vec<(TokenSerial, TokenRecord)>> {

@@ -122,7 +122,7 @@ impl Reader {
             Some("append") => true,
             Some(_) => return Err(s3_error!(NotImplemented, "the only filter is op=append")),
         };
-        let from = query.parsed("from")?.unwrap_or(1).max(1);
+        let from = query.parsed("from")?.unwrap_or(Position::FIRST).max(Position::FIRST);
         Ok(Reader {
             service,
             connection,
@@ -154,7 +154,7 @@ impl Reader {
         // before the read, so the follower can skip to there. Otherwise any other kind of write
         // would keep waking a follower of appends.
         let skips = self.follow && self.appends_only;
-        let applied = if skips { self.service.status().position } else { 0 };
+        let applied = if skips { Position(self.service.status().position) } else { Position(0) };
         // Most of a page may be hidden from a reader who is limited to some buckets.
         let wanted = if self.caller.may_read_all() { self.lines_left } else { PAGE_LINES };
         let limit = wanted.min(self.page_lines) as usize;

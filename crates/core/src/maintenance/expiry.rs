@@ -50,7 +50,7 @@ impl ExpiryRule {
         let (start_ms, number, extents) = match self.target {
             ExpiryTarget::Object => {
                 let Value { info, extents, .. } = rows::decode(row)?;
-                (info.modified_ms, info.position, extents.len())
+                (info.modified_ms, info.position.0, extents.len())
             }
             ExpiryTarget::Upload => {
                 let Pending { begun_ms, upload, .. } = rows::decode(row)?;

@@ -172,7 +172,7 @@ pub(crate) enum ByPosition {
 
 impl ByPosition {
     pub(crate) fn key(self, position: Position) -> Vec<u8> {
-        [&[self as u8], &position.to_be_bytes()[..]].concat()
+        [&[self as u8], &position.0.to_be_bytes()[..]].concat()
     }
 
     pub(crate) fn end(self) -> Vec<u8> {
@@ -181,7 +181,7 @@ impl ByPosition {
 }
 
 pub(crate) fn position_in(key: &[u8]) -> Result<Position> {
-    Ok(Position::from_be_bytes(tail(key)?))
+    Ok(Position(u64::from_be_bytes(tail(key)?)))
 }
 
 pub(crate) fn idempotency(key: &str) -> Vec<u8> {
@@ -289,7 +289,10 @@ pub(crate) const VALUES: [(&[u8], &[u8]); 3] = [(b"a", b"b"), (b"m", b"n"), (b"o
 /// The reverse of [`value`].
 pub(crate) fn name_in(row: &[u8]) -> Result<Name> {
     if let [b'm', upload @ .., _, _] = row {
-        return Ok(Name::Part { upload: position_in(upload)?, number: number_in(row)? });
+        return Ok(Name::Part {
+            upload: UploadId::from_be_bytes(tail(upload)?),
+            number: number_in(row)?,
+        });
     }
     let Some(name) = row.strip_prefix(b"o") else { return Ok(Name::Position(position_in(row)?)) };
     let name = String::from_utf8_lossy(name);

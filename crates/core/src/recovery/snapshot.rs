@@ -189,7 +189,7 @@ fn is_possible(meta: &ClusterMeta, shape: Shape) -> bool {
         && meta.catalog.sets(Phase::Voting).next().is_none()
         && phases.keys().all(|set| set.exists_in(shape))
         && meta.sets.values().all(|set| set.is_sound(shape, meta.applied))
-        && meta.position.max(meta.last_upload).max(meta.tokens.last_serial) < COUNTER_LIMIT
+        && meta.position.0.max(meta.last_upload).max(meta.tokens.last_serial) < COUNTER_LIMIT
         && meta.retained.is_sound(meta.position)
         && is_configuration(&meta.membership)
 }
@@ -206,6 +206,8 @@ fn is_configuration(Membership { voters, outgoing, learners }: &Membership) -> b
 
 #[cfg(test)]
 mod tests {
+    use shardwright_api::Position;
+
     use super::*;
     use crate::model::rows::ByPosition;
 
@@ -248,7 +250,7 @@ mod tests {
 
     #[test]
     fn a_row_may_not_be_padded() {
-        let (key, row) = (ByPosition::IdempotencyKeys.key(3), rows::encode(&"key"));
+        let (key, row) = (ByPosition::IdempotencyKeys.key(Position(3)), rows::encode(&"key"));
         assert!(is_sound_row(&key, Some(&row)) && is_sound_row(&key, None));
         assert!(!is_sound_row(&key, Some(&[&row, &[0; 100][..]].concat())));
     }

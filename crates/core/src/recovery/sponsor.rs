@@ -50,6 +50,7 @@ pub fn decide(current: &SetView, asker: ServerId, stage: Option<Stage>) -> Decis
 mod tests {
     use std::sync::Arc;
 
+    use shardwright_api::Position;
     use shardwright_erasure::Shape;
 
     use super::*;
@@ -75,7 +76,8 @@ mod tests {
         let mut view = three_servers();
         let decision = |view: &SetView| decide(view, ServerId(4), Some(Stage::Diskless));
         assert_eq!(decision(&view), Decision::Refuse);
-        let recovery = Recovery { generation: Generation(1), lost_from: 5, position: 9 };
+        let recovery =
+            Recovery { generation: Generation(1), lost_from: Position(5), position: Position(9) };
         Arc::make_mut(&mut view.catalog).recoveries.push(recovery);
         assert_eq!(decision(&view), Decision::AddSetFirst(SetId(1)));
         Arc::make_mut(&mut view.catalog).phases.insert(SetId(1), Phase::Removed);

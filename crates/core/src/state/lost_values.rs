@@ -46,13 +46,13 @@ impl Suspect {
     /// The value's name.
     pub fn name(self) -> ValueName {
         match self.owner {
-            Owner::Object(Key { bucket, key }, position) => {
+            Owner::Object(Key { bucket, key }, Position(position)) => {
                 ValueName::Object { bucket, key, position }
             }
             Owner::Part(Key { bucket, key }, upload, number) => {
                 ValueName::Part { bucket, key, upload_id: upload_id_text(upload), number }
             }
-            Owner::Append(position) => ValueName::Append { position },
+            Owner::Append(Position(position)) => ValueName::Append { position },
         }
     }
 }

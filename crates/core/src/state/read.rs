@@ -43,7 +43,7 @@ impl State {
     }
 
     fn value_at(&self, position: Position) -> Answer<Value> {
-        if position == 0 || position > self.meta.position {
+        if position == Position(0) || position > self.meta.position {
             return Ok(Err(Refusal::NoSuchPosition));
         }
         let is_lost = self.meta.catalog.recovery_that_lost(position).is_some();
@@ -77,7 +77,7 @@ impl State {
             _ => from,
         };
         let oldest = resume_at(oldest.max(from));
-        if from.max(1) < oldest {
+        if from.max(Position::FIRST) < oldest {
             return Ok(Err(Refusal::Trimmed { oldest }));
         }
         let mut lines = Vec::new();
@@ -87,10 +87,11 @@ impl State {
         {
             let ops = if appends_only { vec![appended(&row)?] } else { rows::decode(&row)? };
             let end = Some(rows::position_in(&key)?).filter(|&last| last <= self.meta.position);
-            let first = end.and_then(|last| (last + 1).checked_sub(ops.len() as u64));
+            let first =
+                end.and_then(|last| (last.0 + 1).checked_sub(ops.len() as u64).map(Position));
             let first =
                 first.ok_or_else(|| IndexError::Invalid("a line has no position".into()))?;
-            let row = (first..).zip(ops).map(|(position, op)| Line { position, op });
+            let row = first.onwards().zip(ops).map(|(position, op)| Line { position, op });
             lines.extend(row.filter(|line| line.position >= from));
         }
         lines.truncate(limit);

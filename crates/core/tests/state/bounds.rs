@@ -1,7 +1,7 @@
 //! Checks that no record is slow to apply and that the state sent to every server stays small,
 //! whatever clients have done.
 
-use shardwright_api::{Command, Refusal};
+use shardwright_api::{Command, Position, Refusal};
 use shardwright_core::model::record::Record;
 use shardwright_core::model::retained::Caps;
 use shardwright_core::state::machine::Payload;
@@ -35,7 +35,7 @@ fn trimming_reads_only_the_history_that_it_removes_and_a_few_megabytes_at_a_time
 fn large_appends_are_trimmed_a_few_to_a_record() {
     let mut story = Story::new();
     (0..20).for_each(|_| story.write_large(append(0, None), 1000));
-    story.write([Command::Trim { before: u64::MAX }]);
+    story.write([Command::Trim { before: Position(u64::MAX) }]);
     while story.state.meta.retained.needs_trim(ROOMY) {
         story.apply(Record::Trim(ROOMY));
         assert!(story.changes.len() <= 2000, "one record freed {} packs", story.changes.len());
@@ -49,7 +49,7 @@ fn large_objects_that_go_in_one_record_are_freed_a_few_to_a_record() {
         let (mut story, names) = (Story::new(), Vec::from_iter((0..20).map(|n| n.to_string())));
         names.iter().for_each(|name| story.write_large(put(name), 1000));
         let results = story.write(names.iter().map(|name| remove(name)));
-        assert!(results.into_iter().eq((22..42).map(Ok)), "all take effect at once");
+        assert!(results.into_iter().eq((22..42).map(Position).map(Ok)), "all take effect at once");
         loop {
             assert!(story.changes.len() <= 5001, "one record freed {} packs", story.changes.len());
             if !story.state.meta.retained.needs_trim(ROOMY) {

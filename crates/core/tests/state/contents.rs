@@ -1,6 +1,6 @@
 //! A pack's live values are found from its table of contents, and a wrong table is noticed.
 
-use shardwright_api::{Command, Name};
+use shardwright_api::{Command, Name, Position};
 use shardwright_core::model::contents::{self, Entry};
 use shardwright_core::model::ids::PackId;
 
@@ -32,7 +32,8 @@ fn a_table_leads_to_every_kind_of_value_and_to_none_that_has_died() {
     let writes = [put("twice"), put("a"), append(1, None), part(1, 7), put("b"), put("twice")];
     let (id, table) = pack(&mut story, writes);
     story.write([put("a"), delete("b"), append(2, None)]);
-    let live = vec![Name::Position(4), Name::Part { upload: 1, number: 7 }, named("twice")];
+    let live =
+        vec![Name::Position(Position(4)), Name::Part { upload: 1, number: 7 }, named("twice")];
     assert_eq!(live_extents(&story, id, &table), (live, 0));
 }
 

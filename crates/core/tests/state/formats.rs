@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use shardwright_api::{
-    BucketConfig, BucketSetting, Command, CorsRule, LifecycleRule, Lifetime, Policy, PrefixPattern,
+    BucketConfig, BucketSetting, Command, CorsRule, LifecycleRule, Lifetime, Policy, Position,
+    PrefixPattern,
 };
 use shardwright_core::model::ids::{
     BatchId, Incarnation, Owner, PackId, Serial, ServerId, SessionId, SetId,
@@ -27,7 +28,8 @@ fn records_and_rows_are_encoded_as_they_always_were() {
     let uploads = Some(Lifetime::Days(1));
     story.rule(LifecycleRule { is_enabled: true, uploads, ..LifecycleRule::default() });
     let rule = ExpiryRule::all(&story.state.meta.catalog).next().unwrap();
-    let writes = [put("k"), delete("j"), append(1, Some("x")), Command::Trim { before: 2 }];
+    let writes =
+        [put("k"), delete("j"), append(1, Some("x")), Command::Trim { before: Position(2) }];
     let records = [
         Record::Batch(story.batch(1, writes)),
         Record::OpenSession { set: SetId::FIRST, server: ServerId(1), nonce: 2, seen: 3 },

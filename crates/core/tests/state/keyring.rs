@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use shardwright_api::{
     Author, BucketSetting, Change, Command, CorsRule, Credential, Grant, LifecycleRule, Lifetime,
-    MAX_KEYS, Policy, Refusal, Right, Secret,
+    MAX_KEYS, Policy, Position, Refusal, Right, Secret,
 };
 use shardwright_core::model::ids::SetId;
 use shardwright_core::model::record::{Action, Record};
@@ -91,7 +91,7 @@ fn nothing_that_is_ordered_after_its_authors_revocation_takes_effect() {
             by(Change::Configure { bucket: "b".into(), setting: BucketSetting::Public(true) }),
             administer(create("new", true)),
             administer(Box::new(Command::DeleteBucket { bucket: "b".into() })),
-            administer(Box::new(Command::Trim { before: 2 })),
+            administer(Box::new(Command::Trim { before: Position(2) })),
         ] {
             assert_eq!(act(&mut story, action.clone()), Err(Refusal::Revoked), "{action:?}");
         }
@@ -123,7 +123,7 @@ fn a_bucket_gets_its_acl_when_it_is_created_and_not_when_it_is_created_again() {
         ("open", true, Err(Refusal::BucketExists)),
         ("open", false, Err(Refusal::BucketHasOtherAcl)),
     ] {
-        assert_eq!(story.write([*create(bucket, is_public)]), [outcome]);
+        assert_eq!(story.write([*create(bucket, is_public)]), [outcome.map(Position)]);
     }
     let configs = &story.state.meta.catalog.configs;
     assert!(configs["open"].is_public && !configs.contains_key("b"));
@@ -157,7 +157,10 @@ fn a_request_that_changes_nothing_is_not_audited_and_leaves_the_catalog_alone() 
         by(revoke("imported")),
         by(Change::Drain { set: 1 }),
         by(Change::Keep { set: 1 }),
-        Action::Administer(Author::FoundingKey("f".into()), Box::new(Command::Trim { before: 2 })),
+        Action::Administer(
+            Author::FoundingKey("f".into()),
+            Box::new(Command::Trim { before: Position(2) }),
+        ),
     ] {
         act(&mut story, action.clone()).unwrap();
         assert_eq!(story.machine.take_audit_events().len(), 1, "{action:?}");

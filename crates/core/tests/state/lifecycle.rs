@@ -1,8 +1,8 @@
 //! Buckets' configuration, and what may and may not expire.
 
 use shardwright_api::{
-    BucketSetting, Change, Command, LifecycleRule, Lifetime, LogRequest, Name, Op, Policy, Refusal,
-    Step,
+    BucketSetting, Change, Command, LifecycleRule, Lifetime, LogRequest, Name, Op, Policy,
+    Position, Refusal, Step,
 };
 use shardwright_core::maintenance::expiry::Search;
 use shardwright_core::model::record::{Expiry, Record};
@@ -69,9 +69,9 @@ fn an_expiry_is_a_delete_with_a_position_and_happens_once() {
     let (mut story, expiry) = overdue();
     story.apply(Record::Expire(expiry.clone()));
     story.apply(Record::Expire(expiry));
-    let lines = story.state.log(LogRequest { from: 4, limit: 9, appends_only: false });
+    let lines = story.state.log(LogRequest { from: Position(4), limit: 9, appends_only: false });
     let lines: Vec<_> = lines.unwrap().unwrap().into_iter().map(|l| (l.position, l.op)).collect();
-    assert_eq!(lines, [(4, Op::Delete { key: key("live/a") })]);
+    assert_eq!(lines, [(Position(4), Op::Delete { key: key("live/a") })]);
     assert_eq!((story.holds("live/a"), story.holds("kept"), story.objects()), (false, true, 1));
 }
 
@@ -141,7 +141,7 @@ fn an_old_upload_is_aborted_and_takes_no_position() {
     assert_eq!((expiry.rule.target, expiry.keys.len()), (ExpiryTarget::Upload, 1));
     story.apply(Record::Expire(expiry));
     let aborts = story.write([1, 2].map(|upload| step(Step::Abort { upload })));
-    assert_eq!(aborts, [Err(Refusal::NoSuchUpload), Ok(2)]);
+    assert_eq!(aborts, [Err(Refusal::NoSuchUpload), Ok(Position(2))]);
     assert!(story.holds("k"));
 }
 

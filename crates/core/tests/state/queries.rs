@@ -45,21 +45,27 @@ fn a_position_names_its_value_until_that_is_overwritten() {
     story.write([put("a"), put("b"), put("a"), delete("b")]);
     let gone = Some(Refusal::Gone);
     let none = Some(Refusal::NoSuchPosition);
-    assert_eq!([2, 3, 4, 5, 6].map(|at| refusal_at(&story, at)), [gone, gone, None, none, none]);
+    assert_eq!(
+        [2, 3, 4, 5, 6].map(|at| refusal_at(&story, Position(at))),
+        [gone, gone, None, none, none]
+    );
 }
 
 #[test]
 fn trimming_frees_appends_and_spares_objects() {
     let mut story = Story::new();
     story.write([append(1, None), put("a"), append(2, None), append(3, None)]);
-    story.write([Command::Trim { before: 5 }]);
-    assert_eq!(positions(&story, 4, false), Err(Refusal::Trimmed { oldest: 5 }));
+    story.write([Command::Trim { before: Position(5) }]);
+    assert_eq!(
+        positions(&story, Position(4), false),
+        Err(Refusal::Trimmed { oldest: Position(5) })
+    );
     assert!(story.state.meta.retained.needs_trim(ROOMY));
 
     story.apply(Record::Trim(ROOMY));
     assert!(!story.state.meta.retained.needs_trim(ROOMY));
-    assert_eq!(positions(&story, 5, false), Ok(vec![5, 6]));
-    assert_eq!([4, 5].map(|at| refusal_at(&story, at)), [Some(Refusal::Gone), None]);
+    assert_eq!(positions(&story, Position(5), false), Ok(vec![Position(5), Position(6)]));
+    assert_eq!([4, 5].map(|at| refusal_at(&story, Position(at))), [Some(Refusal::Gone), None]);
     assert_eq!(story.state.meta.live_bytes(), 2 * u64::from(VALUE_BYTES));
 }
 
@@ -68,7 +74,13 @@ fn the_caps_forget_history_and_old_idempotency_keys_but_no_append() {
     let mut story = Story::new();
     story.write([append(1, Some("old")), put("a"), append(1, Some("new"))]);
     story.apply(Record::Trim(Caps { history_bytes: 0, idempotency_keys: 1 }));
-    assert_eq!(positions(&story, 1, false), Err(Refusal::Trimmed { oldest: 5 }));
-    assert_eq!(positions(&story, 1, true), Ok(vec![2, 4]));
-    assert_eq!(story.write([append(1, Some("new")), append(1, Some("old"))]), [Ok(4), Ok(5)]);
+    assert_eq!(
+        positions(&story, Position(1), false),
+        Err(Refusal::Trimmed { oldest: Position(5) })
+    );
+    assert_eq!(positions(&story, Position(1), true), Ok(vec![Position(2), Position(4)]));
+    assert_eq!(
+        story.write([append(1, Some("new")), append(1, Some("old"))]),
+        [Ok(Position(4)), Ok(Position(5))]
+    );
 }

@@ -1,6 +1,6 @@
 //! What records do, especially when they are applied twice or late.
 
-use shardwright_api::{Command, Condition, Etag, ExpectedFields, Name, Refusal};
+use shardwright_api::{Command, Condition, Etag, ExpectedFields, Name, Position, Refusal};
 use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{BatchId, Incarnation, ServerId, SessionId, SetId};
 use shardwright_core::model::record::{Action, Record, Rejoin};
@@ -27,7 +27,14 @@ fn conditions_are_decided_in_order_and_refusals_take_no_position() {
     let failed = Err(Refusal::ConditionFailed);
     assert_eq!(
         results,
-        [Err(Refusal::NoSuchKey), Ok(2), failed, Ok(3), failed, Err(Refusal::BucketNotEmpty)]
+        [
+            Err(Refusal::NoSuchKey),
+            Ok(Position(2)),
+            failed,
+            Ok(Position(3)),
+            failed,
+            Err(Refusal::BucketNotEmpty)
+        ]
     );
 }
 
@@ -55,7 +62,16 @@ fn a_value_must_differ_from_every_tag_or_fit_every_part_of_a_expected() {
     let failed = Err(Refusal::ConditionFailed);
     assert_eq!(
         results,
-        [Err(Refusal::NoSuchKey), Ok(2), failed, Ok(3), failed, failed, failed, Ok(4)]
+        [
+            Err(Refusal::NoSuchKey),
+            Ok(Position(2)),
+            failed,
+            Ok(Position(3)),
+            failed,
+            failed,
+            failed,
+            Ok(Position(4))
+        ]
     );
 }
 
@@ -73,7 +89,7 @@ fn a_retried_batch_gets_its_first_answer_and_then_none() {
         Release { below: 99, except: Vec::new() },
     ));
     assert_eq!(story.outcome(&batch), None);
-    assert_eq!((story.state.meta.position, story.live_packs()), (3, Vec::new()));
+    assert_eq!((story.state.meta.position, story.live_packs()), (Position(3), Vec::new()));
 }
 
 #[test]
@@ -180,19 +196,22 @@ fn a_move_frees_the_old_pack_and_never_undoes_an_overwrite() {
         Some((value.info.position, value.extents[0].pack.batch == moves.id))
     };
     let names = ["kept", "overwritten", "deleted"].map(|name| Name::Key(key(name)));
-    assert_eq!(names.map(place), [Some((2, true)), Some((6, false)), None]);
-    assert_eq!(place(Name::Position(5)), Some((5, true)));
+    assert_eq!(names.map(place), [Some((Position(2), true)), Some((Position(6), false)), None]);
+    assert_eq!(place(Name::Position(Position(5))), Some((Position(5), true)));
     assert!(!story.live_packs().contains(&sparse));
     assert_eq!(
         (story.state.meta.position, story.state.meta.live_bytes()),
-        (7, 3 * u64::from(VALUE_BYTES))
+        (Position(7), 3 * u64::from(VALUE_BYTES))
     );
 }
 
 #[test]
 fn an_idempotency_key_appends_one_value_once() {
     let mut story = Story::new();
-    assert_eq!(story.write([append(1, Some("x")), append(1, Some("x"))]), [Ok(2), Ok(2)]);
+    assert_eq!(
+        story.write([append(1, Some("x")), append(1, Some("x"))]),
+        [Ok(Position(2)), Ok(Position(2))]
+    );
     assert_eq!(story.write([append(2, Some("x"))]), [Err(Refusal::IdempotencyMismatch)]);
     assert_eq!(story.state.meta.live_bytes(), u64::from(VALUE_BYTES));
 }

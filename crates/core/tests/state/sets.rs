@@ -1,6 +1,6 @@
 //! Sets that come and go, and gateways that write to another set than their own.
 
-use shardwright_api::{Author, Change, Command, Phase, Refusal};
+use shardwright_api::{Author, Change, Command, Phase, Position, Refusal};
 use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{Incarnation, ServerId, SessionId, SetId};
 use shardwright_core::model::record::{Action, Record};
@@ -24,7 +24,7 @@ pub fn change(story: &mut Story, change: Change) -> Result<(), Refusal> {
 }
 
 pub fn act(story: &mut Story, action: Action) -> Result<(), Refusal> {
-    let mut batch = story.batch(0, [Command::Trim { before: 0 }]);
+    let mut batch = story.batch(0, [Command::Trim { before: Position(0) }]);
     batch.writes[0].action = action;
     let Some(Outcome::Applied(results)) = story.outcome(&batch) else { panic!("not applied") };
     results[0].map(drop)
@@ -60,11 +60,11 @@ fn a_set_is_removed_only_when_draining_and_empty_and_then_for_good() {
         story.state.meta.catalog.phases[&SECOND]
     };
     assert_eq!(remove(&mut story), Phase::Active);
-    assert_eq!(story.write([put("k")]), [Ok(2)]);
+    assert_eq!(story.write([put("k")]), [Ok(Position(2))]);
     assert_eq!(change(&mut story, Change::Drain { set: 2 }), Err(Refusal::NoSuchSet));
     assert_eq!(change(&mut story, Change::Drain { set: 1 }), Ok(()));
     assert_eq!(remove(&mut story), Phase::Draining);
-    assert_eq!(story.write([delete("k")]), [Ok(3)], "a change takes no position");
+    assert_eq!(story.write([delete("k")]), [Ok(Position(3))], "a change takes no position");
 
     let late = story.batch(1, [put("late")]);
     assert_eq!(remove(&mut story), Phase::Removed);

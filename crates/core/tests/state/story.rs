@@ -48,7 +48,7 @@ impl Story {
         });
         assert_eq!(
             story.write([Command::CreateBucket { bucket: "b".into(), is_public: false }]),
-            [Ok(1)]
+            [Ok(Position(1))]
         );
         story
     }

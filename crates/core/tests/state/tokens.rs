@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use shardwright_api::{
-    Author, Change, Command, Grant, MAX_TOKENS, Refusal, RevokedTokens, Right, Secret, Terms,
-    TokenRecord,
+    Author, Change, Command, Grant, MAX_TOKENS, Position, Refusal, RevokedTokens, Right, Secret,
+    Terms, TokenRecord,
 };
 use shardwright_core::model::ids::{Generation, Incarnation, ServerId};
 use shardwright_core::model::record::Action;
@@ -121,7 +121,7 @@ fn a_recovery_revokes_the_tokens_of_the_lost_history() {
 #[test]
 fn the_number_of_tokens_is_bounded_but_expired_ones_make_room() {
     let mut story = Story::new();
-    let mut batch = story.batch(0, [Command::Trim { before: 0 }]);
+    let mut batch = story.batch(0, [Command::Trim { before: Position(0) }]);
     batch.writes[0].action = Action::Change(Author::FoundingKey("f".into()), new_token(0, Some(5)));
     batch.writes = vec![batch.writes[0].clone(); MAX_TOKENS as usize];
     story.outcome(&batch).unwrap();

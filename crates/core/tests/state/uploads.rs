@@ -43,9 +43,9 @@ impl Story {
     /// An upload to `k` with these parts, in one pack.
     fn upload(&mut self, numbers: impl IntoIterator<Item = u16>) -> UploadId {
         let upload = self.one(begin("k")).unwrap();
-        let results = self.write(numbers.into_iter().map(|number| part(upload, number)));
+        let results = self.write(numbers.into_iter().map(|number| part(upload.0, number)));
         assert!(results.iter().all(Result::is_ok));
-        upload
+        upload.0
     }
 
     /// How many values and parts are left after all trimming.
@@ -71,9 +71,9 @@ fn only_completing_takes_a_position_and_it_is_one_put() {
     let other = story.upload([1]);
     story.one(step("k", Step::Abort { upload: other })).unwrap();
     assert_eq!(story.state.value(&Name::Key(key("k"))).unwrap(), Err(Refusal::NoSuchKey));
-    assert_eq!(story.one(complete(upload, &[1, 2, 5])), Ok(2));
+    assert_eq!(story.one(complete(upload, &[1, 2, 5])), Ok(Position(2)));
 
-    let lines = story.state.log(LogRequest { from: 2, limit: 9, appends_only: false });
+    let lines = story.state.log(LogRequest { from: Position(2), limit: 9, appends_only: false });
     let ops: Vec<_> = lines.unwrap().unwrap().into_iter().map(|line| line.op).collect();
     assert!(matches!(ops[..], [Op::Put { size: 300, etag: Etag { parts: 3, .. }, .. }]), "{ops:?}");
     let object =
@@ -120,7 +120,7 @@ fn a_refused_completion_leaves_the_upload_and_the_object_as_they_were() {
     assert_eq!(story.one(if_absent), Err(Refusal::ConditionFailed));
     assert_eq!(story.one(step("j", Step::Abort { upload })), Err(Refusal::NoSuchUpload));
     assert_eq!(story.trimmed(), 4);
-    assert_eq!(story.one(complete_if(upload, &[1, 2], 1, Condition::Present)), Ok(3));
+    assert_eq!(story.one(complete_if(upload, &[1, 2], 1, Condition::Present)), Ok(Position(3)));
     assert_eq!(story.trimmed(), 2);
 }
 
@@ -129,9 +129,12 @@ fn a_repeated_completion_gets_its_first_position_even_after_an_overwrite() {
     let mut story = Story::new();
     let upload = story.upload([1, 2]);
     let again = || complete_if(upload, &[1, 2], 0, Condition::Absent);
-    assert_eq!(story.write([again(), again(), put("k"), again()]), [Ok(2), Ok(2), Ok(3), Ok(2)]);
+    assert_eq!(
+        story.write([again(), again(), put("k"), again()]),
+        [Ok(Position(2)), Ok(Position(2)), Ok(Position(3)), Ok(Position(2))]
+    );
     assert_eq!(story.one(complete(upload, &[1])), Err(Refusal::NoSuchUpload));
-    assert_eq!((story.state.meta.position, story.trimmed()), (3, 1));
+    assert_eq!((story.state.meta.position, story.trimmed()), (Position(3), 1));
 }
 
 #[test]
@@ -160,7 +163,7 @@ fn a_bucket_with_too_many_uploads_to_abort_at_once_is_not_empty() {
     let delete_bucket = || Command::DeleteBucket { bucket: "b".into() };
     assert_eq!(story.one(delete_bucket()), Err(Refusal::BucketNotEmpty));
     story.one(step("k", Step::Abort { upload: 1 })).unwrap();
-    assert_eq!((story.one(delete_bucket()), story.tables()), (Ok(2), "hz".into()));
+    assert_eq!((story.one(delete_bucket()), story.tables()), (Ok(Position(2)), "hz".into()));
 }
 
 #[test]

@@ -110,7 +110,7 @@ impl Voter {
     /// The position of the put that its own index has for the key, or 0.
     fn position(&self) -> Position {
         let value = self.state.value(&Name::Key(records::key(KEY))).unwrap();
-        value.map_or(0, |value| value.info.position)
+        value.map_or(Position(0), |value| value.info.position)
     }
 }
 
@@ -178,7 +178,7 @@ impl Cluster {
     }
 
     fn read(&mut self, server: u16) -> Result<()> {
-        let must_see = self.acknowledged.values().copied().max().unwrap_or(0);
+        let must_see = self.acknowledged.values().copied().max().unwrap_or(Position(0));
         let queued = self.voter(server).confirmation.request(Read { must_see });
         queued.map_err(|_| "too many reads")?;
         if !self.begin_round(server) {

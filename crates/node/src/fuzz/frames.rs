@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::{FutureExt, TryStreamExt};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use shardwright_api::{Attributes, Command, Name, Result, Service};
+use shardwright_api::{Attributes, Command, Name, Position, Result, Service};
 use shardwright_core::model::ids::{Generation, Incarnation, Serial, ServerId, SetId};
 use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::membership::server_of;
@@ -204,10 +204,10 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
             Request::SetReport,
             Request::Probe,
             Request::Relay(RelayRequest::Ask(vec![
-                Name::Position(1).into(),
+                Name::Position(Position(1)).into(),
                 LiveExtentsIn {
                     set: SetId::FIRST,
-                    tables: vec![(*id, vec![(Name::Position(1), 0)])],
+                    tables: vec![(*id, vec![(Name::Position(Position(1)), 0)])],
                 }
                 .into(),
                 SearchFor { packs: [*id].into(), from: vec![b'm'] }.into(),

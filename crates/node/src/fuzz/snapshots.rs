@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use shardwright_api::Position;
 use shardwright_core::model::ids::{Owner, ServerId};
 use shardwright_core::model::index::{Index, Row, TableInfo};
 use shardwright_core::model::meta::ClusterMeta;
@@ -171,7 +172,7 @@ async fn catch_up(forge: Forge) -> usize {
             }
         }
         nodes.push(add_server(3));
-        while nodes[3].applied_meta().is_none_or(|meta| meta.position < 100) {
+        while nodes[3].applied_meta().is_none_or(|meta| meta.position < Position(100)) {
             assert_eq!(nodes[3].stopped().now_or_never(), None);
             tokio::time::sleep(Duration::from_millis(10)).await;
         }

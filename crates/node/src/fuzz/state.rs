@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use shardwright_api::{
     Attributes, Author, BucketSetting, Change, Command, Condition, Credential, Grant, Key, Layout,
     LifecycleRule, Lifetime, ListRequest, LogRequest, Name, ObjectPartsRequest, PartsRequest,
-    Right, Secret, Step, Terms, TokenRecord, UploadsRequest,
+    Position, Right, Secret, Step, Terms, TokenRecord, UploadsRequest,
 };
 use shardwright_core::model::ids::{BatchId, Owner, PackId, Place, ServerId, SessionId, SetId};
 use shardwright_core::model::index::Index;
@@ -52,7 +52,7 @@ fn any_command(random: &mut StdRng, meta: &ClusterMeta) -> Command {
         0 => Command::CreateBucket { bucket: BUCKET.into(), is_public: random.random() },
         1 => Command::DeleteBucket { bucket: BUCKET.into() },
         2 => Command::Delete { key, condition },
-        3 => Command::Trim { before: meta.position / 2 },
+        3 => Command::Trim { before: Position(meta.position.0 / 2) },
         4 | 5 => Command::Append {
             attributes,
             idempotency_key: random.random_bool(0.5).then_some(key.key),
@@ -158,7 +158,7 @@ fn any_batch(random: &mut StdRng, meta: &ClusterMeta, set: SetId, session: Sessi
 /// It names each key with every recent number, so that some are right.
 fn any_expiry(random: &mut StdRng, meta: &ClusterMeta) -> Expiry {
     let (target, last) = match random.random() {
-        true => (ExpiryTarget::Object, meta.position),
+        true => (ExpiryTarget::Object, meta.position.0),
         false => (ExpiryTarget::Upload, meta.last_upload),
     };
     let keys = (0..16).map(|n| (key(n % 4).key, last.saturating_sub(n / 4))).collect();

@@ -86,7 +86,7 @@ pub(super) async fn run(holder: Arc<Holder>, order: Order) {
 
 async fn prune_by_own_table(holder: &Holder) {
     let env = holder.env();
-    let mut written = (0, Serial(0));
+    let mut written = (Position(0), Serial(0));
     loop {
         while holder.prune(&mut written) {
             tracing::debug!("pruning takes a further step");

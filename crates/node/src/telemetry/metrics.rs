@@ -148,7 +148,7 @@ impl Snapshot {
         let set_view = server.order.set_view();
         let set = server.context.identity.set();
         self.gauge("applied_index", "The last Raft entry that it knows.", set_view.applied);
-        self.gauge("position", "The last position that it knows.", set_view.position);
+        self.gauge("position", "The last position that it knows.", set_view.position.0);
         let is_refused = |adds_rows| server.order.room().check_write(adds_rows).is_err().into();
         self.gauges(
             "voters_refusing",

@@ -16,7 +16,7 @@ pub(crate) fn status(context: &Context, server: Option<&Server>) -> Status {
         let set_view = order.set_view();
         status.leader = order.leader().map(|leader| leader.0);
         status.refusing = order.room().check_write(true).err().map(|error| error.to_string());
-        status.position = set_view.position;
+        status.position = set_view.position.0;
         status.live_bytes =
             order.sizes().values().map(|size| size.live_bytes).fold(0, u64::saturating_add);
         status.settled = status.problem.is_none()

@@ -213,6 +213,6 @@ impl Buckets {
 
 fn at<T>(position: Position, output: T) -> S3Response<T> {
     let mut response = S3Response::new(output);
-    response.headers.insert(reply::POSITION, position.into());
+    response.headers.insert(reply::POSITION, position.0.into());
     response
 }

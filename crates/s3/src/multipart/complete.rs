@@ -231,8 +231,12 @@ mod tests {
 
     #[test]
     fn an_object_may_have_five_tebibytes_and_no_more() {
-        let sized =
-            |size| Info { position: 0, size, modified_ms: 0, attributes: Attributes::default() };
+        let sized = |size| Info {
+            position: Position(0),
+            size,
+            modified_ms: 0,
+            attributes: Attributes::default(),
+        };
         let (large, last) = (sized(5 << 30), sized(1));
         let mut parts = vec![&large; 1024];
         assert!(check_size(&parts, &HeaderMap::new()).is_ok());

@@ -14,7 +14,7 @@ use hyper::header::ETAG;
 use hyper::{HeaderMap, StatusCode};
 use s3s::S3Result;
 use shardwright_api::{
-    Command, Key, PartsRequest, Service, Step, UploadId, WriteClass, upload_id_text,
+    Command, Key, PartsRequest, Position, Service, Step, UploadId, WriteClass, upload_id_text,
 };
 
 pub use self::list::uploads as list_uploads;
@@ -61,7 +61,8 @@ pub async fn answer(
 async fn begin(service: &dyn Service, key: Key, request: &HeaderMap) -> S3Result<Reply> {
     let options =
         UploadOptions { scheme: Scheme::asked_by(request)?, headers: stored::encode(request)? };
-    let upload = perform(service, &key, Step::Begin { headers: options.encode() }).await?;
+    let Position(upload) =
+        perform(service, &key, Step::Begin { headers: options.encode() }).await?;
     let mut reply = document_for(&key)
         .text("UploadId", upload_id_text(upload))
         .reply("InitiateMultipartUploadResult");

@@ -36,7 +36,7 @@ pub async fn read(
         let narrowed = narrow(request, number, &found)?;
         let mut reply =
             object::read(service, client, Name::Key(key.clone()), &narrowed, query).await?;
-        if reply.headers().get(reply::POSITION) == Some(&found.info.position.into()) {
+        if reply.headers().get(reply::POSITION) == Some(&found.info.position.0.into()) {
             describe(&found, request, &mut reply)?;
             return Ok(reply);
         }

@@ -108,7 +108,7 @@ fn as_xml(error: S3Error) -> Reply {
 fn as_json(error: &S3Error, refusal: Option<Refusal>) -> Reply {
     let mut body = json!({ "code": error.code().as_str(), "message": error.message() });
     if let Some(Refusal::Trimmed { oldest }) = refusal {
-        body["oldest"] = oldest.into();
+        body["oldest"] = oldest.0.into();
     }
     let mut reply = reply::json(&body);
     *reply.status_mut() = error.status_code().unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);

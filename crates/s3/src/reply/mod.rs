@@ -54,7 +54,7 @@ where
 }
 
 pub fn at(position: Position, mut reply: Reply) -> Reply {
-    reply.headers_mut().insert(POSITION, position.into());
+    reply.headers_mut().insert(POSITION, position.0.into());
     reply
 }
 

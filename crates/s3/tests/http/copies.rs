@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use shardwright_api::Position;
 use shardwright_s3::Limits;
 
 use crate::client::{Connection, Request, Server, request};
@@ -71,7 +72,7 @@ fn a_copy_is_no_larger_than_a_put() {
     let server = Server::within(Limits { value_bytes: 4, ..Limits::default() });
     server.send(request("PUT /pail/a%20b").body("four")).expect(200);
     server.send(copy("c")).expect(200);
-    server.memory.state.lock().values.get_mut(&2).unwrap().1 = "large".into();
-    server.memory.state.lock().values.get_mut(&2).unwrap().0.size = 5;
+    server.memory.state.lock().values.get_mut(&Position(2)).unwrap().1 = "large".into();
+    server.memory.state.lock().values.get_mut(&Position(2)).unwrap().0.size = 5;
     server.refuses(copy("c"), 400, "InvalidRequest");
 }

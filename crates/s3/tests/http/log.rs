@@ -1,6 +1,7 @@
 //! The log, status and health.
 
 use serde_json::json;
+use shardwright_api::Position;
 
 use crate::client::{Server, request};
 
@@ -103,7 +104,7 @@ fn a_follower_that_is_overtaken_by_a_trim_is_cut_off() {
     let mut follower = server.connect();
     follower.write(&request("GET /shardwright/log?follow=true&from=2").bytes());
     follower.answer(true).expect(200);
-    server.memory.state.lock().oldest = 3;
+    server.memory.state.lock().oldest = Position(3);
     append(&server, "x");
     assert_eq!(follower.rest(), b"", "neither a line nor a proper end");
 }

@@ -48,14 +48,17 @@ impl Memory {
         state.failure.clone().map_or(Ok(()), Err)?;
         let outcome = action(&mut state);
         let last = state.lines.len() as u64;
-        self.position.send_if_modified(|position| std::mem::replace(position, last) != last);
+        self.position.send_if_modified(|position| {
+            std::mem::replace(position, Position(last)) != Position(last)
+        });
         Ok(outcome?)
     }
 }
 
 impl State {
     fn apply(&mut self, command: Command, value: Bytes) -> Result<Position, Refusal> {
-        let (position, size) = (self.lines.len() as u64 + 1, value.len() as u64);
+        let position = Position(self.lines.len() as u64 + 1);
+        let size = value.len() as u64;
         let stored = |attributes| (Info { position, size, modified_ms: NOW_MS, attributes }, value);
         let op = match command {
             Command::CreateBucket { bucket, is_public } if self.buckets.contains_key(&bucket) => {
@@ -122,14 +125,16 @@ impl State {
             _ => return Err(Refusal::ConditionFailed),
         }
         self.bucket(&key.bucket)?.remove(&key.key);
-        self.values.remove(&held.unwrap_or(0));
+        self.values.remove(&held.unwrap_or(Position(0)));
         Ok(())
     }
 
     fn find(&mut self, name: &Name) -> Result<(Info, Bytes), Refusal> {
         let position = match name {
             Name::Key(key) => *self.bucket(&key.bucket)?.get(&key.key).ok_or(Refusal::NoSuchKey)?,
-            Name::Position(at) if *at > self.lines.len() as u64 => Err(Refusal::NoSuchPosition)?,
+            Name::Position(at) if *at > Position(self.lines.len() as u64) => {
+                Err(Refusal::NoSuchPosition)?
+            }
             Name::Position(at) => *at,
             Name::Part { .. } => return Err(Refusal::Gone),
         };
@@ -273,7 +278,7 @@ impl Service for Memory {
     }
 
     fn status(&self) -> Status {
-        Status { leader: Some(3), position: *self.position.borrow(), ..Default::default() }
+        Status { leader: Some(3), position: self.position.borrow().0, ..Default::default() }
     }
 
     fn meter(&self) -> &shardwright_api::Meter {

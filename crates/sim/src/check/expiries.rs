@@ -1,6 +1,6 @@
 //! Deletes by a lifecycle rule. The checkers treat each as a request that was never answered.
 
-use shardwright_api::{Command, Condition, Key, Op};
+use shardwright_api::{Command, Condition, Key, Op, Position};
 
 use super::Oracle;
 use crate::history::{Answer, Operation, Request};
@@ -10,7 +10,7 @@ use crate::trace::count;
 /// be accounted for by a client.
 pub fn requests(oracle: &Oracle, history: &[Operation]) -> Vec<Operation> {
     let Some(Key { bucket, key: prefix }) = &oracle.expiring else { return Vec::new() };
-    let request = |(op, position): (&Op, u64)| {
+    let request = |(op, position): (&Op, Position)| {
         let Op::Delete { key } = op else { return None };
         // A retried append gets the original's position, which may be from before the retry was
         // called.
@@ -33,5 +33,5 @@ pub fn requests(oracle: &Oracle, history: &[Operation]) -> Vec<Operation> {
         let (request, called) = (Request::Write(delete), called.unwrap_or(0));
         Some(Operation { request, called, answer: Answer::Unknown, returned: u64::MAX })
     };
-    oracle.order.iter().zip(1..).filter_map(request).collect()
+    oracle.order.iter().zip(Position::FIRST.onwards()).filter_map(request).collect()
 }

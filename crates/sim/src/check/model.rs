@@ -121,9 +121,9 @@ pub struct Model<'a> {
 
 impl<'a> Model<'a> {
     pub fn replay(order: &'a [Op], forgotten_before: Position) -> Model<'a> {
-        let mut contents = Contents { trimmed_before: 1, ..Contents::default() };
+        let mut contents = Contents { trimmed_before: Position(1), ..Contents::default() };
         let mut states = vec![contents.clone()];
-        for (position, op) in (1..).zip(order) {
+        for (position, op) in Position::FIRST.onwards().zip(order) {
             contents.apply(position, op);
             states.push(contents.clone());
         }
@@ -131,16 +131,16 @@ impl<'a> Model<'a> {
     }
 
     pub fn end(&self) -> Position {
-        self.order.len() as Position
+        Position(self.order.len() as u64)
     }
 
     pub fn op(&self, position: Position) -> Option<&Op> {
-        self.order.get(position.checked_sub(1)? as usize)
+        self.order.get(position.0.checked_sub(1)? as usize)
     }
 
     /// The result that a write would have just after position `at`.
     pub fn decide(&self, at: Position, command: &Command) -> Verdict {
-        let contents = &self.states[at as usize];
+        let contents = &self.states[at.0 as usize];
         match command.clone() {
             Command::CreateBucket { bucket, .. } if contents.buckets.contains(&bucket) => {
                 Verdict::Refused(Refusal::BucketExists)
@@ -165,8 +165,9 @@ impl<'a> Model<'a> {
             Command::Append { attributes, idempotency_key } => {
                 let op =
                     Op::Append { size: Value::of(attributes.etag).size, etag: attributes.etag };
-                let first = idempotency_key
-                    .and_then(|_| (1..=at).find(|&first| self.op(first) == Some(&op)));
+                let first = idempotency_key.and_then(|_| {
+                    (1..=at.0).map(Position).find(|&first| self.op(first) == Some(&op))
+                });
                 first.map_or(Verdict::Takes(op), Verdict::Repeats)
             }
             Command::Trim { before } => Verdict::Takes(Op::Trim { before }),
@@ -181,7 +182,7 @@ impl<'a> Model<'a> {
 
     /// Whether a request that changes nothing may get this answer just after position `at`.
     pub fn allows(&self, at: Position, request: &Request, answer: &Answer) -> bool {
-        let contents = &self.states[at as usize];
+        let contents = &self.states[at.0 as usize];
         let expected = match request {
             Request::Write(command) => match self.decide(at, command) {
                 Verdict::Refused(refusal) => Err(refusal),
@@ -218,7 +219,7 @@ impl<'a> Model<'a> {
     }
 
     fn value(&self, at: Position, name: &Name) -> Result<Version, Refusal> {
-        let contents = &self.states[at as usize];
+        let contents = &self.states[at.0 as usize];
         let position = match name {
             Name::Key(key) => return contents.object(key),
             Name::Position(position) => *position,
@@ -235,11 +236,11 @@ impl<'a> Model<'a> {
     }
 
     fn log(&self, at: Position, request: &LogRequest) -> Result<Vec<Line>, Refusal> {
-        let oldest = self.states[at as usize].trimmed_before;
+        let oldest = self.states[at.0 as usize].trimmed_before;
         if request.from < oldest {
             return Err(Refusal::Trimmed { oldest });
         }
-        let lines = (1..=at).zip(self.order).skip(request.from as usize - 1);
+        let lines = (1..=at.0).map(Position).zip(self.order).skip(request.from.0 as usize - 1);
         let lines =
             lines.filter(|(_, op)| !request.appends_only || matches!(op, Op::Append { .. }));
         Ok(lines

@@ -65,10 +65,11 @@ impl Oracle {
                 self.has_uploads |= !part.extents.is_empty();
             }
             if let ([b'h', last @ ..], Some(row)) = (&key[..], row) {
-                let last = Position::from_be_bytes(last.try_into().expect("a position"));
+                let last = Position(u64::from_be_bytes(last.try_into().expect("a position")));
                 let ops: Vec<Op> = postcard::from_bytes(row).expect("a row of history");
                 self.history_rows.entry(last).or_insert(row.len() as u64);
-                (last + 1 - ops.len() as Position..)
+                (last + 1 - ops.len() as u64)
+                    .onwards()
                     .zip(ops)
                     .for_each(|(at, op)| self.extend(at, op));
             }
@@ -93,8 +94,8 @@ impl Oracle {
         let Some(meta) = meta.filter(|meta| meta.applied > self.frontier && !self.is_forked) else {
             return;
         };
-        for position in self.published + 1..=meta.position {
-            self.contents.apply(position, &self.order[position as usize - 1]);
+        for position in (self.published.0 + 1..=meta.position.0).map(Position) {
+            self.contents.apply(position, &self.order[position.0 as usize - 1]);
         }
         round.iter().for_each(|(key, row)| self.learn(key, row.as_deref()));
         (self.frontier, self.published) = (meta.applied, meta.position);
@@ -104,7 +105,7 @@ impl Oracle {
     /// A row of history that no client has trimmed may go only if it does not fit under the cap.
     fn check_history(&mut self, meta: &ClusterMeta) {
         let from = meta.retained.history_from;
-        if from > self.contents.trimmed_before.max(self.forgotten_before).max(1) {
+        if from > self.contents.trimmed_before.max(self.forgotten_before).max(Position(1)) {
             let rows = self.history_rows.range(from - 1..=meta.position);
             let bytes: u64 = rows.map(|(_, bytes)| bytes).sum();
             let least_bytes = self.least_history_bytes;
@@ -176,10 +177,10 @@ impl Oracle {
     }
 
     fn extend(&mut self, position: Position, op: Op) {
-        if let Some(first) = self.order.get(position as usize - 1) {
+        if let Some(first) = self.order.get(position.0 as usize - 1) {
             assert!(*first == op, "two orders: position {position} is both {first:?} and {op:?}");
         } else {
-            assert!(position as usize == self.order.len() + 1, "two orders: a gap at {position}");
+            assert!(position.0 as usize == self.order.len() + 1, "two orders: a gap at {position}");
             self.order.push(op);
         }
     }
@@ -206,7 +207,7 @@ impl Oracle {
     /// The rows that count the buckets' objects and bytes must match the model at that position.
     fn check_usage(&self, index: &Rows, position: Position) {
         let mut contents = Contents::default();
-        (1..=position).zip(&self.order).for_each(|(at, op)| contents.apply(at, op));
+        (1..=position.0).map(Position).zip(&self.order).for_each(|(at, op)| contents.apply(at, op));
         let held = contents.usage().into_iter().filter(|bucket| bucket.objects > 0);
         let expected: Vec<_> = held
             .map(|it| (rows::usage(&it.name), Usage { objects: it.objects, bytes: it.bytes }))
@@ -246,7 +247,9 @@ mod tests {
     #[should_panic(expected = "forgotten")]
     fn history_that_fits_must_be_kept() {
         let mut meta = ClusterMeta::genesis(Shape::new(1).unwrap());
-        (meta.applied, meta.position, meta.retained.history_from) = (1, 1, 2);
+        meta.applied = 1;
+        meta.position = Position(1);
+        meta.retained.history_from = Position(2);
         let mut oracle = Oracle { least_history_bytes: 100, ..Oracle::default() };
         oracle.observe(&[history(1)]);
         oracle.end_round(Some(&meta));
@@ -254,7 +257,12 @@ mod tests {
 
     #[test]
     fn a_snapshot_outdates_the_rows_before_it() {
-        let info = Info { position: 1, size: 0, modified_ms: 0, attributes: Attributes::default() };
+        let info = Info {
+            position: Position(1),
+            size: 0,
+            modified_ms: 0,
+            attributes: Attributes::default(),
+        };
         let row = postcard::to_allocvec(&rows::Value {
             info,
             extents: Vec::new(),

@@ -34,7 +34,7 @@ pub struct Effect {
 pub fn check(model: &Model, history: &[Operation]) -> Result<Vec<Option<Effect>>, String> {
     let frontier = place_answers(model, history)?;
     let mut effects = vec![None; history.len()];
-    for position in 1..=model.end() {
+    for position in (1..=model.end().0).map(Position) {
         let could_write = |(number, operation): (usize, &Operation)| {
             let Request::Write(command) = &operation.request else { return None };
             let acknowledged = operation.answer == Answer::Written(position);
@@ -62,7 +62,7 @@ pub fn check(model: &Model, history: &[Operation]) -> Result<Vec<Option<Effect>>
 
 /// Finds a position for each answer. The history is in order of return.
 fn place_answers(model: &Model, history: &[Operation]) -> Result<Frontier, String> {
-    let mut frontier = Frontier(vec![(0, 0)]);
+    let mut frontier = Frontier(vec![(0, Position(0))]);
     for operation in history.iter().filter(|operation| operation.answer.is_definite()) {
         let earliest = frontier.at(operation.called);
         let place = match (&operation.request, &operation.answer) {
@@ -71,9 +71,9 @@ fn place_answers(model: &Model, history: &[Operation]) -> Result<Frontier, Strin
                     || model.decide(earliest, command) == Verdict::Repeats(position);
                 (in_time && model.wrote(position, command)).then_some(position)
             }
-            (request, answer) => {
-                (earliest..=model.end()).find(|&at| model.allows(at, request, answer))
-            }
+            (request, answer) => (earliest.0..=model.end().0)
+                .map(Position)
+                .find(|&at| model.allows(at, request, answer)),
         };
         let place = place
             .ok_or_else(|| format!("no position from {earliest} on explains {operation:?}"))?;
@@ -125,31 +125,36 @@ mod tests {
             at(
                 1,
                 Request::Write(Command::CreateBucket { bucket, is_public: false }),
-                Answer::Written(1),
+                Answer::Written(Position(1)),
             ),
             at(10, Request::Write(command), put),
         ];
         for &(called, found) in reads {
             let answer = if found {
-                Answer::Described((2, VALUE))
+                Answer::Described((Position(2), VALUE))
             } else {
                 Answer::Refused(Refusal::NoSuchKey)
             };
             history.push(at(called, Request::Head(Name::Key(key.clone())), answer));
         }
         history.sort_by_key(|operation| operation.returned);
-        let effects = vec![Some(Effect { position: 2, by_turn: u64::MAX }); history.len()];
+        let effects =
+            vec![Some(Effect { position: Position(2), by_turn: u64::MAX }); history.len()];
         (
-            check(&Model::replay(&order, 0), &history).is_ok(),
+            check(&Model::replay(&order, Position(0)), &history).is_ok(),
             registers::check(&history, &effects).is_ok(),
         )
     }
 
     #[test]
     fn both_checkers_tell_good_histories_from_bad() {
-        assert_eq!(verdicts(Answer::Written(2), &[(5, false), (20, true)]), (true, true));
+        assert_eq!(verdicts(Answer::Written(Position(2)), &[(5, false), (20, true)]), (true, true));
         assert_eq!(verdicts(Answer::Unknown, &[(20, false), (30, true)]), (true, true));
-        assert_eq!(verdicts(Answer::Written(2), &[(20, false)]), (false, false), "a stale read");
+        assert_eq!(
+            verdicts(Answer::Written(Position(2)), &[(20, false)]),
+            (false, false),
+            "a stale read"
+        );
         assert_eq!(verdicts(Answer::Unknown, &[(5, true)]), (false, false), "a read of the future");
         assert_eq!(
             verdicts(Answer::Unknown, &[(20, true), (30, false)]),

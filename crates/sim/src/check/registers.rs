@@ -110,6 +110,8 @@ fn step(operation: &Operation, effective: bool) -> Option<(&Key, Step)> {
 
 #[cfg(test)]
 mod tests {
+    use shardwright_api::Position;
+
     use super::*;
     use crate::history::Value;
 
@@ -121,13 +123,15 @@ mod tests {
         let (attributes, condition) = (VALUE.attributes(), Condition::Always);
         let put = Command::Put { key: key.clone(), attributes, condition: condition.clone() };
         let delete = Command::Delete { key: key.clone(), condition };
-        let mut steps = vec![(Request::Write(put), Answer::Written(1))];
+        let mut steps = vec![(Request::Write(put), Answer::Written(Position(1)))];
         steps.extend((0..60).map(|_| (Request::Write(delete.clone()), Answer::Unknown)));
-        let mut effects: Vec<_> =
-            (1..=61).map(|position| Some(Effect { position, by_turn: u64::MAX })).collect();
+        let mut effects: Vec<_> = (1..=61)
+            .map(Position)
+            .map(|position| Some(Effect { position, by_turn: u64::MAX }))
+            .collect();
         for found in reads {
             let answer = match found {
-                true => Answer::Described((1, VALUE)),
+                true => Answer::Described((Position(1), VALUE)),
                 false => Answer::Refused(Refusal::NoSuchKey),
             };
             steps.push((Request::Head(Name::Key(key.clone())), answer));

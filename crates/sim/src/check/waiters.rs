@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::future::select;
-use shardwright_api::{Error, Key, Name, Service};
+use shardwright_api::{Error, Key, Name, Position, Service};
 
 use super::MAJORITY_LIMIT;
 use crate::client::{Client, PERMANENT_BUCKET};
@@ -76,7 +76,7 @@ impl Waiters {
                 let seen = seen.load(Ordering::Relaxed);
                 match answer {
                     Answer::Refused(_) => break,
-                    Answer::Described((position, _)) if position <= seen => {
+                    Answer::Described((position, _)) if position <= Position(seen) => {
                         count("check: waiting reads that have seen the last put");
                         break;
                     }
@@ -109,7 +109,7 @@ async fn wait(service: Arc<dyn Service>, key: Key, seen: Arc<AtomicU64>, world: 
         }
         loop {
             match service.head(&name).await {
-                Ok(info) => break seen.store(info.position, Ordering::Relaxed),
+                Ok(info) => break seen.store(info.position.0, Ordering::Relaxed),
                 Err(Error::Refused(_)) => break,
                 Err(_) => pause().await,
             }

@@ -44,7 +44,7 @@ impl Client {
         Client {
             cluster: cluster.clone(),
             rng: cluster.world.with_rng(SimRng::fork),
-            position: 0,
+            position: Position(0),
             slowness: 0.0,
             may_stall: true,
         }

@@ -97,7 +97,7 @@ impl Client {
             }))
         };
         let Answer::Written(number) = self.call(server, TIMEOUT, work).await else { return None };
-        Some(number)
+        Some(number.0)
     }
 
     /// Aborts the uploads that have been left behind, as far as one server can just now.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use shardwright_api::{
-    Command, Condition, ExpectedFields, Key, ListRequest, LogRequest, Name, Service, Span,
+    Command, Condition, ExpectedFields, Key, ListRequest, LogRequest, Name, Position, Service, Span,
 };
 
 use super::{Client, PERMANENT_BUCKET, TRANSIENT_BUCKET};
@@ -187,7 +187,7 @@ impl Client {
                 Request::Write(Command::Append { attributes, idempotency_key })
             }
             Kind::Trim => {
-                Request::Write(Command::Trim { before: recent.min(self.position).max(1) })
+                Request::Write(Command::Trim { before: recent.min(self.position).max(Position(1)) })
             }
             Kind::Bucket => match rng.below(3) {
                 0 => Request::Write(Command::CreateBucket {

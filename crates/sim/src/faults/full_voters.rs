@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use shardwright_api::{Command, Condition, Error, Key, Name, RoomFor, Service, Status};
+use shardwright_api::{Command, Condition, Error, Key, Name, Position, RoomFor, Service, Status};
 use shardwright_env::{Disk, DiskImage};
 use shardwright_node::IndexDir;
 use shardwright_store::RaftLog;
@@ -80,7 +80,7 @@ pub async fn fill_voters(cluster: &Arc<Cluster>) {
     }
     check::recovers(cluster).await;
     // Deletes alone have made room for puts. The rest of the disk is free once history goes too.
-    let before = cluster.oracle.lock().order.len() as u64;
+    let before = Position(cluster.oracle.lock().order.len() as u64);
     write(Command::Trim { before }).await;
     let has_room = |id| cluster.disk(id).used_bytes() < capacity_bytes - FREE_BYTES / 2;
     until(cluster, "deletes to make room", || cluster.members(0).all(has_room)).await;

@@ -52,7 +52,8 @@ pub async fn lose_voters_and_recover(cluster: &Arc<Cluster>) {
     }
     cluster.sleep(rng.millis(1..=3000)).await;
 
-    let (after, last_given) = (live_values(cluster), cluster.oracle.lock().order.len() as Position);
+    let (after, last_given) =
+        (live_values(cluster), Position(cluster.oracle.lock().order.len() as u64));
     cluster.oracle.lock().is_forked = true;
     let stopped = if rng.chance(0.5) { cluster.present() } else { voters.clone() };
     stopped.iter().for_each(|&id| cluster.stop(id, End::PowerCut));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
-use shardwright_api::{Attributes, Command, Condition, Key, Layout, Name, Service, Step};
+use shardwright_api::{Attributes, Command, Condition, Key, Layout, Name, Position, Service, Step};
 use shardwright_node::{Node, Settings};
 
 use super::lasting::run;
@@ -44,7 +44,8 @@ async fn receive(body: &mut Body, received: &mut Vec<u8>, bytes: usize) {
 /// Each part is one byte.
 async fn put_in_parts(node: &Arc<Node>, bytes: &[u8]) {
     let command = |step| Command::Multipart { key: key(), step: Box::new(step) };
-    let upload = node.execute(command(Step::Begin { headers: Vec::new() })).await.unwrap();
+    let Position(upload) =
+        node.execute(command(Step::Begin { headers: Vec::new() })).await.unwrap();
     for (number, &byte) in (1..).zip(bytes) {
         let mut part = node.upload(Default::default(), Some(1)).await.unwrap();
         part.push(vec![byte].into()).await.unwrap();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_api::{Key, Service};
+use shardwright_api::{Key, Position, Service};
 use shardwright_node::Settings;
 
 use super::lasting::run_on_sets;
@@ -43,7 +43,9 @@ fn every_server_of_a_quiet_cluster_wakes_its_waiter_as_soon_as_a_read_could() {
         for _ in 0..21 {
             let answer =
                 Client::prompt(&cluster).ask(leader, put(&cluster, KEY.into()), QUIET).await;
-            let Answer::Written(position) = answer else { panic!("the put got {answer:?}") };
+            let Answer::Written(Position(position)) = answer else {
+                panic!("the put got {answer:?}")
+            };
             let acknowledged = cluster.world.now();
             until(&cluster, || cluster.ids().all(|id| waiters.seen(id, KEY) == position)).await;
             delays.push(cluster.world.now() - acknowledged);

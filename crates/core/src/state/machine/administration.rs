@@ -46,9 +46,9 @@ impl Machine {
         }
         let next_token = self.meta.tokens.last_serial + 1;
         let description = audit::describe_change(&change, next_token);
-        let number = match change {
-            Change::IssueToken { .. } => next_token,
-            _ => self.meta.position,
+        let verdict = match change {
+            Change::IssueToken { .. } => Verdict::Created(next_token),
+            _ => Verdict::Done(self.meta.position),
         };
         match self.change(&author, change)? {
             Err(refusal) => return Ok(Verdict::Refused(refusal)),
@@ -57,7 +57,7 @@ impl Machine {
                 self.audit_events.push(Event { index: self.meta.applied, author, description })
             }
         }
-        Ok(Verdict::Done(number))
+        Ok(verdict)
     }
 
     /// Applies an administrative change, and returns whether anything changed.

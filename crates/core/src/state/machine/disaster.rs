@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use shardwright_api::Op;
+use shardwright_api::{Op, Position};
 
 use super::Machine;
 use crate::model::catalog::Recovery;
@@ -23,7 +23,7 @@ impl Machine {
         let lost_from = meta.position + 1;
         meta.applied = skip_ahead(meta.applied, generations);
         meta.changed_at = meta.applied;
-        meta.position = skip_ahead(meta.position, generations);
+        meta.position = Position(skip_ahead(meta.position.0, generations));
         meta.last_upload = skip_ahead(meta.last_upload, generations);
         meta.term += 1;
         meta.lineage.skip_to(meta.applied, meta.term, plan.generation.0.into());

@@ -1,6 +1,6 @@
 //! Applying expiry's records: deleting what has expired, and updating the schedule of scans.
 
-use shardwright_api::{Condition, Key, Op, Pending};
+use shardwright_api::{Condition, Key, Op, Pending, Position};
 
 use super::Machine;
 use crate::model::index::Result;
@@ -47,7 +47,7 @@ impl Machine {
                 ExpiryTarget::Object => {
                     let row = rows::object(&key);
                     let Some(Value { info, .. }) = self.buffer.get(&row)? else { continue };
-                    if info.position == number && is_over(&key, info.modified_ms) {
+                    if info.position == Position(number) && is_over(&key, info.modified_ms) {
                         self.free_object(&bucket, &row, &Condition::Always)?
                             .expect("there is no condition");
                         self.buffer.remove(row);

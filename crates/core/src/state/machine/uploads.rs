@@ -51,7 +51,7 @@ impl Machine {
         let upload = self.meta.last_upload;
         let pending = Pending { upload, begun_ms, headers, parts: 0, replaced: 0 };
         self.buffer.put(rows::upload(key, upload), &pending);
-        Verdict::Done(upload)
+        Verdict::Created(upload)
     }
 
     fn keep_part(

@@ -18,10 +18,10 @@ use crate::state::read::Answer;
 pub(super) enum Verdict {
     /// It takes the next position.
     New(Op),
-    /// It takes no position, and is answered with this number. That is the new upload's id or the
-    /// new token's serial number; or else the position of the write that it repeats, moves or
-    /// follows.
-    Done(u64),
+    /// It takes no position, and is answered with that of the write that it repeats, moves or follows.
+    Done(Position),
+    /// It takes no position, and is answered with the id of the upload or the token that it created.
+    Created(u64),
     Refused(Refusal),
 }
 
@@ -90,6 +90,8 @@ impl Machine {
                 Ok(self.meta.position)
             }
             Verdict::Done(position) => Ok(position),
+            // A stored outcome has one number for each write, which is usually a position.
+            Verdict::Created(id) => Ok(Position(id)),
             Verdict::Refused(refusal) => Err(refusal),
         })
     }

@@ -35,7 +35,9 @@ pub fn show_disks(shape: Shape, reports: &[DiskReport]) {
 
 fn show_disk(DiskReport { server, vote, has_diverged, history, has_shares, .. }: &DiskReport) {
     let [generation, term, index, position] = match history {
-        Some(it) => [it.generation.0.into(), it.term, it.index, it.position].map(|n| n.to_string()),
+        Some(it) => {
+            [it.generation.0.into(), it.term, it.index, it.position.0].map(|n| n.to_string())
+        }
         None => ["-"; 4].map(String::from),
     };
     let shares = if *has_shares { "yes" } else { "no" };
