@@ -15,10 +15,10 @@ from a real voter, and it had no subscribers.
 
 ## The rule
 
-- What comes from a client or a peer is **checked and refused**. The checks are called `is_sound`, and sit beside their types.
+- What comes from a client or a peer is **checked and refused**. The checks are called `is_valid`, and sit beside their types.
 - What the index holds may have come in a snapshot, so rows that contradict each other give an **error**, and the server
   stops with a message.
-- Only what follows from the server's own code is **asserted**. The gateway asserts `Batch::is_sound` of the batch that it
+- Only what follows from the server's own code is **asserted**. The gateway asserts `Batch::is_valid` of the batch that it
   has made; the state machine checks the same of a batch that it is given, and refuses it.
 
 A panic in any task or thread aborts the process. That was so already, and now has a test.

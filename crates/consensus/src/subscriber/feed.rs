@@ -93,7 +93,7 @@ impl Feed {
                 );
             }
             FollowReply::Removed => return Err(Stop::Removed),
-            FollowReply::Update(update) if self.is_sound(&update, since) => {
+            FollowReply::Update(update) if self.is_valid(&update, since) => {
                 match self.take(*update).await {
                     Ok(set_view) => return Ok(Step::Later(set_view)),
                     Err(why) => tracing::warn!("a relay's update was refused: {why}"),
@@ -108,17 +108,17 @@ impl Feed {
     }
 
     /// Whether an update has the right form. The planner then checks that it can follow the last.
-    fn is_sound(&self, update: &Update, since: u64) -> bool {
+    fn is_valid(&self, update: &Update, since: u64) -> bool {
         let Update { set_view, catalog, changes, pages, stale, .. } = update;
         let shape = self.context.identity.shape;
         let mut sets = catalog.iter().flat_map(|catalog| catalog.phases.keys());
         set_view.shape == shape
             && set_view.applied >= since
-            && pages.iter().all(PackPage::is_sound)
+            && pages.iter().all(PackPage::is_valid)
             && stale.is_none_or(|stale| stale.from < PackId::END)
-            && set_view.set.is_sound(shape, set_view.applied)
+            && set_view.set.is_valid(shape, set_view.applied)
             && sets.all(|set| set.exists_in(shape))
-            && changes.iter().all(|(_, pack)| pack.is_none_or(|pack| pack.is_sound(shape)))
+            && changes.iter().all(|(_, pack)| pack.is_none_or(|pack| pack.is_valid(shape)))
     }
 
     /// If the follower refuses an update, the same question is asked again.

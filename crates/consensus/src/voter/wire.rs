@@ -99,7 +99,7 @@ pub(super) fn encode(
 
 /// Whether a message's numbers agree with each other. The library takes that for granted, and panics
 /// if they do not.
-fn is_sound(sent: &RaftMessage, kind: MessageType) -> bool {
+fn is_valid(sent: &RaftMessage, kind: MessageType) -> bool {
     let numbers = [sent.term, sent.index, sent.commit, sent.reject.unwrap_or(0)];
     let entry_terms = sent.entries.iter().map(|&(term, ..)| term);
     let terms = [sent.log_term].into_iter().chain(entry_terms.clone()).chain([sent.term]);
@@ -132,7 +132,7 @@ pub(super) fn decode(mut sent: RaftMessage, sender: ServerId) -> Option<Received
             | MessageType::MsgSnapshot
             | MessageType::MsgTimeoutNow
     );
-    if !between_servers || !is_sound(&sent, kind) || server_of(sent.from) != sender {
+    if !between_servers || !is_valid(&sent, kind) || server_of(sent.from) != sender {
         return None;
     }
     let entries = sent.entries.into_iter().zip(sent.index + 1..);

@@ -42,8 +42,8 @@ pub struct LiveExtent {
 
 impl LiveExtent {
     /// Whether a value could have this extent. Check one that a peer sent before using it.
-    pub fn is_sound(&self, shape: Shape) -> bool {
-        self.extent.is_sound(shape) && self.extent.len <= MAX_PACK_BYTES
+    pub fn is_valid(&self, shape: Shape) -> bool {
+        self.extent.is_valid(shape) && self.extent.len <= MAX_PACK_BYTES
     }
 }
 

@@ -174,5 +174,5 @@ pub trait IncomingTable: Send {
 
     /// Verifies the whole table and makes it durable. Fails with [`IndexError::Damaged`] if it has
     /// a wrong checksum or structure, and with [`IndexError::Invalid`] if a row fails the check.
-    fn finish(self: Box<Self>, is_sound: RowCheck) -> Result<()>;
+    fn finish(self: Box<Self>, is_valid: RowCheck) -> Result<()>;
 }

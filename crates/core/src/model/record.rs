@@ -97,7 +97,7 @@ pub struct Batch {
 
 impl Batch {
     /// Whether every byte of every value lies in one of the packs, and belongs to that value alone.
-    pub fn is_sound(&self) -> bool {
+    pub fn is_valid(&self) -> bool {
         let mut slices = self.writes.iter().flat_map(|write| &write.slices);
         let mut ends = vec![0; self.packs.len()];
         self.packs.iter().all(|pack| pack.len <= MAX_VOLUME_BYTES)

@@ -36,7 +36,7 @@ impl Retained {
     }
 
     /// Whether these can be the bounds of a log whose last position is `position`.
-    pub(crate) fn is_sound(&self, position: Position) -> bool {
+    pub(crate) fn is_valid(&self, position: Position) -> bool {
         let positions =
             [self.trimmed_before, self.appends_from, self.history_from, self.idempotency_from];
         let counters = [self.history_bytes, self.idempotency_keys, self.part_gc_to];

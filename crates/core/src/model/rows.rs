@@ -110,19 +110,19 @@ pub struct Pack {
 impl Value {
     /// Whether its extents or its parts add up to its size. Check a value that a peer sent before
     /// using it.
-    pub fn is_sound(&self, shape: Shape) -> bool {
+    pub fn is_valid(&self, shape: Shape) -> bool {
         let bytes = match &self.layout {
             Some(layout) => layout.measure().map(|(_, bytes)| bytes),
             None => Some(self.extents.iter().map(|extent| u64::from(extent.len)).sum()),
         };
-        let is_sound = |extent: &Extent| extent.is_sound(shape) && extent.len <= MAX_PACK_BYTES;
-        bytes == Some(self.info.size) && self.extents.iter().all(is_sound)
+        let is_valid = |extent: &Extent| extent.is_valid(shape) && extent.len <= MAX_PACK_BYTES;
+        bytes == Some(self.info.size) && self.extents.iter().all(is_valid)
     }
 }
 
 impl Extent {
     /// Whether it names some bytes of a pack that could exist.
-    pub fn is_sound(&self, shape: Shape) -> bool {
+    pub fn is_valid(&self, shape: Shape) -> bool {
         let end = u64::from(self.offset) + u64::from(self.len);
         self.set.exists_in(shape)
             && self.len > 0
@@ -133,7 +133,7 @@ impl Extent {
 
 impl Pack {
     /// Whether a record could have put this row in the pack table.
-    pub fn is_sound(&self, shape: Shape) -> bool {
+    pub fn is_valid(&self, shape: Shape) -> bool {
         (1..=self.value_bytes).contains(&self.live_bytes)
             && self.value_bytes <= self.len
             && self.len <= MAX_VOLUME_BYTES
@@ -357,7 +357,7 @@ pub struct PackPage {
 
 impl PackPage {
     /// Whether its rows are in order, and within its range. One that a peer sent may not be.
-    pub fn is_sound(&self) -> bool {
+    pub fn is_valid(&self) -> bool {
         let ids = self.rows.iter().map(|&(id, _)| id);
         let is_within = ids.clone().all(|id| self.ids.contains(&id));
         !self.ids.is_empty() && is_within && ids.is_sorted_by(|a, b| a < b)

@@ -46,7 +46,7 @@ impl Release {
         self.union(other) == *self
     }
 
-    fn is_sound(&self) -> bool {
+    fn is_valid(&self) -> bool {
         self.except.is_sorted()
     }
 
@@ -90,8 +90,8 @@ impl Session {
         self.released.contains(sequence) || self.index_of(sequence).is_ok()
     }
 
-    pub(crate) fn is_sound(&self) -> bool {
-        self.released.is_sound() && self.outcomes.is_sorted_by(|a, b| a.0 < b.0)
+    pub(crate) fn is_valid(&self) -> bool {
+        self.released.is_valid() && self.outcomes.is_sorted_by(|a, b| a.0 < b.0)
     }
 
     pub(crate) fn decide(&mut self, sequence: u64, outcome: Outcome) {
@@ -105,7 +105,7 @@ impl Session {
 
     /// Forgets the outcomes of released batches. A malformed release is ignored.
     pub(crate) fn release(&mut self, release: &Release) {
-        if !release.is_sound() {
+        if !release.is_valid() {
             return;
         }
         self.released = self.released.union(release);

@@ -87,7 +87,7 @@ impl Set {
 
     /// Whether the state machine could have produced this by the Raft index `applied`. Check a set
     /// that a peer sent before using it.
-    pub fn is_sound(&self, shape: Shape, applied: u64) -> bool {
+    pub fn is_valid(&self, shape: Shape, applied: u64) -> bool {
         let is_current = |member: &Member| {
             member.since <= applied && (1..u32::MAX / 2).contains(&member.incarnation.0)
         };
@@ -95,8 +95,8 @@ impl Set {
         self.members.len() == shape.servers()
             && self.members.iter().all(is_current)
             && counters.iter().all(|&counter| counter < COUNTER_LIMIT)
-            && self.floors.is_sound()
-            && self.sessions.values().all(|session| session.is_sound())
+            && self.floors.is_valid()
+            && self.sessions.values().all(|session| session.is_valid())
     }
 
     /// A gateway's open session. It has at most one in each set.

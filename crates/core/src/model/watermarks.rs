@@ -65,7 +65,7 @@ impl Floors {
     }
 
     /// Whether the runs ascend, as they must. Floors that a peer sent may not.
-    pub(crate) fn is_sound(&self) -> bool {
+    pub(crate) fn is_valid(&self) -> bool {
         [Serial(0)].into_iter().chain(self.edges()).is_sorted_by(|a, b| a < b)
     }
 

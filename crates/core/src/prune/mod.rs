@@ -68,7 +68,9 @@
 //!    shares with the floors, and calls [`prune_to`](planner::LocalShares::prune_to) for those
 //!    above. It also lists the shares that are below the floor, for repair.
 //!
-//! `node`'s holder runs steps 1 and 3, and the [state machine](crate::state::machine) runs step 2.
+//! In a server, `node/src/holder/announce.rs` runs step 1, the [state
+//! machine](crate::state::machine) runs step 2, and `node/src/holder/prune.rs` runs step 3.
+//! `tests/transcripts/prune.txt` shows all three racing twelve crashes.
 //!
 //! # Why it is safe
 //!

@@ -90,12 +90,12 @@ impl Listing {
             return Err(Refusal::GarbledList);
         }
         let mut ids = BTreeSet::new();
-        let is_sound = |table: &TableInfo| {
+        let is_valid = |table: &TableInfo| {
             ids.insert(table.id)
                 && table.run < MAX_RUNS
                 && (table.contents_bytes.into()..MAX_TABLE_BYTES).contains(&table.bytes)
         };
-        if !self.tables.is_sorted_by_key(|table| table.run) || !self.tables.iter().all(is_sound) {
+        if !self.tables.is_sorted_by_key(|table| table.run) || !self.tables.iter().all(is_valid) {
             return Err(Refusal::BadList);
         }
         Ok(Some(summary.applied))
@@ -110,7 +110,7 @@ pub fn chunk_sum(table_id: u64, offset: u64, bytes: &[u8]) -> u32 {
 
 /// Whether a table may hold this row, or this tombstone. Old versions of the cluster metadata are
 /// never read, so only the newest is checked, by [`check_meta`].
-pub fn is_sound_row(key: &[u8], row: Option<&[u8]>) -> bool {
+pub fn is_valid_row(key: &[u8], row: Option<&[u8]>) -> bool {
     key == rows::META
         || key.len() <= MAX_KEY_BYTES && row.is_none_or(|row| validate::is_well_formed(key, row))
 }
@@ -188,9 +188,9 @@ fn is_possible(meta: &ClusterMeta, shape: Shape) -> bool {
         && meta.catalog.sets(Phase::Active).next().is_some()
         && meta.catalog.sets(Phase::Voting).next().is_none()
         && phases.keys().all(|set| set.exists_in(shape))
-        && meta.sets.values().all(|set| set.is_sound(shape, meta.applied))
+        && meta.sets.values().all(|set| set.is_valid(shape, meta.applied))
         && meta.position.0.max(meta.last_upload).max(meta.tokens.last_serial) < COUNTER_LIMIT
-        && meta.retained.is_sound(meta.position)
+        && meta.retained.is_valid(meta.position)
         && is_configuration(&meta.membership)
 }
 
@@ -251,8 +251,8 @@ mod tests {
     #[test]
     fn a_row_may_not_be_padded() {
         let (key, row) = (ByPosition::IdempotencyKeys.key(Position(3)), rows::encode(&"key"));
-        assert!(is_sound_row(&key, Some(&row)) && is_sound_row(&key, None));
-        assert!(!is_sound_row(&key, Some(&[&row, &[0; 100][..]].concat())));
+        assert!(is_valid_row(&key, Some(&row)) && is_valid_row(&key, None));
+        assert!(!is_valid_row(&key, Some(&[&row, &[0; 100][..]].concat())));
     }
 
     #[test]

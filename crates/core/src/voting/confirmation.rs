@@ -12,8 +12,8 @@
 //! term. A round that begins together with an append therefore needs no messages of its own.
 //!
 //! Any other round sends heartbeats to the followers that were quickest last time: enough for a
-//! majority, and a few spares, which by default makes 14 of 24. If the round is still unconfirmed at
-//! its second tick, all the others are asked too.
+//! majority, and a few spares, which by default makes 14 of 24. If the round is still unconfirmed
+//! at its second tick, all the others are asked too.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -155,10 +155,11 @@ impl<R> Confirmation<R> {
         self.round
     }
 
-    /// As a follower, notes the round in an append or a heartbeat, before Raft is given the message.
+    /// As a follower, notes the round in an append or a heartbeat, before Raft is given the
+    /// message.
     pub fn receive_round(&mut self, raft: &impl RaftView, stamp: Stamp) {
-        // An answer from an earlier term may still be waiting for the disk. It must not echo a round
-        // that arrived after this voter had left that term.
+        // An answer from an earlier term may still be waiting for the disk. It must not echo a
+        // round that arrived after this voter had left that term.
         if stamp.term >= raft.term() {
             self.heard = self.heard.max(stamp);
         }

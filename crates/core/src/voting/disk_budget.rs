@@ -17,9 +17,10 @@
 //! full of values still has room for the keys of other sets' values.
 //!
 //! The *ballast* is a file that a voter shrinks when something else has filled its disk, to make
-//! room for the Raft log. Reads write nothing, but they need a leader, and an election writes a vote
-//! and an entry. The second half of the ballast is kept for that. The leader learns late that the
-//! first half is spent, so each voter also keeps the last third back, except during an election.
+//! room for the Raft log. Reads write nothing, but they need a leader, and an election writes a
+//! vote and an entry. The second half of the ballast is kept for that. The leader learns late that
+//! the first half is spent, so each voter also keeps the last third back, except during an
+//! election.
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::RoomFor;
@@ -247,9 +248,10 @@ impl Limits {
 /// The room that a majority has, given that of the voters that are running. If those are no
 /// majority, it is `Plenty`, so that clients are told of the outage and not of a full disk.
 ///
-/// Even equal disks do not fill at quite the same time, and a voter that keys have filled completely
-/// cannot apply the deletes that would empty it. So once a majority is `Tight`, the first voter to
-/// reach its reserve stops new keys, unless something else has already taken most of that reserve.
+/// Even equal disks do not fill at quite the same time, and a voter that keys have filled
+/// completely cannot apply the deletes that would empty it. So once a majority is `Tight`, the
+/// first voter to reach its reserve stops new keys, unless something else has already taken most of
+/// that reserve.
 pub fn majority_room(shape: Shape, mut voters: Vec<IndexRoom>) -> Room {
     voters.sort_unstable_by_key(|voter| voter.room);
     let is_worth_saving = |voter: &IndexRoom| voter.room == Room::Reserve && voter.has_reserve;

@@ -1,8 +1,8 @@
 //! Which of a peer's messages may reach Raft, and in what form.
 //!
 //! Raft assumes that a voter remembers every vote and entry that it has acknowledged. Here a disk
-//! may have been replaced, or may be an old copy of itself. **Invariant: Raft never acts on a promise
-//! that a voter may have forgotten.** Each message passes three checks for that.
+//! may have been replaced, or may be an old copy of itself. **Invariant: Raft never acts on a
+//! promise that a voter may have forgotten.** Each message passes three checks for that.
 //!
 //! 1. The sender's committed history must be consistent with this voter's
 //!    ([`Lineage::compare`](crate::model::lineage::Lineage::compare)).

@@ -88,8 +88,8 @@ impl Pacing {
         let paced = || if self.is_paused { 0 } else { left(limits.backlog_bytes(), hindmost) };
         let inheritable = || left(limits.uncommitted_bytes(), raft.committed());
         match majority {
-            // The last measurement may be half a second old, and it does not count the room that the
-            // next checkpoint will take.
+            // The last measurement may be half a second old, and it does not count the room that
+            // the next checkpoint will take.
             Room::Plenty if own.room == Room::Plenty => {
                 left(limits.max_backlog_bytes(), checkpointed)
             }

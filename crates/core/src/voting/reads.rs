@@ -2,9 +2,9 @@
 //!
 //! **Invariant: a read uses only the answer to a request that was sent after the read began.** The
 //! leader's answer covers every write that was acknowledged before the request reached it
-//! ([`confirmation`](super::confirmation)), and so every write that was acknowledged before the read
-//! began. A read that arrives while a request is in flight waits for the next one, since a write may
-//! have been acknowledged in between.
+//! ([`confirmation`](super::confirmation)), and so every write that was acknowledged before the
+//! read began. A read that arrives while a request is in flight waits for the next one, since a
+//! write may have been acknowledged in between.
 //!
 //! The caller serves the reads once it has applied the log up to that index. Time decides only when
 //! a request is repeated, so no clock can make a read stale.
@@ -50,7 +50,8 @@ impl<R> ReadQueue<R> {
         (!self.requested.is_empty()).then_some(self.timeout)
     }
 
-    /// Notes that the request was answered after `elapsed`. Returns the reads that may use the answer.
+    /// Notes that the request was answered after `elapsed`. Returns the reads that may use the
+    /// answer.
     pub fn answered(&mut self, elapsed: Duration) -> Vec<R> {
         self.timeout = (elapsed * 2).clamp(MIN_TIMEOUT, self.max_timeout);
         std::mem::take(&mut self.requested)
@@ -61,7 +62,8 @@ impl<R> ReadQueue<R> {
         self.timeout = self.max_timeout.min(self.timeout * 2);
     }
 
-    /// Notes that the request failed for lack of a leader, which says nothing about the link's speed.
+    /// Notes that the request failed for lack of a leader, which says nothing about the link's
+    /// speed.
     pub fn found_no_leader(&mut self) {
         self.timeout = MIN_TIMEOUT;
     }

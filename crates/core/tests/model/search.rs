@@ -436,19 +436,19 @@ impl Unfinished {
     /// to ask each peer twice and to fetch from each. The first is long enough for an earlier fetch
     /// to be repeated.
     fn pass_deadline(&mut self, me: usize, faulty: &BTreeSet<usize>) {
-        let is_sound = |server: usize| !faulty.contains(&server);
+        let is_valid = |server: usize| !faulty.contains(&server);
         let mut findings = Vec::new();
-        if is_sound(me) {
+        if is_valid(me) {
             let short_ticks = self.state.world.servers().map(|_| Duration::from_millis(100));
             for elapsed in [Duration::from_secs(1)].into_iter().chain(short_ticks) {
-                self.tick(me, elapsed, is_sound);
+                self.tick(me, elapsed, is_valid);
                 while self.has_message() {
                     let envelope = self.next_message();
                     match envelope.message {
                         Message::Recovery(restart::Message::FromInquiry(..)) => {
                             findings.push(envelope)
                         }
-                        _ if is_sound(envelope.to) => self.deliver(envelope),
+                        _ if is_valid(envelope.to) => self.deliver(envelope),
                         _ => {}
                     }
                 }

@@ -10,8 +10,8 @@
 //! | `restart.txt`, `old_disk.txt`, `sick_voter.txt` | A restarted voter learns what it has forgotten. |
 //! | `rejoin.txt` | A server gives up its data directory, and rejoins. |
 //!
-//! Each is a script: commands, a line of `---`, and what the state machines answered. After changing
-//! a rule, run with `UPDATE_GOLDENFILES=1` and review the difference.
+//! Each is a script: commands, a line of `---`, and what the state machines answered. After
+//! changing a rule, run with `UPDATE_GOLDENFILES=1` and review the difference.
 
 mod candidate;
 mod directory;

@@ -1,4 +1,5 @@
-//! One server of a [`Set`](crate::set::Set): its shares, and the real [`PrunePlanner`] that tends them.
+//! One server of a [`Set`](crate::set::Set): its shares, and the real [`PrunePlanner`] that tends
+//! them.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -72,8 +73,8 @@ impl Server {
         self.planner.review(pack);
     }
 
-    /// Follows the log, which is given as the state and the changes after each entry, and then prunes
-    /// and drops whatever the planner says.
+    /// Follows the log, which is given as the state and the changes after each entry, and then
+    /// prunes and drops whatever the planner says.
     pub fn catch_up(&mut self, log: &[(State, PackChanges)], now: Duration) {
         if !self.is_up || self.is_lagging {
             return;

@@ -1,8 +1,8 @@
 //! Scripts about the shares of one set of 25 servers.
 //!
-//! The erasure code, [`Dispersal`], the replicated [`Machine`], each server's planner and the choice
-//! of what to merge are all real, and so are the bytes. The script stands in for the network and for
-//! Raft: it says which messages arrive, and a record commits as soon as it is proposed.
+//! The erasure code, [`Dispersal`], the replicated [`Machine`], each server's planner and the
+//! choice of what to merge are all real, and so are the bytes. The script stands in for the network
+//! and for Raft: it says which messages arrive, and a record commits as soon as it is proposed.
 //!
 //! After every command, each live pack must survive as many more failures as would make twelve.
 

@@ -21,7 +21,8 @@ const TOTAL_BYTES: u64 = 16 << 30;
 const LOG_BYTES: u64 = 64 * MIB;
 const BALLAST_BYTES: u64 = MIB / 2;
 
-/// A disk of 16 GiB with a reserve of 1 GiB. When room is scarce, its backlog is 32 MiB: 512 entries.
+/// A disk of 16 GiB with a reserve of 1 GiB. When room is scarce, its backlog is 32 MiB: 512
+/// entries.
 fn limits() -> Limits {
     let configured = Configured {
         caps: Caps { history_bytes: 1024 * MIB, idempotency_keys: 1000 },

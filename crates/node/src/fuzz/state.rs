@@ -329,7 +329,7 @@ fn a_mutated_row_is_read_or_called_damaged() {
 fn is_accepted(state: &State, table: &[shardwright_core::model::index::Row]) -> bool {
     let meta = table.iter().find(|(key, _)| key == rows::META).map(|(_, row)| &row[..]);
     table.is_sorted_by(|a, b| a.0 < b.0)
-        && table.iter().all(|(key, row)| snapshot::is_sound_row(key, Some(row)))
+        && table.iter().all(|(key, row)| snapshot::is_valid_row(key, Some(row)))
         && snapshot::check_meta(state.meta.shape, state.meta.applied, meta).is_ok()
 }
 

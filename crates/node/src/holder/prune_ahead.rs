@@ -81,6 +81,6 @@ async fn fetch_page(
     let reply = context.peers.call(peer, Lane::Background, request);
     let reply = context.env.timeout(context.settings.request_timeout(), reply).await?;
     let Reply::Relay(RelayReply::PackTable(later, page)) = reply else { return None };
-    let is_sound = later.shape == shape && later.set.is_sound(shape, later.applied);
-    (is_sound && page.is_sound()).then_some((later, page))
+    let is_valid = later.shape == shape && later.set.is_valid(shape, later.applied);
+    (is_valid && page.is_valid()).then_some((later, page))
 }

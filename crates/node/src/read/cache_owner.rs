@@ -130,7 +130,7 @@ impl Reader {
             && !range.is_empty()
             && range.end <= extent.len
             && extent.len <= MAX_PACK_BYTES
-            && extent.is_sound(identity.shape)
+            && extent.is_valid(identity.shape)
     }
 }
 

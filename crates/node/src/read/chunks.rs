@@ -96,7 +96,7 @@ impl Remaining {
             let order = reader.order.clone();
             let page = PartValues { upload, numbers };
             for value in reader.spawn_for_request(async move { order.ask(page).await }).await? {
-                if value.layout.is_some() || !value.is_sound(reader.context.identity.shape) {
+                if value.layout.is_some() || !value.is_valid(reader.context.identity.shape) {
                     return Err(errors::invalid_peer_reply());
                 }
                 let part = self.parts.pop_front().filter(|part| part.size == value.info.size);

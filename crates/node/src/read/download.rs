@@ -215,7 +215,7 @@ async fn fetch_with_retries(
             && value.info.position == chunk.position
             && let Some(&extent) = value.extents.get(chunk.number)
             && (extent.len, extent.checksum) == (chunk.extent.len, chunk.extent.checksum)
-            && extent.is_sound(reader.context.identity.shape)
+            && extent.is_valid(reader.context.identity.shape)
         {
             if extent.set != chunk.extent.set {
                 tracing::debug!("a download followed its value to another set");

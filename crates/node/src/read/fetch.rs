@@ -109,7 +109,7 @@ impl Reader {
         rank: Rank,
     ) -> Result<Option<BufferHandle>> {
         assert!(
-            extent.is_sound(self.context.identity.shape),
+            extent.is_valid(self.context.identity.shape),
             "an extent is checked before it is read"
         );
         assert!(range.end <= extent.len as usize, "a read stays inside its extent");

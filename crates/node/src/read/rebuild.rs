@@ -33,7 +33,7 @@ impl Reader {
         let code = &self.context.code;
         let len = extent.len as usize;
         let lane = Lane::Background;
-        if !extent.is_sound(self.context.identity.shape) {
+        if !extent.is_valid(self.context.identity.shape) {
             return None;
         }
         let stripes = Stripe::across(code, extent, 0..len);
@@ -103,7 +103,7 @@ impl Reader {
         let (reader, context, server) = (self.clone(), self.context.clone(), responder.asker);
         let shape = context.identity.shape;
         let level = *layers.end();
-        let is_valid = pack.is_sound(shape) && !layers.is_empty() && level <= shape.faults();
+        let is_valid = pack.is_valid(shape) && !layers.is_empty() && level <= shape.faults();
         if !is_valid || context.code.share_len(pack.len as usize, level) > MAX_FRAME_BYTES / 2 {
             return responder.reply(Reply::Refused);
         }

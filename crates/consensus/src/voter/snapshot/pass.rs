@@ -216,7 +216,7 @@ impl<'a> Pass<'a> {
             };
             file = context.env.blocking(append).await.map_err(judge)??;
         }
-        context.env.blocking(move || file.finish(snapshot::is_sound_row)).await.map_err(judge)
+        context.env.blocking(move || file.finish(snapshot::is_valid_row)).await.map_err(judge)
     }
 
     async fn fetch_chunk(&self, table: TableInfo, offset: u64) -> Result<Bytes, Failure> {

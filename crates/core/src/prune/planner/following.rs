@@ -139,7 +139,7 @@ impl<S: LocalShares> PrunePlanner<S> {
 
 fn check_row(set_view: &SetView, pack: &Pack) -> Result<(), Contradiction> {
     let is_given_out = (Serial::FIRST..=set_view.set.last_serial).contains(&pack.serial);
-    ensure(is_given_out && pack.is_sound(set_view.shape), "a row is impossible")
+    ensure(is_given_out && pack.is_valid(set_view.shape), "a row is impossible")
 }
 
 fn ensure(holds: bool, otherwise: &'static str) -> Result<(), Contradiction> {

@@ -182,7 +182,7 @@ impl Machine {
         if !self.meta.is_covered(&batch) {
             return Ok(());
         }
-        let outcome = if batch.is_sound() {
+        let outcome = if batch.is_valid() {
             let writes = batch.writes.len();
             let results = self.apply_writes(batch, gateway)?;
             assert_eq!(results.len(), writes, "each write of a batch gets one result");

@@ -18,9 +18,11 @@ use crate::state::read::Answer;
 pub(super) enum Verdict {
     /// It takes the next position.
     New(Op),
-    /// It takes no position, and is answered with that of the write that it repeats, moves or follows.
+    /// It takes no position, and is answered with that of the write that it repeats, moves or
+    /// follows.
     Done(Position),
-    /// It takes no position, and is answered with the id of the upload or the token that it created.
+    /// It takes no position, and is answered with the id of the upload or the token that it
+    /// created.
     Created(u64),
     Refused(Refusal),
 }
@@ -280,7 +282,7 @@ impl Machine {
                 born_s,
                 is_volume: new.is_volume,
             };
-            assert!(live_bytes == 0 || pack.is_sound(shape), "only a sound pack enters the table");
+            assert!(live_bytes == 0 || pack.is_valid(shape), "only a valid pack enters the table");
             set.size.live_bytes += u64::from(live_bytes);
             set.size.packs += u64::from(live_bytes > 0);
             let unlisted = Unlisted::of(&pack, &batch.writes, first_position);

@@ -83,7 +83,7 @@ impl Compactor {
                 found.values.extend(survivors.found);
             }
         }
-        found.values.retain(|value| value.is_sound(identity.shape));
+        found.values.retain(|value| value.is_valid(identity.shape));
         Ok(found)
     }
 
@@ -111,7 +111,7 @@ impl Compactor {
                 None => search.sought.clear(),
             }
         }
-        values.retain(|value| value.is_sound(self.context.identity.shape));
+        values.retain(|value| value.is_valid(self.context.identity.shape));
         Ok(values)
     }
 }
