@@ -1,9 +1,12 @@
-//! Deciding whether this server is [cut off](shardwright_runtime::isolation) from a majority of the voters.
+//! Deciding whether this server is [cut off](shardwright_runtime::isolation) from a majority of the
+//! voters.
 //!
-//! Silence alone is no evidence, since this server may have been paused or starved. So once the signs
-//! of a majority have stopped, it asks the voters for one. It gives its verdict only if none has come
-//! while it was running and listening. A voter has pings to go by, and asks nothing while all is well.
-//! A subscriber has none from the voters, so it asks while a request is slow, and otherwise rests.
+//! Silence alone proves nothing, since this server may itself have been paused or starved. So once
+//! it has heard from no majority for 350 ms, it asks the voters directly. It counts as cut off only
+//! if no answer shows a majority within another 500 ms in which it was running.
+//!
+//! A voter gets pings from the other voters, and so asks nothing while all is well. A subscriber
+//! gets no pings from voters, so it asks whenever one of its requests is slow.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -17,37 +20,42 @@ use crate::order::Order;
 
 /// Time is counted in steps, of which this many make one interval between pings: 50 ms by default.
 const STEPS_PER_PING: u32 = 5;
-/// The voters are asked when the last sign is this old, which means that a round of pings is missing.
-const DOUBT_STEPS: u32 = 7;
-/// They have this long to answer, beyond the usual round trip.
+/// The voters are asked when the last contact with a majority is this old, which means that a round
+/// of pings is missing.
+const SUSPECT_STEPS: u32 = 7;
+/// The voters have this long to answer, beyond the usual round trip.
 const ANSWER_STEPS: u32 = 10;
-/// After a start or a pause, connections may have to be made first. No verdict comes for this long.
+/// After a start or a pause, connections may have to be made first. So for this long the server
+/// does not count as cut off.
 const GRACE_STEPS: u32 = 40;
-/// A subscriber asks its relay, and then this many times as many voters in every other step.
+/// A subscriber asks its relay first. Every second step it then asks this many times as many
+/// voters.
 const WIDENING: usize = 5;
 
-/// Keeps the verdict up to date.
+/// Keeps `context.isolation` up to date.
 pub async fn watch(context: Arc<Context>, order: Order) {
     let Context { env, peers, isolation, settings, identity, .. } = &*context;
-    let (interval, step) = (settings.ping_interval(), settings.ping_interval() / STEPS_PER_PING);
+    let interval = settings.ping_interval();
+    let step = settings.ping_interval() / STEPS_PER_PING;
     let mut grace_ends = env.now() + step * GRACE_STEPS;
     // Since when the voters have been asked in vain, and for how many steps.
     let mut asking: Option<(Moment, u32)> = None;
     loop {
-        let (now, doubt_at) = (env.now(), peers.majority_seen_at() + step * DOUBT_STEPS);
+        let now = env.now();
+        let suspect_at = peers.majority_seen_at() + step * SUSPECT_STEPS;
         let is_overdue = |since: Moment| {
-            let patience = step * ANSWER_STEPS + round_trip(&context, &order);
-            now >= grace_ends && now >= since + patience
+            let timeout = step * ANSWER_STEPS + round_trip(&context, &order);
+            now >= grace_ends && now >= since + timeout
         };
-        let has_recent_sign = now < doubt_at + step * ANSWER_STEPS;
-        let is_cut_off = !has_recent_sign
+        let has_recent_contact = now < suspect_at + step * ANSWER_STEPS;
+        let is_cut_off = !has_recent_contact
             && (isolation.is_cut_off() || asking.is_some_and(|(since, _)| is_overdue(since)));
         isolation.set_cut_off(is_cut_off);
 
-        let longest_rest = if now < doubt_at {
+        let longest_sleep = if now < suspect_at {
             asking = None;
-            env.sleep(doubt_at - now).await;
-            doubt_at - now
+            env.sleep(suspect_at - now).await;
+            suspect_at - now
         } else if identity.is_voter() || isolation.has_slow_requests() || is_cut_off {
             let (since, steps) = asking.get_or_insert((now, 0));
             // Nobody else is asked while the first answers may well be on their way.
@@ -63,7 +71,7 @@ pub async fn watch(context: Arc<Context>, order: Order) {
             futures::future::select(woken, pin!(env.tick(interval))).await;
             interval
         };
-        if env.since(now) > longest_rest + interval {
+        if env.since(now) > longest_sleep + interval {
             grace_ends = env.now() + step * GRACE_STEPS;
         }
     }
@@ -78,7 +86,8 @@ fn round_trip(context: &Context, order: &Order) -> Duration {
 }
 
 /// Whom to ask after this many steps without an answer. Every voter that a subscriber asks costs a
-/// connection, so it begins with its relay. All are asked again once in each interval between pings.
+/// connection, so it begins with its relay. All are asked again once in each interval between
+/// pings.
 fn voters_to_ask(context: &Context, order: &Order, steps: u32) -> impl Iterator<Item = ServerId> {
     let identity = context.identity;
     let mut voters: Vec<_> =

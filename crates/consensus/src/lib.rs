@@ -7,7 +7,6 @@
 //! This is the only crate that uses the Raft library.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
-#![allow(missing_docs)]
 
 pub mod isolation;
 pub mod order;

@@ -1,7 +1,8 @@
-//! The order and its state, as the rest of a server sees them.
+//! The order of writes and the replicated state, as the rest of a server sees them.
 //!
-//! A server of the first set is a [`Voter`], and has the whole state. Any other is a
-//! [`Subscriber`], and goes through a voter. Gateway, holder and reader cannot tell which.
+//! A server of the first set is a [`Voter`], and has the whole state. Any other server is a
+//! [`Subscriber`], and goes through a voter. The code that writes, reads and keeps shares need not
+//! know which.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,12 +21,16 @@ use shardwright_runtime::context::Context;
 use crate::subscriber::Subscriber;
 use crate::voter::Voter;
 
-/// Under this, a message costs more than its bytes.
+/// A transfer of this size could delay the leader's Raft messages. Below it, a message costs more
+/// than its bytes do.
 const BULK_BYTES: usize = 128 << 10;
 
+/// This server's access to the replicated state.
 #[derive(Clone)]
 pub enum Order {
+    /// The server runs Raft.
     Voter(Arc<Voter>),
+    /// The server relies on a voter.
     Subscriber(Arc<Subscriber>),
 }
 
@@ -38,8 +43,8 @@ impl Order {
         }
     }
 
-    /// A bucket's configuration, as far as this server knows. Every request asks, so nothing is
-    /// copied.
+    /// A bucket's configuration, as far as this server knows. Every request calls this, so it does
+    /// not copy the catalog.
     pub fn config_of(&self, bucket: &str) -> Option<Arc<BucketConfig>> {
         let find = |catalog: &Catalog| catalog.configs.get(bucket).cloned();
         match self {
@@ -66,7 +71,7 @@ impl Order {
         }
     }
 
-    /// Answers a question from a state that is current.
+    /// Answers a query linearizably.
     pub async fn ask<Q: Query>(&self, query: Q) -> Result<Q::Found> {
         match self {
             Order::Voter(voter) => voter.ask(query).await,
@@ -74,7 +79,7 @@ impl Order {
         }
     }
 
-    /// Proposes a record until it has had its effect.
+    /// Proposes a record until it has been applied, and returns its effect.
     pub async fn propose(&self, record: Record) -> Effect {
         match self {
             Order::Voter(voter) => voter.propose(&record, |meta| record.effect(meta)).await,
@@ -82,7 +87,7 @@ impl Order {
         }
     }
 
-    /// Proposes a record once, for those who will notice by themselves if it is lost.
+    /// Proposes a record once. The caller must notice by itself if the record is lost.
     pub fn propose_once(&self, record: Record) {
         match self {
             Order::Voter(voter) => voter.propose_once(record),
@@ -90,6 +95,7 @@ impl Order {
         }
     }
 
+    /// The leader, if this server knows of one.
     pub fn leader(&self) -> Option<ServerId> {
         match self {
             Order::Voter(voter) => voter.leader(),
@@ -97,7 +103,7 @@ impl Order {
         }
     }
 
-    /// The room that a majority of the voters has for the Raft log and the index.
+    /// The free space that a majority of the voters has for the Raft log and the index.
     pub fn room(&self) -> Room {
         match self {
             Order::Voter(voter) => voter.disk_budget().room(),
@@ -105,13 +111,11 @@ impl Order {
         }
     }
 
-    /// Whether to keep optional work on this many bytes away from a server. That goes for one that
-    /// is slow, and in a large set for the leader: every request waits for its messages, and
-    /// those would queue behind the bytes.
-    pub fn is_spared(&self, context: &Context, server: ServerId, bytes: usize) -> bool {
+    /// Whether fetching this many bytes from a server would delay the leader of a large set. Every
+    /// request waits for the leader's messages, and those would queue behind the bytes.
+    pub fn would_delay_leader(&self, context: &Context, server: ServerId, bytes: usize) -> bool {
         let is_large_set = slowness::max_slow_servers(context.identity.shape) > 0;
         is_large_set && bytes >= BULK_BYTES && self.leader() == Some(server)
-            || !context.peers.is_handy(server)
     }
 
     /// How much each set holds, as far as this server knows.
@@ -123,7 +127,7 @@ impl Order {
     }
 
     /// The voter that this server relies on, which is `me` if it votes, and a future that completes
-    /// when it turns to another.
+    /// when it switches to another.
     pub fn nearest_voter(&self, me: ServerId) -> (ServerId, impl Future<Output = ()>) {
         let voter = match self {
             Order::Voter(_) => me,
@@ -138,6 +142,7 @@ impl Order {
         (voter, replaced)
     }
 
+    /// This server's voter, if it is in the first set.
     pub fn voter(&self) -> Option<&Arc<Voter>> {
         match self {
             Order::Voter(voter) => Some(voter),

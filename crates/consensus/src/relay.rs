@@ -1,8 +1,8 @@
 //! A voter's work for the servers outside the first set.
 //!
-//! A relay keeps nothing about them. Every errand says all that is needed to do it, and may be
-//! repeated, so a subscriber can turn to another voter at any moment. The keys that its reads wait
-//! for are registered apart from all this, in `voter/watches.rs`.
+//! A relay keeps no state about its subscribers. Every request carries all that is needed to serve
+//! it, and may be repeated, so a subscriber can switch to another voter at any moment. The one
+//! exception is the keys that its reads wait for, which are registered in `voter/watches.rs`.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use shardwright_core::flaws::Flaw;
 use shardwright_core::model::ids::{PackId, ServerId, SetId};
 use shardwright_core::model::index;
 use shardwright_core::model::lineage::{Lineage, Relation};
+use shardwright_core::policy::health::Work;
 use shardwright_core::policy::room::Room;
 use shardwright_core::state::query::{AnyQuery, Reach};
 use shardwright_core::state::read::State;
@@ -28,19 +29,23 @@ use tokio::sync::Semaphore;
 
 use crate::voter::Voter;
 
-/// Errands beyond this many are refused.
+/// Requests are refused while this many are in progress.
 const MAX_REQUESTS: usize = 16_384;
-/// So are records beyond this many bytes. While nothing commits, each is sent several times.
+/// Proposals are refused while this many bytes of them are in progress. While nothing commits,
+/// subscribers send each one several times.
 const RECORD_BYTES: u64 = 64 << 20;
-/// More lookups than this get a thread, even if they are cached.
+/// More lookups than this run on a blocking thread, even if their rows are cached.
 const INLINE_ROWS: usize = 64;
 /// No more answers are added to a reply of this size.
 const ANSWER_BYTES: usize = 1 << 20;
-/// How long a voter that is behind its subscriber has to catch up.
+/// How long a voter that is behind its subscriber may take to catch up, before it refuses the
+/// request.
 const CATCH_UP: Duration = Duration::from_millis(250);
-/// How long it has to apply what most voters have, before it tells a subscriber that it is busy.
+/// How long a voter may take to apply what most voters have applied, before it tells a subscriber
+/// that it is busy.
 const KEEP_PACE: Duration = Duration::from_millis(100);
 
+/// Serves subscribers' requests from one voter's state.
 pub struct Relay {
     context: Arc<Context>,
     voter: Arc<Voter>,
@@ -49,8 +54,10 @@ pub struct Relay {
 }
 
 impl Relay {
+    /// A relay for this voter.
     pub fn new(context: &Arc<Context>, voter: &Arc<Voter>) -> Arc<Relay> {
-        let (context, voter) = (context.clone(), voter.clone());
+        let context = context.clone();
+        let voter = voter.clone();
         let relay_requests = Arc::new(Semaphore::new(MAX_REQUESTS));
         Arc::new(Relay {
             records: Budget::new(context.env.clone(), RECORD_BYTES),
@@ -60,12 +67,14 @@ impl Relay {
         })
     }
 
+    /// Serves one request in a task of its own, or refuses it if too many are in progress.
     pub fn run(self: &Arc<Self>, request: RelayRequest, responder: Responder) {
         let Ok(permit) = self.relay_requests.clone().try_acquire_owned() else {
             return responder.reply(Reply::Refused);
         };
         self.context.counters.relay_requests.inc();
-        let (relay, asker) = (self.clone(), responder.asker);
+        let relay = self.clone();
+        let asker = responder.asker;
         let limit = self.context.settings.request_timeout();
         self.context.env.spawn(async move {
             let done = relay.context.env.timeout(limit, relay.perform(asker, request)).await;
@@ -88,10 +97,10 @@ impl Relay {
             }
             RelayRequest::Ask(queries) => RelayReply::Ask(self.answer(queries).await?),
             RelayRequest::Follow(follow) => {
-                let news = self.news(asker, follow).await?;
+                let reply = self.follow(asker, follow).await?;
                 let stale =
-                    if let FollowReply::Update(update) = &news { update.stale } else { None };
-                RelayReply::Follow(self.status(stale).await, news)
+                    if let FollowReply::Update(update) = &reply { update.stale } else { None };
+                RelayReply::Follow(self.status(stale).await, reply)
             }
             RelayRequest::IsRemoved => {
                 RelayReply::IsRemoved(self.voter.state().meta.catalog.is(set, Phase::Removed))
@@ -106,8 +115,8 @@ impl Relay {
         })
     }
 
-    /// This voter's state, if that continues the history which the asker has followed. Following
-    /// another history, the asker would take its shares for orphans, and drop them.
+    /// This voter's state, if it continues the history that the asker has followed. An asker that
+    /// switched to a conflicting history would take its shares for orphans, and drop them.
     async fn state_after(&self, asker: ServerId, followed: &Lineage) -> Option<State> {
         self.catch_up(followed.last_index()).await?;
         let state = self.voter.state();
@@ -117,20 +126,22 @@ impl Relay {
 
     async fn status(&self, stale: Option<StaleRows>) -> RelayStatus {
         let keeps_pace = self.keeps_pace().await;
-        // It may have restarted while the asker was away. Most of the other voters have not.
+        // This voter may have restarted, and so lost its change log, while the asker was down. Most
+        // other voters will still have theirs.
         let has_forgotten =
             |StaleRows { as_of, .. }| as_of > 0 && !self.voter.change_log().knows_ranges(as_of);
         let is_busy = self.voter.is_leader()
             || !keeps_pace
             || stale.is_some_and(has_forgotten)
-            || !self.context.peers.is_healthy(self.context.identity.me)
-            || self.context.peers.is_lagging(self.context.identity.me)
+            || !self.context.peers.can_do(self.context.identity.me, Work::Optional)
+            || self.context.peers.is_self_lagging()
             || self.voter.disk_budget().own_room() == Room::None
                 && self.voter.disk_budget().room() != Room::None;
         RelayStatus { leader: self.voter.leader(), is_busy, room: self.voter.disk_budget().room() }
     }
 
-    /// Its subscribers learn no outcome before it has applied it, so they are as slow as it is.
+    /// Whether this voter applies the log as fast as most. Its subscribers learn no outcome before
+    /// it has applied the record, so they are as slow as it is.
     async fn keeps_pace(&self) -> bool {
         let usual = lag::usual_progress(self.context.peers.of_serving_peers(|peer| peer.progress));
         let reached = self.voter.wait(|meta| (meta.applied >= usual).then_some(()));
@@ -150,7 +161,8 @@ impl Relay {
             false => self.voter.current().await,
         };
         let answer = move |state: &State| {
-            let (mut answers, mut bytes) = (Vec::new(), 0);
+            let mut answers = Vec::new();
+            let mut bytes = 0;
             for query in &queries {
                 let answer = query.answer(state)?;
                 bytes += answer.len();
@@ -164,7 +176,7 @@ impl Relay {
         self.voter.query(reach, state, answer).await.ok()
     }
 
-    async fn news(&self, asker: ServerId, follow: Follow) -> Option<FollowReply> {
+    async fn follow(&self, asker: ServerId, follow: Follow) -> Option<FollowReply> {
         let set = asker.set(self.context.identity.shape);
         let voter = &self.voter;
         if follow.is_urgent {
@@ -205,8 +217,9 @@ impl Relay {
     }
 }
 
-/// What a subscriber lacks if the latest changes cannot be told. A pass that is under way is not
-/// begun again, or a long one might never end. The next one has only what changed meanwhile.
+/// What a subscriber must load if the change log no longer reaches back to its state. A pass that
+/// is under way is not restarted, or a long one might never end. A further pass then loads what has
+/// changed meanwhile.
 fn after_gap(&Follow { since, stale, .. }: &Follow) -> StaleRows {
     match stale {
         None => StaleRows::whole_table(since),
@@ -218,8 +231,9 @@ fn after_gap(&Follow { since, stale, .. }: &Follow) -> StaleRows {
     }
 }
 
-/// Each reply is from a later state than the last, and the changes in between come with it. So a
-/// table of any size is loaded while it changes, and nothing is held still for it.
+/// Adds up to `rows` rows of the pack table to an update. Each update is from a later state than
+/// the last, and carries the changes in between. So a table of any size can be loaded while it
+/// changes, and no old state is pinned for it.
 fn add_pages(
     update: &mut Update,
     state: &State,

@@ -16,7 +16,8 @@ use crate::order::Order;
 /// Proposes a rejoin record for a server that cannot, and tells it the outcome.
 pub fn sponsor(context: &Arc<Context>, order: &Order, rejoin: Rejoin, responder: Responder) {
     let env = &context.env;
-    let (context, order) = (context.clone(), order.clone());
+    let context = context.clone();
+    let order = order.clone();
     env.spawn(async move {
         let outcome = async {
             let current = order.current().await;

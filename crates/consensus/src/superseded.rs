@@ -1,10 +1,11 @@
-//! Telling that a later incarnation, or another machine, has taken this server's place.
+//! Detecting that a later incarnation, or another machine, has taken over this server's id.
 
 use shardwright_core::model::ids::{Incarnation, ServerId};
 use shardwright_core::model::set::SetView;
 use shardwright_runtime::stop::Stop;
 
-/// Whether the seat has passed to a later incarnation. It fails if another machine has the seat.
+/// Whether a later incarnation has this server's id. It fails with [`Stop::Replaced`] if another
+/// machine has it.
 pub fn is_superseded(
     set_view: &SetView,
     me: ServerId,

@@ -24,17 +24,18 @@ pub async fn in_time<T>(
     done.unwrap_or_else(|| Err(timed_out(context, Some(order))))
 }
 
-/// The error for a request that ran out of time.
+/// The error for a request that ran out of time, with the most likely cause.
 pub fn timed_out(context: &Context, order: Option<&Order>) -> Error {
     let fallback = || match order.map(Order::room) {
         Some(Room::None) => Error::LogFull.to_string(),
-        _ if context.peers.is_lagging(context.identity.me) => LAGGING.into(),
+        _ if context.peers.is_self_lagging() => LAGGING.into(),
         _ => "too few servers answered in time".into(),
     };
     Error::Unavailable(problem(context, order).unwrap_or_else(fallback))
 }
 
-/// The error of a server that lags. If it knows why, as with a full disk, it says that.
+/// The error of a server that is behind in applying the log. It names the cause, such as a full
+/// disk, if it knows one.
 pub fn lagging(context: &Context, order: &Order) -> Error {
     Error::Unavailable(problem(context, Some(order)).unwrap_or_else(|| LAGGING.into()))
 }
@@ -47,15 +48,18 @@ pub fn problem(context: &Context, order: Option<&Order>) -> Option<String> {
             .problem(context.identity.shape)
             .or_else(|| is_cut_off.then(|| CUT_OFF.into()))
     };
-    // A voter goes on without checkpoints for a while.
+    // A voter can run without checkpoints for a while, so that wait is a problem only once it has
+    // no space at all.
     let is_stuck = order
         .and_then(Order::voter)
         .is_some_and(|voter| voter.disk_budget().own_room() == Room::None);
-    let wait = context.room_waits.gravest().filter(|&what| what != RoomFor::Checkpoint || is_stuck);
+    let wait =
+        context.room_waits.most_urgent().filter(|&what| what != RoomFor::Checkpoint || is_stuck);
     match order {
         _ if let Some(problem) = divergence::problem(context) => Some(problem),
         _ if let Some(what) = wait => Some(context.room_waits.explain(what)),
-        // A learner takes the sender of a snapshot for the leader, though that may have been deposed.
+        // A learner believes that whoever offered it a snapshot leads, even after that server has
+        // been deposed. So too many lost disks are reported although it knows a leader.
         Some(Order::Voter(_))
             if set_report::gather(context).diskless > context.identity.shape.faults().into() =>
         {

@@ -204,7 +204,7 @@ impl Service for Node {
         }
         let server = self.server.get().filter(|server| server.order.leader().is_some());
         let server = server.ok_or_else(|| self.timed_out())?;
-        if peers.is_lagging(identity.me) {
+        if peers.is_self_lagging() {
             return Err(unavailable::lagging(&self.context, &server.order));
         }
         // Such a subscriber serves what it can through other sets, but any other server does better.

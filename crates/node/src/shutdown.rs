@@ -8,7 +8,8 @@
 
 use std::time::Duration;
 
-use shardwright_runtime::rpc::peers::{Peers, Presence};
+use shardwright_core::policy::health::Work;
+use shardwright_runtime::rpc::peers::Presence;
 
 use crate::node::Node;
 
@@ -28,7 +29,7 @@ impl Node {
         let Some(server) = self.server.get() else { return };
         let hand_over = async {
             let leads = || server.order.voter().is_some_and(|voter| voter.is_leader());
-            while leads() && peers.any(Peers::is_healthy).is_some() {
+            while leads() && peers.any(Work::Optional).is_some() {
                 env.sleep(POLL).await;
             }
         };

@@ -1,4 +1,4 @@
-//! What every part of a server shares, and how any part stops the whole.
+//! The state that every part of a server shares, and the means by which any part stops the whole.
 
 use std::sync::Arc;
 
@@ -20,31 +20,50 @@ use crate::stop::Stop;
 use crate::surroundings::{IndexDir, Surroundings};
 use crate::watch::Watch;
 
+/// One server's identity, settings, environment and shared services. Nearly every task holds it.
 pub struct Context {
+    /// Which server this is.
     pub identity: Identity,
+    /// The `[tuning]` table of its configuration.
     pub settings: Settings,
+    /// Time, tasks and randomness.
     pub env: Env,
+    /// The data directory.
     pub disk: Arc<dyn Disk>,
+    /// Where a voter keeps its index.
     pub index_dir: Arc<dyn IndexDir>,
+    /// The connections to other servers. Messages go through `peers`.
     pub network: Arc<dyn Network>,
+    /// The `host:port` at which other servers reach this one.
     pub address: String,
+    /// The erasure code for this size of set.
     pub code: Code,
+    /// Requests to other servers, and what is known of their health.
     pub peers: Arc<Peers>,
+    /// Whether this server is cut off from a majority of the voters.
     pub isolation: Isolation,
+    /// The limit on bytes that are moved a second time because an answer is late.
     pub hedges: HedgeBudget,
+    /// How much this machine's tasks wait for a processor.
     pub cpu_pressure: CpuPressure,
+    /// The metrics that are counted as things happen.
     pub counters: Counters,
+    /// The count of clients' requests, for the status.
     pub meter: Meter,
+    /// What to report until the server has started.
     pub startup_status: StartupStatus,
-    /// On a subscriber, the end of the history that it has followed, in this run or earlier ones.
+    /// On a subscriber, the end of the committed history that it has followed, in this run or
+    /// earlier ones.
     pub followed: Mutex<Lineage>,
+    /// The tasks that are waiting for free disk space.
     pub room_waits: RoomWaits,
-    /// This server has halted for a diverged history, and has done what it can to remember that.
+    /// Set once this server has halted for a diverged history, and has tried to save the evidence.
     pub(crate) has_recorded_divergence: Watch<bool>,
     stop: Watch<Option<Stop>>,
 }
 
 impl Context {
+    /// The context of a server that is about to start. It does not listen to its peers yet.
     pub fn new(identity: Identity, settings: Settings, surroundings: Surroundings) -> Context {
         let Surroundings { env, disk, index, network, address, generation } = surroundings;
         let peers = Arc::new(Peers::new(identity, &settings, env.clone(), network.clone()));
@@ -73,7 +92,7 @@ impl Context {
         }
     }
 
-    /// Runs a task whose failure stops the server.
+    /// Spawns a task whose failure stops the server.
     pub fn spawn_vital(
         self: &Arc<Self>,
         task: impl Future<Output = Result<(), Stop>> + Send + 'static,
@@ -81,7 +100,7 @@ impl Context {
         self.env.spawn(self.vital(task));
     }
 
-    /// A task that stops the server if it fails.
+    /// Wraps a task so that its failure stops the server.
     pub fn vital<F: Future<Output = Result<(), Stop>>>(
         self: &Arc<Self>,
         task: F,
@@ -94,9 +113,10 @@ impl Context {
         }
     }
 
-    /// Silences the server at once, and asks for its process to end. The first reason counts.
+    /// Stops all messages to and from peers at once, and asks for the process to end. Only the
+    /// first reason is kept.
     pub fn stop(&self, stop: Stop) {
-        if self.peers.silence() {
+        if self.peers.shut_down() {
             self.stop.set(Some(stop));
         }
     }
@@ -107,7 +127,7 @@ impl Context {
     }
 }
 
-/// Runs work that waits for the disk.
+/// Runs work on a thread that may block on the disk.
 pub async fn on_disk<T: Send + 'static>(
     context: &Arc<Context>,
     work: impl FnOnce(&Context) -> T + Send + 'static,

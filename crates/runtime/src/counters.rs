@@ -1,4 +1,5 @@
-//! What is counted as it happens. Every series is made at the start, so counting is an atomic add.
+//! The metrics that are counted as things happen. Every series is created at start-up, so counting
+//! is one atomic add.
 
 use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
@@ -10,14 +11,17 @@ use shardwright_env::Lane;
 use shardwright_erasure::Shape;
 
 const BUCKETS_S: [f64; 12] = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1., 2.5, 5.];
+/// The message for a failure to create a metric, which only a programming error can cause.
 pub const VALID: &str = "our metrics' names, labels and buckets are valid";
 
+/// One server's counters and histograms. The help text in [`Counters::new`] describes each.
+#[allow(missing_docs, reason = "each metric has its help text")]
 pub struct Counters {
     all: Vec<Box<dyn Collector>>,
     pub cover_time: Histogram,
     pub order_time: Histogram,
     pub sync_time: Histogram,
-    /// By level.
+    /// One counter for each level.
     pub covers: Vec<IntCounter>,
     pub late_covers: IntCounter,
     pub admitted_bytes: ByClass<IntCounter>,
@@ -46,19 +50,20 @@ pub struct Counters {
     pub loaded_packs: IntCounter,
 }
 
-/// A count of reads, kept apart for those of clients and those of repair and compaction.
+/// A count of reads, kept separately for clients and for repair and compaction.
 pub struct ByCause {
     clients: IntCounter,
     upkeep: IntCounter,
 }
 
 impl ByCause {
+    /// The counter for reads that come on this lane.
     pub fn of(&self, lane: Lane) -> &IntCounter {
         if lane == Lane::Background { &self.upkeep } else { &self.clients }
     }
 }
 
-/// A count that is kept apart for live writes and bulk ones.
+/// A count that is kept separately for live writes and bulk writes.
 pub struct ByClass<C> {
     live: C,
     bulk: C,
@@ -70,12 +75,14 @@ impl<C> ByClass<C> {
         ByClass { live, bulk }
     }
 
+    /// The counter for this class of write.
     pub fn of(&self, class: WriteClass) -> &C {
         if class == WriteClass::Live { &self.live } else { &self.bulk }
     }
 }
 
 impl Counters {
+    /// Creates every series, at zero.
     pub fn new(shape: Shape) -> Counters {
         let mut all = Maker::default();
         let stages = all.histograms(
@@ -160,8 +167,10 @@ impl Counters {
                 .counter("snapshot_sent_bytes_total", "Bytes of tables sent to other voters."),
             snapshot_bytes_received: all
                 .counter("snapshot_received_bytes_total", "Bytes of tables copied from them."),
-            relay_requests: all
-                .counter("relay_requests_total", "Errands taken on for subscribers."),
+            relay_requests: all.counter(
+                "relay_requests_total",
+                "Requests that this voter has served for subscribers.",
+            ),
             early_lookups: all.counter(
                 "early_lookups_total",
                 "Uncached keys that were looked up ahead of applying.",
@@ -180,12 +189,13 @@ impl Counters {
         }
     }
 
+    /// The present value of every series.
     pub fn collect(&self) -> Vec<MetricFamily> {
         self.all.iter().flat_map(|metric| metric.collect()).collect()
     }
 }
 
-/// Makes metrics, and remembers them all.
+/// Creates metrics, and keeps a list of them for [`Counters::collect`].
 #[derive(Default)]
 struct Maker(Vec<Box<dyn Collector>>);
 
@@ -221,6 +231,7 @@ impl Maker {
     }
 }
 
+/// The options of a metric whose name gets the prefix `shardwright_`.
 pub fn named(name: &str, help: &str) -> Opts {
     Opts::new(name, help).namespace("shardwright")
 }

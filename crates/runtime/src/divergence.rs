@@ -1,9 +1,10 @@
-//! What a voter does when it meets a committed history that is not its own.
+//! What a voter does when a peer shows it a committed history that conflicts with its own.
 //!
-//! That can happen only beyond the fault bound, and no rule can say which history should survive.
-//! So the voter exchanges nothing but pings from then on, which leaves its files as they are. It
-//! keeps the evidence in a note, so that a restart changes nothing, and shows it to the other voters,
-//! so that both sides stop. `docs/operations.md` says how an operator chooses between them.
+//! That can happen only after more than F failures, and no rule can say which history should
+//! survive. So the voter halts: it exchanges nothing but pings from then on, which leaves its files
+//! as they are. It saves the evidence, so that it halts again after a restart, and sends it to the
+//! other voters, so that both sides stop. `docs/operations.md` says how an operator chooses between
+//! the histories.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,10 +18,12 @@ use crate::notes;
 use crate::rpc::peers::Divergence;
 use crate::stop::Stop;
 
+/// The file in the data directory that holds the evidence.
 pub const DIVERGED: &str = "diverged";
+/// How often a halted server sends the evidence to the other voters.
 const INTERVAL: Duration = Duration::from_millis(250);
 
-/// Compares this voter's history with one that `peer` has shown it, and stops serving if they differ.
+/// Compares this voter's history with one that `peer` has sent, and halts if they conflict.
 pub fn compare(context: &Context, ours: &Lineage, peer: ServerId, theirs: &Lineage) -> Relation {
     if Flaw::IgnoreDivergence.is_planted() {
         return Relation::Consistent;
@@ -32,7 +35,7 @@ pub fn compare(context: &Context, ours: &Lineage, peer: ServerId, theirs: &Linea
     relation
 }
 
-/// Halts again if an earlier run did, and tells whether it did. It waits for the disk.
+/// Halts again if an earlier run halted, and returns whether it did. It blocks on the disk.
 pub fn recall(context: &Context) -> Result<bool, Stop> {
     let divergence: Option<Divergence> = notes::recall(context, DIVERGED)?;
     if divergence.is_some() {
@@ -41,7 +44,8 @@ pub fn recall(context: &Context) -> Result<bool, Stop> {
     Ok(divergence.map(|divergence| context.peers.halt(divergence)).is_some())
 }
 
-/// Once the server has halted, saves the evidence and keeps showing it to the other voters.
+/// Waits until the server has halted. It then saves the evidence, and keeps sending it to the other
+/// voters.
 pub async fn publish(context: Arc<Context>) -> Result<(), Stop> {
     let divergence = context.peers.halted().await;
     tracing::error!(event = "history_diverged", "{}", explain(&divergence));
@@ -56,8 +60,8 @@ pub async fn publish(context: Arc<Context>) -> Result<(), Stop> {
     }
 }
 
-/// Says so if a fork is known. An operator may stop the server as soon as it does, so it waits until
-/// the data directory is as the runbook expects: with the note saved.
+/// Describes the divergence, if this server or a voter that it hears has halted. An operator may
+/// stop the server on reading this, so the cause is not named until the evidence has been saved.
 pub fn problem(context: &Context) -> Option<String> {
     if context.peers.is_halted() && !context.has_recorded_divergence.get() {
         return Some("this server is halting, and will say why in a moment".into());
@@ -75,7 +79,9 @@ const ADVICE: &str = "both histories are kept, and an operator must choose one (
     has diverged\" in docs/operations.md)";
 
 fn explain(divergence: &Divergence) -> String {
-    let (peer, index, ours) = (divergence.peer, divergence.index, &divergence.histories[0]);
+    let peer = divergence.peer;
+    let index = divergence.index;
+    let ours = &divergence.histories[0];
     format!(
         "the cluster's history has diverged: this server has committed history {} up to Raft \
              index {}, and server {peer} knows of another that differs at or before index {index}; \

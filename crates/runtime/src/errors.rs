@@ -2,6 +2,7 @@
 
 use shardwright_api::Error;
 
+/// The error for a request whose task was dropped because the server is stopping.
 pub fn stopping() -> Error {
     Error::Unavailable("this server is stopping".into())
 }

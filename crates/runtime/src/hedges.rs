@@ -1,23 +1,26 @@
 //! One budget for all the bytes that a server moves a second time because an answer is late.
 //!
-//! A busy link looks like a slow peer. If every late answer brought a hedged read or extra layers, the
-//! servers would add to their own load just when they had least to spare. So those may add 3% to what
-//! the server moves anyway, as gRPC and Finagle allow for retries. That is enough to go round one slow
-//! server. Once the budget is spent, an answer is waited for until it is very late.
+//! A busy link looks like a slow peer. If every late answer caused a hedged read or extra layers,
+//! the servers would add to their load just when they had the least capacity to spare. So hedges
+//! may add only 3% to what the server moves anyway, much as gRPC and Finagle limit retries. That is
+//! enough to work around one slow server. Once the budget is spent, a late answer is awaited for
+//! 400 ms.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-/// So many ordinary bytes earn one for hedges.
+/// For every 33 bytes that had to be moved, 1 byte may be hedged.
 const BYTES_PER_HEDGED_BYTE: u64 = 33;
-/// The most that is saved up. It covers the second or two until a paused peer counts as down.
-const MOST_BYTES: u64 = 8 << 20;
+/// The most that the budget can hold. It covers the second or two until a paused peer counts as
+/// down.
+const MAX_BYTES: u64 = 8 << 20;
 
+/// A token bucket of the bytes that may be hedged.
 pub struct HedgeBudget(AtomicU64);
 
 impl Default for HedgeBudget {
     fn default() -> HedgeBudget {
-        HedgeBudget(AtomicU64::new(MOST_BYTES))
+        HedgeBudget(AtomicU64::new(MAX_BYTES))
     }
 }
 
@@ -25,9 +28,9 @@ impl HedgeBudget {
     /// How long an answer is waited for, if the budget does not allow a hedge any sooner.
     pub const LONGEST_WAIT: Duration = Duration::from_millis(400);
 
-    /// Notes bytes that had to be moved.
+    /// Adds to the budget for bytes that had to be moved.
     pub fn earn(&self, bytes: u64) {
-        self.update(|saved| Some(MOST_BYTES.min(saved + bytes / BYTES_PER_HEDGED_BYTE)));
+        self.update(|saved| Some(MAX_BYTES.min(saved + bytes / BYTES_PER_HEDGED_BYTE)));
     }
 
     /// Takes the bytes of a hedge from the budget, if it has them.

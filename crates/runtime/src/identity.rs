@@ -16,20 +16,22 @@ pub struct Identity {
 }
 
 impl Identity {
-    /// The name that this server's files and checksums bear.
+    /// The cluster and server that this server's files and checksums are labelled with.
     pub fn owner(&self) -> Owner {
         self.owner_of(self.me)
     }
 
-    /// The same for any server of this cluster.
+    /// The label of any server of this cluster.
     pub fn owner_of(&self, server: ServerId) -> Owner {
         Owner { cluster: self.cluster, server }
     }
 
+    /// The set that this server belongs to.
     pub fn set(&self) -> SetId {
         self.me.set(self.shape)
     }
 
+    /// Whether this server is in the first set, and so runs Raft.
     pub fn is_voter(&self) -> bool {
         self.set() == SetId::FIRST
     }

@@ -1,9 +1,11 @@
-//! Noticing within a second that this server is cut off from a majority of the voters.
+//! Refusing requests within a second of being cut off from a majority of the voters.
 //!
-//! Such a server can complete no request, so it refuses them all, and its clients go elsewhere. The
-//! verdict rests on whom the server can hear, not on whether there is a leader, so requests wait
-//! through an election as ever. It is a guess, and a wrong one costs a retry: safety rests on none of it.
-//! `consensus` reaches the verdict. This module keeps it, and applies it to requests.
+//! Such a server can complete no request, so it fails them all, and its clients go elsewhere. The
+//! test is which voters it can hear, not whether there is a leader, so requests still wait through
+//! an election. A wrong guess costs only a retry: safety does not depend on it.
+//!
+//! `consensus/src/isolation.rs` decides whether the server is cut off. This module holds that
+//! decision, and applies it to requests.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -13,9 +15,11 @@ use tokio::sync::Notify;
 
 use crate::watch::Watch;
 
-/// A request that has taken this long begins to watch for the verdict. Most never pay for that.
+/// A request starts to watch for isolation only after this long, so most requests pay nothing for
+/// it.
 const SLOW_REQUEST: Duration = Duration::from_millis(100);
 
+/// Whether this server is cut off, and how many requests are slow enough to care.
 pub struct Isolation {
     is_cut_off: Watch<bool>,
     slow_requests: AtomicUsize,
@@ -40,11 +44,12 @@ impl Isolation {
         }
     }
 
+    /// Whether this server has found that it cannot reach a majority of the voters.
     pub fn is_cut_off(&self) -> bool {
         self.is_cut_off.get()
     }
 
-    /// Records the verdict, and logs a change of it.
+    /// Records whether the server is cut off, and logs a change.
     pub fn set_cut_off(&self, is_cut_off: bool) {
         match (self.is_cut_off(), is_cut_off) {
             (false, true) => tracing::warn!(
@@ -59,6 +64,7 @@ impl Isolation {
         self.is_cut_off.set(is_cut_off);
     }
 
+    /// Whether any request has been waiting for more than 100 ms.
     pub fn has_slow_requests(&self) -> bool {
         self.slow_requests.load(Ordering::Relaxed) > 0
     }
@@ -68,7 +74,8 @@ impl Isolation {
         self.request_became_slow.notified()
     }
 
-    /// The result of `work`, unless it takes longer than `limit`, or this server is found to be cut off.
+    /// The result of `work`, unless it takes longer than `limit`, or this server is found to be cut
+    /// off.
     pub async fn timeout<F: Future>(
         &self,
         env: &Env,

@@ -1,10 +1,10 @@
-//! Telling that this server has fallen behind the order.
+//! Detecting that this server has fallen behind in applying the log.
 //!
 //! Lag is measured in time, since a number of entries means nothing without the load. Each server
-//! says in its pings how far it had applied one second ago and five seconds ago. A server lags once
-//! it is behind where a peer was five seconds ago, and until it has reached where all of them were
-//! one second ago. So one that wakes from a long pause knows at the first ping, and the gap between
-//! the two limits keeps the answer from flapping.
+//! says in its pings how far it had applied one second ago and five seconds ago. A server starts to
+//! lag when it is behind where some peer was five seconds ago, and stops when it has reached where
+//! all peers were one second ago. So a server that wakes from a long pause knows at the first ping,
+//! and the gap between the two limits keeps the answer from flapping.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use shardwright_env::Moment;
 const BEGINS_AT: Duration = Duration::from_secs(5);
 const ENDS_AT: Duration = Duration::from_secs(1);
 
-/// The Raft indexes that a server had applied [`BEGINS_AT`] ago, [`ENDS_AT`] ago, and at its ping.
+/// The Raft indexes that a server had applied five seconds ago, one second ago, and at its ping.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct ApplyProgress {
     earlier: u64,
@@ -37,6 +37,7 @@ pub fn usual_progress(mut peers: Vec<ApplyProgress>) -> u64 {
     peers.get(peers.len().saturating_sub(1) / 2).map_or(0, |peer| peer.latest)
 }
 
+/// Compares this server's progress with its peers'.
 #[derive(Default)]
 pub struct LagDetector {
     /// What this server had applied at each ping, back to the last that is [`BEGINS_AT`] old.
@@ -55,7 +56,8 @@ impl LagDetector {
         ApplyProgress { earlier: ago(BEGINS_AT), lately: ago(ENDS_AT), latest: applied }
     }
 
-    /// Whether a server that has applied this far lags. With no peer in sight, nothing changes.
+    /// Whether a server that has applied this far lags. With no peer to compare with, the last
+    /// answer stands.
     pub fn judge(&mut self, applied: u64, peers: &[ApplyProgress]) -> bool {
         let mark = |peer: &ApplyProgress| if self.is_lagging { peer.lately } else { peer.earlier };
         if let Some(mark) = peers.iter().map(mark).max() {

@@ -4,7 +4,6 @@
 //! Nothing here knows of Raft or of the parts that write, read and keep shares.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
-#![allow(missing_docs)]
 
 pub mod budget;
 pub mod context;

@@ -1,12 +1,14 @@
-//! Finding out the rate of this server's link, if `link_mbit` does not give it.
+//! Measuring the rate of this server's network link, if `link_mbit` does not give it.
 //!
-//! Ordinary traffic shows only that the link is at least as fast as that traffic, and pacing at too low
-//! a rate would hide the truth for good. So the server *probes*: for a moment it asks its peers for more
-//! bytes than the link can carry, and measures what arrives. A probe counts only if its bytes queued on
-//! the way, which shows that the link set the pace and the round trip did not.
+//! Ordinary traffic shows only that the link is at least as fast as that traffic, and pacing at too
+//! low a rate would keep it from ever showing more. So the server *probes*: for a moment it asks
+//! its peers for more bytes than the link can carry, and measures what arrives. A probe counts only
+//! if its bytes queued on the way, which shows that the link was the limit and the round trip was
+//! not.
 //!
-//! Other traffic and busy processors can only make a probe too slow, so the best of the last few counts.
-//! A link that seems very fast is left unpaced, since the probe may then have measured the processors.
+//! Other traffic and busy processors can only make a probe too slow, so the fastest of the last
+//! four counts. A link that seems very fast is left unpaced, since the probe may have measured the
+//! processors.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,6 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use shardwright_core::policy::health::Work;
 use shardwright_core::policy::room::Purpose;
 use shardwright_env::Lane;
 
@@ -23,23 +26,24 @@ use crate::rpc::message::{Reply, Request};
 
 /// The size of one reply to a probe.
 const REPLY_BYTES: usize = 64 << 10;
-/// The replies that a probe first has on their way at once. That is 12 ms of a link of 1 Gbit/s.
+/// The replies that a probe keeps in flight at first. That is 12 ms of a link of 1 Gbit/s.
 const FIRST_WINDOW: usize = 24;
-/// It doubles that up to this many, until they queue.
+/// The window doubles until the replies queue, up to this many.
 const LARGEST_WINDOW: usize = 8 * FIRST_WINDOW;
 /// A probe measures this many windows, after two for the connections to get up to speed.
 const MEASURED_WINDOWS: usize = 4;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
-/// The waits before the first probes, each of which is drawn from half to one and a half times this.
+/// The delays before the first three probes. Each is jittered by half, so that servers do not probe
+/// together.
 const FIRST_WAITS_MS: [u64; 3] = [600, 1000, 2000];
-/// After those, a probe is due this often while bytes wait for the link, and ten times less often if not.
+/// Later probes come this often while bytes queue for the link, and a tenth as often otherwise.
 const INTERVAL: Duration = Duration::from_secs(30);
 const IDLE_INTERVALS: u32 = 10;
 const PROBES_KEPT: usize = 4;
 /// A link that seems faster than this, about 2.6 Gbit/s, is not paced.
 const FASTEST_BYTES_PER_S: u64 = 320_000_000;
 
-/// The payload that a link of so many Mbit/s carries. Headers take about 5% of it.
+/// The payload that a link of this many Mbit/s carries. Headers take about 5% of the link.
 pub fn bytes_per_s(link_mbit: u64) -> u64 {
     link_mbit * 1_000_000 / 8 * 95 / 100
 }
@@ -50,7 +54,7 @@ pub fn padding() -> Reply {
     Reply::Probe(Bytes::from_static(&ZEROS))
 }
 
-/// Keeps the link's queues set to its rate.
+/// Probes the link now and then, and sets the link queues to the result.
 pub async fn estimate(context: Arc<Context>) {
     let env = &context.env;
     let mut rates = VecDeque::new();
@@ -101,19 +105,23 @@ async fn probe(context: &Context) -> Option<u64> {
     None
 }
 
-/// Keeps `window` replies on their way. Returns the rate at which bytes of any kind arrived, and how
-/// long a reply took on average.
+/// Keeps `window` replies in flight. Returns the rate at which bytes of any kind arrived, and the
+/// average latency of a reply.
 async fn pull(context: &Context, window: usize) -> Option<(u64, Duration)> {
     let (env, peers) = (&context.env, &context.peers);
-    let fit: Vec<_> = context.identity.peers().filter(|&peer| peers.is_healthy(peer)).collect();
+    let healthy: Vec<_> =
+        context.identity.peers().filter(|&peer| peers.can_do(peer, Work::Optional)).collect();
     let ask = |peer| {
-        let (asked_at, reply) = (env.now(), peers.call(peer, Lane::Read, Request::Probe));
+        let asked_at = env.now();
+        let reply = peers.call(peer, Lane::Read, Request::Probe);
         async move { matches!(reply.await, Reply::Probe(_)).then(|| (peer, env.since(asked_at))) }
     };
     let mut replies: FuturesUnordered<_> =
-        fit.iter().copied().cycle().take(window).map(ask).collect();
-    let (warm_up, measured) = (2 * window, MEASURED_WINDOWS * window);
-    let (mut start, mut waited) = ((env.now(), 0), Duration::ZERO);
+        healthy.iter().copied().cycle().take(window).map(ask).collect();
+    let warm_up = 2 * window;
+    let measured = MEASURED_WINDOWS * window;
+    let mut start = (env.now(), 0);
+    let mut waited = Duration::ZERO;
     for count in 0..warm_up + measured {
         if count == warm_up {
             (start, waited) = ((env.now(), peers.received_bytes()), Duration::ZERO);
@@ -122,7 +130,8 @@ async fn pull(context: &Context, window: usize) -> Option<(u64, Duration)> {
         waited += latency;
         replies.push(ask(peer));
     }
-    let (elapsed, bytes) = (env.since(start.0), peers.received_bytes() - start.1);
+    let elapsed = env.since(start.0);
+    let bytes = peers.received_bytes() - start.1;
     let rate = bytes as f64 / elapsed.as_secs_f64().max(1e-6);
     Some((rate as u64, waited / measured as u32))
 }

@@ -1,4 +1,4 @@
-//! Notes: small files in the data directory that the server can do without.
+//! Notes: small files in the data directory that the server can run without.
 
 use std::sync::Arc;
 
@@ -9,7 +9,7 @@ use shardwright_store::{StoreError, note};
 use crate::context::{Context, on_disk};
 use crate::stop::Stop;
 
-/// Reads a note that the server can do without, if it is there and undamaged.
+/// Reads a note, or returns `None` if it is missing or damaged. It blocks on the disk.
 pub fn recall<T: DeserializeOwned>(context: &Context, name: &str) -> Result<Option<T>, Stop> {
     match note::load(&*context.disk, context.identity.owner(), name) {
         Err(StoreError::Damaged(_)) => Ok(None),
@@ -17,7 +17,7 @@ pub fn recall<T: DeserializeOwned>(context: &Context, name: &str) -> Result<Opti
     }
 }
 
-/// Saves a note that can wait. Returns `false` if the disk has no room for it.
+/// Saves a note. Returns `false` if the disk is full, in which case the caller may try again later.
 pub async fn save_note<T: Serialize + Send + 'static>(
     context: &Arc<Context>,
     name: &'static str,

@@ -7,8 +7,10 @@ use shardwright_core::recovery::Stage;
 use crate::context::Context;
 use crate::rpc::message::SetReport;
 
+/// Puts together the latest report of each server in this set. It asks nobody.
 pub fn gather(context: &Context) -> SetReport {
-    let (set, mut settled_at) = (context.identity.set(), Vec::new());
+    let set = context.identity.set();
+    let mut settled_at = Vec::new();
     let mut tally = Box::<Tally>::default();
     let nodes = set.servers(context.identity.shape).map(|id| {
         let (report, alive) = context.peers.report_of(id);

@@ -11,18 +11,19 @@ use shardwright_core::model::rows::MAX_PACK_BYTES;
 use shardwright_store::ShareOptions;
 
 const MIB: u64 = 1 << 20;
+/// The largest chunk of a snapshot that a voter may ask for.
 pub const MAX_SNAPSHOT_PAGE_BYTES: u64 = 8 * MIB;
 /// On a small file system the reserve shrinks to this fraction of it, and segments with it.
 const RESERVE_DIVISOR: u64 = 8;
 const SEGMENTS_IN_RESERVE: u64 = 4;
-/// One record lists all of a value's packs, in some 125 bytes each at worst. It must fit in a frame,
-/// and be quick to apply. This many hold 5 GiB if they have 256 KiB each.
+/// One record lists all of a value's packs, in some 125 bytes each at worst. It must fit in a
+/// frame, and be quick to apply. This many hold 5 GiB if they have 256 KiB each.
 const PACKS_IN_VALUE: u64 = 20_480;
 /// The most packs in a segment of video.
 pub const PACKS_IN_SEGMENT: u64 = 4;
 
-/// The `[tuning]` table of a server's configuration. Each key ends with the unit of its number. A file
-/// may give another unit, as in `"6h"`, which the command line's crate converts.
+/// The `[tuning]` table of a server's configuration. Each key ends with the unit of its number. A
+/// file may give another unit, as in `"6h"`, which the command line's crate converts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
@@ -36,7 +37,8 @@ pub struct Settings {
     /// silent one before they count it as one of the F failures. A server also waits this long for
     /// missing files to come back, before it rejoins.
     pub silence_limit_ms: u64,
-    /// How long a server that is told to stop goes on taking requests, while it fails health checks.
+    /// How long a server that is told to stop goes on taking requests, while it fails health
+    /// checks.
     pub stop_notice_ms: u64,
     /// How long a stopping server then waits for the requests that are under way.
     pub stop_timeout_ms: u64,
@@ -87,7 +89,8 @@ pub struct Settings {
     /// How fast a voter copies a snapshot, at most.
     pub snapshot_bytes_per_s: u64,
 
-    // Internal, from here on. Tests, benchmarks and `cluster up` set these, and operators should not.
+    // Internal, from here on. Tests, benchmarks and `cluster up` set these, and operators should
+    // not.
     //
     /// How often a server pings its set. A voter counts as down after 4 intervals of silence. Any
     /// other server pings a quarter of its set each time, and counts as down after 7. A server
@@ -350,8 +353,8 @@ impl Settings {
         self.pack_bytes * PACKS_IN_VALUE
     }
 
-    /// The largest value that is treated as a segment of video: its packs are all dispersed at once, and
-    /// are kept in memory for its readers.
+    /// The largest value that is treated as a segment of video: its packs are all dispersed at
+    /// once, and are kept in memory for its readers.
     pub fn video_segment_bytes(&self) -> u64 {
         self.pack_bytes * PACKS_IN_SEGMENT
     }
@@ -361,19 +364,23 @@ impl Settings {
         self.log_memory_bytes.min(self.log_keep_bytes)
     }
 
-    /// The most bytes of values that share a pack which must fit in one frame, table of contents and all.
+    /// The most bytes of values that share a pack which must fit in one frame, table of contents
+    /// and all.
     pub fn joined_bytes(&self) -> u64 {
         self.pack_bytes.min((MAX_PACK_BYTES - MAX_TABLE_BYTES).into())
     }
 
+    /// How long a request may take before it gets a 503.
     pub fn request_timeout(&self) -> Duration {
         Duration::from_millis(self.request_timeout_ms)
     }
 
+    /// The queueing delay at which admission control makes new requests wait.
     pub fn queue_delay(&self) -> Duration {
         Duration::from_millis(self.queue_delay_ms)
     }
 
+    /// The time between two rounds of pings.
     pub fn ping_interval(&self) -> Duration {
         Duration::from_millis(self.ping_ms)
     }
@@ -395,7 +402,8 @@ impl Settings {
         let quota_bytes = if self.capacity_bytes == 0 { u64::MAX } else { self.capacity_bytes };
         let total_bytes = total_bytes.min(quota_bytes);
         let most_bytes = (total_bytes / RESERVE_DIVISOR / SEGMENTS_IN_RESERVE).max(1024);
-        let (usual, segment_bytes) = (ShareOptions::default(), self.segment_bytes.min(most_bytes));
+        let usual = ShareOptions::default();
+        let segment_bytes = self.segment_bytes.min(most_bytes);
         ShareOptions {
             segment_bytes,
             step_bytes: usual.step_bytes.min(segment_bytes / 4),
@@ -414,6 +422,7 @@ impl Settings {
         }
     }
 
+    /// The limits on the replicated state that this server enforces when it leads.
     pub fn caps(&self) -> Caps {
         Caps { history_bytes: self.history_bytes, idempotency_keys: self.idempotency_keys }
     }

@@ -1,6 +1,7 @@
-//! What a server is waiting to do until its disk has room, for its log, its status and its health.
+//! The tasks that are waiting for free disk space, as the log, the status and the health check show
+//! them.
 //!
-//! A full disk loses nothing and may pass, so it never stops a server.
+//! A full disk loses nothing and may be cured, so a server waits instead of stopping.
 
 use std::collections::BTreeMap;
 
@@ -8,10 +9,10 @@ use parking_lot::Mutex;
 use shardwright_api::RoomFor;
 use tokio::sync::Notify;
 
-/// The tasks that are waiting for room. There is at most one of each kind.
+/// The tasks that are waiting for space. There is at most one of each kind.
 #[derive(Default)]
 pub struct RoomWaits {
-    /// How many bytes each lacks, or 0 if it cannot tell.
+    /// How many bytes each task lacks, or 0 if it cannot tell.
     shortfalls: Mutex<BTreeMap<RoomFor, u64>>,
     begun: Notify,
 }
@@ -23,6 +24,7 @@ pub struct RoomWait<'a> {
 }
 
 impl RoomWaits {
+    /// Records and logs that a task is waiting, until the result is dropped.
     pub fn begin(&self, what: RoomFor) -> RoomWait<'_> {
         self.shortfalls.lock().insert(what, 0);
         self.begun.notify_one();
@@ -30,13 +32,14 @@ impl RoomWaits {
         RoomWait { waits: self, what }
     }
 
-    pub fn gravest(&self) -> Option<RoomFor> {
+    /// The wait that hinders the server most, if any task is waiting.
+    pub fn most_urgent(&self) -> Option<RoomFor> {
         self.shortfalls.lock().keys().next().copied()
     }
 
-    /// Returns once some task is waiting. Only one caller may wait for this.
+    /// Returns once some task is waiting. Only one task at a time may call this.
     pub async fn any(&self) {
-        while self.gravest().is_none() {
+        while self.most_urgent().is_none() {
             self.begun.notified().await;
         }
     }

@@ -6,12 +6,13 @@ use shardwright_core::model::ids::Incarnation;
 
 use crate::watch::Watch;
 
-/// What a server that is not running yet has to say for itself.
+/// The progress of start-up, for the pings and the status of a server that is not running yet.
 pub struct StartupStatus {
-    /// It is 0 until a data directory has been loaded.
+    /// The incarnation in the data directory, or 0 until that has been loaded.
     pub incarnation: Watch<Incarnation>,
+    /// What keeps the server from starting, if it knows.
     pub obstacle: Watch<Option<String>>,
-    /// How long this run must last before it may stop in order to rejoin.
+    /// How long a superseded voter must have run before it may restart in order to rejoin.
     pub retirement_delay: Watch<Duration>,
 }
 
@@ -29,6 +30,7 @@ impl StartupStatus {
         self.obstacle.get()
     }
 
+    /// Sets the obstacle, and logs it if it is new.
     pub fn explain(&self, obstacle: String) {
         if self.obstacle().as_ref() != Some(&obstacle) {
             tracing::warn!(event = "cannot_start", "{obstacle}");

@@ -7,25 +7,25 @@ use shardwright_store::StoreError;
 /// Why a server's process must end.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Stop {
-    /// Its Raft log or index is missing or damaged. Started again, it checks its files, and asks to
-    /// rejoin as a new incarnation only if they stay that way.
+    /// Its Raft log or index is missing or damaged. After the restart it checks its files, and asks
+    /// to rejoin as a new incarnation only if they are still unusable.
     #[error("{0}; this server will restart, and check its data directory")]
     Restart(String),
-    /// Its seat has passed to a later incarnation. Started again, it asks to rejoin.
+    /// A later incarnation has taken over its server id. After the restart it asks to rejoin.
     #[error(
-        "a later incarnation has taken this server's seat, so it will restart, and ask to rejoin"
+        "a later incarnation has taken over this server's id, so it will restart, and ask to rejoin"
     )]
     Superseded,
     /// It needs an operator: the disk fails, or the directory is not its own.
     #[error("{0}")]
     Fatal(String),
-    /// Its disk has no room for something that cannot wait.
+    /// Its disk has no space for a write that cannot wait.
     #[error("the disk is full")]
     Full,
-    /// Its set has been drained and removed, so it has nothing more to do, ever.
+    /// Its set has been drained and removed, so it must not start again.
     #[error("this server's set has been removed from the cluster")]
     Removed,
-    /// A machine with a later certificate version has its seat.
+    /// A machine with a later certificate version has taken over its server id.
     #[error("another machine has replaced this one, which stops")]
     Replaced,
 }

@@ -20,7 +20,8 @@ pub struct Surroundings {
     pub network: Arc<dyn Network>,
     /// The `host:port` at which they can reach this one.
     pub address: String,
-    /// The cluster's generation, as the configuration has it. The disk or a peer may know a later one.
+    /// The cluster's generation, as the configuration has it. The disk or a peer may know a later
+    /// one.
     pub generation: Generation,
 }
 
@@ -36,14 +37,14 @@ pub trait IndexDir: Send + Sync {
 pub struct LsmDir {
     /// The data directory.
     pub disk: Arc<dyn Disk>,
-    /// Whose it is.
+    /// The server that the directory belongs to.
     pub owner: Owner,
     /// The sizes of the index's parts.
     pub sizes: IndexSizes,
 }
 
 impl LsmDir {
-    /// With the sizes that a real server uses.
+    /// The index in this data directory, with the sizes that a real server uses.
     pub fn new(disk: Arc<dyn Disk>, owner: Owner) -> LsmDir {
         LsmDir { disk, owner, sizes: IndexSizes::default() }
     }

@@ -1,19 +1,22 @@
-//! A value that tasks can wait on. Tokio's own wakes them in a random order, which would keep a
+//! A value that tasks can wait on. Tokio's `watch` wakes them in a random order, which would keep a
 //! simulation from replaying.
 
 use parking_lot::RwLock;
 use tokio::sync::Notify;
 
+/// A shared value whose changes wake the tasks that wait on it.
 pub struct Watch<T> {
     value: RwLock<T>,
     changed: Notify,
 }
 
 impl<T: Clone> Watch<T> {
+    /// A watch with this first value.
     pub fn new(value: T) -> Watch<T> {
         Watch { value: RwLock::new(value), changed: Notify::new() }
     }
 
+    /// A copy of the value.
     pub fn get(&self) -> T {
         self.value.read().clone()
     }
@@ -23,6 +26,7 @@ impl<T: Clone> Watch<T> {
         look(&self.value.read())
     }
 
+    /// Replaces the value, and wakes every waiting task.
     pub fn set(&self, value: T) {
         let _dropped_outside_the_lock = std::mem::replace(&mut *self.value.write(), value);
         self.changed.notify_waiters();

@@ -110,7 +110,7 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "server: a slow upload spilled a short pack",
         "server: a round of compaction was cut short",
         "server: a round of reads is late, so every voter is asked",
-        "server: proposals wait for the beat",
+        "server: proposals wait for the round interval",
         "server: compressed a round's entries",
         "server: looking uncached keys up ahead of applying",
         "server: a value changed while it was being moved",

@@ -1,8 +1,9 @@
-//! Following the set's part of the state: the set view, and the pack table.
+//! Following this set's part of the state: the set view, and the pack table.
 //!
-//! The subscriber pulls, so a voter spends nothing on one that is slow or dead. It may lag by any
-//! amount, since a planner may. After a start or an absence it loads the table in pages. Every answer
-//! still brings a set view, so the server serves meanwhile, and only its planner waits for the last page.
+//! The subscriber polls four times a second, so a voter spends nothing on one that is slow or dead.
+//! The subscriber may lag by any amount, since pruning by an old table is safe. After a start or an
+//! outage it loads the table in pages. Every answer still brings a set view, so the server serves
+//! requests meanwhile, and only pruning and repair wait for the last page.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,20 +27,22 @@ use crate::superseded::is_superseded;
 
 const INTERVAL: Duration = Duration::from_millis(250);
 
+/// How far a subscriber has followed the state.
 pub struct Feed {
     context: Arc<Context>,
     uplink: Arc<Uplink>,
     observer: Arc<dyn PackTableObserver>,
-    /// The last that has come.
+    /// The latest set view that has arrived.
     set_view: Option<SetView>,
     pub(super) sizes: BTreeMap<SetId, Size>,
     stale: Option<StaleRows>,
-    patience: Duration,
-    /// A relay has not heard of the set. If it is stuck it never will, so only a current answer counts.
-    is_enlisting: bool,
+    timeout: Duration,
+    /// A relay has answered that this set does not exist. A relay that is stuck would say so for
+    /// ever, so from then on only a linearizable answer is accepted.
+    is_being_added: bool,
 }
 
-/// What one question has brought.
+/// The outcome of one poll.
 enum Step {
     Unanswered,
     Unchanged,
@@ -54,19 +57,19 @@ impl Feed {
     ) -> Feed {
         Feed {
             context,
-            patience: uplink.patience(),
+            timeout: uplink.timeout(),
             uplink,
             observer,
             set_view: None,
             sizes: BTreeMap::new(),
             stale: Some(StaleRows::whole_table(0)),
-            is_enlisting: false,
+            is_being_added: false,
         }
     }
 
     pub(super) async fn first_set_view(&mut self) -> Result<SetView, Stop> {
         loop {
-            if let Step::Later(set_view) = self.step(self.is_enlisting).await? {
+            if let Step::Later(set_view) = self.step(self.is_being_added).await? {
                 return Ok(set_view);
             }
         }
@@ -79,15 +82,16 @@ impl Feed {
         let request =
             RelayRequest::Follow(Follow { since, followed, is_urgent, stale: self.stale });
         let asked_at = env.now();
-        let answer = self.uplink.try_once(Lane::Background, request, &mut self.patience).await;
-        let Some(RelayReply::Follow(_, news)) = answer else { return Ok(Step::Unanswered) };
-        // An answer seems to have come later than it was waited for only if this server was paused.
-        let waited = env.since(asked_at).min(self.patience);
-        self.patience = self.uplink.patience().max(waited * 2);
-        match news {
+        let answer = self.uplink.try_once(Lane::Background, request, &mut self.timeout).await;
+        let Some(RelayReply::Follow(_, reply)) = answer else { return Ok(Step::Unanswered) };
+        // A wait can exceed its timeout only if this server was paused, which says nothing about
+        // the relay.
+        let waited = env.since(asked_at).min(self.timeout);
+        self.timeout = self.uplink.timeout().max(waited * 2);
+        match reply {
             FollowReply::None => return Ok(Step::Unchanged),
             FollowReply::Unknown => {
-                self.is_enlisting = true;
+                self.is_being_added = true;
                 self.uplink.propose_once(
                     self.context.settings.add_set_record(self.context.identity.set()),
                 );
@@ -107,7 +111,8 @@ impl Feed {
         Ok(Step::Unanswered)
     }
 
-    /// Whether an update has the right form. The planner then checks that it can follow the last.
+    /// Whether an update is well formed. The observer then checks that it is consistent with the
+    /// last one.
     fn is_valid(&self, update: &Update, since: u64) -> bool {
         let Update { set_view, catalog, changes, pages, stale, .. } = update;
         let shape = self.context.identity.shape;
@@ -121,7 +126,8 @@ impl Feed {
             && changes.iter().all(|(_, pack)| pack.is_none_or(|pack| pack.is_valid(shape)))
     }
 
-    /// If the follower refuses an update, the same question is asked again.
+    /// Passes an update to the observer. If that refuses it, nothing advances, and the same poll is
+    /// sent again.
     async fn take(&mut self, update: Update) -> Result<SetView, Contradiction> {
         let Update { mut set_view, catalog, sizes, changes, pages, stale } = update;
         *self.context.followed.lock() = set_view.lineage();
@@ -135,7 +141,8 @@ impl Feed {
                 Some(_) => tracing::debug!("loaded a further page of the pack table"),
                 None => tracing::debug!("missed too many changes, and goes over the pack table"),
             }
-            let (observer, later) = (self.observer.clone(), set_view.clone());
+            let observer = self.observer.clone();
+            let later = set_view.clone();
             let load = move || load(&*observer, later, changes, &pages, stale.is_none());
             self.context.env.blocking(load).await?;
         }
@@ -166,7 +173,8 @@ pub(super) async fn run(
     incarnation: Incarnation,
     mut feed: Feed,
 ) -> Result<(), Stop> {
-    let (context, mut urgent) = (&subscriber.context, Vec::new());
+    let context = &subscriber.context;
+    let mut urgent = Vec::new();
     let check_incarnation = |set_view: &SetView| {
         let cert_version = context.network.cert_version();
         match is_superseded(set_view, context.identity.me, incarnation, cert_version)? {

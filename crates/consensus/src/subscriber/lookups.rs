@@ -1,8 +1,8 @@
-//! Looking keys up through the relay: one message for all that are waiting.
+//! Looking keys up through the relay, with one message for all the lookups that are waiting.
 //!
 //! The relay gets a read index after the message arrives, and so after each of its reads began.
-//! Only one message is in flight. Under load an answer takes a beat or two, and the lookups that
-//! arrive meanwhile share the next message.
+//! Only one message is in flight. Under load an answer takes one or two rounds of Raft, and the
+//! lookups that arrive meanwhile share the next message.
 
 use std::sync::Arc;
 
@@ -15,9 +15,9 @@ use tokio::sync::{Notify, oneshot};
 
 use super::Subscriber;
 
-const MOST_LOOKUPS: usize = 1024;
+const MAX_LOOKUPS: usize = 1024;
 
-/// Callers that one task serves together.
+/// A queue of callers that one task serves in batches.
 pub(super) struct Waiting<T> {
     callers: Mutex<Vec<T>>,
     pub(super) arrived: Notify,
@@ -51,19 +51,20 @@ impl Subscriber {
         }
     }
 
-    /// A caller who is dropped here asks again, if it is still there.
+    /// Sends a batch of lookups until a relay answers. A caller that gets no answer from it,
+    /// because the batch or the reply was too large, queues again.
     async fn ask_together(&self, mut lookups: Vec<(AnyQuery, oneshot::Sender<Bytes>)>) {
-        let mut patience = self.uplink.patience();
-        lookups.truncate(MOST_LOOKUPS);
+        let mut timeout = self.uplink.timeout();
+        lookups.truncate(MAX_LOOKUPS);
         while !lookups.is_empty() {
             let request =
                 || RelayRequest::Ask(lookups.iter().map(|(query, _)| query.clone()).collect());
-            let relayed = tokio::select! {
+            let reply = tokio::select! {
                 biased;
-                relayed = self.uplink.try_once(Lane::Order, request(), &mut patience) => relayed,
-                Some(relayed) = self.uplink.hedge(request) => Some(relayed),
+                reply = self.uplink.try_once(Lane::Order, request(), &mut timeout) => reply,
+                Some(reply) = self.uplink.hedge(request) => Some(reply),
             };
-            if let Some(RelayReply::Ask(answers)) = relayed {
+            if let Some(RelayReply::Ask(answers)) = reply {
                 let answered = lookups.into_iter().zip(answers);
                 return answered.for_each(|((_, caller), answer)| drop(caller.send(answer)));
             }

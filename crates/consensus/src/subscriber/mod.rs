@@ -1,8 +1,8 @@
-//! The order, for a server outside the first set.
+//! Access to the replicated state, for a server outside the first set.
 //!
-//! It has no Raft log and no index. It proposes and asks through one voter, its *relay*, and
-//! follows its own set's part of the state through the same. So the leader has no more peers in a
-//! cluster of 1,000 than in one of 25.
+//! Such a server has no Raft log and no index. It proposes records and asks queries through one
+//! voter, its *relay*, and follows its own set's part of the state through the same voter. So the
+//! leader has no more peers in a cluster of 1,000 servers than in one of 25.
 
 mod feed;
 mod lookups;
@@ -35,21 +35,24 @@ use self::lookups::Waiting;
 use self::uplink::Uplink;
 use crate::pack_table::PackTableObserver;
 
-const PAGE_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a query for a page of rows may take before it is sent again.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A server's connection to the replicated state through a relay. Its methods are those of
+/// [`Order`](crate::order::Order).
 pub struct Subscriber {
     context: Arc<Context>,
     uplink: Arc<Uplink>,
     set_view: Watch<SetView>,
     sizes: Mutex<BTreeMap<SetId, Size>>,
-    /// Those who want a set view that is current.
+    /// The callers that are waiting for a linearizable set view.
     urgent: Waiting<oneshot::Sender<SetView>>,
     lookups: Waiting<(AnyQuery, oneshot::Sender<Bytes>)>,
 }
 
 impl Subscriber {
-    /// Waits for a voter's first answer, for as long as that takes. Nothing more is heard until
-    /// [`Subscriber::start`].
+    /// Waits for a voter's first answer, for as long as that takes. The state does not advance
+    /// until [`Subscriber::start`] is called.
     pub async fn connect(
         context: &Arc<Context>,
         observer: Arc<dyn PackTableObserver>,
@@ -68,16 +71,17 @@ impl Subscriber {
         Ok((Arc::new(subscriber), feed))
     }
 
+    /// Starts the tasks that follow the state and send lookups.
     pub fn start(self: &Arc<Self>, incarnation: Incarnation, feed: Feed) {
         self.context.spawn_vital(feed::run(self.clone(), incarnation, feed));
         self.context.env.spawn(lookups::run(self.clone()));
     }
 
-    pub fn room(&self) -> Room {
+    pub(crate) fn room(&self) -> Room {
         self.uplink.room()
     }
 
-    pub fn set_view(&self) -> SetView {
+    pub(crate) fn set_view(&self) -> SetView {
         self.set_view.get()
     }
 
@@ -85,7 +89,7 @@ impl Subscriber {
         self.set_view.peek(|set_view| look(&set_view.catalog))
     }
 
-    pub async fn current(&self) -> SetView {
+    pub(crate) async fn current(&self) -> SetView {
         loop {
             let (sender, set_view) = oneshot::channel();
             self.urgent.push(sender);
@@ -95,11 +99,11 @@ impl Subscriber {
         }
     }
 
-    pub async fn wait(&self, passes: impl Fn(&SetView) -> bool) {
+    pub(crate) async fn wait(&self, passes: impl Fn(&SetView) -> bool) {
         self.set_view.wait(|set_view| passes(set_view).then_some(())).await;
     }
 
-    pub async fn ask<Q: Query>(&self, query: Q) -> Result<Q::Found> {
+    pub(crate) async fn ask<Q: Query>(&self, query: Q) -> Result<Q::Found> {
         let answer = match Q::REACH {
             Reach::Row => self.look_up(query.into()).await,
             Reach::Page => self.ask_alone(query.into()).await?,
@@ -109,48 +113,47 @@ impl Subscriber {
     }
 
     async fn ask_alone(&self, query: AnyQuery) -> Result<Bytes> {
-        match self
-            .uplink
-            .send(Lane::Background, RelayRequest::Ask(vec![query]), PAGE_PATIENCE)
-            .await
+        match self.uplink.send(Lane::Background, RelayRequest::Ask(vec![query]), PAGE_TIMEOUT).await
         {
             RelayReply::Ask(mut answers) => answers.pop().ok_or(Error::Overloaded),
             _ => Err(invalid_peer_reply()),
         }
     }
 
-    pub async fn propose(&self, record: Record) -> Effect {
-        // The relay repeats it by itself, so this need only make up for a lost message.
-        let patience = self.uplink.patience() * 2;
-        match self.uplink.send(Lane::Order, RelayRequest::Propose(record), patience).await {
+    pub(crate) async fn propose(&self, record: Record) -> Effect {
+        // The relay repeats the proposal by itself, so this timeout only has to make up for a lost
+        // message.
+        let timeout = self.uplink.timeout() * 2;
+        match self.uplink.send(Lane::Order, RelayRequest::Propose(record), timeout).await {
             RelayReply::Propose(effect) => effect,
             _ => Effect::Fenced,
         }
     }
 
-    pub fn propose_once(&self, record: Record) {
+    pub(crate) fn propose_once(&self, record: Record) {
         self.uplink.propose_once(record);
     }
 
+    /// The voter that this subscriber relies on at present.
     pub fn relay(&self) -> ServerId {
         self.uplink.relay()
     }
 
-    /// Returns once this voter is not the relay.
-    pub async fn left(&self, relay: ServerId) {
+    /// Returns once this voter is no longer the relay.
+    pub(crate) async fn left(&self, relay: ServerId) {
         self.uplink.left(relay).await;
     }
 
-    /// How long the relay usually takes to get something done.
+    /// How long the relay usually takes over a request that needs the leader.
     pub(crate) fn usual_wait(&self) -> Duration {
         self.uplink.usual_wait()
     }
 
-    pub fn leader(&self) -> Option<ServerId> {
+    pub(crate) fn leader(&self) -> Option<ServerId> {
         self.uplink.leader()
     }
 
-    pub fn sizes(&self) -> BTreeMap<SetId, Size> {
+    pub(crate) fn sizes(&self) -> BTreeMap<SetId, Size> {
         self.sizes.lock().clone()
     }
 }

@@ -1,9 +1,10 @@
-//! Having a relay that answers.
+//! Choosing a relay, and replacing it when it fails.
 //!
-//! A subscriber's *usual* relay is the voter at its own place, which spreads them evenly. When that
-//! one fails, leads or falls behind, a few others are probed at once and the first good one is taken.
-//! Whatever was under way is then sent again. That is costly, and no cure for a cluster that is slow
-//! or has no leader, so a relay that is doubted is first given the chance to clear itself.
+//! A subscriber's *usual* relay is the voter at its own place, which spreads the subscribers
+//! evenly. When that voter fails, becomes the leader or falls behind, four others are probed at
+//! once and the first good one is taken. All requests in flight are then sent again. That is
+//! costly, and does not help if the whole cluster is slow or has no leader. So a suspected relay is
+//! probed first, and kept if it answers well.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,48 +23,52 @@ use shardwright_runtime::rpc::message::{
 use shardwright_runtime::watch::Watch;
 use tokio::sync::Notify;
 
-/// The least time that a quick errand may take before it is sent again.
-const LEAST_PATIENCE: Duration = Duration::from_millis(500);
-const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
+/// The bounds on how long a short request may take before it is sent again.
+const MIN_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_TIMEOUT: Duration = Duration::from_secs(4);
 /// The least time that lookups wait for the relay before another voter is asked too.
-const LEAST_HEDGE: Duration = Duration::from_millis(50);
+const MIN_HEDGE: Duration = Duration::from_millis(50);
 const REFUSAL_WAIT: Duration = Duration::from_millis(50);
+/// How many voters one search probes.
 const PROBES: usize = 4;
 const PROBE_WAIT: Duration = Duration::from_millis(200);
 /// The least time between two searches.
-const SEARCH_REST: Duration = Duration::from_millis(100);
-/// A relay may know no leader for this long, as in any election.
+const SEARCH_DELAY: Duration = Duration::from_millis(100);
+/// A relay may know of no leader for this long without being suspected, since any election takes
+/// time.
 const ELECTION: Duration = Duration::from_millis(1000);
-/// A relay that passes the probe is left all the same if it has got nothing done for this long.
+/// A relay that answers probes is still replaced if it has completed no request for this long.
 const STUCK: Duration = Duration::from_millis(1500);
-/// How often to see whether the usual relay is back.
+/// How often a subscriber that has left its usual relay probes it again.
 const RETURN_INTERVAL: Duration = Duration::from_secs(10);
-/// A relay may keep up only as long as it has no subscribers. So the interval doubles, up to this,
-/// each time that the usual relay has to be left soon after a return.
+/// A relay may keep up only while it has no subscribers. So the interval doubles, up to this, each
+/// time that the usual relay has to be left soon after a return.
 const LONGEST_RETURN_INTERVAL: Duration = Duration::from_secs(160);
 
 pub(super) struct Uplink {
     context: Arc<Context>,
     relay: Watch<ServerId>,
-    known: Mutex<Known>,
-    doubt: Notify,
+    observed: Mutex<Observed>,
+    suspicion: Notify,
 }
 
+/// What this subscriber has seen of its relays.
 #[derive(Clone, Copy, Default)]
-struct Known {
-    /// The relay that something has gone wrong with.
-    doubted: Option<ServerId>,
+struct Observed {
+    /// The relay that has failed a request, or called itself busy.
+    suspected: Option<ServerId>,
     /// The last leader that a relay has named, and when.
     leader: Option<(ServerId, Moment)>,
-    /// When the first errand that needs a leader was sent, of those since one was last done.
+    /// Since when requests that need a leader have been outstanding, without any of them
+    /// completing.
     waiting_since: Option<Moment>,
-    /// A moving average of the time that those take.
+    /// A moving average of the time that requests on the ordering lane take.
     usual_wait: Duration,
     /// The Raft index that this server has followed up to.
     applied: u64,
     /// The part of its pack table that is older than that.
     stale: Option<StaleRows>,
-    /// The voters' room, as a relay last gave it.
+    /// The voters' free space, as a relay last reported it.
     room: Room,
 }
 
@@ -72,86 +77,90 @@ impl Uplink {
         let uplink = Arc::new(Uplink {
             context: context.clone(),
             relay: Watch::new(usual_relay(context)),
-            known: Mutex::default(),
-            doubt: Notify::new(),
+            observed: Mutex::default(),
+            suspicion: Notify::new(),
         });
-        context.env.spawn(uplink.clone().keep());
+        context.env.spawn(uplink.clone().supervise());
         uplink
     }
 
-    /// How long to wait for a quick errand at first. It follows the usual wait, or a busy cluster
-    /// would answer slowness with more load.
-    pub(super) fn patience(&self) -> Duration {
-        (self.known.lock().usual_wait * 4).clamp(LEAST_PATIENCE, LONGEST_PATIENCE)
+    /// The first timeout for a short request. It grows with the usual wait, or a slow cluster would
+    /// get more load from retries.
+    pub(super) fn timeout(&self) -> Duration {
+        (self.observed.lock().usual_wait * 4).clamp(MIN_TIMEOUT, MAX_TIMEOUT)
     }
 
     pub(super) fn usual_wait(&self) -> Duration {
-        self.known.lock().usual_wait
+        self.observed.lock().usual_wait
     }
 
-    /// Sends an errand to one relay after another, until one has done it.
+    /// Sends a request to one relay after another, until one has served it.
     pub(super) async fn send(
         &self,
         lane: Lane,
         request: RelayRequest,
-        mut patience: Duration,
+        mut timeout: Duration,
     ) -> RelayReply {
         loop {
-            if let Some(relayed) = self.try_once(lane, request.clone(), &mut patience).await {
-                return relayed;
+            if let Some(reply) = self.try_once(lane, request.clone(), &mut timeout).await {
+                return reply;
             }
         }
     }
 
-    /// Sends an errand to the present relay. If the answer is late, `patience` grows.
+    /// Sends a request to the present relay. If no answer comes within `timeout`, that is doubled
+    /// for the next attempt.
     pub(super) async fn try_once(
         &self,
         lane: Lane,
         request: RelayRequest,
-        patience: &mut Duration,
+        timeout: &mut Duration,
     ) -> Option<RelayReply> {
-        let (env, relay, sent_at) = (&self.context.env, self.relay.get(), self.context.env.now());
+        let env = &self.context.env;
+        let relay = self.relay.get();
+        let sent_at = self.context.env.now();
         let mut needs_leader = lane == Lane::Order;
         if let RelayRequest::Follow(follow) = &request {
-            let mut known = self.known.lock();
-            known.applied = follow.since.max(follow.followed.last_index());
-            known.stale = follow.stale;
+            let mut observed = self.observed.lock();
+            observed.applied = follow.since.max(follow.followed.last_index());
+            observed.stale = follow.stale;
             needs_leader = follow.is_urgent;
         }
         if needs_leader {
-            self.known.lock().waiting_since.get_or_insert(sent_at);
+            self.observed.lock().waiting_since.get_or_insert(sent_at);
         }
         let attempt = async {
             let reply = self.context.peers.call(relay, lane, Request::Relay(request));
-            let reply = env.timeout(*patience, reply).await;
-            if let Some(Reply::Relay(relayed)) = reply {
-                self.known.lock().waiting_since.take_if(|_| needs_leader);
-                self.note(relay, lane, &relayed, env.since(sent_at).min(*patience));
-                return Some(relayed);
+            let reply = env.timeout(*timeout, reply).await;
+            if let Some(Reply::Relay(reply)) = reply {
+                self.observed.lock().waiting_since.take_if(|_| needs_leader);
+                self.note(relay, lane, &reply, env.since(sent_at).min(*timeout));
+                return Some(reply);
             }
-            self.doubt(relay);
+            self.suspect(relay);
             match reply {
                 Some(_) => env.sleep(REFUSAL_WAIT).await,
-                None => *patience = LONGEST_PATIENCE.min(*patience * 2).max(*patience),
+                None => *timeout = MAX_TIMEOUT.min(*timeout * 2).max(*timeout),
             }
             None
         };
         tokio::select! {
             biased;
-            relayed = attempt => relayed,
+            reply = attempt => reply,
             () = self.left(relay) => None,
         }
     }
 
-    /// Waits until an errand is late, and then sends it to a second voter. A relay whose machine is
-    /// starved for a moment is not worth leaving, but all its subscribers' reads would wait for it.
+    /// Waits until a request is late, and then sends it to a second voter. A relay whose machine is
+    /// starved for a moment is not worth replacing, but all its subscribers' reads would wait for
+    /// it.
     pub(super) async fn hedge(&self, request: impl FnOnce() -> RelayRequest) -> Option<RelayReply> {
-        let late = LEAST_HEDGE.max(self.known.lock().usual_wait * 4);
+        let late = MIN_HEDGE.max(self.observed.lock().usual_wait * 4);
         self.context.env.sleep(late).await;
         let voter = *self.others(self.relay.get(), 0).first()?;
         tracing::debug!("a relay is late, so a second voter is asked too");
         match self.context.peers.call(voter, Lane::Order, Request::Relay(request())).await {
-            Reply::Relay(relayed) => Some(relayed),
+            Reply::Relay(reply) => Some(reply),
             _ => None,
         }
     }
@@ -170,48 +179,55 @@ impl Uplink {
     }
 
     pub(super) fn leader(&self) -> Option<ServerId> {
-        let (leader, at) = self.known.lock().leader?;
-        (self.context.env.since(at) < ELECTION.max(self.patience() * 2)).then_some(leader)
+        let (leader, at) = self.observed.lock().leader?;
+        (self.context.env.since(at) < ELECTION.max(self.timeout() * 2)).then_some(leader)
     }
 
     pub(super) fn room(&self) -> Room {
-        self.known.lock().room
+        self.observed.lock().room
     }
 
-    fn note(&self, relay: ServerId, lane: Lane, relayed: &RelayReply, waited: Duration) {
-        let (now, mut known) = (self.context.env.now(), self.known.lock());
-        if let RelayReply::Follow(RelayStatus { leader, is_busy, room }, _) = *relayed {
-            known.room = room;
-            known.leader = leader.map(|leader| (leader, now)).or(known.leader);
-            drop(known);
-            // An errand's caller may give up before its patience ends, and so raise no doubt.
+    fn note(&self, relay: ServerId, lane: Lane, reply: &RelayReply, waited: Duration) {
+        let now = self.context.env.now();
+        let mut observed = self.observed.lock();
+        if let RelayReply::Follow(RelayStatus { leader, is_busy, room }, _) = *reply {
+            observed.room = room;
+            observed.leader = leader.map(|leader| (leader, now)).or(observed.leader);
+            drop(observed);
+            // A caller may give up before its request times out, and so raise no suspicion. That is
+            // why each poll checks whether the relay is stuck.
             if is_busy || self.leader().is_none() || self.is_stuck() {
-                self.doubt(relay);
+                self.suspect(relay);
             }
         } else if lane == Lane::Order {
-            known.usual_wait = (known.usual_wait * 7 + waited) / 8;
+            observed.usual_wait = (observed.usual_wait * 7 + waited) / 8;
         }
     }
 
     fn is_stuck(&self) -> bool {
-        let (limit, waiting_since) = (STUCK.max(self.patience()), self.known.lock().waiting_since);
+        let limit = STUCK.max(self.timeout());
+        let waiting_since = self.observed.lock().waiting_since;
         waiting_since.is_some_and(|at| self.context.env.since(at) >= limit)
     }
 
-    fn doubt(&self, relay: ServerId) {
-        self.known.lock().doubted = Some(relay);
-        self.doubt.notify_one();
+    fn suspect(&self, relay: ServerId) {
+        self.observed.lock().suspected = Some(relay);
+        self.suspicion.notify_one();
     }
 
-    async fn keep(self: Arc<Self>) {
-        let (env, usual) = (&self.context.env, usual_relay(&self.context));
-        // Searches that have found nothing, since one last did.
+    /// Replaces the relay when it is suspected, and returns to the usual one when that has
+    /// recovered.
+    async fn supervise(self: Arc<Self>) {
+        let env = &self.context.env;
+        let usual = usual_relay(&self.context);
+        // The number of searches in a row that have found nothing.
         let mut misses = 0;
-        let (mut interval, mut returned_at) = (RETURN_INTERVAL, None);
+        let mut interval = RETURN_INTERVAL;
+        let mut returned_at = None;
         loop {
-            let is_idle = env.timeout(interval, self.doubt.notified()).await.is_none();
+            let is_idle = env.timeout(interval, self.suspicion.notified()).await.is_none();
             let relay = self.relay.get();
-            let found = if self.known.lock().doubted.take() == Some(relay) {
+            let found = if self.observed.lock().suspected.take() == Some(relay) {
                 let found = self.search(relay, misses).await;
                 misses = if found.is_some() { 0 } else { misses + 1 };
                 found
@@ -234,21 +250,23 @@ impl Uplink {
                             false => RETURN_INTERVAL,
                         };
                     }
-                    self.known.lock().waiting_since = None;
+                    self.observed.lock().waiting_since = None;
                     self.context.counters.relay_changes.inc();
                     self.relay.set(found);
                 }
-                None if !is_idle => self.doubt(relay),
+                None if !is_idle => self.suspect(relay),
                 _ => {}
             }
-            env.sleep(SEARCH_REST * (1 + misses / 4).min(10)).await;
+            env.sleep(SEARCH_DELAY * (1 + misses / 4).min(10)).await;
         }
     }
 
-    /// The voter to use from now on, which may be the present one; unless it is worth looking further.
+    /// The voter to use from now on, which may be the present relay. `None` means that the search
+    /// must go on.
     async fn search(&self, relay: ServerId, misses: u32) -> Option<ServerId> {
-        // Over a slow link every answer would otherwise come too late.
-        let wait = LONGEST_PATIENCE.min(PROBE_WAIT * (1 + misses / 4));
+        // The wait grows with each few failed searches, or over a slow link every answer would come
+        // too late.
+        let wait = MAX_TIMEOUT.min(PROBE_WAIT * (1 + misses / 4));
         let present = self.probe(vec![relay], wait).await.map(|(status, _)| status);
         let is_stuck = self.is_stuck();
         let is_electing = |status: RelayStatus| status.leader.is_none() && self.leader().is_some();
@@ -266,10 +284,11 @@ impl Uplink {
         }
     }
 
-    /// The next few voters to try. Each server has its own order, and keeps to it, so that the
-    /// connections of one search serve the next.
+    /// The next few voters to try. Each server has a fixed order of its own, so one search reuses
+    /// the connections of the last.
     fn others(&self, relay: ServerId, misses: u32) -> Vec<ServerId> {
-        let (identity, leader) = (self.context.identity, self.leader());
+        let identity = self.context.identity;
+        let leader = self.leader();
         let mut voters: Vec<_> =
             SetId::FIRST.servers(identity.shape).filter(|&voter| voter != relay).collect();
         let start = identity.me.place(identity.shape).index()
@@ -281,22 +300,23 @@ impl Uplink {
         voters
     }
 
-    /// The first of these voters to say that it would make a good relay, or else the best that answers.
+    /// The first of these voters to say that it would make a good relay, or else the best that
+    /// answers.
     async fn probe(
         &self,
         voters: Vec<ServerId>,
         wait: Duration,
     ) -> Option<(RelayStatus, ServerId)> {
         let probe = async |voter| {
-            let Known { applied: since, stale, .. } = *self.known.lock();
+            let Observed { applied: since, stale, .. } = *self.observed.lock();
             let request = || Request::Relay(RelayRequest::Probe { since, stale });
             let on = |lane| self.context.peers.call(voter, lane, request());
-            // Errands use both lanes, and the connection of one can fail while the other works.
+            // Requests use both lanes, and one lane's connection can fail while the other's works.
             let (reply, _) = tokio::join!(on(Lane::Order), on(Lane::Background));
             (voter, reply)
         };
-        let (mut replies, mut found) =
-            (voters.into_iter().map(probe).collect::<FuturesUnordered<_>>(), Vec::new());
+        let mut replies = voters.into_iter().map(probe).collect::<FuturesUnordered<_>>();
+        let mut found = Vec::new();
         let gather = async {
             while let Some((voter, reply)) = replies.next().await {
                 if let Reply::Relay(RelayReply::Probe(status)) = reply {

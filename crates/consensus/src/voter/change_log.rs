@@ -1,9 +1,10 @@
-//! What has changed lately in the other sets' pack tables, kept until their servers have asked.
+//! The latest changes to the other sets' pack tables, kept until their servers have polled.
 //!
 //! The changes themselves are kept for seconds, which is enough for a subscriber that is running.
-//! For one that was away, the relay remembers much longer *where* they were. A pack's id counts up
-//! within its session, and it is mostly young packs that change, so a few ranges of ids have nearly
-//! all the changes. The subscriber then loads only those ranges from the index.
+//! For one that was down, the relay remembers for much longer which *ranges* of pack ids have
+//! changed. A pack's id counts up within its session, and it is mostly young packs that change, so
+//! a few ranges have nearly all the changes. The subscriber then loads only those ranges from the
+//! index.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -13,9 +14,9 @@ use shardwright_core::model::ids::{BatchId, PackId, SetId};
 use shardwright_core::model::rows::Pack;
 use shardwright_runtime::rpc::message::Changes;
 
-/// The limit is as many batches as this many ranges have.
+/// One range of pack ids spans `limit / 128` batches.
 const RANGES_IN_LIMIT: usize = 128;
-/// For all sets together, this many times as many ranges are remembered as changes for one.
+/// For all sets together, at most `16 * limit` ranges are remembered.
 const RANGES_PER_ROW: usize = 16;
 /// Finding a range in the index is taken to cost as much as reading this many rows.
 const SEEK_ROWS: usize = 32;
@@ -23,20 +24,20 @@ const SEEK_ROWS: usize = 32;
 pub(crate) struct ChangeLog {
     /// The most changes that are kept for one set.
     limit: usize,
-    /// The Raft index at which this began.
+    /// The Raft index from which changes have been recorded.
     start: u64,
     sets: BTreeMap<SetId, Recent>,
-    /// The round in which each range last changed, by its first batch.
+    /// For each range, named by its first batch, the Raft index of its last change.
     ranges: BTreeMap<(SetId, BatchId), u64>,
-    /// Every range that has changed after this Raft index is among those.
+    /// Every range that has changed after this Raft index is in `ranges`.
     ranges_since: u64,
 }
 
 #[derive(Default)]
 struct Recent {
-    /// Each with the index at the end of the round of applying that made it.
+    /// Each change, with the last Raft index of the round of applying that made it.
     rows: VecDeque<(u64, PackId, Option<Pack>)>,
-    /// The round of the last that was let go.
+    /// That index for the latest change that has been dropped.
     forgotten: u64,
 }
 
@@ -51,7 +52,8 @@ impl ChangeLog {
         }
     }
 
-    /// The state has jumped, by changes that nobody here has seen.
+    /// Forgets everything, because a snapshot has brought changes that this voter did not see one
+    /// by one.
     pub(crate) fn restart(&mut self, start: u64) {
         *self = ChangeLog::new(start, self.limit);
     }
@@ -71,15 +73,17 @@ impl ChangeLog {
         }
     }
 
-    /// Lets go of the sets that are not `kept`.
+    /// Drops the changes of the sets that are not `kept`.
     pub(crate) fn retain(&mut self, kept: impl Fn(SetId) -> bool) {
         self.sets.retain(|&set, _| kept(set));
     }
 
-    /// What takes a set's table from `since` to `until`, the end of a round; unless some of it is
-    /// forgotten. Another voter's rounds end elsewhere, so `since` may lie inside one of ours. That
-    /// round's changes are then sent though some are known. So is each pack's last change alone, and
-    /// so it does no harm to have seen any of them before.
+    /// The changes that take a set's table from `since` to `until`, or `None` if some have been
+    /// dropped. `until` must be the end of a round of applying.
+    ///
+    /// `since` may come from another voter, and so lie inside one of this voter's rounds. All of
+    /// that round's changes are then sent. Only the last change to each pack is sent, so it does no
+    /// harm if the subscriber has seen some of them already.
     pub(crate) fn between(&self, set: SetId, since: u64, until: u64) -> Option<Changes> {
         let none = Recent::default();
         let Recent { rows, forgotten } = self.sets.get(&set).unwrap_or(&none);
@@ -110,7 +114,8 @@ impl ChangeLog {
         }
         let first = self.range_of(from.batch).start.batch;
         let known = self.ranges.range((set, first)..(set, PackId::END.batch));
-        let (mut changed, mut cost) = (Vec::<Range<PackId>>::new(), 0);
+        let mut changed = Vec::<Range<PackId>>::new();
+        let mut cost = 0;
         for (&(_, batch), &applied) in known {
             let range = self.range_of(batch);
             if cost >= self.limit {
@@ -136,7 +141,8 @@ impl ChangeLog {
         id(start)..id(start.saturating_add(width))
     }
 
-    /// Forgets half of them at once, which spares keeping them in order of age too.
+    /// Forgets the older half of the ranges at once, so that they need not also be kept in order of
+    /// age.
     fn forget_older_ranges(&mut self) {
         let mut rounds: Vec<u64> = self.ranges.values().copied().collect();
         let (_, &mut median, _) = rounds.select_nth_unstable(self.ranges.len() / 2);

@@ -146,8 +146,9 @@ impl DiskBudget {
         self.needs_checkpoint.store(needs_checkpoint, Ordering::Relaxed);
         let mut voters = self.context.peers.of_serving_peers(|report| report.index);
         voters.push(self.index_room());
-        // Voters that only others can hear are taken to have room. Otherwise a full voter with broken
-        // links would judge by the few that it reaches, though a majority without it may exist.
+        // Voters that only others can hear are taken to have room. Otherwise a full voter with
+        // broken links would judge by the few that it reaches, though a majority without it may
+        // exist.
         voters
             .resize(voters.len() + self.context.peers.heard_only_by_others(), IndexRoom::default());
         let room = disk_budget::majority_room(self.context.identity.shape, voters);
@@ -162,12 +163,12 @@ impl DiskBudget {
             report.index.room != Room::None && report.status.waits_for_room.is_none()
         };
         let writers = peers.of_serving_peers(can_write).into_iter().filter(|&can| can).count();
-        room_waits.gravest().is_some()
+        room_waits.most_urgent().is_some()
             && writers + peers.heard_only_by_others() < identity.shape.threshold()
     }
 
-    /// Measures this server's room, and blocks on the disk to do so. If the disk gives an error, the
-    /// last measurement stays, since the tasks that write will meet that error themselves.
+    /// Measures this server's room, and blocks on the disk to do so. If the disk gives an error,
+    /// the last measurement stays, since the tasks that write will meet that error themselves.
     pub(super) fn measure_room(&self) {
         let Context { disk, settings, room_waits, identity, .. } = &*self.context;
         let (Ok(space), Ok(ballast_bytes)) = (disk.space(), ballast::len(&**disk)) else { return };
@@ -178,7 +179,7 @@ impl DiskBudget {
             ballast_bytes,
             index_bytes: self.index.stored_bytes(),
             archive_bytes: self.archive_bytes(),
-            waits_for: room_waits.gravest(),
+            waits_for: room_waits.most_urgent(),
             needs_checkpoint: self.needs_checkpoint.load(Ordering::Relaxed),
         };
         let sizes = self.state.get().meta.sizes();

@@ -1,4 +1,4 @@
-//! What the other tasks tell the driver.
+//! What the peers and the voter's other tasks tell the driver.
 
 use std::sync::Arc;
 
@@ -20,6 +20,7 @@ use super::wire::Received;
 pub(super) enum Event {
     Tick,
     Message(Box<Received>),
+    /// A message by which voters recover from a restart.
     Recovery {
         from: ServerId,
         message: Box<restart::Message>,
@@ -32,9 +33,12 @@ pub(super) enum Event {
         is_own: bool,
     },
     Propose(Proposal),
+    /// The leader has said that this entry is committed.
     Committed(Commit),
+    /// This follower wants to be told of each commit at once.
     WantCommits(ServerId),
     ReadIndex(Responder),
+    /// The ordering connection to this peer has broken.
     Lost(ServerId),
     /// This many more of the writer's jobs are durable.
     Persisted(usize),
@@ -57,10 +61,11 @@ pub(super) struct Proposal {
     pub(super) writes: usize,
 }
 
-/// What a job has added to the archive.
+/// The outcome of a job that adds entries to the archive.
 pub(super) struct Archived {
-    /// The start of the tail when the job began, and the last entry that it took.
+    /// The last entry before the tail when the job began.
     pub(super) after: Base,
+    /// The last entry that the job took.
     pub(super) last: Base,
     pub(super) files: Vec<ArchiveFile>,
     pub(super) outcome: Result<(), StoreError>,
@@ -74,7 +79,7 @@ pub(super) struct Page {
     pub(super) bookmark: Bookmark,
 }
 
-/// A snapshot that has arrived, and the message with which to show it to Raft.
+/// A snapshot that has been copied, and the message with which to give it to Raft.
 pub(super) struct Fetched {
     pub(super) message: Message,
     pub(super) source: ServerId,

@@ -1,9 +1,9 @@
 //! The Raft library's state machine, behind the operations that a voter needs.
 //!
 //! The library exposes nearly all of its fields. A voter must read and change some of them, because
-//! the library assumes that disks never lose writes, and draws its timeouts from ambient randomness.
-//! All such access is in this file, so it is the one to review when the library is upgraded. Other
-//! files use only the library's messages, its `Ready` and its `Storage` trait.
+//! the library assumes that disks never lose writes, and draws its timeouts from ambient
+//! randomness. All such access is in this file, so it is the one to review when the library is
+//! upgraded. Other files use only the library's messages, its `Ready` and its `Storage` trait.
 
 use protobuf::Message as _;
 use raft::eraftpb::{
@@ -59,7 +59,8 @@ impl RaftNode {
 
     /// Appends these entries to the log in one step, if this server leads.
     pub(super) fn propose(&mut self, entries: Vec<Entry>) {
-        let (msg_type, from) = (MessageType::MsgPropose, self.id());
+        let msg_type = MessageType::MsgPropose;
+        let from = self.id();
         self.step(Message { msg_type, from, entries: entries.into(), ..Message::default() });
     }
 
@@ -172,7 +173,8 @@ impl RaftNode {
         self.0.raft.election_timeout()
     }
 
-    /// The ticks since the election timer was last reset, as it is by every message from the leader.
+    /// The ticks since the election timer was last reset, as it is by every message from the
+    /// leader.
     pub(super) fn election_elapsed(&self) -> usize {
         self.0.raft.election_elapsed
     }
@@ -301,8 +303,9 @@ impl RaftNode {
         self.0.raft.become_follower(self.term(), INVALID_ID);
     }
 
-    /// Becomes a follower with no leader in this term, having cast `vote` if there is one. The election
-    /// timer is not reset, so a stream of such calls cannot keep this server from standing.
+    /// Becomes a follower with no leader in this term, having cast `vote` if there is one. The
+    /// election timer is not reset, so a stream of such calls cannot keep this server from
+    /// standing.
     pub(super) fn enter_term(&mut self, term: u64, vote: Option<RaftId>) {
         let elapsed = self.election_elapsed();
         self.0.raft.become_follower(term, INVALID_ID);
@@ -346,7 +349,8 @@ impl RaftNode {
         self.change_progress(follower, Progress::become_probe);
     }
 
-    /// Makes the next append to a follower begin after this entry, unless it would begin later anyway.
+    /// Makes the next append to a follower begin after this entry, unless it would begin later
+    /// anyway.
     pub(super) fn skip_through(&mut self, follower: RaftId, index: u64) {
         self.change_progress(follower, |it| it.next_idx = it.next_idx.max(index + 1));
     }

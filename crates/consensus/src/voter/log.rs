@@ -1,5 +1,5 @@
-//! The Raft log as Raft sees it: a tail in memory, and before that the names of the archive's files.
-//! Raft never waits for a disk to read it; see `driver/catch_up.rs`.
+//! The Raft log as Raft sees it: a tail in memory, and before that the names of the archive's
+//! files. Raft never waits for a disk to read it; see `driver/catch_up.rs`.
 
 use std::collections::VecDeque;
 
@@ -17,7 +17,7 @@ pub(super) const ENTRY_OVERHEAD_BYTES: u64 = 96;
 
 pub(super) struct Log {
     initial: RaftState,
-    /// It ends where the tail begins.
+    /// The older entries, on disk. They end where the tail begins.
     pub(super) archive: Archive,
     /// Archived entries that have been read for the append that Raft is making.
     pub(super) page: Vec<Entry>,
@@ -29,6 +29,7 @@ pub(super) struct Log {
     end_bytes: u64,
 }
 
+/// An entry in the tail.
 struct Kept {
     entry: Entry,
     arrived: Moment,
@@ -104,7 +105,7 @@ impl Log {
         log
     }
 
-    /// The last entry that is kept nowhere.
+    /// The last entry that is in neither the tail nor the archive.
     pub(super) fn base(&self) -> Base {
         self.archive.files.front().map_or(self.base, |file| file.after)
     }
@@ -160,8 +161,8 @@ impl Log {
         self.entries.clear();
     }
 
-    /// The last of the tail's oldest entries that all pass a test, which is given an entry's index,
-    /// its arrival, and the size of the tail from there on.
+    /// The last entry of the longest prefix of the tail that passes a test. The test is given an
+    /// entry's index, its time of arrival, and the size of the tail from that entry on.
     pub(super) fn last_of_oldest(&self, passes: impl Fn(u64, Moment, u64) -> bool) -> Option<Base> {
         let count = self.entries.partition_point(|kept| {
             passes(kept.entry.index, kept.arrived, self.end_bytes - kept.start_bytes)
@@ -207,7 +208,8 @@ impl Storage for Log {
             }
             return Ok(self.page.iter().cloned().map(wire::raft_entry).collect());
         }
-        let (mut room, mut entries) = (max_bytes.into().unwrap_or(u64::MAX), Vec::new());
+        let mut room = max_bytes.into().unwrap_or(u64::MAX);
+        let mut entries = Vec::new();
         for Kept { entry, .. } in self.entries.range(self.offset(low)..self.offset(high)) {
             match room.checked_sub(cost(&entry.data)) {
                 None if !entries.is_empty() => break,
@@ -220,7 +222,8 @@ impl Storage for Log {
 
     fn term(&self, index: u64) -> raft::Result<u64> {
         if index < self.base.index {
-            // The file of the next entry vouches for this term when that entry is read.
+            // The term comes from the name of the next entry's file. It is checked when that entry
+            // is read.
             let (file, _) =
                 self.archive.find(index + 1, self.base).ok_or(StorageError::Compacted)?;
             return Ok(if index == file.after.index { file.after.term } else { file.term });
@@ -239,7 +242,8 @@ impl Storage for Log {
         Ok(self.base.index + self.entries.len() as u64)
     }
 
-    /// Only an offer. The follower then fetches a real snapshot, which is at least as new.
+    /// Only an offer, with no data. The follower then copies a real snapshot, which is at least as
+    /// new.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<eraftpb::Snapshot> {
         Ok(wire::snapshot(self.base(), &Membership::default()))
     }

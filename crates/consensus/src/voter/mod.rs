@@ -66,7 +66,8 @@ use self::watches::Watches;
 pub use self::wire::record_bytes;
 use crate::pack_table::PackTableObserver;
 
-/// A proposal is sent again after this long, in case it was lost, and then ever less often.
+/// A proposal is sent again after this long, in case it was lost. The delay doubles up to the next
+/// constant.
 const FIRST_RETRY: Duration = Duration::from_millis(500);
 const LAST_RETRY: Duration = Duration::from_secs(4);
 
@@ -79,7 +80,8 @@ pub struct Voter {
 }
 
 impl Voter {
-    /// Starts the voter's tasks. The `observer` is told of every change to the first set's pack table.
+    /// Starts the voter's tasks. The `observer` is told of every change to the first set's pack
+    /// table.
     pub fn start(
         context: &Arc<Context>,
         incarnation: Incarnation,
@@ -130,20 +132,21 @@ impl Voter {
         self.shared.change_log.lock()
     }
 
-    /// Answers a question from a state that is current.
+    /// Answers a query linearizably.
     pub async fn ask<Q: Query>(&self, query: Q) -> Result<Q::Found, Error> {
         let state = self.state_for(Q::REACH).await;
         Ok(self.query(Q::REACH, state, move |state| query.answer(state)).await??)
     }
 
-    /// What a name stands for in what this server has applied, and how far that is; unless
-    /// finding out would take the disk.
+    /// A value as this server has applied it, which may be stale, and the Raft index of that state.
+    /// It is `None` if the lookup would need the disk.
     pub fn guess(&self, name: &Name) -> Option<(u64, Value)> {
         let state = self.state();
         Some((state.meta.applied, state.cached().value(name).ok()?.ok()?))
     }
 
-    /// What it stands for in a state that is current, unless that is the one it was guessed from.
+    /// Looks the name up linearizably. Returns `None` if nothing has been applied since the guess,
+    /// which is then correct.
     pub async fn check_guess(&self, name: &Name, applied: u64) -> Result<Option<Value>, Error> {
         let state = self.state_for(Reach::Row).await;
         if state.meta.applied == applied {
@@ -158,7 +161,8 @@ impl Voter {
         if is_hasty { self.state() } else { self.current().await }
     }
 
-    /// Like [`Voter::read`], but a row or two that are cached are not worth a thread.
+    /// Runs a query on a state. A query for one row is tried on the cache first, since that is not
+    /// worth a blocking thread.
     pub async fn query<T: Send + 'static>(
         &self,
         reach: Reach,
@@ -184,7 +188,8 @@ impl Voter {
         Error::Unavailable(error.to_string())
     }
 
-    /// Sends a record to one leader after another, until `outcome` finds its effect.
+    /// Sends a record to one leader after another, until `outcome` finds its effect in the applied
+    /// state.
     pub async fn propose<T>(
         &self,
         record: &Record,
@@ -197,7 +202,7 @@ impl Voter {
         }
     }
 
-    /// Sends a record to the leader once, for those who will notice by themselves if it is lost.
+    /// Sends a record to the leader once. The caller must notice by itself if the record is lost.
     pub fn propose_once(&self, record: Record) {
         if let Some(leader) = self.leader() {
             self.shared.context.peers.notify(leader, Notice::Propose(record));
@@ -231,21 +236,25 @@ impl Voter {
         self.shared.awaited.get()
     }
 
+    /// The latest Raft term that this voter knows of.
     pub fn term(&self) -> u64 {
         self.shared.leadership.get().term
     }
 
+    /// Whether this voter believes that it leads.
     pub fn is_leader(&self) -> bool {
         self.leader() == Some(self.shared.context.identity.me)
     }
 
-    /// Whether an incarnation votes, and would know so after a restart. Until then the voters could
-    /// all forget that its swap is over, and go on needing the vote of the disk that it replaced.
+    /// Whether this incarnation is a voter, and has checkpointed that fact. Until then the voters
+    /// could all restart into the joint configuration, and again need the vote of the disk that it
+    /// replaced.
     pub fn is_settled_voter(&self, id: RaftId) -> bool {
         !self.shared.is_superseded.load(Ordering::Relaxed)
             && self.shared.checkpoint.get().membership.is_settled_voter(id)
     }
 
+    /// The size on disk of the Raft log, its archive and the index.
     pub fn disk_bytes(&self) -> u64 {
         self.shared.log_disk_bytes.load(Ordering::Relaxed)
             + self.disk_budget().archive_bytes()
@@ -262,7 +271,7 @@ impl Voter {
         self.shared.copying.get()
     }
 
-    /// The last Raft entry that a restart would not need.
+    /// The last Raft entry that the index holds durably.
     pub fn checkpointed(&self) -> u64 {
         self.shared.checkpoint.peek(|meta| meta.applied)
     }
@@ -270,7 +279,7 @@ impl Voter {
 
 // Messages from the peers.
 impl Voter {
-    /// Takes the leader's word that an entry is committed.
+    /// Takes the leader's notice that an entry is committed.
     pub fn learn_commit(&self, commit: Commit) {
         self.shared.learn_commit(commit);
     }
@@ -292,7 +301,7 @@ impl Voter {
         {
             return;
         }
-        // Nobody waits for watermarks, and they are most of an idle cluster's records.
+        // Nobody waits for watermarks to commit, and they are most of an idle cluster's records.
         let waiter = (!matches!(record, Record::Watermarks(..))).then_some(proposer);
         let writes = if let Record::Batch(batch) = &record { batch.writes.len() } else { 0 };
         self.shared.offer(Event::Propose(Proposal {
@@ -312,12 +321,14 @@ impl Voter {
         self.shared.offer(Event::ReadIndex(responder));
     }
 
+    /// Takes a Raft message. It is dropped if it is malformed.
     pub fn step(&self, from: ServerId, message: RaftMessage) {
         if let Some(received) = wire::decode(message, from) {
             self.shared.offer(Event::Message(Box::new(received)));
         }
     }
 
+    /// Takes a message by which voters recover from a restart. It is dropped if it is malformed.
     pub fn take_recovery(&self, from: ServerId, message: restart::Message, history: Lineage) {
         if message.is_well_formed() {
             self.shared.offer(Event::Recovery { from, message: Box::new(message), history });

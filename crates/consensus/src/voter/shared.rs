@@ -21,7 +21,8 @@ use super::disk_budget::DiskBudget;
 use super::event::Event;
 use super::storage::VoterStorage;
 
-/// Beyond this many events in the driver's queue, messages are dropped, as if the network had lost them.
+/// Beyond this many events in the driver's queue, messages are dropped, as if the network had lost
+/// them.
 const EVENT_QUEUE: usize = 16_384;
 
 /// Who leads, as far as this server knows.
@@ -123,12 +124,12 @@ impl Shared {
         self.offer(Event::Committed(commit));
     }
 
-    /// For events that may be lost.
+    /// Queues an event for the driver, or drops it if the queue is full.
     pub(super) fn offer(&self, event: Event) {
         let _ = self.events.try_send(event);
     }
 
-    /// For events that may not. It fails only if the server is stopping.
+    /// Queues an event that must not be lost, waiting for space in the queue if need be.
     pub(super) async fn tell(&self, event: Event) {
         let _ = self.events.send(event).await;
     }

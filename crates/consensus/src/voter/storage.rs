@@ -1,4 +1,5 @@
-//! A voter's part of the data directory: its Raft log, its archive and its index, loaded and made to agree.
+//! A voter's part of the data directory: its Raft log, its archive and its index, loaded and made
+//! to agree.
 
 use std::sync::Arc;
 
@@ -19,7 +20,7 @@ pub struct VoterStorage {
     pub(super) log: RaftLog,
     pub(super) recovered: Recovered,
     pub(super) archived: Vec<ArchiveFile>,
-    /// What must be written to `log` for it to match `recovered`.
+    /// The writes that will make `log` on disk match `recovered`. They go out with the next write.
     pub(super) owed: Vec<LogWrite>,
     pub(super) index: Arc<dyn Index>,
     pub(super) machine: Machine,
@@ -28,6 +29,7 @@ pub struct VoterStorage {
 }
 
 impl VoterStorage {
+    /// Opens the Raft log, the archive and the index. It blocks on the disk.
     pub fn load(context: &Context) -> Result<VoterStorage, Stop> {
         let (mut log, mut recovered) =
             RaftLog::open(context.disk.clone(), context.identity.owner())?;
@@ -48,8 +50,8 @@ impl VoterStorage {
         hard_state.commit = hard_state.commit.max(applied.index);
         let mut owed = Vec::new();
         if logged_term != Some(applied.term) {
-            // The last run ended with a snapshot or a checkpoint ahead of the log, or the log is a new
-            // incarnation's. The reset goes to disk with the next write.
+            // The last run ended with a snapshot or a checkpoint ahead of the log, or the log is a
+            // new incarnation's. The reset goes to disk with the next write.
             if hard_state.term < applied.term {
                 (hard_state.term, hard_state.vote) = (applied.term, 0);
             }
@@ -65,11 +67,12 @@ impl VoterStorage {
         self.log.incarnation()
     }
 
-    /// Reads the whole index. Loading has read the Raft log already.
+    /// Checks every byte of the index. Loading has checked the Raft log already.
     pub fn verify(&self) -> Result<(), Stop> {
         self.index.scrub(u64::MAX)?;
-        // The index is sound, so the damage may be in a table that was copied for a snapshot. Those are
-        // verified only as they arrive, and every later run would try to install it again.
+        // The index is intact, so the damage may be in a table that was copied for a snapshot.
+        // Those are verified only as they arrive, so every later run would try to install the same
+        // one again.
         self.index.discard_copies();
         Ok(())
     }

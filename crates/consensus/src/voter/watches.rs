@@ -25,11 +25,11 @@ use tokio::sync::Notify;
 
 use super::shared::Shared;
 
-/// For how long a follower that has asked for it is told of each commit at once.
+/// After a follower has asked for it, the leader tells it of each commit at once for this long.
 pub(super) const COMMIT_LEASE: Duration = Duration::from_secs(2);
 /// A registration is dropped if its server has not been heard from for this long.
 const REGISTRATION_LEASE: Duration = Duration::from_secs(5);
-/// How often the registrations and held polls are checked.
+/// How often polls and registrations are checked for having expired.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct Watches {
@@ -89,7 +89,8 @@ impl Watches {
         }
     }
 
-    /// Drops every registration, because a snapshot has brought puts that cannot be told apart.
+    /// Drops every registration, because a snapshot has brought puts whose keys this voter does not
+    /// know.
     pub(super) fn drop_all(&self) {
         if Flaw::WatchThroughSnapshot.is_planted() {
             return;
@@ -125,7 +126,8 @@ impl Table {
 impl Watches {
     pub(super) fn serve(&self, request: WatchRequest, responder: Responder) {
         let WatchRequest { registration: id, sequence, action } = request;
-        let (server, now) = (responder.asker, self.shared.context.env.now());
+        let server = responder.asker;
+        let now = self.shared.context.env.now();
         let mut table = self.table.lock();
         if table.registrations.get(&server).is_none_or(|known| known.id != id) {
             if sequence > 0 || matches!(action, WatchAction::Poll) {
@@ -170,7 +172,8 @@ impl Watches {
     /// Answers the polls that are due, and drops the registrations that have lapsed. Returns
     /// whether any are left.
     fn answer_polls(&self) -> bool {
-        let (now, mut lapsed) = (self.shared.context.env.now(), Vec::new());
+        let now = self.shared.context.env.now();
+        let mut lapsed = Vec::new();
         let mut table = self.table.lock();
         for (&server, registration) in &mut table.registrations {
             let waited = now.saturating_sub(registration.polled_at);
@@ -187,8 +190,8 @@ impl Watches {
         !table.registrations.is_empty()
     }
 
-    /// A follower normally learns of a commit with the next entries, which may be a tick or two
-    /// away. This asks each leader in turn to send word at once.
+    /// A follower normally learns of a commit with the next entries, which may be 20 to 40 ms
+    /// later. This asks each leader in turn to send a notice at once.
     async fn keep_asking_for_commits(&self) {
         loop {
             let (leader, deposed) = self.shared.await_leader().await;
@@ -197,7 +200,7 @@ impl Watches {
         }
     }
 
-    /// Does nothing while no server is registered.
+    /// Answers polls as they fall due. It does nothing while no server is registered.
     pub(super) async fn run(self: Arc<Self>) {
         let changed = &self.changed;
         loop {

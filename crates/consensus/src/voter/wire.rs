@@ -1,5 +1,7 @@
-//! The Raft library's types in our own encodings. Its Protocol Buffers parser is never given bytes
-//! from the network, other than the configuration changes that a leader wrote.
+//! Converting between the Raft library's types and our own encodings.
+//!
+//! The library's Protocol Buffers parser is never given bytes from the network, other than the
+//! changes of membership that a leader wrote.
 
 use bytes::Bytes;
 use protobuf::ProtobufEnum;
@@ -13,7 +15,7 @@ use shardwright_runtime::rpc::message::RaftMessage;
 use shardwright_store::{Base, Entry};
 
 /// Fewer bytes of entries than this have too little in common to be worth compressing.
-const LEAST_COMPRESSED_BYTES: usize = 512;
+const MIN_COMPRESSED_BYTES: usize = 512;
 
 /// One of Raft's messages, and what it says of its sender.
 pub(super) struct Received {
@@ -26,11 +28,13 @@ pub(super) struct Received {
     pub(super) run: Option<Run>,
 }
 
-/// Compresses a round's entries once for all followers. The leader sends each of them every entry,
-/// so its link limits the order, and keys that are written together have much in common.
+/// Compresses a round's entries once for all followers. The leader sends every entry to each
+/// follower, so its link limits the rate of writes, and keys that are written together compress
+/// well.
 #[derive(Default)]
 pub(super) struct Compressor {
-    /// The index before the entries last sent, their number and their last term, which identify them.
+    /// The index before the entries last sent, their number and their last term, which identify
+    /// them.
     last: (u64, usize, u64),
     compressed: Option<Bytes>,
 }
@@ -41,7 +45,7 @@ impl Compressor {
     pub(super) fn compress(&mut self, mut message: RaftMessage) -> RaftMessage {
         let entries = &message.entries;
         let bytes: usize = entries.iter().map(|(.., data)| data.len()).sum();
-        let Some(&(term, ..)) = entries.last().filter(|_| bytes >= LEAST_COMPRESSED_BYTES) else {
+        let Some(&(term, ..)) = entries.last().filter(|_| bytes >= MIN_COMPRESSED_BYTES) else {
             return message;
         };
         let name = (message.index, entries.len(), term);
@@ -97,8 +101,8 @@ pub(super) fn encode(
     }
 }
 
-/// Whether a message's numbers agree with each other. The library takes that for granted, and panics
-/// if they do not.
+/// Whether a message's indexes and terms agree with each other. The library assumes that they do,
+/// and panics otherwise.
 fn is_valid(sent: &RaftMessage, kind: MessageType) -> bool {
     let numbers = [sent.term, sent.index, sent.commit, sent.reject.unwrap_or(0)];
     let entry_terms = sent.entries.iter().map(|&(term, ..)| term);
@@ -113,7 +117,7 @@ fn is_valid(sent: &RaftMessage, kind: MessageType) -> bool {
         && has_terms
 }
 
-/// The library's message, unless this is nothing that `sender` could have sent.
+/// Converts a message for the library, or returns `None` if `sender` could not have sent it.
 pub(super) fn decode(mut sent: RaftMessage, sender: ServerId) -> Option<Received> {
     if let Some(compressed) = &sent.compressed {
         sent.entries = decompress(compressed)?;
@@ -156,7 +160,8 @@ pub(super) fn decode(mut sent: RaftMessage, sender: ServerId) -> Option<Received
     Some(Received { message, round: sent.round, history: sent.history, run: sent.run })
 }
 
-/// The encoded record in an entry of the Raft log, unless the entry is empty or changes the membership.
+/// The encoded record in an entry of the Raft log, unless the entry is empty or changes the
+/// membership.
 pub fn record_bytes(entry: &Entry) -> Option<&Bytes> {
     (entry.kind == EntryType::EntryNormal as u8 && !entry.data.is_empty()).then_some(&entry.data)
 }

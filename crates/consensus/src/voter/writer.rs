@@ -1,6 +1,8 @@
-//! The task that makes the Raft log durable: whatever has queued up goes into one write and one sync.
+//! The task that makes the Raft log durable. Whatever has queued up goes into one write and one
+//! sync.
 //!
-//! Every voter lets go of a segment at about the same moment, so commits do not wait for its removal.
+//! Dead segments of the log are removed by another task. Every voter drops a segment at about the
+//! same moment, so the whole cluster would stall if writes waited for that.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -16,19 +18,21 @@ use super::event::Event;
 use super::shared::Shared;
 
 const FULL_RETRY: Duration = Duration::from_millis(200);
-/// Each release of ballast adds this part of those before it, since what a commit leaves may be lost.
+/// Each release of ballast is at least an eighth of those before it together, since another writer
+/// may take the space that a failed commit leaves.
 const RELEASE_GROWTH_DIVISOR: u64 = 8;
-/// Commits wait after all if the disk has fallen this far behind with removals, which takes minutes.
+/// Writes do wait once this many removals are queued, which means that the disk is minutes behind.
 const QUEUED_REMOVALS: usize = 256;
 const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
-/// A large index is read faster than the setting says, so that a round takes a month at most.
+/// A large index is scrubbed faster than the setting says, so that a round takes 30 days at most.
 const LONGEST_SCRUB_ROUND_S: u64 = 30 * 24 * 3600;
-/// Scrubbing holds up writes, so it reads only a little at a time.
+/// Scrubbing the log blocks its writes, so it reads only this much at a time.
 const SCRUB_BYTES: u64 = 128 << 10;
 
 #[derive(Default)]
 pub(super) struct Job {
-    /// A snapshot that must be in the index before the log that it replaces is given up.
+    /// Completes when a snapshot is in the index. The log that it replaces must not be dropped
+    /// before then.
     pub(super) after: Option<oneshot::Receiver<()>>,
     pub(super) writes: Vec<LogWrite>,
 }
@@ -55,7 +59,8 @@ async fn write(
     mut queue: mpsc::UnboundedReceiver<Job>,
     removals: mpsc::Sender<DeadSegments>,
 ) -> Result<(), Stop> {
-    let (env, mut jobs) = (&shared.context.env, Vec::new());
+    let env = &shared.context.env;
+    let mut jobs = Vec::new();
     while let count @ 1.. = queue.recv_many(&mut jobs, 1024).await {
         for job in jobs.drain(..) {
             if let Some(installed) = job.after
@@ -68,7 +73,9 @@ async fn write(
         let writes = Arc::new(std::mem::take(&mut writes));
         let mut wait = None;
         let dead = loop {
-            let (cloned, log, writes) = (shared.clone(), log.clone(), writes.clone());
+            let cloned = shared.clone();
+            let log = log.clone();
+            let writes = writes.clone();
             match env.blocking(move || commit(&cloned, &mut log.lock(), &writes)).await {
                 // Raft goes on without this server, as it would for a slow disk.
                 Err(StoreError::Full) => {
@@ -93,8 +100,8 @@ async fn remove(shared: Arc<Shared>, mut queue: mpsc::Receiver<DeadSegments>) {
     }
 }
 
-/// Returns the files that are left to remove. While room is scarce there are none, since the next
-/// commit may need their blocks.
+/// Writes and syncs, and returns the segments that are left to remove. While the disk is low on
+/// space they are removed here, since the next write may need their blocks.
 fn commit(
     shared: &Shared,
     log: &mut RaftLog,
@@ -121,7 +128,8 @@ fn commit_with_ballast(
     error: StoreError,
 ) -> Result<(), StoreError> {
     let mut outcome = Err(error);
-    let (limits, disk) = (shared.disk_budget.limits(), &*shared.context.disk);
+    let limits = shared.disk_budget.limits();
+    let disk = &*shared.context.disk;
     let is_electing = shared.is_electing.load(Ordering::Relaxed);
     let kept_bytes = limits.kept_ballast_bytes(is_electing);
     let mut released_bytes = 0;
@@ -137,7 +145,8 @@ fn commit_with_ballast(
     outcome
 }
 
-/// Rot in the log or the index would otherwise lie unseen until a restart, perhaps of many servers.
+/// Reads the log and the index back. Otherwise damage would go unseen until a restart, perhaps of
+/// many servers at once.
 async fn scrub(shared: Arc<Shared>, log: Arc<Mutex<RaftLog>>) -> Result<(), Stop> {
     let (env, rate) = (&shared.context.env, shared.context.settings.scrub_bytes_per_s);
     if rate == 0 {
@@ -145,7 +154,8 @@ async fn scrub(shared: Arc<Shared>, log: Arc<Mutex<RaftLog>>) -> Result<(), Stop
     }
     loop {
         env.sleep(SCRUB_INTERVAL).await;
-        let (log, index) = (log.clone(), shared.index.clone());
+        let log = log.clone();
+        let index = shared.index.clone();
         env.blocking(move || log.lock().scrub(SCRUB_BYTES.min(rate))).await?;
         let index_bytes = rate.div_ceil(4).max(index.stored_bytes() / LONGEST_SCRUB_ROUND_S);
         env.blocking(move || index.scrub(index_bytes)).await?;

@@ -35,7 +35,8 @@ pub struct SparsePack {
 }
 
 impl SparsePack {
-    /// Whether its live values would take less room if written now, with `absent` servers away.
+    /// Whether its live values would take less room if written now, with `absent` servers down or
+    /// full.
     ///
     /// A share is 1/(K−L) of its pack, and a new pack's level is at least `absent`. With 12 of 25
     /// away, rewriting a pack that is half dead would make its shares six times larger.
@@ -46,7 +47,7 @@ impl SparsePack {
 }
 
 /// Whether a pack with this floor would take over twice the room if written now, with `absent`
-/// servers away.
+/// servers down or full.
 pub fn would_swell(shape: Shape, floor: Level, absent: Level) -> bool {
     needed(shape, floor) > 2 * needed(shape, absent)
 }
@@ -70,15 +71,16 @@ fn needed(shape: Shape, level: Level) -> u64 {
     shape.threshold().saturating_sub(level.into()) as u64
 }
 
-/// Whether a new pack's shares take 2.5 times its size or more while `absent` servers are away,
-/// even with no dead bytes. In a set of 25 that happens from five absences on.
+/// Whether a new pack's shares take 2.5 times its size or more while `absent` servers are down or
+/// full, even with no dead bytes. In a set of 25 that happens from five absences on.
 pub fn breaks_promise(shape: Shape, absent: Level) -> bool {
     let holders = shape.servers().saturating_sub(absent.into());
     2 * holders >= 5 * holders.saturating_sub(shape.faults().into())
 }
 
-/// The dead bytes to tolerate, in thousandths of the live ones, while `absent` servers are away. If
-/// space `is_tight`, the allowance is the lowest, so that space is freed before writes are refused.
+/// The dead bytes to tolerate, in thousandths of the live ones, while `absent` servers are down or
+/// full. If space `is_tight`, the allowance is the lowest, so that space is freed before writes are
+/// refused.
 pub fn allowance_per_mille(shape: Shape, absent: Level, is_tight: bool) -> u64 {
     let holders = (shape.servers() as u64).saturating_sub(absent.into());
     let needed = holders.saturating_sub(shape.faults().into());
@@ -136,7 +138,7 @@ pub fn dead_bytes<'a>(packs: impl IntoIterator<Item = &'a SparsePack>) -> u64 {
 /// Where in the order of emptiness a server's next round begins.
 ///
 /// A round looks at one page of [`ROUND_PACKS`] packs, which is usually the first. But while
-/// servers are away or full, any number of the emptiest packs may not be worth moving, although
+/// servers are down or full, any number of the emptiest packs may not be worth moving, although
 /// fuller ones with higher floors are. Then the rounds go through all the pages in turn.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Scan {

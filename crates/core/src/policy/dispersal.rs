@@ -1,9 +1,9 @@
 //! Getting one pack covered: which layers to send to which servers, and when to stop.
 //!
 //! Level L is a cover once N−L servers have it on disk. So a pack starts at a level that allows for
-//! the servers that seem to be away, plus some slack for stragglers. The level rises only if more
-//! servers turn out to be away or late. Safety rests on the acknowledgements alone, and the choice
-//! of level affects only cost and latency.
+//! the servers that seem to be absent, plus some slack for stragglers. The level rises only if more
+//! servers turn out to be absent or late. Safety rests on the acknowledgements alone, and the
+//! choice of level affects only cost and latency.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -22,17 +22,17 @@ pub struct Dispersal {
     sent: Vec<Option<Level>>,
     /// The level that each server has acknowledged.
     held: Vec<Option<Level>>,
-    /// Whether each server seems to be away, and so is sent nothing.
-    away: Vec<bool>,
+    /// Whether each server is *absent*: it seems to be down or full, and so is sent nothing.
+    absent: Vec<bool>,
 }
 
 impl Dispersal {
-    /// Starts dispersing a pack. The level allows for the servers that are `away`, and for up to
+    /// Starts dispersing a pack. The level allows for the servers that are `absent`, and for up to
     /// `slack` stragglers.
-    pub fn new(shape: Shape, away: Vec<bool>, slack: Level) -> Dispersal {
-        assert_eq!(away.len(), shape.servers(), "each server of the set is away or present");
+    pub fn new(shape: Shape, absent: Vec<bool>, slack: Level) -> Dispersal {
+        assert_eq!(absent.len(), shape.servers(), "each server of the set is absent or present");
         let none = vec![None; shape.servers()];
-        let mut dispersal = Dispersal { shape, level: 0, sent: none.clone(), held: none, away };
+        let mut dispersal = Dispersal { shape, level: 0, sent: none.clone(), held: none, absent };
         // Each level costs more than the last, so the slack shrinks to nothing as F comes near.
         let absent = dispersal.absent();
         dispersal.raise(absent + slack.min(shape.faults().saturating_sub(absent) / 3));
@@ -66,9 +66,9 @@ impl Dispersal {
         pack_bytes * present as u64 / (self.shape.threshold() - usize::from(level)) as u64
     }
 
-    /// The places of the servers that do not seem to be away.
+    /// The places of the servers that do not seem to be absent.
     pub fn present(&self) -> impl Iterator<Item = Place> {
-        Place::all(self.shape).filter(|&place| !self.away[place])
+        Place::all(self.shape).filter(|&place| !self.absent[place])
     }
 
     /// The layers to send now, and to whom.
@@ -90,7 +90,7 @@ impl Dispersal {
     /// Notes that a server has refused its share or cannot be reached, and raises the level if need
     /// be.
     pub fn failed(&mut self, place: Place) {
-        self.away[place] = true;
+        self.absent[place] = true;
         self.raise(self.absent());
     }
 
@@ -108,7 +108,7 @@ impl Dispersal {
         Some((level, absent))
     }
 
-    /// Whether too many servers are away for any level to be a cover.
+    /// Whether too many servers are absent for any level to be a cover.
     pub fn is_hopeless(&self) -> bool {
         self.absent() > self.shape.faults()
     }
@@ -133,13 +133,13 @@ impl Dispersal {
     }
 
     fn absent(&self) -> Level {
-        self.away.iter().filter(|&&away| away).count() as Level
+        self.absent.iter().filter(|&&absent| absent).count() as Level
     }
 
-    /// How many servers are away, or have not yet acknowledged the current level.
+    /// How many servers are absent, or have not yet acknowledged the current level.
     fn silent(&self) -> Level {
-        let servers = self.held.iter().zip(&self.away);
-        servers.filter(|&(&held, &away)| away || held < Some(self.level)).count() as Level
+        let servers = self.held.iter().zip(&self.absent);
+        servers.filter(|&(&held, &absent)| absent || held < Some(self.level)).count() as Level
     }
 }
 
@@ -147,25 +147,28 @@ impl Dispersal {
 mod tests {
     use super::*;
 
-    fn with_away(away: usize) -> Dispersal {
-        Dispersal::new(Shape::new(25).unwrap(), (0..25).map(|place| place < away).collect(), 2)
+    fn with_absent(absent: usize) -> Dispersal {
+        Dispersal::new(Shape::new(25).unwrap(), (0..25).map(|place| place < absent).collect(), 2)
     }
 
     #[test]
     fn the_slack_shrinks_as_the_level_nears_f() {
-        let levels = [0, 3, 7, 10, 12].map(|away| with_away(away).level());
+        let levels = [0, 3, 7, 10, 12].map(|absent| with_absent(absent).level());
         assert_eq!(levels, [2, 5, 8, 10, 12]);
-        assert!(with_away(13).is_hopeless() && !with_away(12).is_hopeless());
+        assert!(with_absent(13).is_hopeless() && !with_absent(12).is_hopeless());
     }
 
     #[test]
     fn shares_grow_to_whole_copies_as_servers_go_away() {
-        assert_eq!([0, 3, 12].map(|away| with_away(away).share_bytes(88)), [200, 242, 13 * 88]);
+        assert_eq!(
+            [0, 3, 12].map(|absent| with_absent(absent).share_bytes(88)),
+            [200, 242, 13 * 88]
+        );
     }
 
     #[test]
     fn late_servers_cost_further_layers_and_never_a_weaker_cover() {
-        let mut dispersal = with_away(0);
+        let mut dispersal = with_absent(0);
         assert_eq!(dispersal.sends().len(), 25);
         (4..25).for_each(|place| dispersal.acknowledged(Place(place), Some(2)));
         assert_eq!(dispersal.cover(), None, "21 servers at level 2 are not enough");

@@ -9,8 +9,8 @@
 //! | the voter that needs the entries | they are kept while the archive is smaller than |
 //! |---|---|
 //! | is running | `room_bytes`, since copying a snapshot may take hours |
-//! | has been away for less than the grace period | `room_bytes` and `keep_bytes` |
-//! | has been away for longer, up to a limit | `room_bytes`, `keep_bytes` and `cheap_bytes` |
+//! | has been down for less than the grace period | `room_bytes` and `keep_bytes` |
+//! | has been down for longer, up to a limit | `room_bytes`, `keep_bytes` and `cheap_bytes` |
 
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ pub struct Need {
     /// Its last checkpoint. It needs the entries that follow.
     pub checkpointed: u64,
     /// For how long it has been unable to catch up, or `None` if it is running.
-    pub away: Option<Duration>,
+    pub down_for: Option<Duration>,
 }
 
 /// The limits on a voter's archive. The module's table says when each applies.
@@ -28,13 +28,13 @@ pub struct Need {
 pub struct Budget {
     /// The disk space that the archive may use.
     pub room_bytes: u64,
-    /// The most to keep for voters that are away.
+    /// The most to keep for voters that are down.
     pub keep_bytes: u64,
-    /// The most to keep for those that have been away for longer than `grace`.
+    /// The most to keep for those that have been down for longer than `grace`.
     pub cheap_bytes: u64,
     /// The grace period.
     pub grace: Duration,
-    /// Nothing is kept for a voter that has been away for this long.
+    /// Nothing is kept for a voter that has been down for this long.
     pub keep: Duration,
 }
 
@@ -42,12 +42,12 @@ impl Budget {
     /// Whether to keep the entries up to `last` for a voter, in an archive of this size. `base` is
     /// the last entry that has already been dropped.
     pub fn keeps(&self, need: Need, base: u64, last: u64, archive_bytes: u64) -> bool {
-        let most_bytes = match need.away {
+        let most_bytes = match need.down_for {
             None => u64::MAX,
-            Some(away) if away >= self.keep => 0,
+            Some(down_for) if down_for >= self.keep => 0,
             // Keep them even if the voter needs a snapshot, since it may be restarting in the
             // middle of a copy.
-            Some(away) if away < self.grace => self.keep_bytes,
+            Some(down_for) if down_for < self.grace => self.keep_bytes,
             Some(_) if need.checkpointed < base => 0,
             Some(_) => self.keep_bytes.min(self.cheap_bytes),
         };
@@ -68,16 +68,24 @@ mod tests {
     };
 
     /// The size of the archive at which entries 21 to 30 are given up.
-    fn limit_bytes(checkpointed: u64, away_s: Option<u64>) -> u64 {
-        let need = Need { checkpointed, away: away_s.map(Duration::from_secs) };
+    fn limit_bytes(checkpointed: u64, down_s: Option<u64>) -> u64 {
+        let need = Need { checkpointed, down_for: down_s.map(Duration::from_secs) };
         (0..).find(|&bytes| !BUDGET.keeps(need, 20, 30, bytes)).unwrap()
     }
 
     #[test]
     fn the_longer_a_voter_is_away_the_less_is_kept_for_it() {
-        let aways = [None, Some(59), Some(60), Some(3599), Some(3600)];
-        assert_eq!(aways.map(|away| limit_bytes(20, away)), [1000, 100, 10, 10, 0]);
-        assert_eq!(aways.map(|away| limit_bytes(30, away)), [0; 5], "it has the entries");
-        assert_eq!(aways.map(|away| limit_bytes(0, away)), [1000, 100, 0, 0, 0], "it needs a copy");
+        let down_times = [None, Some(59), Some(60), Some(3599), Some(3600)];
+        assert_eq!(down_times.map(|down_for| limit_bytes(20, down_for)), [1000, 100, 10, 10, 0]);
+        assert_eq!(
+            down_times.map(|down_for| limit_bytes(30, down_for)),
+            [0; 5],
+            "it has the entries"
+        );
+        assert_eq!(
+            down_times.map(|down_for| limit_bytes(0, down_for)),
+            [1000, 100, 0, 0, 0],
+            "it needs a copy"
+        );
     }
 }

@@ -140,7 +140,7 @@ impl Holder {
         // Report the disk as full if it has just refused a write, whatever its free space. Do the
         // same while this voter waits for room for a snapshot, since new shares would take that
         // room.
-        let is_saving_room = self.context.room_waits.gravest() == Some(RoomFor::Snapshot);
+        let is_saving_room = self.context.room_waits.most_urgent() == Some(RoomFor::Snapshot);
         if self.has_refused_within(SPACE_INTERVAL) || is_saving_room {
             disk.used_bytes = disk.total_bytes;
         }

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use shardwright_core::model::ids::{PackId, ServerId};
 use shardwright_core::model::rows::Pack;
 use shardwright_core::model::seal::{Label, Sealed};
+use shardwright_core::policy::health::Work;
 use shardwright_env::Lane;
 use shardwright_erasure::Level;
 use shardwright_runtime::rpc::message::{Reply, Request};
@@ -73,8 +74,11 @@ impl Holder {
         let context = &self.context;
         let pack = self.planner.lock().pack(id)?;
         let level = self.shares.level(id)?;
-        let mut helpers: Vec<_> =
-            context.identity.peers().filter(|&peer| context.peers.is_serving(peer)).collect();
+        let mut helpers: Vec<_> = context
+            .identity
+            .peers()
+            .filter(|&peer| context.peers.can_do(peer, Work::Necessary))
+            .collect();
         helpers.sort_by_cached_key(|_| context.env.random());
 
         let coded = self.code_afresh(helpers.pop()?, id, pack, level).await?;

@@ -11,12 +11,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_consensus::order::Order;
-use shardwright_core::model::ids::{PackId, ServerId};
+use shardwright_core::model::ids::PackId;
 use shardwright_core::model::rows::PackPage;
 use shardwright_core::model::set::SetView;
+use shardwright_core::policy::health::Work;
 use shardwright_env::Lane;
 use shardwright_runtime::rpc::message::{RelayReply, RelayRequest, Reply, Request};
-use shardwright_runtime::rpc::peers::Peers;
 
 use super::Holder;
 
@@ -34,8 +34,8 @@ pub(super) async fn run(holder: &Arc<Holder>, order: &Order) {
         env.sleep(INTERVAL).await;
         let mut from = PackId::FIRST;
         while from < PackId::END
-            && context.room_waits.gravest().is_some()
-            && context.peers.is_lagging(context.identity.me)
+            && context.room_waits.most_urgent().is_some()
+            && context.peers.is_self_lagging()
         {
             let began = env.now();
             match prune_page(holder, order, from).await {
@@ -73,9 +73,7 @@ async fn fetch_page(
     from: PackId,
 ) -> Option<(Box<SetView>, PackPage)> {
     let (context, shape) = (&holder.context, holder.context.identity.shape);
-    let keeps_up =
-        |peers: &Peers, peer: ServerId| peers.is_serving(peer) && !peers.is_lagging(peer);
-    let peer = context.peers.any(keeps_up)?;
+    let peer = context.peers.any(Work::UpToDate)?;
     let followed = order.set_view().lineage();
     let request = Request::Relay(RelayRequest::PackTable { from, followed });
     let reply = context.peers.call(peer, Lane::Background, request);

@@ -17,12 +17,12 @@ use futures::{FutureExt, StreamExt};
 use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::{PackId, Serial};
 use shardwright_core::model::rows::MAX_PACK_BYTES;
+use shardwright_core::policy::health::Work;
 use shardwright_core::policy::room::Purpose;
 use shardwright_core::prune::planner::RepairTask;
 use shardwright_env::{Lane, Moment};
 use shardwright_erasure::{Code, Level};
 use shardwright_runtime::rpc::message::{MAX_LISTED_PACKS, Reply, Request};
-use shardwright_runtime::rpc::peers::Peers;
 use shardwright_store::Delivery;
 use tokio::sync::oneshot;
 
@@ -110,7 +110,7 @@ impl Holder {
     /// so it does repair while clients are quiet, or while it is recovering and so counts as one of
     /// the F failures.
     fn is_deferring_repairs(&self) -> bool {
-        !self.context.peers.is_healthy(self.context.identity.me)
+        !self.context.peers.can_do(self.context.identity.me, Work::Optional)
             && !self.is_quiet()
             && !self.planner.lock().is_recovering()
     }
@@ -123,7 +123,7 @@ impl Holder {
         let serving: Vec<_> = identity
             .set()
             .servers(identity.shape)
-            .map(|server| self.context.peers.is_serving(server))
+            .map(|server| self.context.peers.can_do(server, Work::Necessary))
             .collect();
         let level = self.repair_level();
         self.planner.lock().most_urgent(level, &serving, known, ROUND_PACKS)
@@ -197,7 +197,7 @@ impl Holder {
             return Some(());
         }
         let bytes = bytes_wanted(&context.code, pack.len, held, level);
-        let helper = context.peers.any(Peers::is_healthy)?;
+        let helper = context.peers.any(Work::Optional)?;
         let first_layer = held.map_or(0, |held| held + 1);
         let reply = context.peers.call(
             helper,

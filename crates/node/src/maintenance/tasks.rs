@@ -12,6 +12,7 @@ use shardwright_core::flaws::Flaw;
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::Record;
 use shardwright_core::model::retained::Caps;
+use shardwright_core::policy::health::Work;
 use shardwright_core::policy::room::Room;
 use shardwright_core::voting::disk_budget::Limits;
 use shardwright_runtime::context::Context;
@@ -36,7 +37,8 @@ pub(crate) async fn fence(context: Arc<Context>, order: Order) {
     let (mut away, mut unchanged) = (BTreeMap::new(), BTreeMap::new());
     loop {
         context.env.tick(INTERVAL).await;
-        let up: Vec<_> = identity.peers().filter(|&peer| peers.is_serving(peer)).collect();
+        let up: Vec<_> =
+            identity.peers().filter(|&peer| peers.can_do(peer, Work::Necessary)).collect();
         let is_in_charge = match order.voter() {
             Some(voter) => voter.is_leader(),
             None => {
@@ -48,8 +50,9 @@ pub(crate) async fn fence(context: Arc<Context>, order: Order) {
         let sessions = set.sessions.iter().filter(|_| is_in_charge);
         let (guests, own): (Vec<_>, Vec<_>) =
             sessions.partition(|(_, open)| identity.is_foreign(open.server));
-        let is_silent =
-            |server| !peers.is_serving(server) && !peers.is_heard_only_by_others(server);
+        let is_silent = |server| {
+            !peers.can_do(server, Work::Necessary) && !peers.is_heard_only_by_others(server)
+        };
         let silent = own.iter().filter(|(_, open)| is_silent(open.server)).map(|&(&id, _)| id);
         let guests = guests.iter().filter(|_| !Flaw::KeepIdleGuests.is_planted());
         let guests = guests.map(|&(&id, open)| (id, open.released().below));

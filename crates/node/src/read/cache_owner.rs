@@ -16,6 +16,7 @@ use bytes::Bytes;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::rows::{Extent, MAX_PACK_BYTES};
 use shardwright_core::model::seal::checksum;
+use shardwright_core::policy::health::Work;
 use shardwright_env::{Lane, Rank};
 use shardwright_runtime::rpc::message::{Reply, Request};
 use shardwright_runtime::rpc::peers::Responder;
@@ -60,7 +61,7 @@ impl Reader {
         let cache_owner = self.first_holder(extent);
         let pays = self.owner_hits.pays() || extent.checksum.is_multiple_of(SAMPLE);
         let is_available =
-            cache_owner != context.identity.me && context.peers.is_healthy(cache_owner);
+            cache_owner != context.identity.me && context.peers.can_do(cache_owner, Work::Optional);
         (pays && is_available && self.is_scattered(extent)).then_some(cache_owner)
     }
 

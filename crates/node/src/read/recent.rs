@@ -43,7 +43,8 @@ impl Reader {
         let context = &self.context;
         let is_worth_asking = || {
             info.size <= context.settings.pack_bytes / LARGEST_PART
-                && !self.order.is_spared(context, *gateway, info.size as usize)
+                && !self.order.would_delay_leader(context, *gateway, info.size as usize)
+                && context.peers.reserve_for_optional_work(*gateway)
         };
         Duration::from_millis(context.env.wall_ms().saturating_sub(info.modified_ms)) < RECENT
             && (*gateway == context.identity.me || is_worth_asking())

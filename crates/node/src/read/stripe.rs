@@ -11,6 +11,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::rows::Extent;
+use shardwright_core::policy::health::Work;
 use shardwright_env::Rank;
 use shardwright_erasure::{Code, CodeRow};
 use shardwright_runtime::rpc::message::{Reply, Request};
@@ -245,7 +246,11 @@ impl<'a> StripeRead<'a> {
     fn is_worth_asking(&self, row: CodeRow, avoids_slow: bool) -> bool {
         let peers = &self.reader.context.peers;
         let server = self.server(row);
-        if avoids_slow { peers.is_healthy(server) } else { peers.is_serving(server) }
+        if avoids_slow {
+            peers.can_do(server, Work::Optional)
+        } else {
+            peers.can_do(server, Work::Necessary)
+        }
     }
 
     fn server(&self, row: CodeRow) -> ServerId {

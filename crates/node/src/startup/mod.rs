@@ -52,7 +52,7 @@ pub(crate) async fn announce(context: &Context) -> Infallible {
         let status = NodeStatus {
             state: NodeState::Recovering,
             incarnation: context.startup_status.incarnation.get().0,
-            waits_for_room: context.room_waits.gravest(),
+            waits_for_room: context.room_waits.most_urgent(),
             ..NodeStatus::default()
         };
         context.peers.ping_all(Report { status, ..Report::default() });

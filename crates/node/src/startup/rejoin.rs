@@ -23,11 +23,11 @@ use std::time::Duration;
 use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{Incarnation, Place, ServerId, SetId};
 use shardwright_core::model::record::Rejoin;
+use shardwright_core::policy::health::Work;
 use shardwright_core::recovery::Stage;
 use shardwright_env::Lane;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{RelayReply, RelayRequest, Reply, Request};
-use shardwright_runtime::rpc::peers::Peers;
 use shardwright_runtime::stop::Stop;
 
 use super::directory::{self, retry_while_full};
@@ -45,7 +45,7 @@ pub(super) async fn ask(context: &Context, rejoin: Rejoin) -> Option<Effect> {
     peers.set_stage(Stage::Diskless);
     env.sleep(ANNOUNCE_WAIT).await;
     let voter = match context.identity.is_voter() {
-        true => peers.any(Peers::is_serving)?,
+        true => peers.any(Work::Necessary)?,
         false => any_voter(context),
     };
     let reply = peers.call(voter, Lane::Order, Request::Rejoin(rejoin));

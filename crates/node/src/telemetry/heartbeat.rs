@@ -43,7 +43,7 @@ pub(crate) async fn run(server: Arc<Server>) {
             report.status.snapshot = voter.snapshot_progress();
             report.is_settled_voter =
                 voter.is_settled_voter(raft_id(context.identity.me, server.incarnation));
-            let is_stranded = context.room_waits.gravest() == Some(RoomFor::Snapshot);
+            let is_stranded = context.room_waits.most_urgent() == Some(RoomFor::Snapshot);
             if !report.is_settled_voter || is_stranded || context.peers.is_halted() {
                 (report.status.state, report.settled_at) = (NodeState::Recovering, None);
             }
@@ -59,7 +59,7 @@ pub(crate) async fn run(server: Arc<Server>) {
             report.status.index = Some(IndexSpace { server, bytes, free_bytes, seconds_left });
         }
         report.unheard = context.peers.unheard();
-        report.status.waits_for_room = context.room_waits.gravest();
+        report.status.waits_for_room = context.room_waits.most_urgent();
         let lag = context.peers.round_trip().max(server.holder.disk_lag());
         report.lag_us = micros(lag);
         report.status.slow =

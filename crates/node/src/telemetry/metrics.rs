@@ -109,7 +109,7 @@ impl Snapshot {
         self.flag("slow", "Whether it is far slower than its peers.", me.slow);
         self.flag("disk_full", "Whether it refuses new shares for lack of space.", me.full);
         self.flag("index_full", "Whether it is a voter with no room for more keys.", me.index_full);
-        let is_waiting = context.room_waits.gravest().is_some();
+        let is_waiting = context.room_waits.most_urgent().is_some();
         self.flag("waiting_for_room", "Whether a full disk is holding it up.", is_waiting);
         for (name, help, value) in [
             ("incarnation", "1, and one more for each disk it has lost.", me.incarnation.into()),

@@ -1,8 +1,9 @@
 //! Looking keys up as soon as their entries are in the log, so that the applier finds them cached.
 //!
 //! One thread applies, and in a large index most of its lookups would be disk reads, one after
-//! another. Here a fixed pool of threads makes them at once, while the entries wait for their
-//! turn. The applier never waits for this and takes nothing from it, so it changes only time.
+//! another. Here a fixed pool of threads makes them in parallel, while the entries wait to be
+//! applied. The applier never waits for this and uses none of its results, so it affects only
+//! speed.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -20,10 +21,10 @@ use tokio::sync::Notify;
 use crate::voter::log::{Log, cost};
 use crate::voter::shared::Shared;
 
-/// The entries that wait to be looked at. The driver adds more at least once a tick.
+/// The most bytes of entries that wait to be looked at. The driver adds more at least once a tick.
 const QUEUE_BYTES: u64 = 2 << 20;
-/// A round ends after this much of the log. So a voter with much to apply goes on publishing states
-/// and making checkpoints, and lookups ahead know how far it has got.
+/// A round of applying ends after this much of the log. So a voter with much to apply keeps
+/// publishing states and making checkpoints, and the lookahead knows how far it has got.
 pub(in crate::voter) const ROUND_BYTES: u64 = 64 << 10;
 /// How far this runs ahead of the applier. Much further, and the block cache would have dropped a
 /// row before it is used.
@@ -43,7 +44,8 @@ pub(in crate::voter) struct Lookahead {
 struct Queue {
     entries: VecDeque<(u64, Bytes)>,
     bytes: u64,
-    /// The last index that has been queued. An entry that replaces one of those is not looked at.
+    /// The last index that has been queued. An entry that later replaces one up to there is not
+    /// looked at.
     last: u64,
 }
 
@@ -86,7 +88,9 @@ impl Lookahead {
 
     /// The next round's worth of entries, and its cost.
     fn take(&self) -> (Vec<(u64, Bytes)>, u64) {
-        let (mut queue, mut entries, mut bytes) = (self.queue.lock(), Vec::new(), 0);
+        let mut queue = self.queue.lock();
+        let mut entries = Vec::new();
+        let mut bytes = 0;
         while let Some(entry) = queue.entries.pop_front_if(|_| bytes < ROUND_BYTES) {
             bytes += cost(&entry.1);
             entries.push(entry);
@@ -100,7 +104,8 @@ impl Lookahead {
         let threads = self.shared.context.settings.lookahead_threads as usize;
         // A voter whose index stays in memory never needs the threads.
         let pool = LazyLock::new(|| Pool::start(env, "lookahead", threads));
-        // The last index and the cost of each round that has been looked at, and perhaps not applied.
+        // The last index and the cost of each round that has been looked at, and perhaps not
+        // applied.
         let mut window = VecDeque::new();
         self.review();
         loop {
@@ -119,8 +124,8 @@ impl Lookahead {
             window.push_back((last, bytes));
             let mut missing = env.blocking(move || uncached(&state, entries)).await.into_iter();
             while missing.len() > 0 {
-                let (state, job) =
-                    (self.shared.state(), Vec::from_iter(missing.by_ref().take(JOB_LOOKUPS)));
+                let state = self.shared.state();
+                let job = Vec::from_iter(missing.by_ref().take(JOB_LOOKUPS));
                 tracing::debug!("looking uncached keys up ahead of applying");
                 self.shared.context.counters.early_lookups.inc_by(job.len() as u64);
                 // A failure is left for the applier to meet.

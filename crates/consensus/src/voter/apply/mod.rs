@@ -1,5 +1,7 @@
-//! The task that applies committed entries, the one that makes checkpoints durable, and the one that
-//! compacts the index.
+//! Applying committed entries to the index.
+//!
+//! One task applies entries in rounds, and publishes the state after each round. A second makes
+//! checkpoints of the index durable, and a third compacts the index.
 
 pub(super) mod lookahead;
 mod table_loader;
@@ -34,13 +36,15 @@ use crate::superseded::is_superseded;
 
 /// The longest that applied entries wait for a checkpoint.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
-/// While room is scarce, each task looks again this often. A round without entries begins a
-/// checkpoint that the leader may be waiting for.
+/// While the disk is low on space, each task runs at least this often. Even a round with no entries
+/// can begin a checkpoint that the leader is waiting for.
 const LOW_DISK_INTERVAL: Duration = Duration::from_millis(100);
 const COMPACTION_POLL: Duration = Duration::from_millis(10);
-/// On a disk that is nearly full, compaction may take a flush's room for a moment. That is no news.
-const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
-/// How soon compaction looks again at what a view has pinned.
+/// On a nearly full disk, compaction may take a flush's space for a moment. So a flush is reported
+/// as waiting for space only after this long.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+/// Compaction that has nothing to do runs again after this long, to free the tables that readers
+/// had pinned.
 const COMPACTION_PAUSE: Duration = Duration::from_secs(1);
 
 pub(super) enum Apply {
@@ -63,14 +67,15 @@ struct Applier {
     table_loader: PackTableLoader,
     watches: Arc<Watches>,
     work: VecDeque<Apply>,
-    /// What has been applied since the last checkpoint, and since when.
+    /// How many bytes have been applied since the last checkpoint, and when the first of them were.
     dirty: Option<(u64, Moment)>,
     /// The last entry of the last checkpoint, which may not be durable yet.
     sealed: u64,
     checkpoints: mpsc::Sender<Arc<ClusterMeta>>,
 }
 
-/// The queue needs no bound of its own: its entries are in the log in memory, which has one.
+/// Starts the three tasks, and returns the applier's queue. That needs no bound of its own, since
+/// its entries are also in the log in memory, which has one.
 pub(super) fn start(
     shared: &Arc<Shared>,
     incarnation: Incarnation,
@@ -136,9 +141,11 @@ async fn run(
 }
 
 impl Applier {
-    /// Does a round's worth of the work. Says whether it met a snapshot that there is no room for.
+    /// Applies up to 64 KiB of entries, and publishes the state. Returns whether it stopped at a
+    /// snapshot for which there is no space.
     fn round(&mut self) -> Result<bool, Stop> {
-        let (mut bytes, mut lacks_room) = (0, false);
+        let mut bytes = 0;
+        let mut lacks_room = false;
         let mut puts = Vec::new();
         while let Some(apply) = self.work.pop_front_if(|_| bytes < ROUND_BYTES) {
             match apply {
@@ -167,7 +174,8 @@ impl Applier {
             }
         }
         let (state, changes) = self.machine.publish();
-        let (mut ours, mut change_log) = (Vec::new(), self.shared.change_log.lock());
+        let mut ours = Vec::new();
+        let mut change_log = self.shared.change_log.lock();
         for ((set, id), pack) in changes {
             match set {
                 SetId::FIRST => ours.push((id, pack)),
@@ -214,7 +222,8 @@ impl Applier {
     }
 
     fn publish(&self, state: State) -> Result<(), Stop> {
-        let (context, set_view) = (&self.shared.context, state.meta.voters_set_view());
+        let context = &self.shared.context;
+        let set_view = state.meta.voters_set_view();
         let cert_version = context.network.cert_version();
         if is_superseded(&set_view, context.identity.me, self.incarnation, cert_version)? {
             self.shared.is_superseded.store(true, Ordering::Relaxed);
@@ -228,16 +237,17 @@ impl Applier {
     fn checkpoint_if_due(&mut self) {
         let (context, Some((bytes, since))) = (&self.shared.context, self.dirty) else { return };
         let meta = self.shared.state().meta;
-        // The log lets go of nothing after the last checkpoint, and takes no more once overdrawn.
+        // The log must keep every entry after the last checkpoint, and a follower refuses entries
+        // once its log is too large. So the log's size can make a checkpoint due too.
         let log_bytes = bytes + meta.applied.saturating_sub(self.sealed) * ENTRY_OVERHEAD_BYTES;
         let limits = self.shared.disk_budget.limits();
-        let most_log_bytes = if self.shared.disk_budget.is_low_on_disk() {
+        let max_log_bytes = if self.shared.disk_budget.is_low_on_disk() {
             limits.checkpoint_log_bytes
         } else {
             limits.log_bytes
         };
         let due = bytes >= context.settings.checkpoint_bytes
-            || log_bytes >= most_log_bytes
+            || log_bytes >= max_log_bytes
             || meta.membership != self.shared.checkpoint.get().membership
             || context.env.since(since) >= CHECKPOINT_INTERVAL;
         if due && let Ok(slot) = self.checkpoints.try_reserve() {
@@ -265,14 +275,15 @@ async fn flush(
             env.sleep(COMPACTION_POLL).await;
         }
         shared.disk_budget.want_pause(false);
-        let (began, mut wait) = (env.now(), None);
+        let began = env.now();
+        let mut wait = None;
         loop {
             let cloned = shared.clone();
             let flush = move || cloned.index.flush().inspect(|_| cloned.disk_budget.measure_room());
             if env.blocking(flush).await? {
                 break;
             }
-            if env.since(began) >= FLUSH_PATIENCE {
+            if env.since(began) >= FLUSH_TIMEOUT {
                 wait.get_or_insert_with(|| shared.context.room_waits.begin(RoomFor::Checkpoint));
             }
             env.sleep(LOW_DISK_INTERVAL).await;
@@ -306,8 +317,9 @@ async fn compact(shared: Arc<Shared>, applies: mpsc::UnboundedSender<Apply>) -> 
     }
 }
 
-/// Once a checkpoint shows this incarnation as a voter, it holds all that was committed before the
-/// rejoin, and so all that the index of any earlier incarnation held.
+/// Removes the index files of this server's earlier incarnations, once a checkpoint shows this
+/// incarnation as a voter. That checkpoint holds all that was committed before the rejoin, and so
+/// all that those files held.
 async fn remove_replaced(shared: Arc<Shared>, incarnation: Incarnation) -> Result<(), Stop> {
     let id = raft_id(shared.context.identity.me, incarnation);
     shared.checkpoint.wait(|meta| meta.membership.voters.contains(&id).then_some(())).await;

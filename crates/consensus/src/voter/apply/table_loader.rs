@@ -1,8 +1,8 @@
-//! Keeping a voter's planner in step with its index.
+//! Keeping a voter's holder in step with the pack table in its index.
 //!
-//! As a rule the planner is told what each round of applying has changed. After a start or a snapshot
-//! it needs the whole table, which may have tens of millions of rows. It then gets one page with each
-//! round, from that round's state, so the voter goes on applying and no old state is held.
+//! Normally the holder is told what each round of applying has changed. After a start or a snapshot
+//! it needs the whole table, which may have tens of millions of rows. It then gets one page with
+//! each round, from that round's state, so the voter keeps applying and no old state is pinned.
 
 use std::sync::Arc;
 
@@ -16,7 +16,7 @@ use crate::pack_table::PackTableObserver;
 pub(super) struct PackTableLoader {
     observer: Arc<dyn PackTableObserver>,
     page_rows: usize,
-    /// The follower's rows from this id on may be out of date.
+    /// The observer's rows from this id on may be out of date.
     stale_from: PackId,
 }
 
@@ -25,7 +25,8 @@ impl PackTableLoader {
         PackTableLoader { observer, page_rows, stale_from: PackId::FIRST }
     }
 
-    /// The state has jumped, by changes that nobody here has seen.
+    /// Loads the whole table again, because a snapshot has brought changes that this voter did not
+    /// see one by one.
     pub(super) fn restart(&mut self) {
         self.stale_from = PackId::FIRST;
     }
@@ -35,6 +36,7 @@ impl PackTableLoader {
         self.stale_from < PackId::END
     }
 
+    /// Passes on a round's changes, and the next page of the table if it is being loaded.
     pub(super) fn tell(&mut self, state: &State, mut changes: Changes) -> Result<(), Stop> {
         let set_view = state.meta.voters_set_view();
         if self.is_loading() {

@@ -1,10 +1,10 @@
 //! Bringing a follower up to date from the archive, at the pace at which it applies entries.
 //!
-//! Raft finds archived entries "temporarily unavailable", so it sends that follower nothing and goes
-//! on with the others. The leader's [`Feeder`] reads a page on another thread, and lends it to Raft
-//! for one append. Only a few pages go unacknowledged, and the follower's [`Throttle`] delays its
-//! acknowledgements while its applier is behind. So neither side fills its memory, and no page is
-//! sent only to be dropped.
+//! Raft finds archived entries "temporarily unavailable", so it sends that follower nothing and
+//! goes on with the others. The leader's [`Feeder`] reads a page of entries on another thread, and
+//! makes it available to Raft for one append. At most four pages are unacknowledged, and the
+//! follower's [`Throttle`] delays its acknowledgements while its applier is behind. So neither side
+//! fills its memory, and no page is sent only to be dropped.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -24,13 +24,15 @@ use crate::voter::shared::Shared;
 
 /// The pages that a follower may leave unacknowledged.
 const PAGES_IN_FLIGHT: usize = 4;
-/// After this long one more is sent. If the others were lost, the follower's refusal shows that.
+/// After this long without an acknowledgement, one more page is sent. If the others were lost, the
+/// follower's refusal of it shows that.
 const RESEND_WAIT: Duration = Duration::from_secs(1);
-/// An I/O error says nothing about the bytes, so a read is tried this often before they are given up.
+/// An I/O error may be temporary, so a read is tried this many times before its entries count as
+/// lost.
 const READ_ATTEMPTS: u32 = 5;
 const READ_RETRY: Duration = Duration::from_millis(500);
 
-/// The leader's side.
+/// The leader's side: it reads pages from the archive for the followers that need them.
 #[derive(Default)]
 pub(super) struct Feeder {
     feeds: BTreeMap<RaftId, Feed>,
@@ -48,7 +50,8 @@ struct Feed {
 impl Feeder {
     /// Begins to read a page for each follower that needs one, and has room for it.
     pub(super) fn read_pages(&mut self, shared: &Arc<Shared>, raft: &RaftNode) {
-        let (log, is_leader) = (raft.log(), raft.is_leader());
+        let log = raft.log();
+        let is_leader = raft.is_leader();
         let archived = log.base().index + 1..=log.tail_base().index;
         let is_fed = |id| raft.replica(id).is_some_and(|peer| archived.contains(&peer.next));
         self.feeds.retain(|&id, feed| feed.is_reading || is_leader && is_fed(id));
@@ -100,7 +103,8 @@ fn read_page(shared: &Arc<Shared>, log: &Log, to: RaftId, first: u64, mut bookma
     let page_bytes = APPEND_BYTES.min(shared.disk_budget.limits().log_bytes) / 2;
     let shared = shared.clone();
     shared.context.env.clone().spawn(async move {
-        let (env, mut attempts) = (&shared.context.env, 0);
+        let env = &shared.context.env;
+        let mut attempts = 0;
         let mut entries = loop {
             let disk = shared.context.disk.clone();
             let read = move || (file.read(&*disk, first, page_bytes, &mut bookmark), bookmark);
@@ -134,7 +138,8 @@ impl Throttle {
         }
     }
 
-    /// Returns the message, unless it must wait. Each acknowledgement makes the last one needless.
+    /// Returns an outgoing message, unless it is an acknowledgement that must wait. Only the latest
+    /// of those is kept, since it implies the others.
     pub(super) fn pass(
         &mut self,
         message: Message,

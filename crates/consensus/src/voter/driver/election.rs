@@ -1,8 +1,9 @@
 //! When to stand for election.
 //!
-//! With 12 of 25 down a candidate needs every remaining vote, so any two candidates at once waste a
-//! term. Instead of drawing timeouts at random, the servers that seem alive take turns, and a
-//! server that has just encouraged another gives it time. Pre-vote keeps all this harmless.
+//! With 12 of 25 down, a candidate needs every remaining vote, so two candidates at once waste a
+//! term. So instead of drawing timeouts at random, the servers that seem alive take turns, and a
+//! server that has just granted a pre-vote holds back for a while. Pre-vote keeps a mistake here
+//! from disturbing a leader.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use raft::eraftpb::{Message, MessageType};
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::membership::server_of;
+use shardwright_core::policy::health::Work;
 use shardwright_core::voting::raft::{RaftView, Replica, Replication};
 use shardwright_runtime::context::Context;
 
@@ -20,13 +22,16 @@ pub(super) const TICK: Duration = Duration::from_millis(20);
 
 /// The time between one server's turn and the next one's.
 const TURN_TICKS: usize = 2;
-/// The time that a candidate needs: two round trips and two syncs.
-const COURTESY_TICKS: usize = 15;
-/// A hand-over that fails holds up writes for an election timeout. The next waits this many.
+/// After granting a pre-vote, a voter does not stand for this long. It is what the candidate needs:
+/// two round trips and two syncs.
+const HOLD_BACK_TICKS: usize = 15;
+/// A failed transfer of leadership blocks writes for an election timeout. So a slow leader waits
+/// this many timeouts between attempts.
 const HAND_OVER_TIMEOUTS: usize = 8;
 
-/// To stand, Raft reads its unapplied entries, and a snapshot on its way to disk has none. To
-/// take office it needs its whole log on disk, and a lone voter takes office as soon as it stands.
+/// Whether Raft can stand without panicking. It reads its unapplied entries to stand, and has none
+/// while a snapshot is on its way to disk. It also needs its whole log on disk to take office,
+/// which a lone voter does as soon as it stands.
 pub(super) fn is_able(raft: &RaftNode) -> bool {
     raft.applied() >= raft.log().tail_base().index && raft.persisted() == raft.last_index()
 }
@@ -34,23 +39,23 @@ pub(super) fn is_able(raft: &RaftNode) -> bool {
 pub(super) struct Election {
     context: Arc<Context>,
     /// Ticks that must still pass before this server stands.
-    courtesy: usize,
+    hold_back: usize,
     /// Ticks that must still pass before this server hands over again.
-    hand_over_rest: usize,
+    hand_over_delay: usize,
 }
 
 impl Election {
     pub(super) fn new(context: Arc<Context>) -> Election {
-        Election { context, courtesy: 0, hand_over_rest: 0 }
+        Election { context, hold_back: 0, hand_over_delay: 0 }
     }
 
     /// Ticks Raft, with our timeout in place of the one that it drew from ambient randomness.
     pub(super) fn tick(&mut self, raft: &mut RaftNode, may_stand: bool) {
-        self.courtesy = self.courtesy.saturating_sub(1);
-        self.hand_over_rest = self.hand_over_rest.saturating_sub(1);
+        self.hold_back = self.hold_back.saturating_sub(1);
+        self.hand_over_delay = self.hand_over_delay.saturating_sub(1);
         let due = !raft.is_leader() && raft.election_elapsed() + 1 >= raft.election_timeout();
 
-        let wait = if due && may_stand && is_able(raft) && self.courtesy == 0 {
+        let wait = if due && may_stand && is_able(raft) && self.hold_back == 0 {
             self.turn(raft) * TURN_TICKS
         } else {
             usize::MAX / 2
@@ -58,50 +63,57 @@ impl Election {
         raft.tick(wait);
     }
 
-    /// Call this when the server may first take part in Raft. If there is a leader, it is heard within
-    /// two heartbeats. If not, the voters have waited long enough already.
+    /// Call this when the server may first take part in Raft. It then stands after two heartbeat
+    /// intervals. A leader would be heard within that time, and without one the voters have waited
+    /// long enough.
     pub(super) fn begin(&self, raft: &mut RaftNode) {
         raft.set_election_elapsed(raft.election_timeout().saturating_sub(2 * HEARTBEAT_TICKS));
     }
 
-    /// A broken connection to the leader usually means that it has died, so there is no need to
-    /// sit out the timeout. If it has not, its next heartbeat undoes this.
+    /// A broken connection to the leader usually means that it has died, so this ends the election
+    /// timeout early. If the leader is alive, its next heartbeat restarts the timeout.
     pub(super) fn lost(&self, raft: &mut RaftNode, peer: ServerId) {
         if raft.is_follower() && raft.leader() == Some(peer) {
             raft.set_election_elapsed(raft.election_elapsed().max(raft.election_timeout()));
         }
     }
 
-    /// Every request waits for the leader, so one that is slow or leaving hands over to the
-    /// quickest voter.
-    pub(super) fn hand_over_if_unfit(&mut self, raft: &mut RaftNode) {
+    /// Every request waits for the leader, so a leader that is slow or stopping transfers
+    /// leadership to the quickest voter.
+    pub(super) fn hand_over_if_slow_or_leaving(&mut self, raft: &mut RaftNode) {
         let peers = &self.context.peers;
         let is_slow = peers.report_of(self.context.identity.me).0.status.slow;
         let is_leaving = peers.is_leaving();
-        let is_due = is_leaving || is_slow && self.hand_over_rest == 0;
+        let is_due = is_leaving || is_slow && self.hand_over_delay == 0;
         if !raft.is_leader() || raft.is_transferring_leadership() || !is_due {
             return;
         }
-        // Lag does not show a Raft log that is stuck or far behind.
+        // A voter's latency does not show whether its Raft log is stuck or far behind, so that is
+        // checked separately.
         let is_ready = |peer: &Replica| {
             peer.replication == Replication::Streaming
                 && peer.matched >= raft.committed()
                 && raft.has_vote(peer.id)
-                && peers.is_healthy(server_of(peer.id))
+                && peers.can_do(server_of(peer.id), Work::Optional)
         };
         let ready = raft.replicas().filter(is_ready).map(|peer| peer.id);
-        if let Some(heir) = ready.min_by_key(|&id| (peers.report_of(server_of(id)).0.lag_us, id)) {
+        if let Some(successor) =
+            ready.min_by_key(|&id| (peers.report_of(server_of(id)).0.lag_us, id))
+        {
             let why = if is_leaving { "stopping" } else { "slow" };
-            tracing::info!(heir = %server_of(heir), "this server is {why}, and hands over the lead");
-            self.hand_over_rest = raft.election_timeout() * HAND_OVER_TIMEOUTS;
-            raft.transfer_leadership(heir);
+            tracing::info!(successor = %server_of(successor), "this server is {why}, and hands over the lead");
+            self.hand_over_delay = raft.election_timeout() * HAND_OVER_TIMEOUTS;
+            raft.transfer_leadership(successor);
         }
     }
 
+    /// Call this with each outgoing message, so that this voter holds back after granting a
+    /// pre-vote.
     pub(super) fn sending(&mut self, raft: &RaftNode, message: &Message) {
         if message.msg_type == MessageType::MsgRequestPreVoteResponse && !message.reject {
-            // Never so long that a candidate which cannot hear us could keep us waiting for ever.
-            self.courtesy = COURTESY_TICKS.min(raft.election_timeout() / 2);
+            // It is less than a timeout, or a candidate that cannot hear this voter could hold it
+            // back for ever.
+            self.hold_back = HOLD_BACK_TICKS.min(raft.election_timeout() / 2);
         }
     }
 
@@ -116,6 +128,6 @@ impl Election {
             identity.peers().filter(|&peer| rank(peer) < rank(identity.me) && !is_leader(peer));
         // Servers that disagree about who is alive could otherwise collide time after time.
         let jitter = usize::from(!self.context.env.random().is_multiple_of(2));
-        ahead.filter(|&peer| self.context.peers.is_serving(peer)).count() + jitter
+        ahead.filter(|&peer| self.context.peers.can_do(peer, Work::Necessary)).count() + jitter
     }
 }

@@ -11,9 +11,9 @@ use shardwright_core::voting::raft::{RaftView, Replication};
 use crate::voter::library::RaftNode;
 use crate::voter::shared::Shared;
 
-/// Whether a follower's message says nothing about its disk, and so need not wait for a write. Reads
-/// wait for the answers to heartbeats, and a refusal makes the leader send the entries that the
-/// follower lacks.
+/// Whether a follower's message says nothing about its disk, and so need not wait for a write.
+/// Reads wait for the answers to heartbeats, and a refusal makes the leader send the entries that
+/// the follower lacks.
 pub(super) fn promises_nothing(message: &Message) -> bool {
     match message.msg_type {
         MessageType::MsgHeartbeatResponse => true,
@@ -33,7 +33,8 @@ pub(super) fn skip_entries_through(index: u64, append: &mut Message) {
 
 /// Makes the leader's next probe of such a follower begin at that follower's commit index, up to
 /// which the two logs match. Otherwise it would never get further than one append past the last
-/// acknowledgement. Other followers are left alone, since their acknowledgements pace their catch-up.
+/// acknowledgement. Other followers are left alone, since their acknowledgements pace their
+/// catch-up.
 pub(super) fn probe_after_commit(shared: &Shared, raft: &mut RaftNode, answer: &Message) {
     let is_current = answer.msg_type == MessageType::MsgHeartbeatResponse
         && raft.is_leader()

@@ -1,4 +1,4 @@
-//! Handing committed entries and snapshots to the [applier](super::applier), in order.
+//! Handing committed entries and snapshots to the applier, in order.
 
 use std::sync::Arc;
 
@@ -37,9 +37,10 @@ impl Handoff {
         installed
     }
 
-    /// Hands committed entries to the applier. Raft offers them, as `entries`, only once they are on
-    /// this server's disk, and its configuration changes then. But they are on a majority's disks
-    /// already, so ordinary entries go at once: a slow disk here need not slow this server's clients.
+    /// Hands committed entries to the applier. Raft offers them, as `entries`, only once they are
+    /// on this server's disk, and a change of membership must wait for that. But committed entries
+    /// are on a majority's disks already, so ordinary ones are handed over at once. A slow disk
+    /// here then does not slow this server's clients.
     pub(super) fn commit(
         &mut self,
         raft: &mut RaftNode,

@@ -1,9 +1,9 @@
-//! Keeping Raft's messages from passing between two voters whose committed histories differ. That is
-//! the first of the three checks in the core's [`messages`](shardwright_core::voting::messages).
+//! Keeping Raft's messages from passing between two voters whose committed histories differ. That
+//! is the first of the three checks in the core's [`messages`](shardwright_core::voting::messages).
 //!
 //! Every message carries as much of its sender's [`Lineage`] as the receiver is thought to need,
-//! which is nearly always one epoch. If that is too little, the receiver drops the message and sends
-//! its own lineage back, so that the next message has enough.
+//! which is nearly always one epoch. If that is too little, the receiver drops the message and
+//! sends its own lineage back, so that the next message has enough.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -61,8 +61,8 @@ impl History {
         relation == Relation::Consistent
     }
 
-    /// Checks a history that came without a Raft message. A peer sends its own if it could not compare
-    /// ours, and passes on other voters' as evidence once it has halted.
+    /// Checks a history that came without a Raft message. A peer sends its own if it could not
+    /// compare ours, and passes on other voters' as evidence once it has halted.
     pub(super) fn shown(&mut self, peer: ServerId, theirs: &Lineage, is_own: bool) {
         if is_own {
             self.committed.insert(peer, theirs.last_index());

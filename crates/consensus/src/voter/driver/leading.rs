@@ -1,7 +1,9 @@
-//! What only the leader does: batch proposals, answer reads, and seat new incarnations.
+//! What only the leader does: batch proposals, answer reads, and change the membership when a
+//! server rejoins.
 //!
 //! A round of Raft costs a message to and from every voter, and a sync on each, however little it
-//! carries. So under load the rounds keep to a [`RoundSpacing`], and whatever arrives shares the next one.
+//! carries. So under load the rounds are [spaced out](super::spacing), and whatever arrives
+//! meanwhile shares the next one.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -26,27 +28,28 @@ use crate::voter::log::cost;
 use crate::voter::shared::Shared;
 use crate::voter::watches::COMMIT_LEASE;
 
-/// Rounds of proposals that may be uncommitted before the next waits for one of them, or a tick.
+/// While this many rounds of proposals are uncommitted, the next waits for one of them or for a
+/// tick.
 const ROUNDS_IN_FLIGHT: usize = 2;
-/// A round of reads alone writes nothing and asks fewer voters, so its beat is this many times shorter.
+/// A round of reads alone writes nothing and asks fewer voters, so its interval is a tenth as long.
 const READ_INTERVAL_DIVISOR: u32 = 10;
-/// This many writes make a round cheap for each, so they do not wait for the beat. Otherwise it would
-/// cap the rate of clients that wait for each answer.
+/// A round with this many writes is already cheap for each, so it does not wait for the interval.
+/// Otherwise the interval would cap the throughput of clients that wait for each answer.
 const FULL_ROUND_WRITES: usize = 200;
 /// A proposal is dropped while this much is uncommitted, or waiting to enter the log. Its proposer
 /// sends it again, as if the network had lost it.
 const MAX_UNCOMMITTED_BYTES: u64 = 16 << 20;
 
 pub(super) struct Leading {
-    /// The term that all this belongs to.
+    /// The term that the rounds below belong to.
     term: u64,
     /// The last term in which this server has proposed a [`Record::Lead`].
     led_in: u64,
     proposals: VecDeque<Proposal>,
     proposal_bytes: u64,
     proposal_writes: usize,
-    /// While the log may not grow for lack of room, the proposals that have come since. Their proposers
-    /// keep sending them, and every copy would take room in the end.
+    /// While the log may not grow for lack of space, the proposals that have arrived since. Their
+    /// proposers keep resending them, and this keeps the copies out of the log.
     held_back: Option<BTreeSet<Bytes>>,
     /// The last index of each uncommitted round, and the servers that wait for it.
     rounds: VecDeque<(u64, BTreeSet<ServerId>)>,
@@ -58,7 +61,7 @@ pub(super) struct Leading {
     announced: u64,
     /// The followers that have reads waiting for puts, and until when each is told of every commit.
     eager: BTreeMap<ServerId, Moment>,
-    /// The commit index that they have been told.
+    /// The commit index that those followers have been told.
     announced_to_eager: u64,
     /// Whether a round has begun since the last tick.
     is_busy: bool,
@@ -66,6 +69,7 @@ pub(super) struct Leading {
     fed: BTreeSet<RaftId>,
     /// The followers that have been probed since the last tick.
     probed: BTreeSet<RaftId>,
+    /// Whether there has been a tick since the last flush.
     ticked: bool,
     /// The commit index at the last housekeeping. A learner that has reached it is keeping up.
     recent_commit: u64,
@@ -131,7 +135,7 @@ impl Leading {
         self.probed.clear();
     }
 
-    /// When [`Leading::flush`] is due, if anything waits for a beat.
+    /// When [`Leading::flush`] must be called again, if anything is waiting for the round interval.
     pub(super) fn due(&self, confirmation: &Confirmation) -> Option<Moment> {
         if confirmation.has_waiting() {
             self.write_spacing.next().or(self.read_spacing.next())
@@ -164,7 +168,8 @@ impl Leading {
             return self.drop_proposals();
         }
         self.held_back = (allowance_bytes == 0).then(|| self.held_back.take().unwrap_or_default());
-        let (now, ticked) = (context.env.now(), std::mem::take(&mut self.ticked));
+        let now = context.env.now();
+        let ticked = std::mem::take(&mut self.ticked);
         let commit = Commit { index: raft.committed(), term: raft.term() };
         let may_append = self.write_spacing.allows(now);
         let mut owed = self.take_owed(commit, ticked && may_append, shared);
@@ -172,7 +177,7 @@ impl Leading {
         // Records that nobody waits for go with the next round, or at the next tick.
         let is_awaited = || self.proposals.iter().any(|proposal| proposal.waiter.is_some());
         if ticked && !may_append && !self.proposals.is_empty() {
-            tracing::debug!("proposals wait for the beat");
+            tracing::debug!("proposals wait for the round interval");
         }
         let may_read = self.read_spacing.allows(now) && may_append;
         let is_appending = may_append
@@ -201,9 +206,9 @@ impl Leading {
         }
     }
 
-    /// The servers that should hear of the commit index now: those that wait for a round which it
-    /// has reached, those that want every commit, or all of them if no entries have followed for a
-    /// tick, though the beat allowed it.
+    /// The servers that should be told the commit index now: those that wait for a round which has
+    /// committed, and those that want every commit. If a whole tick has passed in which entries
+    /// could have carried it and none did, all servers are told.
     fn take_owed(&mut self, commit: Commit, ticked: bool, shared: &Shared) -> BTreeSet<ServerId> {
         let mut owed = BTreeSet::new();
         while let Some((_, mut waiters)) =
@@ -226,7 +231,9 @@ impl Leading {
 
     /// Begins a round with the oldest proposals, until they amount to `bytes`.
     fn append(&mut self, raft: &mut RaftNode, shared: &Shared, bytes: u64, now: Moment) {
-        let (mut entries, mut waiters, mut writes) = (Vec::new(), BTreeSet::new(), 0);
+        let mut entries = Vec::new();
+        let mut waiters = BTreeSet::new();
+        let mut writes = 0;
         let left_bytes = self.proposal_bytes.saturating_sub(bytes);
         while self.proposal_bytes > left_bytes
             && let Some(proposal) = self.proposals.pop_front()
@@ -245,9 +252,9 @@ impl Leading {
         self.write_spacing.begin(now, writes, spacing::period(&shared.context));
     }
 
-    /// Raft follows every heartbeat that finds entries in flight with an empty append, in case they
-    /// were lost. With a heartbeat for each round of reads that is mostly waste, as the next entries
-    /// would show a loss too.
+    /// Whether to drop an outgoing message. Raft follows every heartbeat that finds entries in
+    /// flight with an empty append, in case they were lost. With a heartbeat for each round of
+    /// reads that is mostly waste, since the next entries would reveal a loss too.
     pub(super) fn is_needless(&mut self, raft: &RaftNode, message: &Message) -> bool {
         let is_streaming = || {
             raft.replica(message.to).is_some_and(|peer| peer.replication == Replication::Streaming)
@@ -258,9 +265,9 @@ impl Leading {
             && is_streaming()
     }
 
-    /// Until Raft knows how far a follower's log goes, it sends it a megabyte of entries for every
-    /// answer to a heartbeat. One that wakes from a pause answers thousands at once, which would
-    /// keep the leader busy until it was deposed.
+    /// Whether to drop an incoming answer to a heartbeat. Until Raft knows where a follower's log
+    /// ends, it sends a megabyte of entries for every such answer. A follower that wakes from a
+    /// pause sends thousands at once, which would keep the leader busy until it was deposed.
     pub(super) fn is_excess(&mut self, raft: &RaftNode, message: &Message) -> bool {
         let is_probed = || {
             raft.replica(message.from).is_some_and(|peer| peer.replication == Replication::Probing)
@@ -272,7 +279,9 @@ impl Leading {
             && !self.probed.insert(message.from)
     }
 
-    pub(super) fn keep_house(&mut self, raft: &mut RaftNode, meta: &ClusterMeta) {
+    /// Repeats offers of snapshots, and takes the next step in replacing a rejoined voter's old
+    /// incarnation.
+    pub(super) fn housekeeping(&mut self, raft: &mut RaftNode, meta: &ClusterMeta) {
         self.fed.clear();
         let recent_commit = std::mem::replace(&mut self.recent_commit, raft.committed());
         if !raft.is_leader() {
@@ -287,7 +296,8 @@ impl Leading {
         if raft.has_pending_membership() {
             return;
         }
-        // A leader whose own seat has passed on seats the others, but never removes itself.
+        // A leader that has itself been superseded still promotes other servers' new incarnations,
+        // but never removes itself.
         let caught_up = |id| {
             server_of(id) != server_of(raft.id())
                 && raft.replica(id).is_some_and(|peer| peer.matched >= recent_commit.max(1))
@@ -317,7 +327,8 @@ fn answer_reads(
     }
 }
 
-/// Gateways refuse such writes sooner, but they hear of the shortage late, and have others under way.
+/// Makes a record's writes fail if they would add rows to the index. Gateways refuse such writes
+/// too, but they learn late that the voters are low on space.
 fn refuse_new_rows(entry: &mut Entry) {
     if let Some(mut record) = Record::decode(&entry.data) {
         record.refuse_new_rows();

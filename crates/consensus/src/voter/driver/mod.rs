@@ -1,4 +1,7 @@
-//! The task that owns Raft's state machine: events in, and out go messages, writes and entries.
+//! The task that owns Raft's state machine. It takes events from one queue, and turns what Raft
+//! asks for into messages to the peers, jobs for the writer and entries for the applier.
+//!
+//! The modules below it all run on this task, and each keeps the state of one concern.
 
 mod catch_up;
 mod confirmation;
@@ -23,6 +26,7 @@ use raft::Ready;
 use raft::eraftpb::{Message, MessageType};
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::membership::{RaftId, server_of};
+use shardwright_core::policy::health::Work;
 use shardwright_core::policy::room::Room;
 use shardwright_core::recovery::Stage;
 use shardwright_core::recovery::restart::{self, Action, Recovery};
@@ -59,14 +63,14 @@ use super::shared::{Leadership, Shared};
 use super::wire::{self, Compressor};
 use super::writer::Job;
 
-/// The most events taken in before their effects go out.
+/// The most events that are handled before their messages and writes go out.
 const EVENTS_PER_ROUND: usize = 1024;
 /// Slow housekeeping is done every this many ticks.
 const HOUSEKEEPING_TICKS: u64 = 10;
 /// Unanswered messages about a restart are repeated every this many ticks.
 const RECOVERY_TICKS: u64 = 5;
-/// A larger tail does not take the lane for ordering, where it would hold up or crowd out the pings
-/// and answers by which its sender is judged to be sound.
+/// A log tail larger than this is not sent on the ordering lane. There it would delay the pings and
+/// answers by which the other voters judge its sender to be healthy.
 const LARGE_TAIL_BYTES: usize = 256 << 10;
 
 pub(super) struct Driver {
@@ -74,7 +78,8 @@ pub(super) struct Driver {
     raft: RaftNode,
     election: Election,
     recovery: Recovery,
-    /// Answers to inquiries, which wait for the next `Ready` to be durable.
+    /// Answers to restarted voters' inquiries, which must wait until Raft's pending writes are
+    /// durable.
     answers: BTreeMap<ServerId, restart::Message>,
     votes: Votes,
     history: History,
@@ -104,12 +109,14 @@ impl Driver {
         applies: mpsc::UnboundedSender<Apply>,
         lookahead: &Arc<Lookahead>,
     ) -> Driver {
-        let (context, meta) = (&shared.context, shared.state().meta);
+        let context = &shared.context;
+        let meta = shared.state().meta;
         let election_ticks =
             (context.settings.election_timeout_ms / TICK.as_millis() as u64) as usize;
         let persistence = Persistence::new(writes, recovered.hard_state.commit);
         let log = Log::new(recovered, archived, &meta.membership, context.env.now());
-        let (identity, run) = (context.identity, context.peers.run());
+        let identity = context.identity;
+        let run = context.peers.run();
 
         Driver {
             raft: RaftNode::new(id, log, meta.applied, election_ticks),
@@ -146,13 +153,15 @@ impl Driver {
         self.shared.context.env.spawn(async move {
             loop {
                 ticker.context.env.sleep(TICK).await;
-                // If ticks piled up behind a stalled thread, its peers would seem to have been silent.
+                // At most one tick is queued. If ticks piled up behind a stalled thread, its peers
+                // would seem to have been silent.
                 if !is_tick_pending.swap(true, Ordering::Relaxed) {
                     ticker.tell(Event::Tick).await;
                 }
             }
         });
-        let (env, mut events) = (self.shared.context.env.clone(), Vec::new());
+        let env = self.shared.context.env.clone();
+        let mut events = Vec::new();
         loop {
             let arrival = inbox.recv_many(&mut events, EVENTS_PER_ROUND);
             let count = match self.leading.due(&self.confirmation) {
@@ -237,7 +246,8 @@ impl Driver {
         Ok(())
     }
 
-    /// Raft decides whether a snapshot is still of use. If so it shows up in the very next `Ready`.
+    /// Gives Raft a snapshot that has been copied. If Raft still needs it, it is in the very next
+    /// `Ready`.
     fn install(&mut self, fetched: Fetched) -> Result<(), Stop> {
         self.history.follow(&self.raft);
         if !self.history.admits(fetched.source, &fetched.history) {
@@ -271,9 +281,9 @@ impl Driver {
         self.judge_room();
         self.tick_backpressure();
         if self.ticks.is_multiple_of(HOUSEKEEPING_TICKS) {
-            self.leading.keep_house(&mut self.raft, &self.shared.state().meta);
+            self.leading.housekeeping(&mut self.raft, &self.shared.state().meta);
             self.compact_log();
-            self.election.hand_over_if_unfit(&mut self.raft);
+            self.election.hand_over_if_slow_or_leaving(&mut self.raft);
         }
         let context = &self.shared.context;
         let is_superseded = self.shared.is_superseded.load(Ordering::Relaxed);
@@ -301,7 +311,8 @@ impl Driver {
     }
 
     fn tick_recovery(&mut self) {
-        let (shared, state) = (self.shared.clone(), self.raft.recovery_state());
+        let shared = self.shared.clone();
+        let state = self.raft.recovery_state();
         let (identity, peers) = (shared.context.identity, &shared.context.peers);
         peers.set_stage(self.recovery.stage(state));
         if self.ticks % RECOVERY_TICKS != 1 {
@@ -373,7 +384,7 @@ impl Driver {
         self.votes.winning(&self.raft).into_iter().for_each(|vote| self.raft.step(vote));
     }
 
-    /// Has the answers to inquiries wait until all that Raft has asked to be written is durable.
+    /// Makes the answers to restarted voters wait until all of Raft's pending writes are durable.
     fn hold_answers(&mut self) {
         if !self.answers.is_empty() {
             let held = Held { answers: std::mem::take(&mut self.answers), ..Held::default() };
@@ -410,14 +421,17 @@ impl Driver {
         let Context { identity, peers, .. } = &*self.shared.context;
         let disks = self.shared.disk_budget.now();
         let pausing = identity.peers().filter(|&peer| peers.wants_pause(peer));
-        self.pacing.update(&self.raft, &disks, self.ticks, pausing, |peer| peers.is_serving(peer));
+        self.pacing.update(&self.raft, &disks, self.ticks, pausing, |peer| {
+            peers.can_do(peer, Work::Necessary)
+        });
         self.pacing.allowance_bytes(&self.raft, &disks, self.backpressure.checkpointed())
     }
 
     /// Carries out everything that Raft wants done.
     fn advance(&mut self, mut fetched: Option<Fetched>) -> Result<(), Stop> {
         loop {
-            // What little room is left could be gone before the next tick.
+            // The little space that is left could be gone before the next tick, so it is checked in
+            // every round.
             if self.shared.disk_budget.is_low_on_disk() {
                 self.judge_room();
             }
@@ -437,7 +451,8 @@ impl Driver {
             let may_send = ready.messages().is_empty() || self.raft.is_leader();
             assert!(may_send, "only a leader sends before its own write is durable");
             self.send(ready.take_messages());
-            let (committed, number) = (ready.take_committed_entries(), ready.number());
+            let committed = ready.take_committed_entries();
+            let number = ready.number();
             let (prompt, messages) =
                 ready.take_persisted_messages().into_iter().partition(promises_nothing);
             self.send(prompt);
@@ -456,10 +471,11 @@ impl Driver {
         }
         self.lookahead.enqueue(self.raft.log());
         let raft = &self.raft;
-        // A learner never stands for election, so Raft has it believe in a silent leader for ever.
+        // A learner never stands for election, so Raft would let it believe in a silent leader for
+        // ever.
         let is_silent = raft.election_elapsed() > 2 * raft.election_timeout() && !raft.is_voter();
         let leader = raft.leader().filter(|_| !is_silent);
-        // A follower whose log is stuck cannot stand either, so it too goes on believing.
+        // A follower whose log is stuck cannot stand either, so its leader may be long gone too.
         let is_overdue = raft.is_election_overdue();
         let is_electing = leader.is_none() || is_overdue || !raft.has_committed_in_term();
         self.shared.is_electing.store(is_electing, Ordering::Relaxed);

@@ -1,4 +1,4 @@
-//! Deciding what the [writer](super::writer) must make durable, and when.
+//! Deciding what the writer must make durable, and when.
 
 use raft::Ready;
 use raft::eraftpb;
@@ -51,8 +51,9 @@ impl Persistence {
         Job { after: installed, writes }
     }
 
-    /// The commit index is saved with the next entries, if they come soon. Otherwise it gets a write
-    /// of its own: after a crash it is what tells a committed history from one that may be replaced.
+    /// The commit index is saved with the next entries, if they come within three ticks. Otherwise
+    /// it gets a write of its own, since after a crash it tells the committed entries from those
+    /// that may be replaced.
     pub(super) fn save_commit_if_idle(&mut self, raft: &RaftNode) {
         if raft.committed() > self.saved_commit
             && self.idle_ticks >= IDLE_TICKS
@@ -63,7 +64,8 @@ impl Persistence {
         }
     }
 
-    /// Has the log on disk let go of what the tail has let go of.
+    /// Drops the entries up to `base` from the log on disk, as they have been dropped from the
+    /// tail.
     pub(super) fn save_base(&mut self, base: Base, checkpointed: u64) {
         assert!(base.index <= checkpointed, "an entry stays until a checkpoint holds it");
         self.save(LogWrite::Compact(base));

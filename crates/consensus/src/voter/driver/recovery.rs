@@ -1,7 +1,8 @@
-//! What recovering from a restart needs of the Raft library, which assumes that no disk goes back.
+//! The changes to Raft's state that recovering from a restart needs. The library assumes that a
+//! disk never loses a write, and a restarted voter's disk may be an old copy.
 //!
-//! The core's [`Recovery`](shardwright_core::recovery::restart::Recovery) decides, and the
-//! [driver](super::driver) carries its decisions out with the functions here.
+//! The core's [`Recovery`](shardwright_core::recovery::restart::Recovery) decides, and the driver
+//! carries its decisions out with the functions here.
 
 use raft::eraftpb::Message;
 use shardwright_core::model::ids::{Incarnation, ServerId};
@@ -32,8 +33,8 @@ pub(super) fn own_tail(raft: &RaftNode) -> Tail {
     }
 }
 
-/// Continues Raft's log with a fuller tail, if the two fit together. It is as if the leader that made
-/// those entries had sent them, except that nobody is told so.
+/// Continues Raft's log with a fuller tail, if the two fit together. It is as if the leader that
+/// made those entries had sent them, except that nobody is told so.
 pub(super) fn append_tail(raft: &mut RaftNode, tail: &Tail) {
     let contains = |end: LogEnd| raft.contains(end);
     let Some((after, entries)) = tail.continuation(raft.last_committed(), contains) else { return };
@@ -49,8 +50,8 @@ pub(super) fn append_tail(raft: &mut RaftNode, tail: &Tail) {
     raft.append_after(after, &entries);
 }
 
-/// A heartbeat tells a follower to commit entries that it has acknowledged. An old disk may lack them,
-/// or have others in their place, so the heartbeat also names the term of the last.
+/// A heartbeat tells a follower to commit entries that it has acknowledged. An old disk may lack
+/// them, or have others in their place, so the heartbeat also names the term of the last.
 pub(super) fn name_commit_term(raft: &RaftNode, heartbeat: &mut Message) {
     heartbeat.commit_term = raft.term_at(heartbeat.commit);
     if heartbeat.commit_term == 0 {

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_core::model::ids::ServerId;
+use shardwright_core::policy::health::Work;
 use shardwright_core::recovery::retention::{Budget, Need};
 use shardwright_core::voting::disk_budget::{ArchiveRoom, TAIL_OVERDRAFT};
 use shardwright_env::{Disk, Moment};
@@ -21,21 +22,25 @@ use crate::voter::event::{Archived, Event};
 use crate::voter::log::Log;
 use crate::voter::shared::Shared;
 
-// A tail that is kept for a snapshot may use all but one part of the overdraft, and must still exceed its limit.
+// A tail that is kept for a snapshot may use all but one part of the overdraft, and must still
+// exceed its limit.
 const _: () = assert!(TAIL_OVERDRAFT > 2);
 /// How long an entry stays in memory, if there is room.
 const TAIL_AGE: Duration = Duration::from_secs(30);
-/// Files are removed whole, so each is about this part of what may be kept.
+/// Files are removed whole, so each is limited to an eighth of what the archive may hold.
 const FILES_PER_ARCHIVE: u64 = 8;
-/// A reader may have to search one file for its first entry.
+/// Files are also limited to this size, since a reader may have to scan one to find its first
+/// entry.
 const MAX_FILE_BYTES: u64 = 64 << 20;
-/// Entries that are due for the archive wait for no more removals than this.
+/// A job removes at most this many files, so that entries which are due for the archive do not wait
+/// long.
 const REMOVALS_PER_JOB: usize = 8;
 
-/// What the other voters need of this one's log, and what it can afford.
+/// What the other voters need of this voter's log, and how much it can afford to keep.
 struct Demand {
     needs: Vec<Need>,
-    /// The oldest checkpoint of a voter that is running or restarting, and that the log can help.
+    /// The oldest checkpoint among the voters that are running or restarting, and that the log
+    /// still reaches.
     of_live: u64,
     budget: Budget,
 }
@@ -50,21 +55,23 @@ impl Demand {
 
 #[derive(Default)]
 pub(super) struct Retention {
-    /// Since when each voter that is away has been away, as far as this run has seen.
-    away_since: BTreeMap<ServerId, Moment>,
+    /// For each voter that is down or has no space to catch up, since when this run has seen it so.
+    down_since: BTreeMap<ServerId, Moment>,
     /// Files that the log has given up, and that are still on the disk.
     unwanted: VecDeque<ArchiveFile>,
-    /// The file that this run last wrote. No other is added to, since its end may be torn.
+    /// The file that this run last wrote. No other is appended to, since a crash may have torn its
+    /// end.
     open: Option<ArchiveFile>,
-    /// One job works on the archive at a time.
+    /// Whether a job is working on the archive. Only one may at a time.
     is_busy: bool,
-    /// That job is storing the start of the tail, which must stay as it is meanwhile.
+    /// Whether that job is storing the start of the tail, which must not change meanwhile.
     is_storing: bool,
 }
 
 impl Retention {
-    /// Lets go of what is no longer worth keeping, and begins to archive what is due. The tail keeps
-    /// all that follows `expendable`. Returns its new base, if it has one.
+    /// Drops the entries that no voter needs, and begins to archive those that are due to leave
+    /// memory. All entries after `expendable` stay in the tail. Returns the tail's new base, if
+    /// that has moved.
     pub(super) fn trim(
         &mut self,
         shared: &Arc<Shared>,
@@ -82,7 +89,8 @@ impl Retention {
             self.unwanted.extend(log.archive.pop_oldest());
         }
         let due = self.due(shared, log, &demand, expendable, now);
-        let (mut dropped, mut stored) = (None, None);
+        let mut dropped = None;
+        let mut stored = None;
         match due {
             Some(due) if demand.wants(log, due.index, 0) => stored = Some(due),
             Some(due) => {
@@ -101,19 +109,21 @@ impl Retention {
 
     fn demand(&mut self, shared: &Shared, log: &Log, now: Moment) -> Demand {
         let Context { identity, peers, settings, .. } = &*shared.context;
-        let (base, mut of_live) = (log.base().index, u64::MAX);
+        let base = log.base().index;
+        let mut of_live = u64::MAX;
         let need = |peer| {
             // One that has not been heard since this server started may need all that there is.
             let (checkpointed, is_running) = peers.checkpoint_of(peer).unwrap_or((base, false));
             if is_running {
-                self.away_since.remove(&peer);
+                self.down_since.remove(&peer);
             }
-            let away = (!is_running).then(|| now - *self.away_since.entry(peer).or_insert(now));
-            let is_live = peers.is_serving(peer) || away < Some(settings.silence_limit());
+            let down_for = (!is_running).then(|| now - *self.down_since.entry(peer).or_insert(now));
+            let is_live =
+                peers.can_do(peer, Work::Necessary) || down_for < Some(settings.silence_limit());
             if is_running || is_live && checkpointed >= base {
                 of_live = of_live.min(checkpointed);
             }
-            Need { checkpointed, away }
+            Need { checkpointed, down_for }
         };
         let needs = identity.peers().map(need).collect();
         let ArchiveRoom { room_bytes, cheap_bytes } = shared.disk_budget.archive_room();
@@ -140,11 +150,12 @@ impl Retention {
             return None;
         }
         let limits = shared.disk_budget.limits();
-        // Whoever leads next must have all that a follower which kept pace may lack.
+        // While space is low, the next leader must have in memory every entry that a follower which
+        // kept pace may lack.
         let least_bytes =
             if shared.disk_budget.is_low_on_disk() { 2 * limits.backlog_bytes() } else { 0 };
-        // With no room for an archive, a longer tail is all that can save a voter from a snapshot, or
-        // follow one.
+        // Without space for an archive, a longer tail is the only way to spare a voter a snapshot,
+        // or to keep the entries that follow one.
         let most_bytes = limits.log_bytes * (TAIL_OVERDRAFT - 1);
         let is_held = |index, bytes| {
             demand.budget.room_bytes < most_bytes && index > demand.of_live && bytes <= most_bytes

@@ -1,19 +1,20 @@
-//! Spacing the leader's rounds under load.
+//! Spacing the leader's rounds under load, so that each one batches more requests.
 //!
 //! A round costs the same messages and wake-ups whatever it carries, and on a fast network rounds
-//! would follow each other as quickly as the processors allow. So after a round that served many
-//! requests, the next one waits until a period has passed. Under a light load no round serves
-//! many, and so no request waits. The period is longer the shorter the leader is of processor time.
+//! would follow each other as quickly as the processors allow. So after a round that served 8
+//! requests or more, the next one waits for the *round interval*. By default that is 5 ms, and it
+//! grows to 20 ms as the leader runs short of processor time. Under a light load no request waits.
 
 use std::time::Duration;
 
 use shardwright_env::Moment;
 use shardwright_runtime::context::Context;
 
-/// The number of voters that `round_interval_ms` is given for. Fewer make a round cheaper, and so shorten it.
+/// The setting `round_interval_ms` is for this many voters. With fewer a round is cheaper, so the
+/// interval is shorter in proportion.
 const FULL_VOTERS: usize = 25;
 
-/// The least time between two rounds of writes under load, as things stand.
+/// The round interval at present: the least time between two rounds of writes under load.
 pub(super) fn period(context: &Context) -> Duration {
     let voters = context.identity.shape.servers().min(FULL_VOTERS);
     let longest = Duration::from_millis(context.settings.round_interval_ms);
@@ -32,8 +33,8 @@ impl RoundSpacing {
         RoundSpacing { loaded_requests, next: None }
     }
 
-    /// Notes that a round begins now. The period runs alongside the round, so it costs no time where
-    /// rounds are slow anyway.
+    /// Notes that a round begins now. The interval runs alongside the round, so it adds no latency
+    /// where rounds are slow anyway.
     pub(super) fn begin(&mut self, now: Moment, requests: usize, period: Duration) {
         self.next = (requests as u64 >= self.loaded_requests).then(|| now + period);
     }
@@ -49,7 +50,7 @@ impl RoundSpacing {
         self.next.is_none()
     }
 
-    /// When to ask [`RoundSpacing::allows`] again, if it has yet to say yes.
+    /// When the next round may begin, if it must wait.
     pub(super) fn next(&self) -> Option<Moment> {
         self.next
     }

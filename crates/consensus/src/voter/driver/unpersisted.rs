@@ -18,8 +18,8 @@ use crate::voter::writer::Job;
 const MAX_BYTES: u64 = 256 << 20;
 /// What a job costs in memory beyond its entries, roughly.
 const JOB_OVERHEAD_BYTES: u64 = 1024;
-/// Of the messages that wait for one job, only this many of the newest are kept. Raft bears the loss
-/// of the others as it would the network's.
+/// At most this many messages wait for one job, and the oldest are dropped. Raft tolerates that as
+/// it does a lossy network.
 const MAX_MESSAGES: usize = 1024;
 
 /// What waits for a job.

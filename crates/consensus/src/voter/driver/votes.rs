@@ -1,4 +1,5 @@
-//! Holding granted votes back from Raft until the core's [`Tally`] says that they elect this server.
+//! Holding granted votes back from Raft until the core's [`Tally`] says that they elect this
+//! server.
 
 use raft::eraftpb::{Message, MessageType};
 use shardwright_core::model::membership::RaftId;
@@ -10,7 +11,7 @@ use crate::voter::library::RaftNode;
 
 pub(super) struct Votes {
     run: Run,
-    /// There is one while this server is a candidate.
+    /// The count of votes, while this server is a candidate.
     tally: Option<Tally>,
 }
 
@@ -43,7 +44,9 @@ impl Votes {
         let Some(tally) = self.tally(raft).filter(|tally| tally.is_won(&raft.membership())) else {
             return Vec::new();
         };
-        let (msg_type, to, term) = (MessageType::MsgRequestVoteResponse, raft.id(), raft.term());
+        let msg_type = MessageType::MsgRequestVoteResponse;
+        let to = raft.id();
+        let term = raft.term();
         let vote = |from| Message { msg_type, from, to, term, ..Message::default() };
         tally.granted().map(vote).collect()
     }

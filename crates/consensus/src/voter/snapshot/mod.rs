@@ -1,9 +1,10 @@
 //! Catching up a voter that the log no longer reaches.
 //!
-//! Raft only makes the offer. The voter then copies the table files of a checkpoint from a peer, its
-//! [`source`], which is the leader only if no follower will do. The copy goes in passes, and each
-//! [`pass`] fetches only the tables that the voter lacks. When little is left to gain from another,
-//! the tables are installed in answer to whoever leads by then, and the log is replayed from there.
+//! Raft only makes the offer. The voter then copies the table files of a checkpoint from a peer,
+//! its [`source`], which is the leader only if no follower will do. The copy goes in passes, and
+//! each [`pass`] fetches only the tables that the voter lacks. When little is left to gain from
+//! another, the tables are installed in answer to whoever leads by then, and the log is replayed
+//! from there.
 //!
 //! Finished tables outlast a change of leader, and a restart of either side. They are of no use
 //! with another source, whose files differ, so a source that falls silent is waited for at first.
@@ -24,6 +25,7 @@ use shardwright_api::RoomFor;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::index::Staged;
 use shardwright_core::model::meta::ClusterMeta;
+use shardwright_core::policy::health::Work;
 use shardwright_core::recovery::snapshot::{self, Offer};
 use shardwright_env::Moment;
 use shardwright_runtime::stop::Stop;
@@ -36,13 +38,14 @@ use super::shared::Shared;
 use super::wire;
 use crate::voter::reads::Reads;
 
-/// The rest before a pass, if the one before it was of no use.
+/// The delay before the next pass, after one that failed.
 const RETRY_WAIT: Duration = Duration::from_millis(100);
 /// A source that is running takes a new checkpoint within this time.
 const CHECKPOINT_WAIT: Duration = Duration::from_secs(6);
-/// A source with one rotten table still gives new ones at every pass, and so never seems overdue. It
-/// is given up after this many such passes. One alone may be the fault of this server's own disk.
-const UNSOUND_PASSES: u32 = 3;
+/// A source with one corrupt table still supplies new tables in every pass, and so never times out.
+/// It is abandoned after this many such passes. A single one may be the fault of this server's own
+/// disk.
+const CORRUPT_PASSES: u32 = 3;
 /// How long a server that has no room for a snapshot waits before it tries again.
 const ROOM_WAIT: Duration = Duration::from_secs(2);
 
@@ -51,7 +54,8 @@ pub(super) async fn run(shared: Arc<Shared>, reads: Arc<Reads>) -> Result<(), St
     let env = &shared.context.env;
     let offered = || shared.offered.wait(|offer| offer.as_ref().map(drop));
     loop {
-        // Tables from an earlier attempt are kept until it is certain that none is needed.
+        // Tables that an earlier run copied are kept until a linearizable read shows that this
+        // voter needs no snapshot.
         let is_current = tokio::select! {
             biased;
             () = offered() => false,
@@ -67,7 +71,8 @@ pub(super) async fn run(shared: Arc<Shared>, reads: Arc<Reads>) -> Result<(), St
             shared.offered.set(None);
             continue;
         };
-        // If Raft declines it, its tables are back in the index's care before another pass begins.
+        // The next pass waits for Raft's decision, so that a declined snapshot's tables are free
+        // for it to reuse.
         let (done, decided) = oneshot::channel();
         shared.tell(Event::Fetched(Box::new(fetched), done)).await;
         let _ = decided.await;
@@ -88,19 +93,19 @@ async fn discard_copies(shared: &Shared) {
 /// The peer that is being copied from.
 struct Source {
     server: ServerId,
-    /// Its checkpoints before this entry were too old to copy even when it was chosen.
+    /// Its checkpoint must have reached this Raft index to be worth copying.
     least: u64,
     /// When it was chosen, or last gave a table.
     useful_at: Moment,
     /// What the last whole pass fetched from it.
     last_pass_bytes: Option<u64>,
-    /// How many passes have met something unsound.
-    unsound_passes: u32,
+    /// How many passes have met a corrupt table or an invalid reply.
+    corrupt_passes: u32,
 }
 
 impl Source {
     fn new(server: ServerId, least: u64, now: Moment) -> Source {
-        Source { server, least, useful_at: now, last_pass_bytes: None, unsound_passes: 0 }
+        Source { server, least, useful_at: now, last_pass_bytes: None, corrupt_passes: 0 }
     }
 }
 
@@ -109,14 +114,17 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<Fetched>, Stop> {
     let (env, settings) = (&shared.context.env, &shared.context.settings);
     let mut staged = stage(shared).await;
     let mut source = staged.held().map(|(server, _)| Source::new(server, 0, env.now()));
-    let (mut failures, mut room_wait, mut whole) = (BTreeMap::new(), None, None);
+    let mut failures = BTreeMap::new();
+    let mut room_wait = None;
+    let mut whole = None;
     while let Some(offer) = shared.unmet_offer() {
         let from = source.get_or_insert_with(|| {
             Source::new(choose_source(shared, offer.index, &failures), offer.index, env.now())
         });
-        // A slow source gets a second turn if the others do no better, and is then put up with.
-        let is_choosy = !failures.contains_key(&from.server);
-        let mut pass = Pass::new(shared, &staged, from.server, is_choosy);
+        // A slow source is abandoned the first time. If the others do no better and it is chosen
+        // again, it is kept.
+        let abandons_slow_source = !failures.contains_key(&from.server);
+        let mut pass = Pass::new(shared, &staged, from.server, abandons_slow_source);
         let began = env.now();
         let earlier = whole.take();
         let outcome = pass.run(from.least, earlier.as_ref(), || room_wait = None).await;
@@ -124,9 +132,10 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<Fetched>, Stop> {
         if bytes > 0 {
             from.useful_at = env.now();
         }
-        let least_patience = match outcome {
+        let min_timeout = match outcome {
             Ok(meta) => {
-                let (took, before) = (env.since(began), from.last_pass_bytes.replace(bytes));
+                let took = env.since(began);
+                let before = from.last_pass_bytes.replace(bytes);
                 tracing::debug!(source = %from.server, bytes, ?took, "copied a checkpoint");
                 let short_pass = Duration::from_millis(settings.snapshot_pass_ms);
                 if snapshot::is_worth_another_pass(bytes, before, took, short_pass) {
@@ -145,16 +154,17 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<Fetched>, Stop> {
                 }
             }
             Err(Failure::Behind) if failures.is_empty() => CHECKPOINT_WAIT,
-            // A later source is this old only when all the better ones have failed once. There may be
-            // many such, and to wait for each would put off the second turn of the better ones.
+            // A source with so old a checkpoint is chosen only after all better ones have failed
+            // once. There may be many like it, and waiting for each would delay the second attempt
+            // at the better ones.
             Err(Failure::Behind) => Duration::ZERO,
             Err(Failure::Outdated { least }) => {
                 from.least = least;
                 CHECKPOINT_WAIT
             }
             Err(Failure::Source) => Duration::ZERO,
-            Err(Failure::Unsound) => {
-                from.unsound_passes += 1;
+            Err(Failure::Corrupt) => {
+                from.corrupt_passes += 1;
                 Duration::ZERO
             }
             Err(Failure::Disk | Failure::Needless) => Duration::MAX,
@@ -171,8 +181,9 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<Fetched>, Stop> {
                 // Indexes differ by their garbage, so another voter's may fit.
                 *failures.entry(from.server).or_default() += 1;
                 env.sleep(ROOM_WAIT).await;
-                // Nobody keeps the log for a voter that waits for room, so the wait must end before the
-                // next copy begins, or that copy may be outdated before its first table is stored.
+                // The other voters do not keep their logs for one that is waiting for space. So the
+                // wait must end before the next copy begins, or that copy may be outdated before
+                // its first table is stored.
                 let disk = shared.context.disk.clone();
                 let space = env.blocking(move || disk.space()).await;
                 let has_room = space.is_ok_and(|space| space.free_bytes >= wanted_bytes);
@@ -186,8 +197,8 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<Fetched>, Stop> {
         let held = staged.held().filter(|&(server, _)| server == from.server);
         let held_bytes = held.map_or(0, |(_, bytes)| bytes);
         let patience = snapshot::patience(held_bytes, settings.snapshot_bytes_per_s);
-        let is_overdue = env.since(from.useful_at) >= patience.max(least_patience);
-        if is_overdue || from.unsound_passes >= UNSOUND_PASSES {
+        let is_overdue = env.since(from.useful_at) >= patience.max(min_timeout);
+        if is_overdue || from.corrupt_passes >= CORRUPT_PASSES {
             if held_bytes > 0 {
                 tracing::warn!(source = %from.server, held_bytes, "gave up on a snapshot's source");
             }
@@ -220,8 +231,10 @@ fn accept(mut offer: Message, meta: &ClusterMeta) -> Option<Message> {
     })
 }
 
-/// Prefers a follower that keeps up and has time and room to spare, and gives every voter its turn.
-/// One whose checkpoint is before `least` may be about to take another, and so gets the first turn only.
+/// Picks the voter to copy from: preferably a follower that keeps up and has time and space to
+/// spare. Voters that have failed fewer times come first, so each is tried in the end. A voter
+/// whose checkpoint is before `least` may be about to take another, so it counts as keeping up only
+/// for the first choice.
 fn choose_source(shared: &Shared, least: u64, failures: &BTreeMap<ServerId, u32>) -> ServerId {
     let (peers, env) = (&shared.context.peers, &shared.context.env);
     let sources = peers.of_serving_peers(|report| report.status.snapshot.map(|copy| copy.source));
@@ -233,10 +246,11 @@ fn choose_source(shared: &Shared, least: u64, failures: &BTreeMap<ServerId, u32>
             || is_slow(shared, peer)
             || report.status.snapshot.is_some()
             || report.status.waits_for_room.is_some();
-        let (failures, leads) = (failures.get(&peer).copied(), shared.leader() == Some(peer));
+        let failures = failures.get(&peer).copied();
+        let leads = shared.leader() == Some(peer);
         let copiers = sources.iter().filter(|&&source| source == Some(peer.0)).count();
-        let load = (!peers.is_healthy(peer), copiers, report.index.room);
-        (!peers.is_serving(peer), failures, is_behind, leads, load, env.random())
+        let load = (!peers.can_do(peer, Work::Optional), copiers, report.index.room);
+        (!peers.can_do(peer, Work::Necessary), failures, is_behind, leads, load, env.random())
     };
     shared.context.identity.peers().min_by_key(rank).expect("an offer comes from a peer")
 }
@@ -244,8 +258,9 @@ fn choose_source(shared: &Shared, least: u64, failures: &BTreeMap<ServerId, u32>
 /// Removes what this voter no longer needs of other indexes, and returns how many bytes are free.
 ///
 /// A voter that has rejoined still has the files of its former incarnation's index, which it cannot
-/// use. If the snapshot does not fit beside them, they go early, but only while the other voters are a
-/// majority by themselves. Those committed the rejoin record, so they hold all that the files held.
+/// use. If the snapshot does not fit beside them, they go early, but only while the other voters
+/// are a majority by themselves. Those committed the rejoin record, so they hold all that the files
+/// held.
 fn free_room(shared: &Shared, needed_bytes: u64) -> Result<u64, Stop> {
     let context = &shared.context;
     shared.index.discard_copies();

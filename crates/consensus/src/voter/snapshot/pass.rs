@@ -1,4 +1,5 @@
-//! One pass of a copy: list the tables of the source's last checkpoint, and fetch those that are new.
+//! One pass of a copy: list the tables of the source's last checkpoint, and fetch those that are
+//! new.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::index::{IndexError, Staged, TableInfo};
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::rows;
+use shardwright_core::policy::health::Work;
 use shardwright_core::recovery::snapshot::{self, Listing};
 use shardwright_env::{Lane, Moment};
 use shardwright_runtime::rpc::message::{Reply, Request, SnapshotRequest};
@@ -22,7 +24,7 @@ use crate::voter::shared::Shared;
 /// While one table is verified and synced, the others keep the link busy.
 const TABLES_AT_ONCE: usize = 4;
 const CHUNKS_OF_A_TABLE_AT_ONCE: usize = 2;
-/// A request is repeated after this long, and then ever less often.
+/// A request is repeated after 1 s, then after 2 s, and so on.
 const FIRST_WAIT: Duration = Duration::from_secs(1);
 const ATTEMPTS: u32 = 4;
 /// A source is slow if its lag is over this, and this many times that of another voter.
@@ -34,23 +36,25 @@ const SLOW_FACTOR: u32 = 10;
 pub(super) enum Failure {
     /// The source is silent or slow, or no longer has a table of the checkpoint.
     Source,
-    /// The source has sent a table that is damaged, or something senseless.
-    Unsound,
+    /// The source has sent a corrupt table, or an invalid reply.
+    Corrupt,
     /// The source's checkpoint is too old to be worth copying.
     Behind,
-    /// The leader's log has let go of what follows the checkpoint. It has only what follows `least`.
+    /// The leader no longer has the entries that follow the checkpoint. Its log begins after
+    /// `least`.
     Outdated { least: u64 },
-    /// The whole checkpoint would need this much.
+    /// This server's disk has no space for the checkpoint, which needs this many bytes in all.
     NoRoom { needed_bytes: u64 },
     /// This server's own disk has failed.
     Disk,
     /// The log has reached this server after all.
     Needless,
-    /// So much has been compacted since the last pass that its checkpoint is the better choice.
+    /// So much has been compacted since the last pass that it is cheaper to install that pass's
+    /// checkpoint.
     Costly,
 }
 
-/// A checkpoint that the last pass has left whole, and what that pass fetched.
+/// A checkpoint that the last pass copied completely, and how many bytes that pass fetched.
 pub(super) struct Whole {
     pub(super) meta: ClusterMeta,
     pub(super) tables: BTreeSet<u64>,
@@ -62,7 +66,7 @@ pub(super) struct Pass<'a> {
     staged: &'a Arc<dyn Staged>,
     source: ServerId,
     /// Whether to give up if the source is much slower than another voter.
-    is_choosy: bool,
+    abandons_slow_source: bool,
     id: u64,
     /// When the next chunk may be asked for.
     next_chunk_at: Mutex<Moment>,
@@ -77,14 +81,14 @@ impl<'a> Pass<'a> {
         shared: &'a Shared,
         staged: &'a Arc<dyn Staged>,
         source: ServerId,
-        is_choosy: bool,
+        abandons_slow_source: bool,
     ) -> Pass<'a> {
         let id = shared.context.env.random();
         Pass {
             shared,
             staged,
             source,
-            is_choosy,
+            abandons_slow_source,
             id,
             next_chunk_at: Mutex::default(),
             stored_bytes: 0,
@@ -125,7 +129,8 @@ impl<'a> Pass<'a> {
         }
         self.tables = tables.iter().map(|table| table.id).collect();
         let total_bytes: u64 = tables.iter().map(|table| table.bytes).sum();
-        let (staged, disk) = (self.staged.clone(), context.disk.clone());
+        let staged = self.staged.clone();
+        let disk = context.disk.clone();
         let plan = move || (staged.plan(source, &tables), tables, disk.space());
         let (missing, tables, space) = context.env.blocking(plan).await;
         let missing_bytes: u64 = missing.iter().map(|&at| tables[at].bytes).sum();
@@ -149,8 +154,10 @@ impl<'a> Pass<'a> {
 
         // After a failure no table is begun, but those under way are awaited, so that nothing is
         // still being written when the next pass is planned.
-        let (failure, mut stored_bytes) = (Mutex::new(None), 0);
-        let (pass, tables) = (&*self, &tables);
+        let failure = Mutex::new(None);
+        let mut stored_bytes = 0;
+        let pass = &*self;
+        let tables = &tables;
         let mut copies = stream::iter(missing)
             .take_while(|_| std::future::ready(failure.lock().is_none()))
             .map(|at| async move { (at, pass.copy_table(tables[at], total_bytes).await) })
@@ -200,7 +207,9 @@ impl<'a> Pass<'a> {
     }
 
     async fn copy_table(&self, table: TableInfo, total_bytes: u64) -> Result<(), Failure> {
-        let (context, staged, source) = (&self.shared.context, self.staged.clone(), self.source);
+        let context = &self.shared.context;
+        let staged = self.staged.clone();
+        let source = self.source;
         let judge = |error| self.judge(error, total_bytes);
         let receive = context.env.blocking(move || staged.receive(source, &table));
         let mut file = receive.await.map_err(judge)?;
@@ -237,11 +246,13 @@ impl<'a> Pass<'a> {
         bytes.await.inspect(|_| context.counters.snapshot_bytes_received.inc_by(len))
     }
 
-    /// Waits until so many more bytes are within the rate. Idle time earns no burst.
+    /// Waits until this many more bytes are within the rate limit. Idle time does not allow a burst
+    /// afterwards.
     async fn pace(&self, bytes: u64) {
         let (env, settings) = (&self.shared.context.env, &self.shared.context.settings);
         let wait = {
-            let (mut next, now) = (self.next_chunk_at.lock(), env.now());
+            let mut next = self.next_chunk_at.lock();
+            let now = env.now();
             let wait = next.saturating_sub(now);
             let cost_s = bytes as f64 / settings.snapshot_bytes_per_s as f64;
             *next = now + wait + Duration::from_secs_f64(cost_s);
@@ -252,7 +263,7 @@ impl<'a> Pass<'a> {
         }
     }
 
-    /// Repeats a request until `accept` finds its reply sound.
+    /// Repeats a request until `accept` finds its reply valid.
     async fn ask<T>(
         &self,
         request: SnapshotRequest,
@@ -260,7 +271,7 @@ impl<'a> Pass<'a> {
     ) -> Result<T, Failure> {
         let context = &self.shared.context;
         for attempt in 1..=ATTEMPTS {
-            if self.is_choosy && is_slow(self.shared, self.source) {
+            if self.abandons_slow_source && is_slow(self.shared, self.source) {
                 break;
             }
             match context.env.timeout(FIRST_WAIT * attempt, self.call(request)).await {
@@ -269,7 +280,7 @@ impl<'a> Pass<'a> {
                     Some(found) => return Ok(found),
                     None => tracing::debug!("a garbled chunk of a snapshot is fetched again"),
                 },
-                None if context.peers.is_serving(self.source) => {}
+                None if context.peers.can_do(self.source, Work::Necessary) => {}
                 None => break,
             }
         }
@@ -284,10 +295,11 @@ impl<'a> Pass<'a> {
     fn judge(&self, error: IndexError, needed_bytes: u64) -> Failure {
         match error {
             IndexError::Full => Failure::NoRoom { needed_bytes },
-            // Every chunk arrived as it was read, so the source's own file is probably rotten.
+            // Every chunk passed its checksum on arrival, so the source's own file is probably
+            // corrupt.
             IndexError::Damaged(_) => {
                 tracing::warn!(source = %self.source, "a table of a snapshot is damaged: {error}");
-                Failure::Unsound
+                Failure::Corrupt
             }
             IndexError::Invalid(_) => self.refuse(error),
             error => {
@@ -299,12 +311,12 @@ impl<'a> Pass<'a> {
 
     fn refuse(&self, why: impl std::fmt::Display) -> Failure {
         tracing::warn!(source = %self.source, "a snapshot was refused: {why}");
-        Failure::Unsound
+        Failure::Corrupt
     }
 }
 
-/// Whether a voter's disk or links are far slower than another's. It would answer every request in the
-/// end, so nothing else would make the copy turn to that other one.
+/// Whether a voter's disk or links are far slower than another's. It would answer every request in
+/// the end, so without this test the copy would never switch to the faster voter.
 pub(super) fn is_slow(shared: &Shared, peer: ServerId) -> bool {
     let peers = &shared.context.peers;
     let lag = Duration::from_micros(peers.report_of(peer).0.lag_us.into());

@@ -1,9 +1,9 @@
 //! Serving snapshots: the tables of this voter's last checkpoint, to the peers that copy them.
 //!
 //! Each pass of a copy pins one checkpoint, and with it the tables that compaction replaces
-//! meanwhile. The pin is released if the peer falls silent. If it grows too old or too costly, it moves
-//! to the latest checkpoint. The peer can then finish every table that is still in use, however large,
-//! and its next pass asks only for those that it lacks.
+//! meanwhile. The pin is released if the peer falls silent. If it grows too old or too costly, it
+//! moves to the latest checkpoint. The peer can then finish every table that is still in use,
+//! however large, and its next pass asks only for those that it lacks.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,7 +27,7 @@ use crate::voter::shared::Shared;
 /// A pass that has asked for nothing for this long is over.
 const LINGER: Duration = Duration::from_secs(15);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// Replaced tables may be pinned up to this part of the free space.
+/// Tables that compaction has replaced may stay pinned up to a quarter of the free space.
 const PIN_DIVISOR: u64 = 4;
 /// Requests beyond this many are dropped, and their senders repeat them.
 const REQUESTS_AT_ONCE: usize = 64;
@@ -62,7 +62,7 @@ impl Pin {
     }
 }
 
-// Dropping a pin may free large tables, so each is dropped outside the lock.
+// Dropping a pin may delete large tables, so each is dropped outside the lock.
 impl SnapshotSource {
     fn begin(&self, asker: ServerId, pin: Pin) {
         let _earlier = self.pins.lock().insert(asker, pin);
@@ -165,7 +165,8 @@ impl SnapshotSource {
     }
 
     fn limit_pins(&self) -> index::Result<()> {
-        let (context, pins) = (&self.shared.context, self.pins.lock().clone());
+        let context = &self.shared.context;
+        let pins = self.pins.lock().clone();
         let free_bytes = context.disk.space().map_or(0, |space| space.free_bytes);
         let mut room_bytes = context.settings.snapshot_pin_bytes.min(free_bytes / PIN_DIVISOR);
         let longest = Duration::from_millis(context.settings.snapshot_pin_ms);

@@ -23,6 +23,17 @@ const ROOM_DIVISOR: u64 = 4;
 /// Shares are padded on disk, so a move is planned with a sixteenth added to their size.
 const PADDING_DIVISOR: u64 = 16;
 
+/// The kinds of work that a server may be asked to do, apart from taking shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Work {
+    /// Work that is needed from this very server. Any server that is likely to answer can do it.
+    Necessary,
+    /// Work that another server could do instead. A server that is slow or stopping is spared it.
+    Optional,
+    /// Work that needs a recent state. A server that lags in applying the log cannot do it.
+    UpToDate,
+}
+
 /// What one server can be asked to do. By default that is nothing.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PeerHealth {
@@ -47,9 +58,14 @@ pub struct PeerHealth {
 }
 
 impl PeerHealth {
-    /// Whether it is likely to answer a request, and is neither slow nor about to stop.
-    pub fn is_healthy(&self) -> bool {
-        self.is_serving && !self.is_slow_or_leaving
+    /// Whether it is worth asking this server to do this kind of work.
+    pub fn can_do(&self, work: Work) -> bool {
+        self.is_serving
+            && match work {
+                Work::Necessary => true,
+                Work::Optional => !self.is_slow_or_leaving,
+                Work::UpToDate => !self.is_lagging,
+            }
     }
 
     fn takes(&self, purpose: Purpose, bytes: u64) -> bool {
@@ -151,35 +167,40 @@ impl SetHealth {
     /// Starts dispersing a pack. With `may_spare`, slow or stopping servers are left out and use up
     /// some of the slack, unless that would leave out more than F/2 servers in all.
     pub fn dispersal(&self, purpose: Purpose, slack: Level, may_spare: bool) -> Dispersal {
-        let away = self.servers.iter().map(|server| !server.takes(purpose, 0)).collect();
-        self.dispersal_without(away, slack, if may_spare { self.shape.faults() / 2 } else { 0 })
+        let absent = self.servers.iter().map(|server| !server.takes(purpose, 0)).collect();
+        self.dispersal_without(absent, slack, if may_spare { self.shape.faults() / 2 } else { 0 })
     }
 
     /// Starts dispersing a pack of moved values. No client waits for it, so it gets no slack.
     pub fn dispersal_of_move(&self, recipients: &Recipients, may_spare: bool) -> Dispersal {
-        let is_away = |(place, server): (Place, &PeerHealth)| match recipients.purposes[place] {
+        let is_absent = |(place, server): (Place, &PeerHealth)| match recipients.purposes[place] {
             Some(purpose) => !server.takes(purpose, 0),
             // It may have been left out because its share did not fit, so it now needs plenty of
             // room.
             None => !server.is_serving || server.headroom.room() != Room::Plenty,
         };
-        let away = Place::all(self.shape).zip(&self.servers).map(is_away).collect();
+        let absent = Place::all(self.shape).zip(&self.servers).map(is_absent).collect();
         let most_left_out = recipients.top_level.min(self.shape.faults() / 2);
-        self.dispersal_without(away, 0, if may_spare { most_left_out } else { 0 })
+        self.dispersal_without(absent, 0, if may_spare { most_left_out } else { 0 })
     }
 
-    fn dispersal_without(&self, away: Vec<bool>, slack: Level, most_left_out: Level) -> Dispersal {
+    fn dispersal_without(
+        &self,
+        absent: Vec<bool>,
+        slack: Level,
+        most_left_out: Level,
+    ) -> Dispersal {
         let count = |servers: &[bool]| servers.iter().filter(|&&is_out| is_out).count() as Level;
         let left_out: Vec<_> = self
             .servers
             .iter()
-            .zip(&away)
-            .map(|(server, &away)| away || server.is_slow_or_leaving)
+            .zip(&absent)
+            .map(|(server, &absent)| absent || server.is_slow_or_leaving)
             .collect();
         if count(&left_out) > most_left_out {
-            return Dispersal::new(self.shape, away, slack);
+            return Dispersal::new(self.shape, absent, slack);
         }
-        let slack = slack.saturating_sub(count(&left_out) - count(&away)).max(slack.min(1));
+        let slack = slack.saturating_sub(count(&left_out) - count(&absent)).max(slack.min(1));
         Dispersal::new(self.shape, left_out, slack)
     }
 
@@ -196,8 +217,7 @@ impl SetHealth {
 impl SetHealth {
     /// The places of the servers that share the compactor's work.
     pub fn workers(&self) -> Vec<Place> {
-        let works =
-            |&place: &Place| self.servers[place].is_serving && !self.servers[place].is_lagging;
+        let works = |&place: &Place| self.servers[place].can_do(Work::UpToDate);
         Place::all(self.shape).filter(works).collect()
     }
 

@@ -1,4 +1,7 @@
-//! What servers say to each other.
+//! The messages that servers exchange. A [`Request`] gets a [`Reply`], and a [`Notice`] gets
+//! nothing.
+
+#![allow(missing_docs, reason = "a message's comment covers its fields")]
 
 mod raft;
 mod relay;
@@ -38,30 +41,34 @@ pub use self::watch::{
 };
 use crate::lag::ApplyProgress;
 
-// A pack travels in one frame, and so does a share, which with its checksums can be a little larger.
+// A pack travels in one frame, and so does a share, which with its checksums can be a little
+// larger.
 const _: () = assert!(2 * MAX_PACK_BYTES as usize <= MAX_FRAME_BYTES);
 
 /// The most packs that one request asks about.
 pub const MAX_LISTED_PACKS: usize = 4096;
 
-/// One frame.
+/// The contents of one network frame.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Envelope {
-    /// A server hears only servers of its own generation.
+    /// The sender's generation. A server drops frames of any other generation than its own.
     pub generation: Generation,
     pub body: Body,
 }
 
+/// Every kind of message.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Body {
+    /// A heartbeat, which each server sends to the others in its set.
     Ping {
-        /// The sender's run.
+        /// A random number that the sender drew when it started.
         run: Run,
         stage: Stage,
         clock: Clock,
         report: Report,
     },
-    /// The sender has halted, because these two histories have diverged. Only voters are sent them.
+    /// The sender has halted, because two committed histories conflict. Voters are sent both
+    /// histories, and other servers an empty list.
     Halted(Vec<Lineage>),
     /// The sender cannot reach this voter, and asks the receiver to pass a frame on to it.
     PassOn {
@@ -74,9 +81,11 @@ pub enum Body {
         frame: Bytes,
     },
     Notice(Notice),
+    /// A request, with the id that its reply will have.
     Request(u64, Request),
     Reply(u64, Reply),
-    /// The cluster has been recovered into this generation, which is later than the receiver's.
+    /// `cluster recover` has moved the cluster to this generation, which is later than the
+    /// receiver's.
     Recovered(Generation),
 }
 
@@ -85,18 +94,19 @@ pub enum Body {
 pub struct Clock {
     /// The sender's time.
     pub sent_us: u64,
-    /// The run and the `sent_us` of the receiver's last ping, the latter plus the time since that ping
-    /// arrived; or nothing, if that was long ago.
+    /// The receiver's run, and the `sent_us` of its last ping plus the time for which the sender
+    /// has held that ping. The receiver subtracts this from its own clock to get the round trip. It
+    /// is `None` if no ping has come lately.
     pub echo_us: Option<(Run, u64)>,
 }
 
-/// What a server says of itself, several times a second.
+/// A server's state, which it sends in every ping.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
     pub status: NodeStatus,
-    /// It has loaded its disk, and takes shares.
+    /// It has loaded its data directory, and accepts shares.
     pub serving: bool,
-    /// It is a voter with no change of its seat under way.
+    /// It is a voter, and no change of membership that concerns it is under way.
     pub is_settled_voter: bool,
     /// The leader that a voter follows.
     pub leader: Option<ServerId>,
@@ -104,27 +114,29 @@ pub struct Report {
     pub unheard: Vec<ServerId>,
     /// It is about to stop, and should be given no work that another can do.
     pub leaving: bool,
-    /// Its room for shares.
+    /// Its free space for shares.
     pub headroom: Headroom,
     /// Its file system has lately refused a share.
     pub has_refused: bool,
+    /// A voter's free space for its Raft log and its index.
     pub index: IndexRoom,
     /// The Raft index of a voter's last checkpoint. The others keep their logs from there on.
     pub checkpointed: u64,
-    /// How far it had applied the order a while ago.
+    /// How far it had applied the log five seconds ago, one second ago, and now.
     pub progress: ApplyProgress,
-    /// It is seconds behind the others in applying the order.
+    /// It is seconds behind the others in applying the log.
     pub is_lagging: bool,
-    /// How long it makes others wait: its typical round trip, or its disk's delay if that is more.
+    /// How slow it is to answer: its median round trip, or its disk's latency if that is more.
     pub lag_us: u32,
-    /// The Raft index at which it has nothing to repair, prune or reclaim, if there is one. Its
-    /// `headroom` then stays as it is until something more is ordered.
+    /// The Raft index at which it has nothing to repair, prune or reclaim, if it has reached one.
+    /// Its `headroom` then stays the same until another record is committed.
     pub balanced_at: Option<u64>,
-    /// The same index, if it has nothing to compact either.
+    /// The same index as `balanced_at`, if it has nothing to compact either.
     pub settled_at: Option<u64>,
     /// The classes of write that its clients have made lately.
     pub write_classes: WriteClasses,
-    /// What it has answered lately. Boxed, since every message is as large as the largest.
+    /// The requests that it has answered in the last 10 s. It is boxed, since every message takes
+    /// as much memory as the largest.
     pub tally: Box<Tally>,
 }
 
@@ -146,30 +158,34 @@ pub struct Commit {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Notice {
     Raft(RaftMessage),
-    /// Between voters, with as much of the sender's committed history as a Raft message has.
+    /// From a voter to another, about recovering from a restart. Like a Raft message, it carries
+    /// the end of the sender's committed history.
     Recovery(restart::Message, Lineage),
-    /// To the leader. The proposer learns the outcome by applying the log.
+    /// To the leader: append this record. The proposer learns the outcome by applying the log.
     Propose(Record),
-    /// From the leader, to those who are waiting for it. Others learn with the next entries.
+    /// From the leader, to the voters that are waiting for this commit. The others learn of it with
+    /// the next entries.
     Committed(Commit),
     /// A committed history for the receiver to compare with its own.
     History {
         history: Lineage,
-        /// It is the sender's, who was shown too little of the receiver's to compare the two.
+        /// Whether the history is the sender's own. A voter sends its own when it has been sent too
+        /// little of the receiver's to compare the two.
         is_own: bool,
     },
     /// From a subscriber to its relay: pass this on to the leader, once.
     ProposeOnce(Record),
-    /// To the leader: reads wait at the sender, so tell it of each commit at once for a while.
+    /// To the leader: reads are waiting for puts at the sender, so tell it of each commit at once
+    /// for the next 2 s.
     WantCommits,
 }
 
 /// A message that gets the [`Reply`] of the same name, or [`Reply::Refused`].
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// Code this pack, and get it covered.
+    /// From a guest: erasure-code this pack, and send out its shares until it is covered.
     Disperse { pack: PackId, bytes: Bytes },
-    /// Put these layers on disk.
+    /// Make these layers of a share durable, if the receiver is still the incarnation `to`.
     Store {
         to: Incarnation,
         purpose: Purpose,
@@ -177,41 +193,46 @@ pub enum Request {
         first_layer: Level,
         layers: Vec<Sealed>,
     },
-    /// Keep this run of a pack in memory, for others to borrow.
+    /// Keep this part of a pack in memory, so that the other servers can fetch it.
     FanOutPart { pack: PackId, start: u32, bytes: Bytes },
-    /// Borrow this pack, and store a share of the level in `plan`. The reply is that of `Store`.
+    /// Fetch the parts of this pack that `plan` names, and code and store the receiver's own share.
+    /// The reply is [`Reply::Store`].
     FanOutGather { to: Incarnation, purpose: Purpose, pack: PackId, plan: FanOutPlan },
-    /// The blocks of layer 0 that hold these bytes.
+    /// Send the blocks of layer 0 that hold these bytes.
     Fragment { pack: PackId, start: u32, end: u32, priority: Priority },
-    /// To a pack's gateway or lender: these bytes of it, if it is still in memory.
+    /// To a pack's gateway, or a server with a part of a fan-out: send these bytes if they are
+    /// still in memory.
     Recent { pack: PackId, start: u32, end: u32, priority: Priority },
-    /// Of all the layers held, the blocks that are needed to decode these columns of layer 0.
+    /// Send the blocks of every layer held that are needed to decode these columns of layer 0.
     Share { pack: PackId, pack_len: u32, start: u32, end: u32 },
     /// The receiver's share of this pack may have been miscoded. Nobody waits for the reply.
     Doubt { pack: PackId },
     /// Decode this pack, and code these layers of the asker's share.
     Rebuild { id: PackId, pack: Pack, first_layer: Level, level: Level },
-    /// To the leader: how far must a reader have applied?
+    /// To the leader: how far must a voter have applied the log before it serves a linearizable
+    /// read?
     ReadIndex,
-    /// To a voter: something of the checkpoint that it keeps for this pass of the asker's copy.
+    /// To a voter: send a part of the checkpoint that is pinned for this pass of the asker's copy.
     Snapshot { pass: u64, request: SnapshotRequest },
-    /// To a voter: propose this for a server that has no incarnation.
+    /// To a voter: propose this record for the asker, which has lost its disk and cannot propose it
+    /// itself.
     Rejoin(Rejoin),
-    /// To a server of the extent's set: these bytes of the extent, through its cache.
+    /// To a server of the extent's set: send these bytes of the extent, through the cache.
     Extent { extent: Extent, start: u32, end: u32, priority: Priority },
     /// From a subscriber to its relay.
     Relay(RelayRequest),
-    /// Some padding, with which the asker measures its link.
+    /// Send 64 KiB of padding, with which the asker measures its link.
     Probe,
-    /// How good a place is the receiver's set for new packs?
+    /// How suitable is the receiver's set for new packs?
     Fitness,
     /// How are the servers of the receiver's set doing?
     SetReport,
     /// Which level of each of these packs does the receiver have on disk?
     Levels(Vec<PackId>),
-    /// From a guest: give each of these packs a cover that stands now, in place of its old one.
+    /// From a guest: a server has retracted its acknowledgements, so find each of these packs a
+    /// cover that is valid now.
     Confirm(Vec<(PackId, Cover)>),
-    /// What can the receiver vouch for at present?
+    /// What are the receiver's present watermarks?
     Watermarks,
     /// Which packs of the receiver's set cannot be rebuilt?
     LostPacks(LossQuery),
@@ -221,20 +242,24 @@ pub enum Request {
     Watch(WatchRequest),
 }
 
-/// Where a pack can be borrowed: from these servers, in equal runs.
+/// Where the parts of a pack can be fetched during a fan-out.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FanOutPlan {
+    /// The length of the whole pack.
     pub len: u32,
+    /// The checksum of the whole pack.
     pub checksum: u32,
     /// The level of the share to make.
     pub level: Level,
+    /// The servers that have its parts, which are of equal size and in this order.
     pub sources: Vec<ServerId>,
 }
 
 impl FanOutPlan {
+    /// Each source, and the range of the pack that it has.
     pub fn runs(&self) -> impl Iterator<Item = (ServerId, Range<u32>)> {
         let bound = |at: u64| (u64::from(self.len) * at / self.sources.len() as u64) as u32;
-        self.sources.iter().zip(0..).map(move |(&lender, at)| (lender, bound(at)..bound(at + 1)))
+        self.sources.iter().zip(0..).map(move |(&source, at)| (source, bound(at)..bound(at + 1)))
     }
 }
 
@@ -254,17 +279,19 @@ pub struct LostPacks {
     pub next: Option<Serial>,
 }
 
-/// The [rank](shardwright_env::Rank) of the read that a request is a part of, without reference to a
-/// clock. The reply takes the same place in its own server's queue, so every link serves reads in one order.
+/// The [rank](shardwright_env::Rank) of the read that a request belongs to, in a form that needs no
+/// common clock. The reply gets that rank in its own server's link queue, so all links serve reads
+/// in the same order.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Priority {
     /// How long ago the read began.
     pub age_ms: u16,
-    /// The bytes that it must move in all.
+    /// The size of the whole read.
     pub bytes: u32,
 }
 
 impl Request {
+    /// The priority of the read that this belongs to, or the default if it is not part of a read.
     pub fn priority(&self) -> Priority {
         match *self {
             Request::Extent { priority, .. }
@@ -280,7 +307,7 @@ impl Request {
         matches!(self, Extent { .. } | Fragment { .. } | Recent { .. } | Share { .. })
     }
 
-    /// Whether a server of another set may ask this. The rest concern the shares of one set.
+    /// Whether a server of another set may send this. All other requests concern only one set.
     pub fn is_for_anyone(&self) -> bool {
         use Request::{Disperse, Extent, Fitness, Recent, Rejoin, Relay, SetReport};
         matches!(
@@ -311,11 +338,13 @@ pub enum SnapshotRequest {
     Release,
 }
 
+/// The answer to the [`Request`] of the same name, or a reason why there is none.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
-    /// The server cannot or will not; also stands for a server that cannot be reached.
+    /// The server cannot or will not do it. A caller also gets this if the server cannot be
+    /// reached.
     Refused,
-    /// There is no room on disk.
+    /// The server's disk is full.
     Full,
     Disperse(Cover),
     /// The level that is now on disk.
@@ -340,9 +369,9 @@ pub enum Reply {
         bytes: Bytes,
         was_cached: bool,
     },
-    /// The server was reached, but too few of its set were.
+    /// The server was reached, but it could not reach enough of its own set.
     Short,
-    /// The server has too much to do.
+    /// The server is overloaded.
     Busy,
     Relay(RelayReply),
     Probe(Bytes),
@@ -357,16 +386,17 @@ pub enum Reply {
 }
 
 impl Envelope {
-    /// A frame is the envelope without its bulk fields, their lengths, and then their bytes, which
-    /// are thus never copied on the way out or in.
+    /// Makes the frame: the envelope without its large byte fields, then those fields' lengths, and
+    /// then their bytes. So values and shares are never copied on the way out or in.
     pub fn encode(mut self) -> Frame {
         let bulk: Vec<Bytes> = self.bulk().into_iter().map(std::mem::take).collect();
         let lens: Vec<usize> = bulk.iter().map(Bytes::len).collect();
-        let head = postcard::to_extend(&(self, lens), Vec::with_capacity(128));
-        let head = Bytes::from(head.expect("a message serializes"));
-        std::iter::once(head).chain(bulk.into_iter().filter(|bytes| !bytes.is_empty())).collect()
+        let header = postcard::to_extend(&(self, lens), Vec::with_capacity(128));
+        let header = Bytes::from(header.expect("a message serializes"));
+        std::iter::once(header).chain(bulk.into_iter().filter(|bytes| !bytes.is_empty())).collect()
     }
 
+    /// Reads a frame, or returns `None` if it is malformed.
     pub fn decode(frame: &Bytes) -> Option<Envelope> {
         let ((mut envelope, lens), mut rest) =
             postcard::take_from_bytes::<(Envelope, Vec<usize>)>(frame).ok()?;

@@ -1,5 +1,5 @@
-//! A message of the Raft protocol, in our own encoding. `consensus` converts it to and from the Raft
-//! library's type, and checks it.
+//! A message of the Raft protocol, in our own encoding. `consensus` converts it to and from the
+//! Raft library's type, and checks it.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -7,7 +7,7 @@ use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::membership::RaftId;
 use shardwright_core::recovery::Run;
 
-/// One of Raft's messages.
+/// A Raft message. The fields up to `context` are those of the library's message.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RaftMessage {
     pub kind: u8,
@@ -23,9 +23,12 @@ pub struct RaftMessage {
     pub context: Bytes,
     /// The term, kind and data of the entries after `index`.
     pub entries: Vec<(u64, u8, Bytes)>,
-    /// The same, encoded and compressed. If this is sent, it stands in their place.
+    /// The entries, encoded and compressed. If this is set, `entries` is empty.
     pub compressed: Option<Bytes>,
+    /// The leader's latest round of read confirmation, or a follower's echo of it.
     pub round: u64,
+    /// The end of the history that the sender knows to be committed.
     pub history: Lineage,
+    /// The sender's run, which comes with a vote.
     pub run: Option<Run>,
 }

@@ -1,4 +1,4 @@
-//! What a subscriber and its relay say to each other.
+//! The messages between a subscriber and its relay.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,13 +21,13 @@ pub type Changes = Vec<(PackId, Option<Pack>)>;
 /// What a relay is asked to do. Each gets the [`RelayReply`] of the same name, or a refusal.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RelayRequest {
-    /// Would it make a good relay for a server that has followed up to this Raft index?
+    /// Would this voter be a good relay for a server that has followed the log up to `since`?
     Probe { since: u64, stale: Option<StaleRows> },
-    /// Propose this until it has had its effect.
+    /// Propose this record until it has taken effect.
     Propose(Record),
-    /// Answer these from a state that is current.
+    /// Answer these queries linearizably.
     Ask(Vec<AnyQuery>),
-    /// Say what has happened to the asker's set.
+    /// Send the changes to the asker's set.
     Follow(Follow),
     /// Has the asker's set been removed? Even a server that cannot start may ask.
     IsRemoved,
@@ -36,88 +36,96 @@ pub enum RelayRequest {
     PackTable { from: PackId, followed: Lineage },
 }
 
+/// A subscriber's request for the changes to its set.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Follow {
     /// The Raft index that the asker has reached. The answer is never from an earlier one.
     pub since: u64,
     /// The history that it has followed, in this run or an earlier one. The answer continues that.
     pub followed: Lineage,
-    /// The answer must be from a state that is current.
+    /// The answer must be linearizable: it must include every write acknowledged before now.
     pub is_urgent: bool,
-    /// The part of its pack table that has not got as far as `since`.
+    /// The part of the asker's pack table that is older than `since`.
     pub stale: Option<StaleRows>,
 }
 
-/// How far a subscriber has got with a pass over the pack table, in the order of its ids.
+/// The part of its pack table that a subscriber has yet to load. It loads the table in passes, in
+/// the order of the packs' ids.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StaleRows {
-    /// The pass goes on at this id.
+    /// The pass continues at this id.
     pub from: PackId,
-    /// The rows from there on are right as of this Raft index. At 0 there were none.
+    /// The subscriber's rows from that id on are correct as of this Raft index. At 0 it has none.
     pub as_of: u64,
-    /// If changes were missed during the pass, the earlier rows are right only as of this index, and
-    /// another pass follows.
+    /// If changes were missed during the pass, the rows before `from` are correct only as of this
+    /// index, and another pass must follow.
     pub again: Option<u64>,
 }
 
 impl StaleRows {
+    /// The start of a pass over a table that is correct as of this Raft index.
     pub fn whole_table(as_of: u64) -> StaleRows {
         StaleRows { from: PackId::FIRST, as_of, again: None }
     }
 }
 
+/// The answer to the [`RelayRequest`] of the same name.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum RelayReply {
     Probe(RelayStatus),
     Propose(Effect),
-    /// The answers to the first so many. The rest did not fit, or there was no time for them.
+    /// The answers to the first queries. The rest did not fit, and must be asked again.
     Ask(Vec<Bytes>),
     Follow(RelayStatus, FollowReply),
     IsRemoved(bool),
-    /// Both are from the same state.
+    /// A set view and a page of the pack table, both from the same state.
     PackTable(Box<SetView>, PackPage),
 }
 
-/// How a voter is placed to relay.
+/// How suitable a voter is as a relay.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct RelayStatus {
     pub leader: Option<ServerId>,
-    /// It leads, is slow or leaving, applies more slowly than most voters, has a full disk, or would
-    /// have to send the asker its whole pack table. So another would do better.
+    /// Another voter would do better. This one leads, is slow or stopping, applies more slowly than
+    /// most voters, has a full disk, or would have to send the asker its whole pack table.
     pub is_busy: bool,
-    /// The room that a majority of the voters has.
+    /// The free space that a majority of the voters has.
     pub room: Room,
 }
 
 impl RelayStatus {
+    /// Orders relays from worst to best. Knowing a leader matters more than not being busy.
     pub fn rank(self) -> (bool, bool) {
         (self.leader.is_some(), !self.is_busy)
     }
 
+    /// Whether the voter knows a leader and is not busy.
     pub fn is_good(self) -> bool {
         self.rank() == (true, true)
     }
 }
 
+/// What has changed since the state that a subscriber has.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum FollowReply {
     None,
-    /// The set has not enlisted yet.
+    /// The set has not been added to the cluster yet.
     Unknown,
     Removed,
     Update(Box<Update>),
 }
 
+/// A later state of one set.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Update {
     pub set_view: SetView,
-    /// Unless the asker has it.
+    /// The catalog, unless the asker has it already.
     pub catalog: Option<Arc<Catalog>>,
     pub sizes: BTreeMap<SetId, Size>,
     /// The changes to the pack table since the asker's state, if they are known.
     pub changes: Changes,
     /// The next parts of the table that the asker needs.
     pub pages: Vec<PackPage>,
-    /// What it lacks even with these.
+    /// What the asker will still have to load after these pages.
     pub stale: Option<StaleRows>,
 }

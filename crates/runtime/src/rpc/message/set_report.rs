@@ -8,31 +8,35 @@ use shardwright_erasure::Shape;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SetReport {
     pub nodes: Vec<NodeStatus>,
-    /// For each that is alive, the Raft index at which it has nothing left to do, if there is one.
+    /// For each server that is alive, the Raft index at which it has no background work left, if it
+    /// has reached one.
     pub settled_at: Vec<Option<u64>>,
     /// How many are asking to rejoin, because they have no usable disk.
     pub diskless: usize,
-    /// What those have answered lately.
+    /// The requests that the live servers have answered in the last 10 s.
     pub tally: Box<Tally>,
 }
 
 impl SetReport {
+    /// How many servers are in this state.
     pub fn count(&self, state: NodeState) -> usize {
         self.nodes.iter().filter(|node| node.state == state).count()
     }
 
-    /// Every pack survives any F failures, and a server that is recovering is still one of them.
-    /// But if a pack cannot be rebuilt, the set is past its bound whatever its servers' states are.
+    /// How many more servers the set can lose: F, less those that are down or recovering. It is
+    /// negative if a pack cannot be rebuilt, whatever the servers' states are.
     pub fn spare_failures(&self, shape: Shape) -> i16 {
         let spare = self.count(NodeState::Up) as i16 - shape.threshold() as i16;
         if self.lost_packs() > 0 || self.unreachable_packs() > 0 { spare.min(-1) } else { spare }
     }
 
-    /// A lower bound: each server counts only the packs that it lacks itself.
+    /// At least this many packs have too few shares left. Each server counts only the packs that it
+    /// lacks itself.
     pub fn lost_packs(&self) -> u64 {
         self.running().map(|node| node.lost_packs).max().unwrap_or(0)
     }
 
+    /// At least this many packs cannot be rebuilt without servers that do not answer.
     pub fn unreachable_packs(&self) -> u64 {
         self.running().map(|node| node.unreachable_packs).max().unwrap_or(0)
     }
@@ -41,6 +45,8 @@ impl SetReport {
         self.nodes.iter().filter(|node| node.state != NodeState::Down)
     }
 
+    /// Whether every live server has finished the background work that the entry at this Raft index
+    /// caused.
     pub fn is_settled_at(&self, changed_at: u64) -> bool {
         self.settled_at.iter().all(|&at| at == Some(changed_at))
     }
@@ -49,7 +55,8 @@ impl SetReport {
     pub fn problem(&self, shape: Shape) -> Option<String> {
         let alive = self.nodes.iter().filter(|node| node.state != NodeState::Down);
         let with_disks = alive.filter(|node| node.incarnation > 0).count();
-        let (servers, diskless) = (shape.servers(), self.diskless);
+        let servers = shape.servers();
+        let diskless = self.diskless;
         if diskless > shape.faults().into() {
             let is_first_set = self.nodes.iter().all(|node| node.set == 0);
             let advice = "; if the disks cannot be brought back, see `shardwright cluster recover`";

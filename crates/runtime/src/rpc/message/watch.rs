@@ -12,7 +12,7 @@ pub const MAX_WATCHED_KEYS: usize = 65_536;
 /// A poll that has nothing to report is answered after this long, to show that the voter is there.
 pub const POLL_HOLD: Duration = Duration::from_secs(1);
 
-/// Stands for a key, however long that is. A collision costs a needless read and nothing else.
+/// A 64-bit hash of a bucket and a key. A collision costs only a needless read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct KeyHash(u32, u32);
 

@@ -1,5 +1,5 @@
-//! Matching replies to requests. A call has no deadline of its own: whoever makes several at once
-//! keeps one timer for them all, and drops those that it no longer needs.
+//! Matching replies to requests. A call has no timeout of its own: a caller that makes several at
+//! once keeps one timer for them all, and drops the calls that it no longer needs.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use shardwright_core::model::ids::{Place, ServerId};
+use shardwright_core::policy::health::Work;
 use shardwright_env::{Lane, Rank};
 use tokio::sync::oneshot;
 
@@ -48,7 +49,7 @@ impl Calls {
     }
 }
 
-/// Forgets a call when its caller loses interest.
+/// Removes a call from the table when its future is dropped.
 struct Forget(Arc<Peers>, u64);
 
 impl Drop for Forget {
@@ -58,7 +59,7 @@ impl Drop for Forget {
 }
 
 impl Peers {
-    /// Sends a request, perhaps to this server itself, as work that begins now. The reply may never come.
+    /// Sends a request, perhaps to this server itself. The reply may never come.
     pub fn call(
         self: &Arc<Self>,
         to: ServerId,
@@ -68,7 +69,8 @@ impl Peers {
         self.call_ranked(to, lane, None, request)
     }
 
-    /// The same, as a part of some work that has a rank in the link's queue already.
+    /// Like [`Peers::call`], for a request that belongs to work which already has a rank in the
+    /// link queue.
     pub fn call_ranked(
         self: &Arc<Self>,
         to: ServerId,
@@ -95,8 +97,9 @@ impl Peers {
         }
     }
 
-    /// Asks the servers of this set that seem alive, this one included, something that they know
-    /// without reading their disks. Yields the replies that come in time, with their senders' places.
+    /// Sends a request to each server of this set that seems alive, including this one. Yields the
+    /// replies that come within a second, with their senders' places. So the request must not need
+    /// a disk.
     pub fn ask_own_set(
         self: &Arc<Self>,
         request: impl Fn() -> Request,
@@ -105,13 +108,18 @@ impl Peers {
         let ask = |server: ServerId| {
             self.call(server, Lane::Read, request()).map(move |reply| (server.place(shape), reply))
         };
-        let alive = self.identity.set().servers(shape).filter(|&server| self.is_serving(server));
+        let alive = self
+            .identity
+            .set()
+            .servers(shape)
+            .filter(|&server| self.can_do(server, Work::Necessary));
         let replies: FuturesUnordered<_> = alive.map(ask).collect();
         replies.take_until(Box::pin(self.env.sleep(ANSWER_WAIT)))
     }
 
     pub(super) fn request(self: &Arc<Self>, from: ServerId, lane: Lane, id: u64, request: Request) {
-        // A reader's request comes on the connection for ordering, but its bytes must not go back there.
+        // A request for bytes comes on the ordering connection, where it does not wait behind
+        // values. Its large reply must not go back on that connection.
         let lane = if lane == Lane::Order && request.asks_for_bytes() { Lane::Read } else { lane };
         let rank = self.rank_of_reply(lane, request.priority());
         let responder = Responder { peers: self.clone(), asker: from, lane, id, rank };
@@ -125,18 +133,21 @@ impl Peers {
 /// The means to answer one request.
 pub struct Responder {
     peers: Arc<Peers>,
+    /// The server that sent the request.
     pub asker: ServerId,
+    /// The lane on which the reply will be sent.
     pub lane: Lane,
     id: u64,
     rank: Rank,
 }
 
 impl Responder {
-    /// The place in the link's queues of the work that the request is a part of.
+    /// The rank in the link queues of the work that the request belongs to.
     pub fn rank(&self) -> Rank {
         self.rank
     }
 
+    /// Sends the reply.
     pub fn reply(self, reply: Reply) {
         let body = Body::Reply(self.id, reply);
         self.peers.send_ranked(self.asker, self.lane, Some(self.rank), body, || ());

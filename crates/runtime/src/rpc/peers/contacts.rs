@@ -1,8 +1,9 @@
-//! Whom to ask in another set.
+//! Choosing which server to ask in another set.
 //!
-//! Servers ping only their own set, so all that is known of a foreign one is whether it has lately
-//! failed to answer. And each that is spoken to costs a connection, so only so many are. Beyond
-//! those, a server speaks to its *counterpart* in each set: the one at its own place.
+//! Servers ping only their own set, so all that is known of a server in another set is whether it
+//! has lately failed to answer. Each one that is asked costs a connection, so their number is
+//! limited. Beyond that limit, a server uses only its *counterpart* in each set: the one at its own
+//! place.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,40 +12,45 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shardwright_core::model::ids::{ServerId, SetId};
+use shardwright_core::policy::health::Work;
 use shardwright_env::{Lane, Moment};
 
 use super::Peers;
 use crate::rpc::message::{Reply, Request};
 
-/// How long a server that has failed to answer is asked only after the others.
+/// A server that has failed to answer is asked last for this long.
 const SUSPICION: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Contacts {
+    /// When each server was last chosen.
     used: BTreeMap<ServerId, Moment>,
-    /// No room can come free before this.
+    /// While the table is full, idle entries are not looked for again before this time.
     full_until: Moment,
+    /// When each server last failed to answer.
     failed: BTreeMap<ServerId, Moment>,
 }
 
 impl Peers {
-    /// Whether it is worth asking this very server, of any set, when another could do instead.
-    pub fn is_handy(&self, server: ServerId) -> bool {
+    /// Whether to ask this particular server when another could do instead. One of this set must be
+    /// healthy. One of another set must fit within the limit on connections, and then counts
+    /// towards it.
+    pub fn reserve_for_optional_work(&self, server: ServerId) -> bool {
         if !self.identity.is_foreign(server) {
-            return self.is_healthy(server);
+            return self.can_do(server, Work::Optional);
         }
-        let (now, contacts) = (self.env.now(), &mut *self.contacts.lock());
-        if contacts.used.len() >= self.most_contacts && now >= contacts.full_until {
+        let now = self.env.now();
+        let contacts = &mut *self.contacts.lock();
+        if contacts.used.len() >= self.max_contacts && now >= contacts.full_until {
             contacts.used.retain(|_, &mut at| now < at + self.contact_idle);
             contacts.full_until = now + self.contact_idle / 8;
             tracing::debug!(left = contacts.used.len(), "ran out of contacts in other sets");
         }
-        let is_handy =
-            contacts.used.len() < self.most_contacts || contacts.used.contains_key(&server);
-        if is_handy {
+        let fits = contacts.used.len() < self.max_contacts || contacts.used.contains_key(&server);
+        if fits {
             contacts.used.insert(server, now);
         }
-        is_handy
+        fits
     }
 
     /// Notes that a server has not answered, or not in time.
@@ -52,18 +58,20 @@ impl Peers {
         self.contacts.lock().failed.insert(server, self.env.now());
     }
 
-    /// The servers of another set in the order in which to ask them: `first` if it is handy, then
-    /// from the counterpart on, with the suspected ones and the one to `spare` last.
+    /// The servers of another set, in the order in which to ask them. `first` leads if there is a
+    /// connection to spare for it, and the rest follow from the counterpart on. The one to `spare`
+    /// and those that have lately failed come last.
     pub fn contacts(
         &self,
         set: SetId,
         first: Option<ServerId>,
         spare: Option<ServerId>,
     ) -> Vec<ServerId> {
-        let (shape, now) = (self.identity.shape, self.env.now());
-        let first = first.filter(|&first| self.is_handy(first));
-        let (mut servers, contacts) =
-            (set.servers(shape).collect::<Vec<_>>(), self.contacts.lock());
+        let shape = self.identity.shape;
+        let now = self.env.now();
+        let first = first.filter(|&first| self.reserve_for_optional_work(first));
+        let mut servers = set.servers(shape).collect::<Vec<_>>();
+        let contacts = self.contacts.lock();
         servers.rotate_left(self.identity.me.place(shape).index());
         servers.sort_by_key(|&server| {
             (contacts.is_suspected(server, now), Some(server) == spare, Some(server) != first)
@@ -71,9 +79,10 @@ impl Peers {
         servers
     }
 
-    /// Asks these servers until `take` makes something of a reply. The next is asked as soon as one
-    /// cannot be reached, and twice as many whenever `hedge` has passed. A server that answers with
-    /// anything else may well speak for its set, so no more are asked this time.
+    /// Asks these servers in order until one answers, and returns what `take` makes of that reply.
+    /// The next is asked as soon as one refuses or cannot be reached. Each time `hedge` passes
+    /// without an answer, the number of servers that have been asked doubles, and so does the wait.
+    /// Any other reply than a refusal probably holds for the whole set, so it ends the attempt.
     pub async fn ask_any<T>(
         self: &Arc<Self>,
         servers: Vec<ServerId>,
@@ -81,9 +90,11 @@ impl Peers {
         hedge: Duration,
         take: impl Fn(Reply) -> Option<T>,
     ) -> Option<T> {
-        let (mut servers, mut silent, mut replies) =
-            (servers.into_iter(), Vec::new(), FuturesUnordered::new());
-        let (mut more, mut wait) = (1, hedge);
+        let mut servers = servers.into_iter();
+        let mut silent = Vec::new();
+        let mut replies = FuturesUnordered::new();
+        let mut more = 1;
+        let mut wait = hedge;
         loop {
             for server in servers.by_ref().take(more) {
                 let reply = self.call(server, lane, request());

@@ -1,9 +1,10 @@
 //! Reaching the leader through one of its followers, when the direct link is broken.
 //!
-//! A leader stays in office for as long as it reaches a majority, which may consist of faulty servers
-//! and a single sound one. The other sound servers could then neither serve nor elect a better leader.
-//! But they all reach that one follower, so it passes on the messages between them and the leader.
-//! Only the lane for ordering is routed like this, since shares and reads need no particular server.
+//! A leader stays in office for as long as it reaches a majority, which may consist of faulty
+//! servers and a single healthy one. The other healthy servers could then neither serve nor elect a
+//! better leader. But they all reach that one follower, so it forwards the messages between them
+//! and the leader. Only the ordering lane is routed like this, since shares and reads need no
+//! particular server.
 
 use std::time::Duration;
 
@@ -26,8 +27,9 @@ impl Peers {
         self.stage_of(server).is_none() && self.of_serving_peers(hears).contains(&true)
     }
 
-    /// The follower through which to send to a voter, if that cannot be reached directly and one of the
-    /// two leads. It is the one that has been heard for longest, so that the route rarely changes.
+    /// The follower through which to send to a voter, if that cannot be reached directly and one of
+    /// the two leads. It is the one that has been heard for longest, so that the route rarely
+    /// changes.
     pub(super) fn detour(&self, to: ServerId) -> Option<ServerId> {
         if !self.identity.is_voter() || self.identity.is_foreign(to) || self.stage_of(to).is_some()
         {
@@ -43,10 +45,10 @@ impl Peers {
         self.identity.peers().filter_map(heard_for).max().map(|(_, peer)| peer)
     }
 
-    /// Whether to take a frame that has been passed on.
+    /// Whether to accept a frame that has been forwarded.
     ///
-    /// A leader that does not reach a majority by itself must make way for one that does. It sends
-    /// nothing by detours, so it must not stay in office on answers that have come by them either.
+    /// A leader that does not reach a majority directly must make way for one that does. It sends
+    /// nothing by detours, so answers that have come by them must not keep it in office either.
     pub(super) fn accepts_detour(&self, from: ServerId) -> bool {
         let leads = self.report.lock().leader == Some(self.identity.me);
         from != self.identity.me

@@ -1,13 +1,15 @@
 //! The round trip to a server's peers when nothing queues on the way.
 //!
-//! Queues only ever add to a round trip, so the least of the recent ones is the distance. Admission
-//! control subtracts it from what requests take, or it would take a long network for a congested one.
+//! Queues only ever add to a round trip, so the smallest recent one measures the distance.
+//! Admission control subtracts it from the latency of requests, or it would mistake a long network
+//! for a congested one.
 
 use std::time::Duration;
 
 use shardwright_env::Moment;
 
-/// A round trip is remembered for one or two of these. That outlasts bursts, and follows a new route.
+/// A round trip is remembered for one or two of these periods: long enough to outlast a burst, and
+/// short enough to follow a change of route.
 const PERIOD: Duration = Duration::from_secs(15);
 
 #[derive(Default)]

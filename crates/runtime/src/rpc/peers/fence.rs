@@ -1,7 +1,7 @@
 //! Keeping the generations of a cluster apart. `shardwright_core::recovery::disaster` says why.
 //!
-//! Every frame names its sender's generation, and a frame of another generation is dropped. A sender
-//! that is behind is told so. It then restarts, and finds that its disk can only rejoin.
+//! Every frame names its sender's generation, and a frame of another generation is dropped. A
+//! sender that is behind is told so. It then restarts, and finds that its disk can only rejoin.
 
 use std::sync::atomic::Ordering;
 
@@ -12,13 +12,13 @@ use super::Peers;
 use crate::rpc::message::Body;
 
 impl Peers {
-    /// The generation in which this server speaks and listens.
+    /// The generation whose frames this server sends and accepts.
     pub fn generation(&self) -> Generation {
         Generation(self.generation.load(Ordering::SeqCst))
     }
 
-    /// Takes in the generation that the configuration or the data directory names. Once the server
-    /// listens to its peers, only a restart can change its generation, and this returns `false`.
+    /// Raises the generation to one that the configuration or the data directory names. Once the
+    /// server listens to its peers only a restart can do that, and this returns `false`.
     pub fn enter_generation(&self, generation: Generation) -> bool {
         if !self.is_listening.load(Ordering::SeqCst) {
             self.generation.fetch_max(generation.0, Ordering::SeqCst);
@@ -34,7 +34,8 @@ impl Peers {
     /// Deals with a frame of another generation.
     pub(super) fn fence(&self, from: ServerId, theirs: Generation, body: &Body) {
         match *body {
-            // The number comes twice, since one wrong number could otherwise fence every server.
+            // The envelope and the body must name the same generation, since one corrupt number
+            // could otherwise fence every server.
             Body::Recovered(named) if named == theirs && theirs > self.generation() => {
                 self.later_generation.set(Some(theirs));
             }
@@ -42,7 +43,7 @@ impl Peers {
             _ if theirs < self.generation() => {
                 self.send(from, Lane::Order, Body::Recovered(self.generation()));
             }
-            // The sender answers the next frame that it gets from this server.
+            // The sender is ahead. It will send `Recovered` in answer to this server's next frame.
             _ => {}
         }
     }

@@ -11,15 +11,15 @@ use shardwright_env::Lane;
 use super::Peers;
 use crate::rpc::message::{Body, Notice, Reply};
 
-/// For how long another server's word that it has halted is passed on to operators.
-const HEARSAY: Duration = Duration::from_secs(5);
+/// After a voter has said that it has halted, this server's status repeats that for this long.
+const HALT_REPORT_TIME: Duration = Duration::from_secs(5);
 
-/// The evidence that two histories differ.
+/// The evidence that two committed histories conflict.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Divergence {
     /// This server's history, and the other.
     pub(crate) histories: [Lineage; 2],
-    /// The server that showed it the other.
+    /// The server that sent the other history.
     pub peer: ServerId,
     /// They differ at or before this Raft index.
     pub index: u64,
@@ -33,10 +33,12 @@ impl Peers {
         }
     }
 
+    /// Whether this server has halted.
     pub fn is_halted(&self) -> bool {
         self.divergence.peek(Option::is_some)
     }
 
+    /// The reason why this server has halted, if it has.
     pub fn divergence(&self) -> Option<Arc<Divergence>> {
         self.divergence.get()
     }
@@ -48,11 +50,11 @@ impl Peers {
     /// A voter that has lately said that it has halted.
     pub(crate) fn halted_peer(&self) -> Option<ServerId> {
         let (peer, at) = (*self.halted_peer.lock())?;
-        (self.env.since(at) < HEARSAY).then_some(peer)
+        (self.env.since(at) < HALT_REPORT_TIME).then_some(peer)
     }
 
-    /// Sends both histories to the other voters. Whoever has committed part of either disagrees with
-    /// the other, and halts too.
+    /// Sends both histories to the other voters. A voter that has committed the disputed part of
+    /// either one finds that it conflicts with the other, and halts too.
     pub(crate) fn show_divergence(&self, divergence: &Divergence) {
         for peer in self.identity.peers() {
             self.send(peer, Lane::Order, Body::Halted(divergence.histories.to_vec()));

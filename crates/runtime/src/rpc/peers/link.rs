@@ -1,8 +1,9 @@
-//! Putting messages through this server's [link queues](shardwright_env::LinkQueue).
+//! Passing messages through this server's [link queues](shardwright_env::LinkQueue).
 //!
-//! A large frame waits for its turn in the outbound queue. Small messages never wait, and those that a
-//! share or a value would hold up take the connection for ordering. A reader waits for its turn in the
-//! inbound queue before it asks for bytes, and everything else that arrives is charged to that queue.
+//! A large frame waits for its turn in the outbound queue. Small messages never wait, and those
+//! that would be stuck behind a share or a value use the ordering connection instead of their own.
+//! A reader waits for its turn in the inbound queue before it asks for bytes. Everything else that
+//! arrives is charged to that queue afterwards.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -15,10 +16,10 @@ use shardwright_env::{Class, Lane, Rank};
 use super::Peers;
 use crate::rpc::message::{Body, Priority, Reply};
 
-/// A message of fewer bytes does not wait for a turn.
+/// A message smaller than this does not wait in a link queue.
 pub const SMALL_BYTES: u64 = 4096;
 /// A frame is dropped, as a full connection would drop it, while this much of its class is waiting.
-const MOST_WAITING_BYTES: u64 = 96 << 20;
+const MAX_WAITING_BYTES: u64 = 96 << 20;
 
 impl Peers {
     /// Paces both directions of the link at this rate, or not at all.
@@ -27,7 +28,7 @@ impl Peers {
         self.inbound.set_bytes_per_s(bytes_per_s);
     }
 
-    /// Waits until the inbound link has time for so many bytes from a server.
+    /// Waits until the inbound link has capacity for this many bytes from a server.
     pub fn turn_to_receive(
         &self,
         from: ServerId,
@@ -39,7 +40,8 @@ impl Peers {
         OptionFuture::from(turn).map(drop)
     }
 
-    /// Counts a frame that has arrived. A reader has counted its bytes already, when it asked for them.
+    /// Counts a frame that has arrived. A reader has counted its bytes already, when it asked for
+    /// them.
     pub(super) fn count_arrival(&self, lane: Lane, body: &Body, bytes: u64) {
         self.received_bytes.fetch_add(bytes, Ordering::Relaxed);
         if bytes < SMALL_BYTES || lane == Lane::Write || !body.is_for_reader() {
@@ -47,13 +49,13 @@ impl Peers {
         }
     }
 
-    /// The rank of work on a lane that begins now, and moves so many bytes in all.
+    /// The rank of work that begins now on this lane, and moves this many bytes in all.
     pub fn rank(&self, lane: Lane, bytes: u64) -> Rank {
         let class = if lane == Lane::Background { Class::Bulk } else { Class::Live };
         Rank { class, began: self.env.now(), bytes }
     }
 
-    /// What to tell another server of a rank.
+    /// A rank, in the form in which it is sent to another server.
     pub fn priority(&self, rank: Rank) -> Priority {
         Priority {
             age_ms: self.env.since(rank.began).as_millis().try_into().unwrap_or(u16::MAX),
@@ -67,8 +69,8 @@ impl Peers {
         Rank { began: rank.began.saturating_sub(Duration::from_millis(age_ms.into())), ..rank }
     }
 
-    /// Hands a frame to the network when its turn comes. Returns `false` if it is dropped at once, and
-    /// calls `dropped` if that happens later.
+    /// Hands a frame to the network when its turn comes. Returns `false` if it is dropped at once,
+    /// and calls `dropped` if that happens later.
     pub(super) fn transmit(
         &self,
         to: ServerId,
@@ -77,7 +79,8 @@ impl Peers {
         body: Body,
         dropped: impl FnOnce() + Send + 'static,
     ) -> bool {
-        let (link, is_probe) = (&self.outbound, body.is_probe());
+        let link = &self.outbound;
+        let is_probe = body.is_probe();
         let connection = if self.is_express(to, lane, &body) { Lane::Order } else { lane };
         let frame = self.frame(body);
         let bytes = frame.iter().map(|piece| piece.len() as u64).sum();
@@ -86,7 +89,7 @@ impl Peers {
             return self.network.send(to, connection, frame);
         }
         let rank = rank.unwrap_or_else(|| self.rank(lane, bytes));
-        if link.waiting_bytes(rank.class) >= MOST_WAITING_BYTES {
+        if link.waiting_bytes(rank.class) >= MAX_WAITING_BYTES {
             return false;
         }
         let network = self.network.clone();
@@ -100,8 +103,9 @@ impl Peers {
         true
     }
 
-    /// Whether a small message takes the connection for ordering, so that it does not wait in its own
-    /// behind shares or values. Servers of other sets have no such connection to each other.
+    /// Whether a small message uses the ordering connection, so that it does not wait behind shares
+    /// or values on its own lane. Servers in different sets have no ordering connection to each
+    /// other.
     fn is_express(&self, to: ServerId, lane: Lane, body: &Body) -> bool {
         let is_small = match (lane, body) {
             (Lane::Write, Body::Reply(_, reply)) => matches!(reply, Reply::Store(_)),

@@ -1,7 +1,8 @@
-//! When this server last had a sign that a majority of the voters is within its reach.
+//! When this server last had evidence that it can reach a majority of the voters.
 //!
-//! A voter has one whenever it has heard from F others. Any server also has one when a voter tells it
-//! of its own. That covers subscribers, and a voter that reaches the leader through a follower.
+//! A voter has such evidence whenever it has heard from F others. Any server can also ask a voter
+//! for that voter's evidence. That serves subscribers, and a voter that reaches the leader only
+//! through a follower.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,7 +15,7 @@ use super::Peers;
 use crate::identity::Identity;
 use crate::rpc::message::{Body, Reply, Request};
 
-/// Moments, in microseconds. Nearly every reply sets one, so they take no lock.
+/// Times in microseconds. They are atomics because nearly every reply updates one.
 pub(super) struct MajorityContact {
     /// For each place in this set, when its server last showed that it hears this one.
     heard_at_us: Vec<AtomicU64>,
@@ -36,13 +37,14 @@ impl Peers {
         self.majority_heard_at().map_or(vouched_at, |heard_at| heard_at.max(vouched_at))
     }
 
-    /// Asks a voter for a sign. Its answer will show in [`Peers::majority_seen_at`].
+    /// Asks a voter when it last heard from a majority. Its answer will show in
+    /// [`Peers::majority_seen_at`].
     pub fn ask_about_majority(self: &Arc<Self>, voter: ServerId) {
         drop(self.call(voter, Lane::Order, Request::MajorityAge));
     }
 
-    /// The answer to that. A voter speaks only of what it has heard itself, or a minority could keep
-    /// each other's hopes up.
+    /// The answer to [`Request::MajorityAge`]. A voter reports only what it has heard itself. If it
+    /// passed on what others told it, a minority could keep confirming each other for ever.
     pub fn majority_age(&self) -> Reply {
         self.majority_heard_at().map_or(Reply::Refused, |at| Reply::MajorityAge(self.env.since(at)))
     }

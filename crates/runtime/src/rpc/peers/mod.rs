@@ -1,4 +1,13 @@
-//! Talking to the other servers: who is alive, and requests with replies.
+//! Sending messages to the other servers, receiving theirs, and keeping track of which are alive.
+//!
+//! [`Peers`] is one type, with a file for each of its concerns:
+//!
+//! - `calls` matches replies to requests, and `link` paces them to the network link.
+//! - `pings` tracks the health of this server's set, `distance` the round trip, and `majority` the
+//!   last contact with a majority of the voters.
+//! - `contacts` chooses servers in other sets, and `detour` routes around a broken link to the
+//!   leader.
+//! - `fence` drops frames of another generation, and `halt` nearly all frames after a divergence.
 
 mod calls;
 mod contacts;
@@ -28,58 +37,67 @@ use self::distance::Distance;
 pub use self::halt::Divergence;
 pub use self::link::SMALL_BYTES;
 use self::majority::MajorityContact;
-use self::pings::Heard;
+use self::pings::LastPing;
 pub use self::pings::Presence;
 use crate::identity::Identity;
 use crate::rpc::message::{Body, Envelope, Notice, Reply, Report, Request};
 use crate::settings::Settings;
 use crate::watch::Watch;
 
-/// Where messages go once they are admitted. Every call returns at once.
+/// The part of a server that acts on its peers' messages. No method may block.
 pub trait Handler: Send + Sync {
+    /// Takes a message that gets no reply.
     fn notice(&self, from: ServerId, notice: Notice);
+    /// Takes a request. If the `responder` is dropped, the asker gets no reply.
     fn request(&self, request: Request, responder: Responder);
+    /// A connection to a peer has broken.
     fn broken(&self, peer: ServerId, lane: Lane);
 }
 
+/// This server's view of all other servers, and its means to send to them.
 pub struct Peers {
     identity: Identity,
     env: Env,
     network: Arc<dyn Network>,
     /// What this server sends, to peers and to clients, waits here for its turn.
     pub outbound: Arc<LinkQueue>,
-    /// Its readers wait here before they ask other servers for bytes.
+    /// This server's reads wait here before they ask for bytes, so that replies arrive no faster
+    /// than the link carries them.
     pub inbound: Arc<LinkQueue>,
-    /// All that has come from other servers.
+    /// The total size of the frames received.
     received_bytes: AtomicU64,
     run: Run,
-    /// Nothing is heard until the server has read which machines have been replaced.
+    /// Every frame is dropped until the server has read from its disk which machines have been
+    /// replaced.
     is_listening: AtomicBool,
     stage: Mutex<Stage>,
     report: Mutex<Report>,
     presence: Mutex<Presence>,
-    heard: Mutex<BTreeMap<ServerId, Heard>>,
+    heard: Mutex<BTreeMap<ServerId, LastPing>>,
     distance: Mutex<Distance>,
     majority: MajorityContact,
     contacts: Mutex<Contacts>,
-    most_contacts: usize,
-    /// The connection to a contact that has not been used for this long has been closed.
+    /// The most servers of other sets that this one keeps connections to.
+    max_contacts: usize,
+    /// A connection to another set is closed once it has been unused for this long.
     contact_idle: Duration,
-    /// How long a peer may go without pinging.
-    silence: Duration,
+    /// A peer that has not pinged for this long counts as down.
+    ping_timeout: Duration,
     calls: Calls,
     handler: OnceLock<Weak<dyn Handler>>,
     /// Why this server has halted, if it has.
     divergence: Watch<Option<Arc<Divergence>>>,
     /// The last voter to say that it has halted, and when.
     halted_peer: Mutex<Option<(ServerId, Moment)>>,
-    silenced: AtomicBool,
+    is_shut_down: AtomicBool,
     generation: AtomicU32,
     /// A later generation that a peer has told this server of.
     later_generation: Watch<Option<Generation>>,
 }
 
 impl Peers {
+    /// The peers of a server that has heard from nobody yet. It starts the tasks of the two link
+    /// queues.
     pub fn new(
         identity: Identity,
         settings: &Settings,
@@ -104,21 +122,21 @@ impl Peers {
             distance: Mutex::default(),
             majority: MajorityContact::new(identity),
             contacts: Mutex::default(),
-            silence: pings::silence(identity, settings),
-            most_contacts: settings.other_set_connections as usize,
+            ping_timeout: pings::ping_timeout(identity, settings),
+            max_contacts: settings.other_set_connections as usize,
             contact_idle: Duration::from_millis(settings.other_set_idle_ms),
             calls: Calls::new(env.random()),
             handler: OnceLock::new(),
             divergence: Watch::new(None),
             halted_peer: Mutex::new(None),
-            silenced: AtomicBool::new(false),
+            is_shut_down: AtomicBool::new(false),
             generation: AtomicU32::new(0),
             later_generation: Watch::new(None),
             env,
         }
     }
 
-    /// The name of this run of the server.
+    /// The random number that tells this run of the server from earlier ones.
     pub fn run(&self) -> Run {
         self.run
     }
@@ -128,19 +146,20 @@ impl Peers {
         self.received_bytes.load(Ordering::Relaxed)
     }
 
-    /// Starts taking pings and replies. Until now every frame was dropped.
+    /// Starts accepting pings and replies. Until now every frame was dropped.
     pub fn listen(&self) {
         self.is_listening.store(true, Ordering::SeqCst);
     }
 
-    /// Starts passing on requests and notices. Until now they were refused and dropped.
+    /// Starts passing requests and notices to `handler`. Until now requests were refused, and
+    /// notices dropped.
     pub fn serve(&self, handler: Weak<dyn Handler>) {
         self.handler.get_or_init(|| handler);
     }
 
     /// Stops sending and receiving for good. Returns `false` if that had been done already.
-    pub(crate) fn silence(&self) -> bool {
-        !self.silenced.swap(true, Ordering::SeqCst)
+    pub(crate) fn shut_down(&self) -> bool {
+        !self.is_shut_down.swap(true, Ordering::SeqCst)
     }
 
     /// Sends a notice, perhaps to this server itself. Returns `false` if it is surely lost.
@@ -148,11 +167,12 @@ impl Peers {
         self.notify_on(Lane::Order, to, notice)
     }
 
-    /// The same, on any lane.
+    /// Sends a notice on a given lane.
     pub fn notify_on(&self, lane: Lane, to: ServerId, notice: Notice) -> bool {
         self.send(to, lane, Body::Notice(notice))
     }
 
+    /// Takes a frame from the network.
     pub fn receive(self: &Arc<Self>, from: ServerId, lane: Lane, frame: Bytes) {
         if !self.is_listening.load(Ordering::SeqCst) {
             return;
@@ -203,6 +223,7 @@ impl Peers {
         }
     }
 
+    /// A connection has broken. The calls that were made on it fail at once.
     pub fn broken(&self, peer: ServerId, lane: Lane) {
         self.calls.fail_all(peer, lane);
         if lane == Lane::Order {
@@ -217,7 +238,8 @@ impl Peers {
         self.send_ranked(to, lane, None, body, || ())
     }
 
-    /// Returns `false` if the message is dropped at once, and calls `dropped` if that happens later.
+    /// Returns `false` if the message is dropped at once, and calls `dropped` if that happens
+    /// later.
     fn send_ranked(
         &self,
         to: ServerId,
@@ -226,7 +248,7 @@ impl Peers {
         body: Body,
         dropped: impl FnOnce() + Send + 'static,
     ) -> bool {
-        if self.silenced.load(Ordering::SeqCst) || self.is_halted() && !body.is_harmless() {
+        if self.is_shut_down.load(Ordering::SeqCst) || self.is_halted() && !body.is_harmless() {
             return false;
         }
         if to == self.identity.me {
@@ -257,6 +279,6 @@ impl Peers {
     }
 
     fn handler(&self) -> Option<Arc<dyn Handler>> {
-        self.handler.get()?.upgrade().filter(|_| !self.silenced.load(Ordering::SeqCst))
+        self.handler.get()?.upgrade().filter(|_| !self.is_shut_down.load(Ordering::SeqCst))
     }
 }

@@ -1,14 +1,16 @@
-//! Who seems to be alive. That is a guess, which is used to save time and bytes. Safety rests on none of it.
+//! Which servers of this set seem to be alive, and how they are doing. That is only a guess, which
+//! saves time and bytes. Safety does not depend on it.
 //!
-//! Voters ping each other in every interval. There are only N of them, but the other servers' pings
-//! grow with the cluster, and wake processes that have nothing else to do. So those servers ping a
-//! healthy peer only in every fourth interval, unless they have news that it must act on.
+//! Voters ping each other in every interval, which is 250 ms by default. There are only N voters,
+//! but the pings of the other sets grow with the cluster, and wake processes that have nothing else
+//! to do. So a subscriber pings a healthy peer only in every fourth interval, unless its state has
+//! changed.
 
 use std::time::Duration;
 
 use shardwright_api::{NodeState, RoomFor};
 use shardwright_core::model::ids::ServerId;
-use shardwright_core::policy::health::{PeerHealth, SetHealth};
+use shardwright_core::policy::health::{PeerHealth, SetHealth, Work};
 use shardwright_core::recovery::{Run, Stage};
 use shardwright_env::{Lane, Moment};
 
@@ -19,11 +21,11 @@ use crate::settings::Settings;
 
 /// A server is taken to be down when its ping is overdue by this many intervals.
 const OVERDUE_INTERVALS: u32 = 3;
-/// The intervals between two pings from a subscriber that has no news.
+/// The intervals between two pings from a subscriber whose state has not changed.
 const SUBSCRIBER_INTERVALS: u32 = 4;
 
-/// How long a peer may go without pinging.
-pub(super) fn silence(identity: Identity, settings: &Settings) -> Duration {
+/// A peer that has not pinged for this long counts as down.
+pub(super) fn ping_timeout(identity: Identity, settings: &Settings) -> Duration {
     settings.ping_interval() * (intervals_between_pings(identity) + OVERDUE_INTERVALS)
 }
 
@@ -32,8 +34,8 @@ fn intervals_between_pings(identity: Identity) -> u32 {
 }
 
 impl Report {
-    /// What peers must learn at once if it changes. The rest is figures, which may be a second old.
-    fn news(&self) -> impl PartialEq + use<> {
+    /// The fields whose changes peers must learn of at once. The others may be a second old.
+    fn urgent_fields(&self) -> impl PartialEq + use<> {
         let Report { status, serving, leaving, headroom, settled_at, .. } = self;
         (status.state, status.slow, *serving, *leaving, headroom.room(), *settled_at)
     }
@@ -42,8 +44,11 @@ impl Report {
 /// How far this server has got with stopping.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Presence {
+    /// It has not been told to stop.
     Staying,
+    /// It still answers, but should be given no work that another server can do.
     Leaving,
+    /// It is about to exit, and should count as down.
     Gone,
 }
 
@@ -51,15 +56,16 @@ pub enum Presence {
 struct Phase {
     run: Run,
     serving: bool,
-    /// A server that talks and cannot listen would otherwise be waited for, time after time.
+    /// The peer has echoed a recent ping. One that can send but not receive counts as down, or
+    /// every request would wait for it.
     hears_us: bool,
 }
 
 /// The last ping from one peer.
-pub(super) struct Heard {
+pub(super) struct LastPing {
     /// `None` once its connection has broken.
     at: Option<Moment>,
-    /// When it last came to be alive.
+    /// Since when the peer has been alive without a break.
     since: Moment,
     /// When this changes, the peer is pinged back at once.
     phase: Phase,
@@ -76,9 +82,10 @@ impl Peers {
         self.identity.peers().for_each(|peer| self.ping(peer));
     }
 
-    /// Tells those peers whose turn it is. Call this once in every interval, and count them.
+    /// Pings the peers whose turn it is. Call this once in every interval, with the number of the
+    /// interval.
     pub fn ping_in_turn(&self, report: Report, interval: usize) {
-        let has_news = self.store_report(report);
+        let has_changed = self.store_report(report);
         let round_trip = self.round_trip();
         if !round_trip.is_zero() {
             self.distance.lock().note(self.env.now(), round_trip);
@@ -86,21 +93,21 @@ impl Peers {
         let turns = intervals_between_pings(self.identity) as usize;
         for peer in self.identity.peers() {
             let is_due = peer.place(self.identity.shape).index() % turns == interval % turns;
-            if is_due || has_news || !self.is_serving(peer) {
+            if is_due || has_changed || !self.can_do(peer, Work::Necessary) {
                 self.ping(peer);
             }
         }
     }
 
-    /// Returns whether the report has news.
+    /// Keeps a report for the next pings. Returns whether peers must learn of it at once.
     fn store_report(&self, mut report: Report) -> bool {
         let presence = self.presence.lock();
         report.leaving = *presence != Presence::Staying;
         if *presence == Presence::Gone {
             (report.serving, report.status.state) = (false, NodeState::Down);
         }
-        let news = report.news();
-        std::mem::replace(&mut *self.report.lock(), report).news() != news
+        let urgent_fields = report.urgent_fields();
+        std::mem::replace(&mut *self.report.lock(), report).urgent_fields() != urgent_fields
     }
 
     /// Says in every ping from now on that this server is stopping, and pings at once.
@@ -110,13 +117,14 @@ impl Peers {
         self.ping_all(report);
     }
 
+    /// Whether this server has been told to stop.
     pub fn is_leaving(&self) -> bool {
         *self.presence.lock() != Presence::Staying
     }
 
     /// A server's last report, and whether it seems to be alive.
     pub fn report_of(&self, server: ServerId) -> (Report, bool) {
-        self.look(server, |report, alive| (report.clone(), alive)).unwrap_or_default()
+        self.with_report(server, |report, alive| (report.clone(), alive)).unwrap_or_default()
     }
 
     /// What a server of this set can be asked to do.
@@ -130,40 +138,36 @@ impl Peers {
             headroom: report.headroom,
             balanced_at: report.balanced_at,
         };
-        self.look(server, health).unwrap_or_default()
+        self.with_report(server, health).unwrap_or_default()
     }
 
-    /// The same for all of them. Each is looked at once, so that no decision mixes two of its reports.
+    /// What each server of this set can be asked to do. Each report is read once, so that no
+    /// decision mixes two reports of the same server.
     pub fn set_health(&self) -> SetHealth {
         let servers = self.identity.set().servers(self.identity.shape);
         SetHealth::new(self.identity.shape, servers.map(|server| self.health(server)).collect())
     }
 
-    /// Whether a server is likely to answer a request.
-    pub fn is_serving(&self, server: ServerId) -> bool {
-        self.health(server).is_serving
+    /// Whether it is worth asking a server of this set, perhaps this one, to do this kind of work.
+    pub fn can_do(&self, server: ServerId, work: Work) -> bool {
+        self.health(server).can_do(work)
     }
 
-    /// Whether a server is likely to answer a request, and has not asked to be spared.
-    pub fn is_healthy(&self, server: ServerId) -> bool {
-        self.health(server).is_healthy()
-    }
-
-    /// Whether a server is seconds behind in applying the order, and so slow to learn any outcome.
-    pub fn is_lagging(&self, server: ServerId) -> bool {
-        self.health(server).is_lagging
+    /// Whether this server is seconds behind in applying the log, and so slow to learn any outcome.
+    pub fn is_self_lagging(&self) -> bool {
+        self.health(self.identity.me).is_lagging
     }
 
     /// What each of the set's servers that is alive has been writing, this one included.
     pub fn write_classes(&self) -> Vec<WriteClasses> {
         let write_classes = |report: &Report, alive: bool| alive.then_some(report.write_classes);
         let servers = self.identity.set().servers(self.identity.shape);
-        servers.filter_map(|server| self.look(server, write_classes)?).collect()
+        servers.filter_map(|server| self.with_report(server, write_classes)?).collect()
     }
 
-    /// One of the peers that pass a test, such as [`Peers::is_healthy`], at random.
-    pub fn any(&self, passes: fn(&Peers, ServerId) -> bool) -> Option<ServerId> {
-        let found: Vec<_> = self.identity.peers().filter(|&peer| passes(self, peer)).collect();
+    /// One of the peers that can do this kind of work, at random.
+    pub fn any(&self, work: Work) -> Option<ServerId> {
+        let found: Vec<_> = self.identity.peers().filter(|&peer| self.can_do(peer, work)).collect();
         found.get(self.env.random() as usize % found.len().max(1)).copied()
     }
 
@@ -176,36 +180,39 @@ impl Peers {
         times.get(times.len() / 2).copied().unwrap_or_default()
     }
 
-    /// The same when nothing queues on the way.
+    /// The round trip to the peers when nothing queues on the way.
     pub fn least_round_trip(&self) -> Duration {
         self.distance.lock().round_trip()
     }
 
-    /// Whether a voter asks the leader to order nothing more for the moment.
+    /// Whether a voter asks the leader to append nothing for the moment, so that it can compact its
+    /// index.
     pub fn wants_pause(&self, server: ServerId) -> bool {
-        self.look(server, |report, alive| alive && report.index.wants_pause) == Some(true)
+        self.with_report(server, |report, alive| alive && report.index.wants_pause) == Some(true)
     }
 
     /// The last checkpoint that a voter has reported, and whether it is running and has room to
     /// catch up.
     pub fn checkpoint_of(&self, server: ServerId) -> Option<(u64, bool)> {
-        self.look(server, |report, alive| {
+        self.with_report(server, |report, alive| {
             (report.checkpointed, alive && report.status.waits_for_room.is_none())
         })
     }
 
-    /// One thing from the report of each peer that is serving.
+    /// One field from the report of each peer that is alive and has started.
     pub fn of_serving_peers<T>(&self, pick: impl Fn(&Report) -> T) -> Vec<T> {
         let pick = |report: &Report, alive: bool| (alive && report.serving).then(|| pick(report));
-        self.identity.peers().filter_map(|peer| self.look(peer, pick)?).collect()
+        self.identity.peers().filter_map(|peer| self.with_report(peer, pick)?).collect()
     }
 
-    /// How many voters this one cannot reach, although a peer that it can reach says that they are alive.
+    /// How many voters this one cannot reach, although a peer that it can reach says that they are
+    /// alive.
     pub fn heard_only_by_others(&self) -> usize {
         self.identity.peers().filter(|&voter| self.is_heard_only_by_others(voter)).count()
     }
 
-    /// Says in every ping from now on how far this server has got, and pings at once if that is news.
+    /// Says in every ping from now on how far this server has got with starting, and pings at once
+    /// if that has changed.
     pub fn set_stage(&self, stage: Stage) {
         if std::mem::replace(&mut *self.stage.lock(), stage) != stage {
             self.identity.peers().for_each(|peer| self.ping(peer));
@@ -221,7 +228,8 @@ impl Peers {
         all.get(&server).filter(|heard| self.is_alive(heard)).map(|heard| heard.stage)
     }
 
-    /// For how long a peer has been alive without a break, if it is alive and its report passes a test.
+    /// For how long a peer has been alive without a break, if it is alive and its report passes a
+    /// test.
     pub(super) fn heard_for(
         &self,
         peer: ServerId,
@@ -232,12 +240,12 @@ impl Peers {
         Some(self.env.since(heard.since))
     }
 
-    /// How many other voters are alive, and have no change of their seats under way.
+    /// How many other voters are alive, with no change of membership under way that concerns them.
     pub fn settled_voters(&self) -> usize {
         let is_settled_voter = |report: &Report, alive| alive && report.is_settled_voter;
         self.identity
             .peers()
-            .filter(|&peer| self.look(peer, is_settled_voter) == Some(true))
+            .filter(|&peer| self.with_report(peer, is_settled_voter) == Some(true))
             .count()
     }
 
@@ -256,7 +264,7 @@ impl Peers {
         let mut all = self.heard.lock();
         let since = all.get(&from).filter(|it| self.is_alive(it)).map_or(now, |it| it.since);
         let sent_us = clock.sent_us;
-        let heard = Heard { at: Some(now), since, phase, stage, sent_us, round_trip, report };
+        let heard = LastPing { at: Some(now), since, phase, stage, sent_us, round_trip, report };
         let before = all.insert(from, heard);
         drop(all);
         if before.is_none_or(|before| before.phase != phase) {
@@ -272,8 +280,8 @@ impl Peers {
 
     fn ping(&self, peer: ServerId) {
         let report = self.report.lock().clone();
-        let echo = |heard: &Heard| {
-            let held = Some(self.env.since(heard.at?)).filter(|&held| held < self.silence)?;
+        let echo = |heard: &LastPing| {
+            let held = Some(self.env.since(heard.at?)).filter(|&held| held < self.ping_timeout)?;
             Some((heard.phase.run, heard.sent_us.checked_add(held.as_micros() as u64)?))
         };
         let echo_us = self.heard.lock().get(&peer).and_then(echo);
@@ -282,11 +290,11 @@ impl Peers {
         self.send(peer, Lane::Order, Body::Ping { run: self.run, stage, clock, report });
     }
 
-    fn is_alive(&self, heard: &Heard) -> bool {
-        heard.phase.hears_us && heard.at.is_some_and(|at| self.env.since(at) < self.silence)
+    fn is_alive(&self, heard: &LastPing) -> bool {
+        heard.phase.hears_us && heard.at.is_some_and(|at| self.env.since(at) < self.ping_timeout)
     }
 
-    fn look<T>(&self, server: ServerId, at: impl FnOnce(&Report, bool) -> T) -> Option<T> {
+    fn with_report<T>(&self, server: ServerId, at: impl FnOnce(&Report, bool) -> T) -> Option<T> {
         if server == self.identity.me {
             return Some(at(&self.report.lock(), true));
         }
