@@ -13,8 +13,7 @@ use crate::trace::count;
 
 /// How long settling may take, in virtual time.
 const LIMIT: Duration = Duration::from_secs(60);
-/// How often a lost value may be refused before the check moves on. Each refusal takes a whole
-/// request timeout.
+/// How many values of a lost set are requested. Each refusal takes a whole request timeout.
 const MAX_REFUSALS: u32 = 2;
 const POLL: Duration = Duration::from_millis(250);
 
