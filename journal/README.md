@@ -24,6 +24,7 @@ In this order, they explain why the system is as it is.
 **Consensus and durability**
 
 - [Watermarks go through Raft](marks-in-the-log.md)
+- [The layers of `core`, and its number types](core-layout.md)
 - [The Raft library](raft-library.md), [the rules that a voter adds to it](voting-rules.md), and [the Raft log on disk](raft-log.md)
 - [Shares that are lost before their pack commits](retractions.md)
 - [Shares that cannot be read](unreadable-shares.md)
