@@ -660,3 +660,7 @@ Tests: `a_request_that_changes_nothing_is_not_audited_and_leaves_the_catalog_alo
 
 **A subscriber took its own pause for a slow relay.** An answer that had waited in its socket for 10 s made it wait 20 s for the next one. If that one was lost,
 some of its requests timed out meanwhile. A wait now counts for no more than its timeout. Test: `a_subscriber_does_not_take_its_own_pause_for_a_slow_relay`.
+
+**Shedding one client's requests cut everybody's queue timeout to 25 ms,** so an attacker's downloads could get another client's reads refused on a slow machine. Only the timeouts of
+principals that are being shed are cut now, unless there are several. Test: `shedding_one_principals_requests_does_not_cut_the_timeout_of_anothers`. With three servers and the attacker on two cores,
+`unread_downloads_from_many_urls_get_none_of_their_keys_reads_refused` still failed in 2 runs of 6, against 7 of 12 before; we did not find which wait ran out.

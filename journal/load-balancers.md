@@ -55,3 +55,9 @@ no segment. Without the bounds, both programs sent all 200 requests of a crowd t
 
 - The free nginx cannot notice a frozen server from reads, because they may rightly wait for five minutes, and a client that gives up is not counted as a failure.
 - When a playlist's server fails or returns, two versions can be on their way through different servers, and the older may land last.
+
+## A hang-up that HAProxy takes for an abort
+
+A test of the second attempt failed once under load. With stand-in servers that fail every first attempt, HAProxy 2.6.12 made no second one for 0.2 to 3% of the requests whose client hung up within
+half a millisecond of its last byte, and logged them as `CH`. With a hang-up 20 ms later it retried all 90. One thread, `http-reuse never`, `http-buffer-request`, `independent-streams`,
+`tcp-smart-connect`, `http-no-delay` and a filter made no difference. So this is a documented limit, and the test's encoder now hangs up after its first server has the request, and certainly before that fails.

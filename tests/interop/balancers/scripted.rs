@@ -3,12 +3,14 @@
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use anyhow::ensure;
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
+use tokio::time::sleep;
 
 use super::{Balancer, Program, with_each_program};
 use crate::harness::{KIB, Request, Site, eventually};
@@ -30,6 +32,8 @@ struct Record {
     requests: Vec<(usize, String)>,
     /// These servers answer everything with 503.
     unhealthy: BTreeSet<usize>,
+    /// A server that is to hang up waits until this is `false`.
+    are_failures_held_back: bool,
 }
 
 /// A server answers with its id. But it never answers a GET of `/b/popular`, and it hangs up on the
@@ -51,16 +55,20 @@ async fn converse(id: usize, stream: TcpStream, record: Arc<Mutex<Record>>) -> O
             }
         }
         let path = head.split(' ').nth(1)?;
-        let status = {
+        let (status, is_fatal) = {
             let mut record = record.lock().unwrap();
             if path != "/shardwright/health" {
                 record.requests.push((id, head.clone()));
             }
-            if path.starts_with("/b/fatal/") && record.servers_of(path).len() == 1 {
-                return None;
-            }
-            if record.unhealthy.contains(&id) { 503 } else { 200 }
+            let is_fatal = path.starts_with("/b/fatal/") && record.servers_of(path).len() == 1;
+            (if record.unhealthy.contains(&id) { 503 } else { 200 }, is_fatal)
         };
+        if is_fatal {
+            while record.lock().unwrap().are_failures_held_back {
+                sleep(Duration::from_millis(10)).await;
+            }
+            return None;
+        }
         if head.starts_with("get /b/popular ") {
             std::future::pending::<()>().await;
         }
@@ -187,16 +195,24 @@ async fn only_reads_and_encoders_writes_are_sent_twice(program: Program) {
         .await;
     }
 
-    // Like ffmpeg, this encoder has gone before its first server fails.
+    // Like ffmpeg, this encoder has gone before its first server fails. It leaves only once that server has
+    // its request, because HAProxy 2.6 sometimes takes an earlier hang-up for an abort.
+    let attempts = async |count: usize| {
+        eventually("an attempt", async || {
+            ensure!(stage.servers_of("/b/fatal/unattended").len() == count);
+            Ok(())
+        })
+        .await
+    };
+    stage.record.lock().unwrap().are_failures_held_back = true;
     let request = stage.request("PUT", "/b/fatal/unattended").header(TOKEN).head(1) + "x";
     let mut encoder = TcpStream::connect(&stage.balancer.address).await.unwrap();
     encoder.write_all(request.as_bytes()).await.unwrap();
+    attempts(1).await;
     drop(encoder);
-    eventually("a second attempt", async || {
-        ensure!(stage.servers_of("/b/fatal/unattended").len() == 2);
-        Ok(())
-    })
-    .await;
+    sleep(Duration::from_millis(200)).await;
+    stage.record.lock().unwrap().are_failures_held_back = false;
+    attempts(2).await;
 }
 
 async fn a_write_that_no_server_has_received_goes_to_another(program: Program) {

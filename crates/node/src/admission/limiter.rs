@@ -6,7 +6,8 @@
 //! The target is in addition to the network's round trips, which no limit could shorten.
 //!
 //! A request may queue for the target's time, which absorbs a burst. Once one has been shed, the queue
-//! only adds delay, so others wait a tenth as long until the shedding stops (as in CoDel).
+//! only adds delay, so others wait a tenth as long until the shedding stops (as in CoDel). If only
+//! one principal's requests are being shed, only that principal's timeout is cut.
 //!
 //! One principal alone is held to the limit. Others may go beyond it, by half at most between them, so a
 //! principal that fills the limit with requests that stall delays nobody else.
@@ -15,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardwright_api::fair::{self, Semaphore, Sharing};
+use shardwright_api::fair::{self, Semaphore, Sharing, Tier};
 use shardwright_api::{Client, Error, Result};
 use shardwright_env::Moment;
 use shardwright_runtime::context::Context;
@@ -42,8 +43,10 @@ struct State {
     max_bytes: u64,
     /// The bytes of all the requests that have ever been started and have ended.
     delivered_bytes: u64,
-    /// When a request was last shed.
-    shed_at: Option<Moment>,
+    /// When a request was last shed, and whose it was.
+    last_shed: Option<(Moment, Client)>,
+    /// When a request of any other principal was last shed.
+    other_shed_at: Option<Moment>,
 }
 
 /// A request's place among those in flight, until this is dropped.
@@ -67,9 +70,9 @@ impl Limiter {
         if permit.place.try_grow(weight(bytes)) {
             return Ok(permit);
         }
-        let timeout = self.state.lock().queue_timeout(self.context.env.now());
+        let timeout = self.state.lock().queue_timeout(client, self.context.env.now());
         if self.context.env.timeout(timeout, permit.place.grow(weight(bytes))).await.is_none() {
-            self.state.lock().shed_at = Some(self.context.env.now());
+            self.state.lock().note_shed(client, self.context.env.now());
             return Err(Error::Overloaded);
         }
         Ok(permit)
@@ -118,6 +121,10 @@ pub(super) fn weight(bytes: usize) -> u64 {
     bytes as u64 + REQUEST_BYTES
 }
 
+fn is_same_principal(one: Client, other: Client) -> bool {
+    one.group(Tier::Principal) == other.group(Tier::Principal)
+}
+
 impl Permit {
     /// Starts the clock. Call it once the request no longer waits for its client, whose speed says
     /// nothing about the cluster's.
@@ -153,7 +160,14 @@ impl Drop for Permit {
 impl State {
     fn new(target: Duration, max_bytes: u64) -> State {
         let max_bytes = max_bytes.max(MIN_BYTES);
-        State { target, limit_bytes: max_bytes, max_bytes, delivered_bytes: 0, shed_at: None }
+        State {
+            target,
+            limit_bytes: max_bytes,
+            max_bytes,
+            delivered_bytes: 0,
+            last_shed: None,
+            other_shed_at: None,
+        }
     }
 
     /// The capacity at which a principal that is alone reaches its threshold exactly at the limit.
@@ -161,8 +175,20 @@ impl State {
         self.limit_bytes + (self.limit_bytes as f64 / THRESHOLD) as u64
     }
 
-    fn queue_timeout(&self, now: Moment) -> Duration {
-        let is_overloaded = self.shed_at.is_some_and(|at| now < at + self.target);
+    fn note_shed(&mut self, client: Client, now: Moment) {
+        if let Some((at, last)) = self.last_shed.replace((now, client))
+            && !is_same_principal(client, last)
+        {
+            self.other_shed_at = Some(at);
+        }
+    }
+
+    fn queue_timeout(&self, client: Client, now: Moment) -> Duration {
+        let shed_at = match self.last_shed {
+            Some((at, last)) if is_same_principal(client, last) => Some(at),
+            _ => self.other_shed_at,
+        };
+        let is_overloaded = shed_at.is_some_and(|at| now < at + self.target);
         if is_overloaded { self.target / 10 } else { self.target }
     }
 
@@ -241,7 +267,11 @@ mod tests {
                         place.grow(BYTES).await;
                         place
                     });
-                    waiting.push((now, now + state.queue_timeout(now), admitted));
+                    waiting.push((
+                        now,
+                        now + state.queue_timeout(Client::default(), now),
+                        admitted,
+                    ));
                 }
                 waiting.retain_mut(|(arrived_at, deadline, admitted)| {
                     if let Some(place) = admitted.now_or_never() {
@@ -249,7 +279,7 @@ mod tests {
                         return false;
                     }
                     if now >= *deadline {
-                        state.shed_at = Some(now);
+                        state.note_shed(Client::default(), now);
                         outcome.shed += 1;
                     }
                     now < *deadline
@@ -291,6 +321,23 @@ mod tests {
         let mut state = State::new(TARGET, 48 << 20);
         state.adjust(BYTES, 10 * TARGET, Duration::ZERO, 0);
         assert_eq!(state.limit_bytes, 48 << 20);
+    }
+
+    #[test]
+    fn shedding_one_principals_requests_does_not_cut_the_timeout_of_anothers() {
+        let [greedy, modest, third] =
+            ["a", "b", "c"].map(|key| Client::default().with(Some(key), None));
+        let (mut state, now) = (State::new(TARGET, 48 << 20), Duration::from_secs(1));
+        state.note_shed(greedy, now);
+        state.note_shed(greedy, now);
+        assert_eq!(state.queue_timeout(greedy, now), TARGET / 10);
+        assert_eq!(state.queue_timeout(modest, now), TARGET);
+
+        state.note_shed(modest, now);
+        for client in [greedy, modest, third] {
+            assert_eq!(state.queue_timeout(client, now), TARGET / 10);
+            assert_eq!(state.queue_timeout(client, now + TARGET), TARGET);
+        }
     }
 
     #[test]
