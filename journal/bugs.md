@@ -16,7 +16,7 @@ describes the code of its time, so the mechanism that it names may have been rep
   disks emptied, the leader led for another second, and put their rejoin records in its log. When one
   of the disks was put back, the new majority committed the record that deposed that very server,
   which left 12 voters for good. A rejoin is now proposed only after a majority has confirmed a read
-  index. Test: `an_empty_directory_without_a_majority_does_not_cost_a_server_its_seat`.
+  index. Test: `an_empty_directory_without_a_majority_does_not_remove_its_server_from_the_voters`.
 - **A small disk that filled up stayed full** (five servers on 128 MiB of tmpfs each). After every
   other value was deleted, freeing a 64 MiB segment meant copying 32 MiB into a reserve of 16. The
   copy took the last free block and never ended. A segment is now at most a thirty-second of the

@@ -1,4 +1,4 @@
-//! Holds the documents to the tree: their links lead somewhere, and the tests that they name exist.
+//! Checks that the documents' links lead somewhere, and that the tests which they name exist.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -41,7 +41,7 @@ impl Document {
     }
 }
 
-/// As GitHub makes it.
+/// The anchor that GitHub gives a heading.
 fn anchor(heading: &str) -> String {
     let is_kept = |c: &char| c.is_alphanumeric() || "-_".contains(*c);
     heading.to_lowercase().replace(' ', "-").chars().filter(is_kept).collect()
@@ -86,7 +86,7 @@ fn every_test_that_a_document_names_exists() {
     // Not only functions, since macros make some tests, and tests/blackbox names its faults in Python.
     let words: BTreeSet<_> = sources.split(|c: char| !c.is_alphanumeric() && c != '_').collect();
     let mut missing = Vec::new();
-    // The tests in that one are ceph's.
+    // The tests that docs/s3.md names are ceph's.
     for path in files("md").iter().filter(|path| !path.ends_with("docs/s3.md")) {
         for name in Document::read(path).code {
             let is_test = name.split('_').count() >= WORDS_IN_A_TEST

@@ -179,7 +179,7 @@ async fn up_resumes_with_the_key_that_replaced_the_founding_one() {
 }
 
 #[tokio::test]
-async fn an_interrupted_birth_is_redone() {
+async fn an_interrupted_creation_is_redone() {
     let shell = Shell::new().await;
     shell.succeeds("cluster init --dir c --hosts a,a,a,a,a");
     shell.succeeds("format --config c/node-0.toml");
@@ -285,7 +285,8 @@ async fn dedicated_voters_hold_no_values_until_told_to_and_can_be_drained_again(
     assert_eq!(voter.value_at(resident).await.unwrap(), "resident");
 }
 
-/// After the first move the catalog's addresses count for more than the configured ones.
+/// After the first change of ports, the catalog's addresses take precedence over the configured
+/// ones.
 #[tokio::test]
 async fn up_resumes_on_other_ports_again_and_again() {
     let (shell, elsewhere) = (Shell::new().await, Shell::new().await);

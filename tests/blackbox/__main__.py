@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 import faults
-import lending
+import fan_out
 import readback
 import upkeep
 import workload
@@ -65,17 +65,17 @@ def probe(options):
     readback.probe(target, options.record, serving(target), 120 if options.everything else 40, options.everything)
 
 
-def lend(options):
+def spread(options):
     """While exactly F servers are down, write large values through the others."""
     target = target_of(options)
-    with lending.writing(target, options.record, serving(target)):
+    with fan_out.writing(target, options.record, serving(target)):
         time.sleep(options.seconds)
 
 
 def reread(options):
-    """Once F of those others are down instead, insist on reading all that `lend` wrote."""
+    """Once F of those others are down instead, insist on reading all that `spread` wrote."""
     target = target_of(options)
-    lending.read_back(target, options.record, serving(target))
+    fan_out.read_back(target, options.record, serving(target))
 
 
 def ask(options):
@@ -133,11 +133,11 @@ def parser():
     top = argparse.ArgumentParser(prog="python3 tests/blackbox", description=__doc__)
     commands = top.add_subparsers(required=True)
     sub = {}
-    for command in (run, record, finish, probe, lend, reread, ask, mark, check):
+    for command in (run, record, finish, probe, spread, reread, ask, mark, check):
         sub[command] = commands.add_parser(command.__name__, help=command.__doc__, description=command.__doc__)
         sub[command].add_argument("record", type=Path, help="the record's directory")
         sub[command].set_defaults(command=command)
-    for command in (record, finish, probe, lend, reread, ask):
+    for command in (record, finish, probe, spread, reread, ask):
         where = sub[command].add_mutually_exclusive_group(required=True)
         where.add_argument("--cluster", help="a cluster.json")
         where.add_argument("--endpoints", help="HOST:PORT,... with the keys in the AWS_* variables")
@@ -153,7 +153,7 @@ def parser():
         sub[command].add_argument("--read-seconds", type=float, default=120, help="after which refusals are final")
     sub[record].add_argument("--no-finish", action="store_true", help="leave the final phase to `finish`")
     sub[probe].add_argument("--everything", action="store_true", help="every live value; only once the load has ended")
-    sub[lend].add_argument("--seconds", type=float, default=15, help="let the next fault fall within them")
+    sub[spread].add_argument("--seconds", type=float, default=15, help="let the next fault fall within them")
     sub[mark].add_argument("what", choices=WINDOW_NOTES)
     sub[run].add_argument("--binary", default=Path(__file__).resolve().parents[2] / "target/release/shardwright")
     sub[run].add_argument("--sets", type=int, default=1, help="each fault strikes all of them at once")

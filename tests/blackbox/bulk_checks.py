@@ -1,4 +1,4 @@
-"""The checks of what `slow` and `lending` do, beyond what `checks` demands of every read and write."""
+"""The checks of what `slow` and `fan_out` do, beyond what `checks` demands of every read and write."""
 
 import collections
 
@@ -58,16 +58,16 @@ def slow_uploads(history, finding):
     finding.evidence["crowds of over half the memory"] = sum(size > WRITE_MEMORY_BYTES / 2 for size in crowds.values())
 
 
-def lending(history, finding):
-    finding.needs("packs lent", "values read with one holder left")
-    finding.evidence["packs lent"] = sum(note["packs"] for note in history.notes if note["note"] == "lent")
+def fan_out(history, finding):
+    finding.needs("packs sent by fan-out", "values read with one holder left")
+    finding.evidence["packs sent by fan-out"] = sum(note["packs"] for note in history.notes if note["note"] == "fanned_out")
     lost_at = max((note["at"] for note in history.notes if note["note"] == "holders-lost"), default=0)
-    read = {(r.get("key"), r.get("got_digest")) for r in history.requests if r["phase"].startswith("probe-lent")}
+    read = {(r.get("key"), r.get("got_digest")) for r in history.requests if r["phase"].startswith("probe-fanned-out")}
     windows = list(history.windows("minority-down"))
-    for write in (w for w in history.writes if w["phase"] == "lending" and succeeded(w) and w["end"] < lost_at):
+    for write in (w for w in history.writes if w["phase"] == "fan_out" and succeeded(w) and w["end"] < lost_at):
         inside = any(begin < write["begin"] and write["end"] < end for begin, end in windows)
         kind = "values read with one holder left" if inside else "values written as the holders were struck"
         finding.expect(kind, (write["key"], write["digest"]) in read, "it was not read back", write)
 
 
-CHECKS = [slow_downloads, slow_uploads, lending]
+CHECKS = [slow_downloads, slow_uploads, fan_out]

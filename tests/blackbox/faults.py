@@ -10,7 +10,7 @@ import os
 import random
 import time
 
-import lending
+import fan_out
 import readback
 from aimed import Aimed
 from operations import Operations
@@ -20,7 +20,7 @@ from upkeep import Upkeep
 
 RECOVERY_S = 60
 OPENING = [
-    "lend_then_lose_the_holders", "restore_an_old_disk", "rot_the_end_of_a_log", "start_without_indexes",
+    "fan_out_then_lose_the_holders", "restore_an_old_disk", "rot_the_end_of_a_log", "start_without_indexes",
     "forbid_all_shares", "find_a_lost_disk", "outlast_the_log_in_memory", "rot_the_archives", "interrupt_snapshots",
     "spoil_all_hints", "cut_off_an_old_disk", "restart_with_slow_disks", "restart_with_crash_loops",
     "restart_with_few_links", "lose_shares_during_uploads", "hide_the_logs",
@@ -164,19 +164,19 @@ class Faults(Operations, Aimed, Restarts, Upkeep):
         self.damage("wipe", second)
         self.await_recovery(second)
 
-    def lend_then_lose_the_holders(self):
+    def fan_out_then_lose_the_holders(self):
         """Large values go to F+1 servers. All die mid-write; one comes back, cold, and F lose their disks."""
         absent = self.pick(self.tolerated)
         holders = [s for s in self.everyone if s not in absent]
         lost = self.pick(self.tolerated, sparing=absent)
         self.do("kill", absent)
-        with lending.writing(self.target, self.directory, list(map(self.endpoint, holders))):
+        with fan_out.writing(self.target, self.directory, list(map(self.endpoint, holders))):
             with self.window("minority-down"):
                 time.sleep(10)
             self.do("kill", holders)
         left = [s for s in self.everyone if s not in lost]
         self.do("restart", left)
-        lending.read_back(self.target, self.directory, list(map(self.endpoint, left)))
+        fan_out.read_back(self.target, self.directory, list(map(self.endpoint, left)))
         self.damage("wipe", lost)
         self.await_recovery(lost)
 

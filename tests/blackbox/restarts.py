@@ -58,16 +58,16 @@ class Restarts:
         self.expect_service()
 
     def restart_with_slow_disks(self):
-        sick, sound = self.crash_all()
-        self.cluster.slow_down(sick)
+        faulty, sound = self.crash_all()
+        self.cluster.slow_down(faulty)
         self.do("restart", self.everyone)
         self.demand_service("slow disks", sound)
         self.cure("syncs slowed")
         self.expect_service()
 
     def restart_with_crash_loops(self):
-        """The sick start in turn, and each runs long enough to be heard but not to be of use."""
-        sick, sound = self.crash_all()
+        """The faulty servers start in turn, and each runs long enough to be heard but not to be of use."""
+        faulty, sound = self.crash_all()
         stop = threading.Event()
 
         def crash_again_and_again(server, delay_s):
@@ -78,15 +78,15 @@ class Restarts:
                 delay_s = AWAY_S
 
         self.do("restart", sound)
-        loops = [partial(crash_again_and_again, s, (AWAY_S + UPTIME_S) * n / len(sick)) for n, s in enumerate(sick)]
+        loops = [partial(crash_again_and_again, s, (AWAY_S + UPTIME_S) * n / len(faulty)) for n, s in enumerate(faulty)]
         with background.running(loops, stop):
             self.demand_service("crash loops", sound)
         self.expect_service()
 
     def restart_with_few_links(self):
-        """Each of the sick reaches the other sick ones, and a single sound server."""
-        sick, sound = self.crash_all()
-        for server, reached in zip(sick, sound):
+        """Each faulty server reaches the other faulty ones, and a single sound server."""
+        faulty, sound = self.crash_all()
+        for server, reached in zip(faulty, sound):
             self.cluster.cut([server], [s for s in sound if s != reached])
         self.do("restart", self.everyone)
         self.demand_service("few links", sound)
@@ -95,12 +95,12 @@ class Restarts:
 
     def crash_all(self):
         """Returns F of each set and the rest. The F die last, so that under load their logs are the longest."""
-        sick = self.pick(self.tolerated)
-        sound = [s for s in self.everyone if s not in sick]
+        faulty = self.pick(self.tolerated)
+        sound = [s for s in self.everyone if s not in faulty]
         self.do("kill", sound)
         time.sleep(0.2)
-        self.do("kill", sick)
-        return sick, sound
+        self.do("kill", faulty)
+        return faulty, sound
 
     def demand_service(self, ailment, sound):
         """Call this as soon as the last sound server has been started, since the time runs from now."""

@@ -1,4 +1,4 @@
-"""The checks of slow clients and of lending must pass a good record, and catch each way of doctoring it."""
+"""The checks of slow clients and of fan-out must pass a good record, and catch each way of doctoring it."""
 
 import unittest
 from unittest import mock
@@ -25,11 +25,11 @@ class BulkStory(Story):
         part = {"range": [10, 49], "status": 206, "length": 40, "cut_size": 5}
         self.add("cut range", "get", **announced, **part, cut_digest=digest(value("slow", SIZE)[10:15]))
         self.note("minority-down-begin")
-        self.write("lent", "put", key="lent/1", phase="lending")
-        self.note("lent", packs=1)
+        self.write("fanned_out", "put", key="lent/1", phase="fan_out")
+        self.note("fanned_out", packs=1)
         self.note("minority-down-end")
         self.note("holders-lost")
-        self.read("reread", "get", "lent", phase="probe-lent-1")
+        self.read("reread", "get", "fanned_out", phase="probe-fanned-out-1")
         super().finish()
 
     def log_start_of(self, name):
@@ -56,8 +56,8 @@ DOCTORINGS = {
     "range_of_a_slow_upload_shifted": ("slow_uploads", lambda s: s["part"].update(range=[6, 10])),
     "slow_upload_altered": ("slow_uploads", lambda s: s["whole"].update(got_digest="0" * 32)),
     "slow_upload_lost": ("slow_uploads", lambda s: s.edit_log(lambda log: log.pop(7))),
-    "lent_value_altered": ("lending", lambda s: s["reread"].update(got_digest="0" * 32)),
-    "lent_value_unreadable": ("lending", lambda s: s.requests.pop("reread")),
+    "fanned_out_value_altered": ("fan_out", lambda s: s["reread"].update(got_digest="0" * 32)),
+    "fanned_out_value_unreadable": ("fan_out", lambda s: s.requests.pop("reread")),
 }
 
 
@@ -65,16 +65,16 @@ class BulkChecks(unittest.TestCase):
     @mock.patch.multiple(bulk_checks, READ_MEMORY_BYTES=SIZE, WRITE_MEMORY_BYTES=SIZE // 2)
     def test_a_good_record_passes(self):
         verdicts = BulkStory().verdicts()
-        for promise in ("slow_downloads", "slow_uploads", "lending", "linearizable", "unaltered", "refusals"):
+        for promise in ("slow_downloads", "slow_uploads", "fan_out", "linearizable", "unaltered", "refusals"):
             self.assertEqual(verdicts[promise], PASSED, promise)
 
     def test_each_doctoring_is_caught(self):
         assert_each_is_caught(self, BulkStory, DOCTORINGS)
 
-    def test_small_crowds_and_unlent_packs_prove_nothing(self):
+    def test_small_crowds_and_packs_without_fan_out_prove_nothing(self):
         story = BulkStory()
-        story.notes = [note for note in story.notes if note["note"] != "lent"]
-        for promise in ("slow_downloads", "slow_uploads", "lending"):
+        story.notes = [note for note in story.notes if note["note"] != "fanned_out"]
+        for promise in ("slow_downloads", "slow_uploads", "fan_out"):
             self.assertEqual(story.verdicts()[promise], NOT_EXERCISED)
 
     def test_a_value_may_be_longer_than_the_noise(self):

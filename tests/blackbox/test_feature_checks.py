@@ -151,7 +151,7 @@ DOCTORINGS = {
 class FeatureChecks(unittest.TestCase):
     def test_a_good_record_passes(self):
         verdicts = LongerStory().verdicts()
-        for promise in ("disk", "slow_downloads", "slow_uploads", "lending", "at_the_bound", "small_writes", "monitoring"):
+        for promise in ("disk", "slow_downloads", "slow_uploads", "fan_out", "at_the_bound", "small_writes", "monitoring"):
             del verdicts[promise]
         for promise in ("merging", "snapshots", "archive", "lagging", "comes_back", "lost_shares", "hidden_logs"):
             del verdicts[promise]

@@ -1,6 +1,6 @@
 //! Bad input gets a clear error, stores nothing and crashes nothing.
 //!
-//! The last part needs no assertion here: a [`Cluster`] fails its test if a server ends unasked.
+//! Crashes need no assertion here: a [`Cluster`] fails its test if a server ends by itself.
 
 use std::fs;
 use std::net::Ipv4Addr;
@@ -13,7 +13,7 @@ use crate::harness::{
     BUCKET, Cluster, KIB, MIB, PATIENCE, Site, Value, Values, fails, files, refusal, shardwright,
 };
 
-/// The bytes of a well-signed PUT, caught on their way.
+/// The bytes of a correctly signed PUT, as our client sends them.
 pub async fn signed_put(cluster: &Cluster, value: Value) -> Vec<u8> {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
@@ -28,7 +28,7 @@ pub async fn signed_put(cluster: &Cluster, value: Value) -> Vec<u8> {
     request
 }
 
-/// Sends bytes, and returns the first of the answer: none if the server just hangs up.
+/// Sends bytes, and returns the start of the answer, which is empty if the server just hangs up.
 async fn exchange(address: &str, request: &[u8], then_close: bool) -> String {
     let mut socket = TcpStream::connect(address).await.unwrap();
     if socket.write_all(request).await.is_ok() && then_close {
@@ -76,7 +76,7 @@ async fn wrong_credentials_and_names_are_refused() {
 #[tokio::test]
 async fn a_body_that_is_altered_or_cut_short_leaves_nothing_behind() {
     let mut cluster = Cluster::new(3).await;
-    // Of the larger one, whole packs have been dispersed by the time that the fault shows.
+    // With the larger size, whole packs have been dispersed before the server can see the fault.
     for size in [100 * KIB, 13 * MIB] {
         let mut request = signed_put(&cluster, Value::fresh(size)).await;
         let answer = exchange(cluster.endpoint(0), &request[..request.len() - 1], true).await;

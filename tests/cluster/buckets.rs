@@ -1,4 +1,4 @@
-//! Buckets' configuration: CORS, anonymous reading and expiry. And the writes of an encoder.
+//! A bucket's configuration (CORS, anonymous reads and expiry), and writes by video encoders.
 
 use anyhow::ensure;
 use futures::{StreamExt, stream};
@@ -71,7 +71,7 @@ async fn a_server_that_slept_while_a_bucket_was_closed_gives_nothing_away() {
     fetched(&cluster, sleeper, "a", 200).await;
     cluster.pause(&[sleeper]);
     cluster.client().close_bucket(BUCKET).await.unwrap();
-    // The five seconds that are promised.
+    // The documents promise that the change takes effect within five seconds.
     tokio::time::sleep(std::time::Duration::from_secs(5)).await;
     let request = format!("GET /{BUCKET}/a HTTP/1.1\r\nhost: h\r\n\r\n");
     let mut waiting = send(&cluster, sleeper, &request).await;
@@ -95,7 +95,7 @@ async fn an_encoders_playlist_follows_its_segment() {
     let token = run(&cluster, "token create --bucket test --prefix live/").await;
     let put = |name: &str, rest: &str| put_with_token(&token, name, rest);
     let mut segment = send(&cluster, 0, &put("0.ts", "expect: 100-continue\r\n\r\n")).await;
-    // Only a request that has begun is told to continue.
+    // `100 Continue` shows that the server has begun the older request.
     segment.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).await.unwrap();
     for playlist in ["index.m3u8", "index.mpd", "other/index.m3u8"] {
         drop(send(&cluster, 0, &put(playlist, "\r\n4\r\n0.ts\r\n0\r\n\r\n")).await);
@@ -149,7 +149,7 @@ async fn an_encoders_write_is_made_though_it_hung_up_before_the_server_looked() 
     run(&cluster, "bucket open test --prefix live/").await;
     let token = run(&cluster, "token create --bucket test --prefix live/").await;
     let rest = "HTTP/1.1\r\nhost: h\r\ntransfer-encoding: chunked\r\nauthorization: Bearer";
-    // Each was once lost about one time in three.
+    // A write whose client hung up used to be lost about one time in three, so 50 will show it.
     let keys: Vec<_> = (0..50).map(|number| format!("live/{number}.ts")).collect();
     cluster.pause(&[0]);
     for key in &keys {

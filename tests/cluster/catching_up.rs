@@ -1,4 +1,5 @@
-//! A voter misses many times the log that the others keep in memory, and catches up under load.
+//! A voter misses far more of the Raft log than the others keep in memory, and catches up under
+//! load.
 
 use anyhow::ensure;
 use futures::{StreamExt, stream};
@@ -26,7 +27,8 @@ fn archive_bytes(cluster: &Cluster, id: usize) -> u64 {
     files::allocated_bytes(&cluster.data_dir(id).join("archive"))
 }
 
-/// Every server recovers and lets go of its archive, and the late one has all that the others have.
+/// Checks that every server recovers and removes its archive, and that the late voter has
+/// everything.
 async fn conclude(mut cluster: Cluster, mut load: Load, late: usize, snapshots: usize) {
     cluster.recovered().await;
     load.advance(200).await;
@@ -65,7 +67,7 @@ async fn a_paused_voter_catches_up_from_the_disk_of_a_leader_that_has_restarted(
     conclude(cluster, load, late, 0).await;
 }
 
-/// It has neither restarted since it was up nor missed a share, so only its lag can keep it from being up.
+/// The voter has neither restarted nor missed a share, so only its lag can keep it from being `up`.
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_voter_is_recovering_until_it_has_caught_up_though_the_leader_dies_halfway() {

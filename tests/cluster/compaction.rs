@@ -1,4 +1,4 @@
-//! Values that die while others in their packs live on.
+//! Compaction frees the space of deleted values whose packs still hold live ones.
 
 use std::collections::BTreeSet;
 use std::iter::repeat_n;
@@ -8,11 +8,11 @@ use shardwright_client::Status;
 
 use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, Value, Values};
 
-/// With one pack in flight, the values that reach one server together share the next.
+/// Values that reach a server while it has a pack in flight all wait, and share the next pack.
 const SHARED_PACKS: (&str, usize) = ("pack_wait_ms", 1000);
 const EAGER: [(&str, usize); 3] =
     [SHARED_PACKS, ("compaction_idle_ms", 0), ("compaction_slack_bytes", 0)];
-/// Scaled down with the data: the defaults suit some GB.
+/// These settings are scaled down with the data, since the defaults suit gigabytes.
 const SMALL: [(&str, usize); 6] = [
     SHARED_PACKS,
     UNCACHED[0],
@@ -51,7 +51,7 @@ async fn zipf_overwrites_of_five_times_the_live_bytes_leave_disk_under_the_promi
     let (client, size) = (cluster.client_of(&[0]), 128 * KIB);
     let mut values = Values::write(&client, repeat_n(size, KEYS)).await;
     let keys: Vec<String> = values.keys().map(Into::into).collect();
-    // A rank that is uniform in its logarithm has a chance of about 1/rank.
+    // A rank whose logarithm is uniform is drawn with a chance of about 1/rank, as in Zipf's law.
     let rank = || (KEYS as f64).powf(rand::random()) as usize - 1;
     let mut overwritten = 0;
     while overwritten < 5 * KEYS {
@@ -86,8 +86,8 @@ async fn trimmed_appends_are_freed_from_packs_that_they_share_and_later_ones_sta
     }
 }
 
-/// Each turn makes packs sparse, and crashes servers once moves have begun, while the survivors
-/// are being read and overwritten. Small packs make a round of many moves.
+/// Each round makes packs sparse, and crashes servers once moves have begun. Meanwhile clients read
+/// and overwrite the values that are being moved. Packs are small, so that there are many moves.
 #[tokio::test]
 async fn moves_survive_crashes_readers_and_overwrites() {
     let tuning = [&EAGER[..], &UNCACHED, &[("pack_bytes", 256 * KIB)]].concat();
@@ -124,7 +124,8 @@ async fn moves_survive_crashes_readers_and_overwrites() {
     all.check(&cluster.client()).await;
 }
 
-/// A tenth is less than the dead bytes that are usually put up with, and kills hardly a pack.
+/// Deleting a tenth of the values frees hardly any whole pack, and leaves fewer dead bytes than a
+/// set with room tolerates.
 #[tokio::test]
 async fn a_full_cluster_recovers_when_scattered_values_are_deleted() {
     let tuning = [&EAGER[..], &[("capacity_bytes", 24 * MIB)]].concat();
@@ -145,7 +146,7 @@ async fn a_full_cluster_recovers_when_scattered_values_are_deleted() {
     }
 
     values.delete_some(&client, 0.1).await;
-    // Copies take room for a moment, so until they are done a server may be full again.
+    // Compaction's copies take room until they commit, so a server may be full again for a moment.
     let has_room = |status: &Status| status.settled && status.nodes.iter().all(|node| !node.full);
     cluster.until(0, "room", has_room).await;
     values.write_more(&client, [16 * KIB]).await;

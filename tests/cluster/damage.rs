@@ -1,4 +1,4 @@
-//! Flipped bits, torn tails and missing files cost time, and never a right answer.
+//! Flipped bits, torn writes and missing files may cost time, but never cause a wrong answer.
 
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -10,7 +10,7 @@ use crate::harness::{Cluster, KIB, Load, MIB, UNCACHED, Value, Values, eventuall
 
 const PACKS: u64 = 40;
 
-/// Values that are a pack each, pruned until there is no share to spare.
+/// Writes values of one pack each, and waits for pruning, so that no share is redundant.
 async fn pruned_packs(cluster: &mut Cluster) -> Values {
     let mut values = Values::default();
     for _ in 0..PACKS {
@@ -27,7 +27,7 @@ fn rot_every_share(data_dir: &Path) {
 }
 
 #[tokio::test]
-async fn the_scrub_mends_rot_in_every_share_of_twelve_servers_without_any_read() {
+async fn the_scrub_repairs_rot_in_every_share_of_twelve_servers_without_any_read() {
     let mut cluster = Cluster::uncached(25).await;
     let values = pruned_packs(&mut cluster).await;
     let rotten = cluster.leader_and_others(12).await;
@@ -39,7 +39,7 @@ async fn the_scrub_mends_rot_in_every_share_of_twelve_servers_without_any_read()
     }
     cluster.settled().await;
 
-    // The mended shares must be on disk, and be preferred to the rotten ones.
+    // The repaired shares must be on disk, and a restart must prefer them to the rotten ones.
     cluster.kill(&rotten);
     cluster.depend_on(&rotten);
     cluster.start(&rotten);
@@ -78,7 +78,7 @@ async fn a_server_that_starts_from_hints_misses_a_lost_directory_and_a_cut_file_
     cluster.kill(&[0]);
     remove(shares.join("0002"));
     files::edit(&largest(&shares.join("0003"))).set_len(1000).unwrap();
-    // With no scrub and no reads, only the start can notice.
+    // There is no scrub and no read, so only the checks at start-up can notice the damage.
     cluster.start(&[0]);
     cluster.settled().await;
     cluster.depend_on(&[0]);
@@ -97,15 +97,16 @@ async fn reads_go_around_rot_that_no_scrub_has_found() {
 
 #[derive(PartialEq)]
 enum When {
-    /// The server is killed, harmed and started again.
+    /// The server is killed, its files are damaged, and it is started again.
     Stopped,
-    /// The server must notice by itself.
+    /// The files are damaged under the running server, which must notice by itself.
     Running,
 }
 
-/// Harms the leader's directory under load. It must end up as this incarnation, and whole.
+/// Damages the leader's directory under load. The server must end up with this incarnation, and
+/// with all its data.
 async fn survives(when: When, incarnation: u32, harm: impl Fn(&Path)) {
-    // Index tables come soon, and no part of the Raft log goes before its damage is found.
+    // The index writes tables early, and the Raft log keeps the damaged part until it is noticed.
     let tuning =
         [("checkpoint_bytes", 4 * KIB), ("log_keep_ms", 3_600_000), ("segment_bytes", 4 * MIB)];
     let mut cluster = Cluster::tuned(3, &[&tuning[..], &UNCACHED].concat()).await;
@@ -157,7 +158,7 @@ fn rot_the_index(dir: &Path) {
     }
 }
 
-/// One test for each row: when the harm is done, the incarnation that results, and the harm.
+/// Each row makes a test: when the damage is done, the incarnation that results, and the damage.
 macro_rules! harms {
     ($($name:ident: $when:ident, $incarnation:literal, $harm:expr;)*) => {$(
         #[tokio::test]
@@ -167,8 +168,8 @@ macro_rules! harms {
     )*};
 }
 
-// Shares can be had again from the others. A server that cannot
-// load its Raft log or its index must become a new incarnation.
+// Shares can be rebuilt from the other servers. But a server that cannot load its Raft log or its
+// index must become a new incarnation.
 harms! {
     rot_in_the_raft_log_is_found_at_the_start: Stopped, 2, rot_the_raft_log;
     rot_in_the_raft_log_is_found_while_running: Running, 2, rot_the_raft_log;

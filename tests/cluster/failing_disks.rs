@@ -30,7 +30,8 @@ async fn one_failed_sync_stops_a_server_and_the_others_go_on() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn writes_go_on_while_every_disk_is_slow_to_free_blocks() {
     for part in ["raft", "shares"] {
-        // Small enough that the log and the shares soon have files to give up.
+        // These limits are so small that the Raft log and the share store soon have files to
+        // remove.
         let tuning = [
             ("log_memory_bytes", 64 * KIB),
             ("checkpoint_bytes", 16 * KIB),
@@ -132,10 +133,10 @@ async fn a_minority_with_no_space_at_all_holds_nobody_up_and_catches_up_later() 
     let mut load = Load::start(&cluster).await;
     let full = cluster.leader_and_others(2).await;
     full.iter().for_each(|&id| shim.fill(id, ""));
-    // Enough to use up the zeros at the end of their Raft logs.
+    // These writes use up the space that the full servers' Raft logs had preallocated.
     let mut values = Values::write(&cluster.client(), [KIB; 4000]).await;
     load.advance(200).await;
-    // A leader that cannot write its log applies nothing, so it would never seat a new server.
+    // A leader that cannot write its log applies nothing, so no server could rejoin while it leads.
     let is_replaced = |status: &Status| status.leader.is_some_and(|id| !full.contains(&id.into()));
     cluster.until(cluster.all_but(&full)[0], "a leader with room", is_replaced).await;
 

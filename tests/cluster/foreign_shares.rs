@@ -1,4 +1,4 @@
-//! Shares that have sound checksums and yet are the wrong bytes are never served.
+//! A share that has valid checksums but the wrong bytes is never served.
 
 use std::fs;
 use std::os::unix::fs::FileExt;
@@ -66,8 +66,8 @@ async fn a_server_stops_if_foreign_shares_are_mounted_while_it_runs() {
     values.check(&cluster.client()).await;
 }
 
-/// Changes a stored fragment of one block, and the checksum before it to match. That is salted, but
-/// only by an exclusive or. Tells whether the fragment was there.
+/// Changes a stored fragment of one block, and its checksum to match. The checksum is salted only
+/// by an exclusive or, so the salt need not be known. Returns whether the fragment was found.
 fn miscode(data_dir: &Path, fragment: &[u8]) -> bool {
     let wrong: Vec<u8> = fragment.iter().map(|byte| !byte).collect();
     let change = |(path, bytes): &(_, Vec<u8>)| {

@@ -17,8 +17,8 @@ const KEY_BYTES: usize = 1000;
 const CLIENTS: usize = 32;
 
 /// Writes values under long keys through one server, until the voters have no room for more.
-/// Compaction and trimming may make a little room after the first refusal, so it goes on until it is
-/// refused with every voter still for a moment.
+/// Compaction and trimming may make a little room after the first refusal, so this goes on until a
+/// write is refused while every voter is idle.
 async fn fill_with_keys(cluster: &mut Cluster, server: usize, value_bytes: usize) -> Values {
     let (client, values) = (cluster.client_of(&[server]), RefCell::new(Values::default()));
     let write_until_refused = async || {
@@ -45,7 +45,7 @@ fn assert_is_full(error: &Error) {
     assert_eq!(error.status(), Some(507), "{error}");
 }
 
-/// Deletes everything, and sees that the room comes back.
+/// Deletes everything, and checks that the room comes back.
 async fn recover_by_deletes(cluster: &mut Cluster, mut values: Values) {
     let (client, count) = (cluster.client(), values.keys().count());
     assert!(count * KEY_BYTES > DISK_BYTES / 3, "full after {count} keys");
@@ -69,7 +69,8 @@ async fn empty_objects_are_refused_in_time_and_deleting_them_makes_room() {
     let upload = cluster.client().begin_upload(BUCKET, "begun", None).await.unwrap();
     let values = fill_with_keys(&mut cluster, 0, 0).await;
 
-    // Otherwise the next checkpoint might bring back a little room.
+    // Other programs take the free space, or else the next checkpoint might bring back a little
+    // room.
     cluster.all().into_iter().for_each(|id| shim.leave_free(id, 2 * MIB));
     for id in cluster.all() {
         cluster.until(id, "word of the shortage", |status| status.refusing.is_some()).await;
@@ -100,7 +101,7 @@ async fn keys_whose_values_go_to_another_set_are_refused_in_time() {
     recover_by_deletes(&mut cluster, values).await;
 }
 
-/// They free nothing, and each is a line of history.
+/// Such deletes free nothing, and each adds a line to the history.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn deletes_of_keys_that_do_not_exist_cannot_fill_the_reserve() {
     let (mut cluster, shim) = Shim::small_disks(3, DISK_BYTES).await;
@@ -212,7 +213,7 @@ async fn a_wiped_server_on_a_full_disk_waits_and_says_why() {
     is_relied_on(cluster, values).await;
 }
 
-/// Here the file system claims to have room, so the snapshot is begun.
+/// Here the file system claims to have room, so the voter begins to copy the snapshot.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_server_that_fills_during_a_snapshot_waits_and_says_why() {
     let (mut cluster, shim, values) = with_one_wiped().await;
@@ -231,7 +232,7 @@ async fn the_leaders_log_stays_bounded_while_a_majority_cannot_write() {
     let mut cluster = Cluster::new(3).await;
     let (shim, values) = (Shim::new(&cluster).await, Values::write(&cluster.client(), [0]).await);
     cluster.kill(&cluster.all());
-    // So that each client soon brings another record.
+    // With a short timeout, each client soon sends another request, and so adds another record.
     cluster.tune(&cluster.all(), &[("request_timeout_ms", 100)]);
     shim.start_stallable(&mut cluster, &[0, 1, 2]);
     let leader = cluster.leader().await;
@@ -240,7 +241,7 @@ async fn the_leaders_log_stays_bounded_while_a_majority_cannot_write() {
     let (server, key) = (cluster.at(leader), long_key(KEY_BYTES));
     let delete = async |_| _ = server.delete(BUCKET, &key).await;
     stream::iter(0..40 * MIB / KEY_BYTES).for_each_concurrent(WAITING, delete).await;
-    // The log in memory has the same entries.
+    // The log in memory has the same entries, so this bounds it too.
     let log_bytes = files::allocated_bytes(&cluster.data_dir(leader).join(RAFT_LOG));
     assert!(log_bytes > 8 * MIB as u64, "only {log_bytes} bytes reached the log");
     assert!(log_bytes < 20 * MIB as u64, "the log has {log_bytes} bytes");

@@ -2,7 +2,7 @@
 
 use crate::harness::{Cluster, KIB, MIB, UNCACHED, Values};
 
-/// One machine stands in for a hundred, so its servers are given time.
+/// One machine stands in for a hundred, so the servers get long timeouts.
 const PATIENT: [(&str, usize); 2] = [("election_timeout_ms", 5000), ("request_timeout_ms", 25_000)];
 
 async fn survives_the_loss_of_a_minority(servers: usize) {

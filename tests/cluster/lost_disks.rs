@@ -9,7 +9,7 @@ use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, Values};
 
 const SIZES: [usize; 6] = [0, 1, 4 * KIB, 100_003, 500_000, 4 * MIB + 1];
 
-/// Takes what a snapshot of the volume would.
+/// Copies these servers' directories while they run, as a snapshot of their disks would.
 fn back_up(cluster: &mut Cluster, ids: &[usize]) {
     for &id in ids {
         cluster.pause(&[id]);
@@ -18,13 +18,13 @@ fn back_up(cluster: &mut Cluster, ids: &[usize]) {
     }
 }
 
-fn reborn(status: &Status) -> Vec<usize> {
+fn rejoined(status: &Status) -> Vec<usize> {
     status.nodes.iter().filter(|node| node.incarnation > 1).map(|node| node.id.into()).collect()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn twelve_empty_disks_are_refilled_under_load_though_they_crash_again_halfway() {
-    // A thousand packs, repaired one at a time, leave time to strike in the middle.
+    // A thousand packs are repaired one at a time, which leaves time to crash a server halfway.
     let tuning = [("pack_bytes", 32 * KIB), ("repair_window_bytes", 1)];
     let mut cluster = Cluster::tuned(25, &[tuning, UNCACHED].concat()).await;
     let mut values = Values::write(&cluster.client(), [512 * KIB; 64]).await;
@@ -45,7 +45,7 @@ async fn twelve_empty_disks_are_refilled_under_load_though_they_crash_again_half
     cluster.tune(&emptied, &[("repair_window_bytes", 4 * MIB)]);
     cluster.start(&emptied);
 
-    // Their own word that they are up must be enough: there is no waiting for things to settle.
+    // It must be enough that they report `up`, so the test does not wait for the cluster to settle.
     cluster.recovered().await;
     cluster.depend_on(&emptied);
     load.advance(100).await;
@@ -82,7 +82,7 @@ async fn twelve_old_disks_are_brought_up_to_date_under_load() {
     back_up(&mut cluster, &old);
     values.write_more(&cluster.client(), SIZES).await;
     load.advance(200).await;
-    // The others prune on the word of disks that are about to forget it.
+    // The others prune, relying on shares that those disks are about to lose.
     values.merge(load.finish().await);
     cluster.settled().await;
 
@@ -111,7 +111,7 @@ async fn one_voter_that_remembers_is_enough_after_the_whole_cluster_was_killed()
     cluster.until(3, "the only holder to start", |status| status.problem.is_some()).await;
     cluster.start(&[0, 1, 2]);
     values.check(&cluster.client()).await;
-    assert_eq!(reborn(&cluster.settled().await), [0; 0]);
+    assert_eq!(rejoined(&cluster.settled().await), [0; 0]);
     cluster.kill(&[3]);
     values.check(&cluster.client()).await;
 }
@@ -120,7 +120,7 @@ async fn one_voter_that_remembers_is_enough_after_the_whole_cluster_was_killed()
 async fn the_disk_of_a_former_incarnation_is_not_taken_back() {
     let mut cluster = Cluster::uncached(3).await;
     let mut values = Values::write(&cluster.client(), SIZES).await;
-    // This copy is exact, and stale only because its server has been replaced since.
+    // This copy is exact. It is stale only because a later incarnation has replaced it.
     cluster.kill(&[0]);
     cluster.back_up(0);
     cluster.wipe(&[0]);
@@ -137,7 +137,7 @@ async fn the_disk_of_a_former_incarnation_is_not_taken_back() {
     values.check(&cluster.client()).await;
 }
 
-/// Every server says what is wrong, and answers each kind of request with 503 and that reason.
+/// Checks that every server reports `reason`, and answers each kind of request with 503 and that.
 pub async fn assert_all_refuse(cluster: &mut Cluster, key: &str, reason: &str) {
     for id in cluster.all() {
         let explains =
@@ -185,9 +185,9 @@ async fn with_thirteen_disks_lost_the_cluster_refuses_until_one_is_found() {
     values.check(&cluster.client()).await;
 }
 
-/// As when a machine boots without its volume mounted, while others are down.
+/// This happens when a machine boots without its data disk mounted, while others are down.
 #[tokio::test]
-async fn an_empty_directory_without_a_majority_does_not_cost_a_server_its_seat() {
+async fn an_empty_directory_without_a_majority_does_not_remove_its_server_from_the_voters() {
     // The leader goes on leading for a while, long enough to be asked for a new incarnation.
     let mut cluster = Cluster::tuned(3, &[("election_timeout_ms", 4000)]).await;
     let values = Values::write(&cluster.client(), SIZES).await;
@@ -204,7 +204,7 @@ async fn an_empty_directory_without_a_majority_does_not_cost_a_server_its_seat()
     cluster.kill(&[leader, unmounted[0]]);
     cluster.restore(unmounted[0]);
     cluster.start(&[leader, unmounted[0]]);
-    assert!(reborn(&cluster.settled().await).is_empty());
+    assert!(rejoined(&cluster.settled().await).is_empty());
     values.check(&cluster.client()).await;
 }
 
@@ -236,7 +236,7 @@ async fn a_value_with_too_few_fragments_left_is_unavailable_and_not_absent() {
         assert!(error.contains("503") && error.contains("fragments"), "{error}");
     }
     assert_eq!(cluster.client().head(BUCKET, key).await.unwrap().unwrap().size, MIB as u64);
-    // Giving the value up is what lets the cluster call itself whole again.
+    // The cluster can settle again once the lost value has been deleted.
     cluster.client().delete(BUCKET, key).await.unwrap();
     cluster.settled().await;
 }

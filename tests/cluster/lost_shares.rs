@@ -77,7 +77,7 @@ enum Harm {
     Rotten,
 }
 
-/// Harms a server's shares, and waits until it says that it is up again, though the upload goes on.
+/// Damages a server's shares during the upload, and waits until it reports `up` again.
 async fn inflict(cluster: &mut Cluster, id: usize, harm: Harm) {
     let (dir, old_copy) = (shares(cluster, id), cluster.site.path(&format!("old-shares-{id}")));
     match harm {
@@ -116,8 +116,8 @@ async fn assert_survives_a_minority(cluster: &mut Cluster, bytes: &Bytes, needed
     assert!(cluster.client().get(BUCKET, "key").await.unwrap().unwrap().bytes == bytes);
 }
 
-/// F+1 servers of a set are harmed, but each is up again before the next. So the cluster is within
-/// its fault bound throughout, and may refuse the PUT but must not acknowledge and lose it.
+/// F+1 servers of a set lose shares, but each is up again before the next does. So the cluster is
+/// always within its fault bound. It may refuse the PUT, but must not acknowledge and lose it.
 async fn harm_a_majority_in_turn(mut cluster: Cluster, set: usize, gateway: usize, harm: Harm) {
     let (holders, harmed) = (cluster.set(set), if cluster.set(set).len() == 25 { 15 } else { 3 });
     cluster.settled().await;
@@ -157,7 +157,7 @@ async fn dedicated_voters() -> Cluster {
     cluster
 }
 
-/// One test for each row.
+/// Each row makes a test.
 macro_rules! majorities {
     ($($name:ident: $cluster:expr, $set:expr, $gateway:expr, $harm:ident;)*) => {$(
         #[tokio::test]
@@ -197,7 +197,7 @@ async fn a_slow_put_outlives_a_rolling_restart_and_the_loss_of_one_servers_share
             cluster.recovered().await;
         }
         inflict(&mut cluster, holders[1], Harm::RemovedWhileDown).await;
-        // This one cannot confirm that it still has its share.
+        // This server cannot confirm that it still has its share.
         cluster.kill(&[holders[2]]);
         let (status, bytes) = put.finish().await;
         assert_eq!(status, 200);
@@ -212,7 +212,7 @@ async fn a_running_server_notices_that_its_whole_directory_of_shares_is_gone() {
     let mut cluster = Cluster::tuned(3, &[("scrub_bytes_per_s", 0)]).await;
     cluster.client().put(BUCKET, "key", Value::fresh(100 * KIB).bytes()).await.unwrap();
     cluster.settled().await;
-    // It cannot be repaired without these, so it does not try to write to the directory.
+    // Server 0 cannot be repaired without these two, so it does not try to write to the directory.
     cluster.kill(&[1, 2]);
     files::remove(shares(&cluster, 0));
     cluster.until(0, "the loss", |status| status.nodes[0].state == NodeState::Recovering).await;

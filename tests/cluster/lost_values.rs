@@ -75,7 +75,7 @@ async fn lost_values_are_a_problem_and_are_listed_until_they_are_deleted() {
         metrics.lines().find_map(|it| it.strip_prefix("shardwright_set_lost_packs{set=\"0\"} "));
     assert!(count.is_some_and(|count| count != "0"), "{count:?}");
 
-    // The runbook.
+    // These are the steps of the runbook.
     doomed.delete_all(&client).await;
     client.delete(BUCKET, "completed").await.unwrap();
     client.abort_upload(&pending).await.unwrap();

@@ -36,8 +36,8 @@ async fn assert_copied(source: &Cluster, copy: &Cluster) {
     assert_same((&source.client(), BUCKET), (&copy.client(), BUCKET)).await;
 }
 
-/// Holds the mirror to its promise: each key of the copy is as the source had it at the position
-/// that the mirror calls complete, or at a later one.
+/// Checks the mirror's promise: each key of the copy is as the source had it at the position that
+/// the mirror calls complete, or at a later one.
 async fn assert_complete_as_claimed(source: &Cluster, copy: &Cluster) {
     let complete = progress(source).unwrap()["complete"].as_u64().unwrap();
     let copied = tags(&copy.client(), BUCKET).await;
@@ -114,7 +114,7 @@ async fn a_mirror_copies_what_was_there_and_then_follows_writes_deletes_expiry_a
 async fn a_mirror_is_as_complete_as_it_claims_while_it_and_servers_of_both_sides_are_killed() {
     let (mut source, mut copy) = (Cluster::new(3).await, Cluster::new(3).await);
     let mut load = Load::start(&source).await;
-    // With so few workers, keys have to wait, and so are behind the log that has been read.
+    // With so few workers, the copying falls behind the log that the mirror has read.
     let mut command = command(&source, &copy, "--parallel 4");
     let mut mirror = start(&source, &mut command);
     caught_up(&source).await;

@@ -11,7 +11,7 @@ use crate::harness::{
 
 const KEY: &str = "film";
 
-/// An upload, and what its object must be.
+/// A multipart upload, and the bytes that its object must have.
 struct Film {
     upload: Upload,
     parts: Vec<Part>,
@@ -65,7 +65,7 @@ async fn an_upload_outlives_every_server_that_took_a_part_and_completes_once() {
     cluster.serving().await;
     assert_eq!(cluster.client().head(BUCKET, KEY).await.unwrap(), None);
 
-    // The bucket's creation is the only other write.
+    // Creating the bucket was the only other write, so this one has position 2.
     let doomed = cluster.leader_and_others(2).await;
     assert_eq!(film.complete(&cluster.client_of(&doomed)).await, Some(2));
     cluster.kill(&doomed);

@@ -36,7 +36,7 @@ async fn check_ranges(client: &Client, value: &Bytes) {
     };
     assert_eq!(refusal(client.get_range(BUCKET, &key, from(len, None)).await), 416);
 
-    // The ends, and the borders of a fragment and of a pack.
+    // Ranges begin at the value's ends, and at the borders of a fragment and of a pack.
     let firsts = [0, 1, PACK / 13, PACK - 1, PACK, len / 2, len.saturating_sub(1)];
     for first in firsts.into_iter().filter(|&first| first < len) {
         let up_to =

@@ -25,7 +25,7 @@ async fn concurrent_appends_through_every_server_form_one_gapless_order() {
     let writers = cluster.all().into_iter().flat_map(|id| [(id, 0), (id, 1)]);
     let appended: BTreeMap<_, _> =
         join_all(writers.map(append)).await.into_iter().flatten().collect();
-    // Position 1 is the bucket's.
+    // Creating the bucket took position 1.
     assert!(appended.keys().copied().eq(2..2 + 50 * EACH as u64));
 
     let query = LogQuery { limit: Some(2000), ..LogQuery::from(2) };

@@ -17,15 +17,16 @@ async fn values_written_with_twelve_down_outlive_twelve_of_their_thirteen_holder
     cluster.kill(&away);
     let values = Values::write(&cluster.client(), SIZES.repeat(3)).await;
 
-    // The holders of the large values coded their own shares, and those must be as good.
-    let mut lent = 0;
+    // The large values went by fan-out, so their holders coded their own shares. Those must be
+    // valid.
+    let mut fanned_out = 0;
     for id in cluster.running() {
         let metrics = watch(&cluster, id, "metrics").await;
         let count =
             metrics.lines().find_map(|line| line.strip_prefix("shardwright_fan_out_packs_total "));
-        lent += count.unwrap().parse::<u32>().unwrap();
+        fanned_out += count.unwrap().parse::<u32>().unwrap();
     }
-    assert!(lent > 0);
+    assert!(fanned_out > 0);
 
     let holders = cluster.leader_and_others(12).await;
     cluster.kill(&holders);
@@ -38,7 +39,7 @@ async fn with_thirteen_down_nothing_is_answered_until_one_returns() {
     let mut cluster = Cluster::new(25).await;
     let values = Values::write(&cluster.client(), SIZES).await;
     let key = values.keys().next().unwrap();
-    // The leader is spared, since it is the one most tempted to answer.
+    // The leader is left running, since it is the likeliest to answer when it should not.
     let spared = cluster.leader_and_others(12).await;
     let doomed = cluster.all_but(&spared);
     cluster.kill(&doomed);
@@ -80,8 +81,8 @@ async fn a_paused_leader_that_has_been_deposed_serves_nothing_stale() {
 
         cluster.pause(&[leader]);
         let written = cluster.client().put(BUCKET, "key", new.clone()).await.unwrap();
-        // It wakes to requests that are waiting already, with nobody to ask. A HEAD needs no
-        // fragments, so nothing but the read index keeps it from answering that.
+        // The server wakes to requests that are waiting already, and can reach no peer. A HEAD
+        // needs no fragments, so only the read index keeps the server from answering it.
         cluster.pause(&others);
         let heads = join_all((0..16).map(|_| server.head(BUCKET, "key")));
         let (heads, get, ()) = tokio::join!(heads, server.get(BUCKET, "key"), async {
@@ -159,7 +160,7 @@ async fn servers_far_behind_catch_up_by_snapshot_while_writes_go_on() {
     let mut cluster = Cluster::tuned(5, &[&short_log[..], &UNCACHED].concat()).await;
     let mut deleted = Values::write(&cluster.client(), SIZES).await;
     let mut load = Load::start(&cluster).await;
-    // One is killed, and one only sleeps, with its old state in memory.
+    // One server is killed. The other is only paused, and keeps its old state in memory.
     let behind = cluster.leader_and_others(2).await;
     cluster.kill(&behind[..1]);
     cluster.pause(&behind[1..]);

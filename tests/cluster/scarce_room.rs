@@ -1,4 +1,5 @@
-//! Rewriting packs takes room before it frees any, and must never take all that a set has left.
+//! Compaction and merging take room before they free any, and must never take all that a set has
+//! left.
 
 use std::time::Duration;
 
@@ -122,8 +123,9 @@ async fn merging_does_not_fill_disks_that_were_a_third_empty() {
     values.check(&client).await;
 }
 
-/// The volumes were made before there was a quota, and before their values had lifetimes. Each is now
-/// more than a round can afford, and its share of 8 MiB is twice what the quota leaves free.
+/// The volumes were made before there was a quota, and before their values had lifetimes. Each is
+/// now more than a round of compaction may move, and its share of 8 MiB is twice what the quota
+/// leaves free.
 #[tokio::test]
 async fn a_full_cluster_recovers_though_its_sparse_packs_are_volumes() {
     let mut cluster = Cluster::tuned(5, &EAGER).await;
@@ -133,7 +135,8 @@ async fn a_full_cluster_recovers_though_its_sparse_packs_are_volumes() {
     recover_by_scattered_deletes(cluster, values).await;
 }
 
-/// A file system cannot be overdrawn as a quota can, so volumes must be made to fit it in the first place.
+/// Compaction may exceed a quota but not a file system, so volumes must be made small enough for
+/// it.
 #[tokio::test]
 async fn volumes_are_small_enough_to_be_compacted_on_the_file_systems_that_hold_them() {
     let tuning = [&EAGER[..], &[("compaction_slack_bytes", DISK_BYTES)]].concat();
@@ -174,7 +177,7 @@ async fn a_volume_is_not_moved_again_and_again_while_a_minority_stays_full() {
 
     let client = cluster.client_of(&[0]);
     values.delete_some(&client, 0.15).await;
-    // The compactor has a round every second, and has to be given the chance to go wrong.
+    // The compactor has a round every second, so this gives it several chances to make a bad move.
     tokio::time::sleep(Duration::from_secs(8)).await;
     assert_eq!(total(&cluster, &cluster.all(), "abandoned_volumes_total").await, 0);
     let now_bytes = cluster.at(0).status().await.unwrap().nodes[0].disk_bytes;
@@ -241,7 +244,8 @@ async fn an_outage_does_not_have_earlier_packs_merged_into_far_larger_shares() {
     cluster.settled().await;
     let before = cluster.disk_bytes();
 
-    // The oldest packs have their turn first, so the others show that those have been passed over.
+    // The oldest packs are merged first. So once the later ones are merged, the old ones were
+    // skipped.
     restart_with(&mut cluster, MERGING).await;
     merged(&cluster, later.live_bytes() / 2).await;
     cluster.settled().await;

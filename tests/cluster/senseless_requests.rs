@@ -12,7 +12,7 @@ use crate::harness::{Cluster, KIB, Request, Values};
 
 const CLIENTS: u64 = 8;
 const REQUESTS: usize = 600;
-/// The least that is allowed, so that a short value lies in many packs.
+/// The smallest size that is allowed, so that a short value lies in many packs.
 const PACK_BYTES: usize = 64;
 
 /// A method and a path, then headers, then a body. `#` stands for a number, `^` for a key and `@`

@@ -1,4 +1,4 @@
-//! Clients that are slow, or have stopped, keep no memory from the others, and lose no bytes.
+//! Clients that are slow, or have stopped, do not keep memory from the others, and lose no bytes.
 
 use anyhow::ensure;
 use futures::future::join_all;
@@ -60,7 +60,8 @@ async fn stalled_uploads_make_room_for_others_and_then_store_every_byte() {
     let (server, value) = (cluster.at(0), Value::fresh(3 * MIB));
     let (request, mut stalled) = (signed_put(&cluster, value).await, Vec::new());
     let (head, body) = request.split_at(request.len() - value.len);
-    // If room came only from their timing out, the first of these would not get a 200 below.
+    // If the server made room only by timing these uploads out, the first would not get a 200
+    // below.
     for unsent_bytes in [1, MIB].repeat(15) {
         let mut socket =
             eventually("room", async || admitted(cluster.endpoint(0), head).await).await;

@@ -1,4 +1,4 @@
-//! A wiped voter copies the index under load, and each party to the copy is killed halfway.
+//! A wiped voter copies the index under load, and each server that is involved is killed halfway.
 //! For a receiver whose disk is full, see `full_voters`.
 
 use shardwright_client::{SnapshotProgress, Status};
@@ -49,7 +49,7 @@ impl Refill {
         self.shim.start_server(&mut self.cluster, id);
     }
 
-    /// Sees that the receiver votes and has every value, after one install.
+    /// Checks that the receiver votes and has every value, after installing one snapshot.
     async fn finish(mut self, sources_given_up: usize) {
         self.cluster.recovered().await;
         let log = self.cluster.log(self.receiver);

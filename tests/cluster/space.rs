@@ -9,7 +9,7 @@ use crate::harness::{
     BUCKET, Cluster, KIB, MIB, Request, Value, Values, eventually, files, long_key,
 };
 
-/// From 64 KiB to over a pack, in lengths that divide by nothing in particular: about 240 MiB.
+/// Sizes from 64 KiB to over a pack, none of them round, which add up to about 240 MiB.
 fn mixed_sizes() -> impl Iterator<Item = usize> {
     let round = [64 * KIB, 64 * KIB + 1, 100_003, 500_000, 64 * KIB, MIB - 1, 5 * MIB + 7, 300_001];
     repeat_n(round, 34).flatten()
@@ -27,8 +27,8 @@ async fn pruned_values_take_about_twice_their_size_and_survive_twelve_failures()
     values.check(&cluster.client()).await;
 }
 
-/// The others keep only what the absence calls for. Those that return get their shares, and then
-/// the others prune.
+/// While `count` servers are down, the others keep only the layers that this requires. When those
+/// servers return they are repaired, and the others prune.
 async fn write_while_away(count: usize) {
     let mut cluster = Cluster::uncached(25).await;
     let away = cluster.leader_and_others(count).await;
@@ -100,7 +100,7 @@ async fn a_share_that_is_larger_than_the_whole_quota_is_refused() {
     cluster.open().await;
     cluster.recovered().await;
     let values = Values::write(&cluster.client_of(&[0]), [2 * MIB]).await;
-    // Repair gets its chance too.
+    // Repair also gets the chance to exceed the quota.
     tokio::time::sleep(Duration::from_secs(2)).await;
     let share_bytes = files::allocated_bytes(&cluster.data_dir(2).join("shares"));
     assert!(share_bytes <= 256 * KIB as u64, "its shares take {share_bytes} bytes");
@@ -122,7 +122,7 @@ async fn the_blocks_of_deleted_overwritten_and_trimmed_values_are_freed() {
         last_append = client.append(Value::fresh(MIB).bytes()).await.unwrap();
     }
     assert!(cluster.disk_bytes() > before + 64 * MIB as u64);
-    // One server misses the deaths, and must learn of them afterwards.
+    // One server misses the deletes, and must learn of them afterwards.
     cluster.kill(&[4]);
     deleted.delete_all(&client).await;
     client.put(BUCKET, "overwritten", "").await.unwrap();
@@ -154,7 +154,8 @@ async fn a_full_cluster_refuses_values_serves_reads_and_deletes_and_recovers() {
             }
         };
         assert!(error.status() == Some(507) && error.to_string().contains("full"), "{error}");
-        // With one slow moment after another, every server may have been sent the whole of each.
+        // The bound allows for a busy machine, on which each share may have been as large as its
+        // pack.
         assert!(values.live_bytes() >= 7 * MIB as u64, "full at {} bytes", values.live_bytes());
         values.check(&client).await;
 

@@ -15,7 +15,7 @@ const VALUE_BYTES: usize = 64 * KIB;
 const EAGER: [(&str, usize); 3] =
     [("pack_wait_ms", 1000), ("compaction_idle_ms", 0), ("compaction_slack_bytes", 0)];
 
-/// A set in which all but a majority have two thirds of `large_bytes`. Returns those servers too.
+/// A set in which F servers have two thirds of `large_bytes`, and the ids of those servers.
 async fn unequal_set(servers: usize, large_bytes: usize) -> (Cluster, Vec<usize>) {
     let mut cluster = Cluster::formatted(servers).await;
     let small: Vec<_> = (servers / 2 + 1..servers).collect();
@@ -89,7 +89,7 @@ async fn deletes_free_a_set_in_which_twelve_of_twenty_five_disks_are_smaller() {
     deletes_make_room(25, 24 * MIB, &[0.04, 0.5]).await;
 }
 
-/// They come back to a backlog of repairs that is larger than all the room they have gained.
+/// The small servers come back with more to repair than all the room that they have gained.
 #[tokio::test]
 async fn full_servers_that_were_away_during_the_deletes_take_part_in_compaction_again() {
     let (mut cluster, small) = unequal_set(5, 90 * MIB).await;
@@ -117,7 +117,8 @@ async fn merging_does_not_swell_the_packs_of_a_set_with_a_full_server() {
     cluster.recovered().await;
     let later = Values::write(&client, [VALUE_BYTES; 100]).await;
 
-    // The oldest packs have their turn first, so the others show that those have been passed over.
+    // The oldest packs are merged first. So once the later ones are merged, the old ones were
+    // skipped.
     cluster.kill(&cluster.all());
     cluster.tune(&cluster.all(), &[("merge_after_ms", 0)]);
     cluster.start(&cluster.all());

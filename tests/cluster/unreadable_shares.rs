@@ -1,4 +1,5 @@
-//! Files of shares that cannot be read for a while cost time, even on every server at once.
+//! Files of shares that cannot be read for a while lose no data, even if that hits every server at
+//! once.
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
@@ -11,10 +12,10 @@ use tokio::time::sleep;
 use crate::harness::{Cluster, KIB, Shim, Values, files};
 
 const SERVERS: usize = 5;
-/// Ample time for a server to free whatever it has given up on.
+/// Ample time for a server to free the shares that it cannot read, if it wrongly did so.
 const OUTAGE: Duration = Duration::from_secs(3);
 
-/// A cluster with no share to spare.
+/// A cluster that has been pruned, so that no share is redundant.
 async fn pruned(tuning: &[(&str, usize)]) -> (Cluster, Shim, Values) {
     let (mut cluster, shim) = Shim::cluster(SERVERS, tuning).await;
     let values = Values::write(&cluster.client(), [100 * KIB; 40]).await;
@@ -51,7 +52,7 @@ async fn reads_that_fail_on_every_server_lose_nothing() {
     let key = values.keys().next().unwrap();
     values.read(&cluster.at(0), key).await.unwrap_err();
     endure(&mut cluster).await;
-    (0..SERVERS).for_each(|id| shim.mend_reads(id));
+    (0..SERVERS).for_each(|id| shim.restore_reads(id));
     assert_whole(cluster, values).await;
 }
 
@@ -64,7 +65,7 @@ async fn reads_that_fail_while_every_server_starts_lose_nothing() {
         shim.start_server(&mut cluster, id);
     }
     endure(&mut cluster).await;
-    (0..SERVERS).for_each(|id| shim.mend_reads(id));
+    (0..SERVERS).for_each(|id| shim.restore_reads(id));
     assert_whole(cluster, values).await;
 }
 
@@ -102,7 +103,7 @@ async fn files_that_vanish_from_every_server_are_taken_back_when_they_return() {
             cluster.start(&cluster.all());
         }
         endure(&mut cluster).await;
-        // These must not be given the names of the files that are away.
+        // The files of these writes must not be given the names of the files that are missing.
         values.write_more(&cluster.client(), [100 * KIB; 10]).await;
         (0..SERVERS).for_each(|id| move_files(&away(&cluster, id), &shares(&cluster, id)));
         assert_whole(cluster, values).await;
@@ -132,7 +133,7 @@ async fn a_server_with_many_unreadable_files_stops_and_keeps_them() {
     cluster.settled().await;
     let before = files::contents(&shares(&cluster, 0));
     shim.fail_reads(0, "shares");
-    // It stops while it runs, and again as it starts.
+    // The server stops while it runs, and again when it is restarted.
     for _ in 0..2 {
         assert_eq!(cluster.exit(0).await.code(), Some(1));
         let log = cluster.log(0);

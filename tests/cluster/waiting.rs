@@ -1,6 +1,6 @@
 //! Reads that wait for a put, through servers that vote (0 to 2) and that do not (3 to 5).
 //!
-//! They ask to wait for longer than a test waits for an answer, so one that is answered was woken.
+//! Each read asks to wait for longer than a test's timeout, so any answer shows that it was woken.
 
 use std::time::{Duration, Instant};
 
@@ -92,7 +92,7 @@ async fn a_read_gets_404_or_304_only_when_its_time_is_up() {
             assert_eq!(get.header("Prefer: wait=1").send().await.0, status);
             assert!(began.elapsed() >= Duration::from_secs(1));
         }
-        // Nothing else waits.
+        // No other kind of request waits.
         let elsewhere = Request::get(&format!("http://{}/nowhere/k", cluster.endpoint(id)));
         for (get, status) in [
             (signed_get(cluster, id, "k"), 200),

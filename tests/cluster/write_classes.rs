@@ -1,7 +1,7 @@
 //! Live streams are never taken for an import, however large, close together or distant their writes.
 //!
-//! The servers' speed is not ours to test. So a stream's pace is counted in the playlists that another
-//! client writes meanwhile, one after another.
+//! A test must not depend on the machine's speed. So a stream's pace is measured by the number of
+//! playlists that another client writes meanwhile, one after another.
 
 use std::fs;
 
@@ -73,7 +73,7 @@ async fn assert_all_were_live_and_none_waited(cluster: &Cluster) {
     assert_eq!(total(cluster, &[0], "held_back_bytes_total{class=\"live\"}").await, 0);
 }
 
-/// What some writes add to those two counts.
+/// How much some writes add to those two counts.
 async fn admitted_by(cluster: &Cluster, writes: impl Future<Output = ()>) -> [usize; 2] {
     let before = admitted(cluster).await;
     writes.await;

@@ -1,4 +1,4 @@
-//! Looking at data directories from outside, and harming them.
+//! Inspecting data directories from outside, and damaging them.
 
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};

@@ -96,7 +96,8 @@ async fn work(shared: Arc<Shared>) -> Values {
             Err(error) if error.is_transient() || error.status() == Some(507) => {}
             Err(error) => panic!("writing {key} was refused: {error}"),
         }
-        // The key just written shows staleness best, and any other shows loss.
+        // Reading the key just written is likeliest to show a stale value, and any other to show a
+        // loss.
         let known: Vec<_> = values.keys().collect();
         let recent = known.iter().find(|known| *known == key && rand::random());
         if let Some(key) = recent.or_else(|| known.choose(&mut rand::rng())) {

@@ -70,7 +70,7 @@ pub async fn assert_same_contents(one: (&Client, &str), other: (&Client, &str)) 
     }
 }
 
-/// Writes the same short value each time, with headers of which one is `x-amz-meta-take`.
+/// Writes the same short value each time. Only the header `x-amz-meta-take` differs.
 pub async fn put_with_headers(source: &Cluster, key: &str, take: &str) {
     let url = format!("http://{}/{BUCKET}/{key}", source.endpoint(source.running()[0]));
     let request = Request::new("PUT", &url)

@@ -1,7 +1,7 @@
-//! What the tests share: clusters of real processes, values to check them with, and patience.
+//! What the tests share: clusters of real processes, and values to check them with.
 //!
-//! A test takes a [`Cluster`], writes [`Values`] or starts a [`Load`], does its worst, and then has
-//! the values checked. However it ends, its processes are killed and its files removed; if it
+//! A test takes a [`Cluster`], writes [`Values`] or starts a [`Load`], injects its faults, and then
+//! checks the values. However it ends, its processes are killed and its files removed. If it
 //! failed, the end of each server's log is printed first.
 
 mod binary;

@@ -23,7 +23,7 @@ pub async fn succeeds(command: &mut Command) -> String {
     stdout
 }
 
-/// Runs a command that must fail in an orderly way, and returns its complaint.
+/// Runs a command that must fail without a panic or a signal, and returns its standard error.
 pub async fn fails(command: &mut Command) -> String {
     let (status, stdout, stderr) = run(command).await;
     let orderly = status.code().is_some_and(|code| code != 0) && !stderr.contains("panicked");
@@ -99,7 +99,7 @@ impl Drop for Process {
     }
 }
 
-/// Covers the case in which the tests themselves are killed, and nothing is dropped.
+/// Has the kernel kill the child if the tests themselves are killed, when no destructor runs.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
 fn die_with_this_thread(command: &mut Command) {

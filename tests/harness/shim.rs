@@ -140,16 +140,18 @@ impl Shim {
         symlink(self.data_dirs[id].join(part), self.link(id, "fail-reads")).unwrap();
     }
 
-    pub fn mend_reads(&self, id: usize) {
+    pub fn restore_reads(&self, id: usize) {
         fs::remove_file(self.link(id, "fail-reads")).unwrap();
     }
 
-    /// Leaves the server's next write under `part` in the cache alone, and kills it as the sync fails.
+    /// Has the server's next write under `part` reach only the page cache, and kills it at the
+    /// sync.
     pub fn lose_one_write(&self, id: usize, part: &str) {
         symlink(self.data_dirs[id].join(part), self.link(id, "lose-write")).unwrap();
     }
 
-    /// Empties a dead server's cache, which may still have had that write.
+    /// Drops a dead server's page cache, and with it the write that [`Shim::lose_one_write`]
+    /// caught.
     pub fn cut_power(&self, id: usize) {
         let Ok(note) = fs::read_to_string(self.link(id, "lost")) else { return };
         let [start, end, path] = note.splitn(3, ' ').collect::<Vec<_>>()[..] else {
@@ -173,12 +175,12 @@ impl Shim {
         fs::remove_file(self.link(id, "no-space")).unwrap();
     }
 
-    /// Lets no removal or truncation of a file under `part` of the server's data directory end.
+    /// Blocks every removal or truncation of a file under `part` of the server's data directory.
     pub fn hold_frees(&self, id: usize, part: &str) {
         symlink(self.data_dirs[id].join(part), self.link(id, "hold-frees")).unwrap();
     }
 
-    /// Whether the server has begun one since.
+    /// Whether the server has begun such a removal or truncation.
     pub fn is_holding_a_free(&self, id: usize) -> bool {
         self.link(id, "held").exists()
     }

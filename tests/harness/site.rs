@@ -1,4 +1,4 @@
-//! Room for one test's servers: a directory, ports, and a share of the machine.
+//! What one test's servers need: a directory, free ports, and a turn on the machine.
 
 use std::cell::RefCell;
 use std::net::{Ipv4Addr, TcpListener};
@@ -11,11 +11,11 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::files;
 
-/// A cluster of this size or more may have a small machine to itself.
+/// The machine admits at least this many servers at once, however few cores it has.
 const USUAL_CLUSTER: usize = 25;
 const SERVERS_PER_CORE: usize = 3;
 const LOG_LINES_SHOWN: usize = 15;
-/// Lines about peers coming and going would crowd out the rest.
+/// Log lines about peers that come and go are not shown, since they would crowd out the rest.
 const CHATTER: &str = "INFO shardwright_net";
 
 /// Ports come in blocks from below the range that the kernel gives to outgoing connections, so
@@ -23,13 +23,13 @@ const CHATTER: &str = "INFO shardwright_net";
 const FIRST_PORT: u16 = 12_000;
 const BLOCK_PORTS: u16 = 64;
 const BLOCKS: u16 = 100;
-/// The ports that stand for the blocks.
+/// From here on there is one port for each block. A test reserves a block by listening on that.
 const FIRST_CLAIM: u16 = FIRST_PORT + BLOCKS * BLOCK_PORTS;
 
 static MACHINE: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(machine_servers()));
 
 thread_local! {
-    /// The share that this thread's test holds. A test with two clusters waits only once: if it
+    /// The permit that this thread's test holds. A test with two clusters waits only once: if it
     /// queued again behind a test that needs the whole machine, each would wait for the other.
     static TESTS_SHARE: RefCell<Weak<SemaphorePermit<'static>>> = RefCell::default();
 }
@@ -57,7 +57,7 @@ impl Site {
             }
         };
         TESTS_SHARE.set(Arc::downgrade(&_share));
-        // Not the system's temporary directory, which is often in memory.
+        // The system's temporary directory is often in memory, so it would not test a real disk.
         let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let (start, count) =
             (rand::random_range(0..BLOCKS), (2 * servers as u16 + 1).div_ceil(BLOCK_PORTS));
@@ -93,8 +93,8 @@ impl Site {
 }
 
 fn claim(block: u16) -> Option<TcpListener> {
-    // Listening on the others to try them would do harm: a child that is being forked meanwhile
-    // would hold them open for a moment longer.
+    // This tries each port by connecting. Listening on it would do harm, because a child that is
+    // being forked meanwhile would keep the port open for a moment longer.
     let is_free = |offset| {
         let port = FIRST_PORT + block * BLOCK_PORTS + offset;
         std::net::TcpStream::connect((Ipv4Addr::LOCALHOST, port)).is_err()

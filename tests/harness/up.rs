@@ -26,7 +26,7 @@ impl Up {
         let mut command =
             shardwright(&format!("cluster up --nodes 3 --sets {sets} --port {port} {options}"));
         let up = Up::run(&site, site.dir(), command.env("RUST_LOG", "trace")).await;
-        up.at(0, &up.founder()).create_bucket(BUCKET).await.unwrap();
+        up.at(0, &up.founding_key()).create_bucket(BUCKET).await.unwrap();
         up
     }
 
@@ -64,7 +64,7 @@ impl Up {
     }
 
     /// The key that the cluster was created with.
-    pub fn founder(&self) -> Config {
+    pub fn founding_key(&self) -> Config {
         Config::from(&self.file).with_timeout(PATIENCE / 4)
     }
 
@@ -89,7 +89,7 @@ impl Up {
         let value = |name| output.lines().find_map(|line| line.strip_prefix(name)).unwrap().into();
         let (access_key, secret_key) =
             (value("AWS_ACCESS_KEY_ID="), value("AWS_SECRET_ACCESS_KEY="));
-        Config { access_key, secret_key, ..self.founder() }
+        Config { access_key, secret_key, ..self.founding_key() }
     }
 
     pub async fn create_token(&self, options: &str) -> String {

@@ -75,7 +75,7 @@ impl Values {
         self.delete_some(client, 1.0).await;
     }
 
-    /// Deletes each key with this chance.
+    /// Deletes each key with this probability.
     pub async fn delete_some(&mut self, client: &Client, chance: f64) {
         let delete = async |(key, possible): (&String, &mut Vec<_>)| {
             client.delete(BUCKET, key).await.unwrap();
@@ -108,7 +108,7 @@ impl Values {
         self.0.values().filter_map(|possible| possible[0]).map(|value| value.len as u64).sum()
     }
 
-    /// Reads every key, and panics unless each is answered, and rightly.
+    /// Reads every key, and panics unless each gets the right answer.
     pub async fn check(&self, client: &Client<impl Route>) {
         assert!(!self.0.is_empty(), "there is nothing to check");
         let read = async |key| {

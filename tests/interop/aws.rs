@@ -133,7 +133,7 @@ async fn curl_appends_to_the_log_and_reads_it() {
 async fn the_aws_cli_and_curl_speak_https() {
     let up = Up::new(1, "--https").await;
     let program = |name| {
-        let mut command = configured_at(&up.site, up.founder(), name);
+        let mut command = configured_at(&up.site, up.founding_key(), name);
         let ca = up.file.ca.as_ref().unwrap();
         command.env("AWS_CA_BUNDLE", ca).env("CURL_CA_BUNDLE", ca);
         command

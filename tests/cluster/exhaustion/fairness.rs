@@ -1,5 +1,5 @@
-//! A client that takes all it can of a server gets nobody else's request refused: not another key's,
-//! not those of the key that signed its URLs, and not those of that key's other URLs.
+//! A client that takes all it can of a server must not get anybody else's request refused. That
+//! covers other keys, the key that signed the client's URLs, and that key's other URLs.
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use super::raw::{assert_status, begin, presigned, request, send};
 use super::{allow_many_sockets, store_long_keys, target, target_with_open_files};
 use crate::harness::{BUCKET, Cluster, KIB, MIB, Value};
 
-/// A connection that is renewed this often is never found to be slow.
+/// A connection that is replaced this often never lives long enough to be evicted as slow.
 const BRIEFLY: Duration = Duration::from_millis(900);
 const LONG: Duration = Duration::from_secs(25);
 /// The sizes of an attacker's uploads and of honest ones, as large live writes and as bulk writes.
@@ -59,7 +59,7 @@ async fn during<T>(attack: impl Future<Output = T>, honest: impl AsyncFn()) {
     }
 }
 
-/// The heads of requests to so many different presigned URLs. A number is appended to `line`.
+/// The HTTP heads of requests to `count` different presigned URLs. A number is appended to `line`.
 fn urls(cluster: &Cluster, count: usize, line: &str, body_bytes: usize) -> Vec<String> {
     (0..count).map(|number| presigned(cluster, &format!("{line}{number}"), body_bytes)).collect()
 }
@@ -142,7 +142,7 @@ async fn queued_bulk_uploads_of_two_keys_leave_memory_for_a_third() {
         for _ in 0..2 {
             let upload = request(&cluster, &format!("PUT /{BUCKET}/stalled"));
             let head = upload.signed(&another_key(&cluster).await).head(stalled_bytes);
-            // The first bytes earn memory, and the next a place in the queue.
+            // The first bytes get an upload its memory, and the next get it a place in the queue.
             let first = [head.as_bytes(), &[0; 16_000]];
             for _ in 0..18 {
                 let sockets = join_all((0..100).map(|_| begin(cluster.endpoint(0), &first))).await;
@@ -158,7 +158,7 @@ async fn queued_bulk_uploads_of_two_keys_leave_memory_for_a_third() {
     }
 }
 
-/// With 300 KiB sent, an upload has its place among those in flight, and memory for all of its 4 MiB.
+/// Once it has sent 300 KiB, an upload counts as in flight, and has memory for all of its 4 MiB.
 #[tokio::test]
 async fn segments_that_stall_after_admission_get_nobody_else_refused() {
     let cluster = target().await;
@@ -202,7 +202,7 @@ async fn unread_downloads_from_many_urls_get_none_of_their_keys_reads_refused() 
     writer.put(BUCKET, "film", Value::fresh(32 * MIB).bytes()).await.unwrap();
     let heads = urls(&cluster, 1000, &format!("GET /{BUCKET}/film?response-content-type="), 0);
     during(stall(&cluster, &heads, 2000, 0, 3 * BRIEFLY), async || {
-        // A new value is in no cache, so its read needs a place among those in flight.
+        // A new value is in no cache, so reading it has to pass admission control.
         put(&writer, 500 * KIB).await;
         let read = || request(&cluster, &format!("GET /{BUCKET}/honest"));
         let reads = (0..8).map(|_| read().signed(&cluster.credentials()).send());
@@ -274,7 +274,7 @@ async fn a_key_loses_its_idle_connections_before_one_that_carries_an_upload() {
     put(&cluster.at(0), 1).await;
     let head = signed_head(&cluster, &format!("PUT /{BUCKET}/segment"), 2);
     let mut encoder = begin(cluster.endpoint(0), &[head.as_bytes(), b"v"]).await;
-    // Any request has this long before its connection can be taken.
+    // A request has one second before its connection can be evicted.
     sleep(Duration::from_secs(1)).await;
     let look = signed_head(&cluster, &format!("HEAD /{BUCKET}/honest"), 0);
     let _idle = leave_idle(&cluster, vec![look; 600]).await;

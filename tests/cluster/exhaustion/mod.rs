@@ -22,9 +22,9 @@ use crate::harness::{BUCKET, Cluster, KIB, MIB, PATIENCE, Value, eventually, fil
 
 /// How far an attack may raise a server's peak memory. Each would take over twice this if nothing
 /// bounded it.
-const MOST_GROWTH_BYTES: usize = 500 * MIB;
+const MAX_GROWTH_BYTES: usize = 500 * MIB;
 
-/// The attacker needs more sockets than a process is usually allowed.
+/// Raises the limit on open files, since the attacker needs more sockets than the default allows.
 fn allow_many_sockets() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
@@ -35,7 +35,7 @@ async fn target() -> Cluster {
     Cluster::new(3).await
 }
 
-/// Server 0 may have this many files open, and so takes half as many connections.
+/// Server 0 may have only `limit` files open, and so accepts half as many connections.
 async fn target_with_open_files(limit: usize) -> Cluster {
     allow_many_sockets();
     let mut cluster = Cluster::formatted(3).await;
@@ -60,14 +60,14 @@ fn peak_memory_bytes(cluster: &Cluster) -> usize {
 fn assert_memory_is_bounded(cluster: &Cluster, before_bytes: usize) {
     let grown_bytes = peak_memory_bytes(cluster) - before_bytes;
     println!("the server's peak memory grew by {} MiB", grown_bytes / MIB);
-    assert!(grown_bytes < MOST_GROWTH_BYTES, "it grew by {} MiB", grown_bytes / MIB);
+    assert!(grown_bytes < MAX_GROWTH_BYTES, "it grew by {} MiB", grown_bytes / MIB);
 }
 
 #[tokio::test]
 async fn idle_connections_leave_room_for_files_peers_and_new_clients() {
     allow_many_sockets();
     let mut cluster = Cluster::formatted(3).await;
-    // Every few writes then need a new file.
+    // With such small segments, every few writes need a new file.
     cluster.tune(&cluster.all(), &[("segment_bytes", 256 * KIB)]);
     open_with_open_files(&mut cluster, 512).await;
 
@@ -100,12 +100,12 @@ async fn unfinished_xml_bodies_take_bounded_memory_and_keep_nobody_out() {
     let delete = "<Delete><Object><Key>k</Key></Object></Delete>";
     assert_status(&send(&cluster, &format!("POST /{BUCKET}?delete="), delete).await, 200);
     cluster.at(0).list_all(BUCKET, "").await.unwrap();
-    // The kernel may have taken the bodies before the server has.
+    // The kernel may have buffered the bodies, so the server needs time to read them.
     sleep(Duration::from_secs(3)).await;
     assert_memory_is_bounded(&cluster, before_bytes);
 }
 
-/// Stores a page of keys that are made of `filler`.
+/// Stores enough long keys, made of `filler`, to fill one page of a listing.
 async fn store_long_keys(cluster: &Cluster, filler: &str) {
     let client = cluster.client();
     let put = async |at| {
@@ -114,7 +114,7 @@ async fn store_long_keys(cluster: &Cluster, filler: &str) {
     stream::iter(0..1000).for_each_concurrent(64, put).await;
 }
 
-/// Stores such a page, and asks 300 times for `line` without reading.
+/// Stores such keys, and sends the request `line` 300 times without reading the answers.
 async fn leave_pages_unread(filler: &str, line: &str) {
     let cluster = target().await;
     let address = cluster.endpoint(0);
@@ -171,7 +171,7 @@ async fn configuration_that_is_too_large_never_reaches_the_raft_log() {
         eventually("the accepted configuration is logged", is_logged).await;
     };
     accept("accepted").await;
-    // The smaller one would fit if the bucket had no other configuration.
+    // The smaller document would fit if the bucket had no other configuration.
     for repeats in [5000, 400_000] {
         assert_status(&configure("lifecycle", lifecycle("refused".repeat(repeats))).await, 400);
     }
@@ -238,7 +238,7 @@ async fn two_thousand_slow_uploads_to_one_url_do_not_block_other_writes() {
 async fn uploads_that_are_declared_and_never_sent_do_not_block_other_writes() {
     let cluster = target().await;
     let head = presigned(&cluster, &format!("PUT /{BUCKET}/never"), 4 * MIB);
-    // Each hangs up before it would count as slow.
+    // Each attacker hangs up before it would count as slow.
     let attacker = async |delay_ms| {
         sleep(Duration::from_millis(delay_ms)).await;
         loop {
@@ -286,7 +286,8 @@ async fn forged_requests_do_not_keep_the_memory_for_held_bodies() {
     let (address, line) = (cluster.endpoint(0), format!("PUT /{BUCKET}/key"));
     let signed =
         |body: &[u8]| request(&cluster, &line).signed_with_body(&cluster.credentials(), body);
-    // Each of these takes a quarter of that memory.
+    // Each of these requests takes a quarter of the memory for bodies whose sender is not yet
+    // verified.
     let forged = signed(b"some other body").head(64 * MIB);
     let unfinished = [forged.as_bytes(), &vec![0; 64 * MIB - 1]];
     let _open: Vec<TcpStream> = join_all((0..4).map(|_| begin(address, &unfinished))).await;
@@ -315,7 +316,7 @@ async fn the_work_of_a_preflight_is_bounded() {
             .header(&format!("access-control-request-headers: {}", vec!["a"; names].join(",")));
         exchange(cluster.endpoint(0), &request.head(0)).await.unwrap()
     };
-    // The work is the number of patterns times the number of names.
+    // A preflight costs the number of patterns times the number of header names.
     assert_status(&configure(1900).await, 200);
     assert_status(&preflight(64).await, 200);
     assert_status(&preflight(15_000).await, 400);

@@ -1,7 +1,8 @@
-//! Crashes, pauses and partitions, one after another and sometimes two at once, leaders favoured.
+//! Crashes, pauses and partitions, one after another and sometimes two at once. Most hit the
+//! leader.
 //!
-//! Clients keep calling every server, the paused and the cut off included. Every fault leaves 13
-//! servers that can reach each other, and it is not ended until writes have been acknowledged.
+//! Clients keep calling every server, including those that are paused or cut off. Every fault
+//! leaves 13 servers that can reach each other, and lasts until writes have been acknowledged.
 
 use std::time::{Duration, Instant};
 
@@ -14,11 +15,11 @@ use crate::history::{Mix, Operation, Recorder, Traffic};
 
 const LONG_FORM: Duration = Duration::from_secs(600);
 const FAULTS_PER_MINUTE: usize = 6;
-/// Short, so that clients who meet a stalled server soon try another.
+/// The timeout is short, so that a client that meets a stalled server soon tries another.
 const TIMEOUT: Duration = Duration::from_secs(3);
 const MIX: Mix = Mix {
     clients: 48,
-    rest: Duration::from_millis(40),
+    pause: Duration::from_millis(40),
     segment_bytes: 64 * KIB,
     segments_kept: 30,
     segment_share: 0.3,
@@ -29,10 +30,10 @@ enum Fault {
     Crash,
     Pause,
     Partition,
-    /// The victims are heard, but hear nothing.
-    Deafness,
-    /// The victims hear, but are not heard.
-    Dumbness,
+    /// The victims can send, but receive nothing.
+    CannotReceive,
+    /// The victims can receive, but nothing that they send arrives.
+    CannotSend,
     /// The victims and some others are cut from each other, and the rest reach both.
     PartialPartition,
     /// The victims crash. Then the next leader is paused, which may leave no majority.
@@ -43,8 +44,8 @@ const KINDS: [Fault; 7] = [
     Fault::Crash,
     Fault::Pause,
     Fault::Partition,
-    Fault::Deafness,
-    Fault::Dumbness,
+    Fault::CannotReceive,
+    Fault::CannotSend,
     Fault::PartialPartition,
     Fault::CrashAndPause,
 ];
@@ -95,7 +96,8 @@ async fn histories_stay_linearizable_through_crashes_pauses_and_partitions() {
 }
 
 impl Scene {
-    /// One server, 12, or some number between. Three times in four the leader is one of them.
+    /// Chooses one server, 12, or some number between. Three times in four the leader is among
+    /// them.
     async fn choose_victims(&mut self) -> (Vec<usize>, bool) {
         let count = [1, FAULTS, rand::random_range(1..=FAULTS)][rand::random_range(0..3)];
         let mut victims = self.cluster.leader_and_others(count + 1).await;
@@ -118,8 +120,8 @@ impl Scene {
                 self.cluster.resume(victims);
             }
             Fault::Partition => self.cut(both_ways(victims, &others)).await,
-            Fault::Deafness => self.cut(one_way(&others, victims)).await,
-            Fault::Dumbness => self.cut(one_way(victims, &others)).await,
+            Fault::CannotReceive => self.cut(one_way(&others, victims)).await,
+            Fault::CannotSend => self.cut(one_way(victims, &others)).await,
             Fault::PartialPartition => {
                 let far = some_of(&others, rand::random_range(1..=FAULTS));
                 self.cut(both_ways(victims, &far)).await;
@@ -142,7 +144,8 @@ impl Scene {
         self.proxy.cut([]);
     }
 
-    /// Lets a fault last a while, now and then until its gateways are fenced, and demands progress.
+    /// Lets a fault last for a while, sometimes until the victims' sessions are closed, and
+    /// requires that writes are acknowledged meanwhile.
     async fn endure(&self) {
         wait_ms(if is_long() && rand::random_bool(0.2) { 6000..9000 } else { 500..2500 }).await;
         self.recorder.advance(20).await;

@@ -22,7 +22,7 @@ const LIMIT: Duration = Duration::from_secs(2);
 const TAIL_VALUE_BYTES: usize = 4 * KIB;
 const BACKGROUND: Mix = Mix {
     clients: 16,
-    rest: Duration::from_millis(5),
+    pause: Duration::from_millis(5),
     segment_bytes: 32 * KIB,
     segments_kept: 50,
     segment_share: 0.5,
@@ -43,7 +43,8 @@ async fn fail_over(writes: usize) -> Duration {
     cluster.tune(&cluster.all(), &[("request_timeout_ms", PATIENCE.as_millis() as usize)]);
     cluster.tune(&cluster.all(), &UNCACHED);
     if !is_long() {
-        // No election can finish during the stall, so a slow machine must not start one.
+        // No election could finish during the stall, so a busy machine must not start one by
+        // accident.
         cluster.tune(&cluster.all(), &[("election_timeout_ms", 5000)]);
     }
     let (shim, all) = (Shim::new(&cluster).await, cluster.all());
@@ -54,13 +55,13 @@ async fn fail_over(writes: usize) -> Duration {
     recorder.advance(500).await;
 
     let stalled = cluster.leader_and_others(FAULTS + 1).await;
-    let (victims, witnesses) = (&stalled[..FAULTS], cluster.all_but(&stalled));
+    let (victims, unstalled) = (&stalled[..FAULTS], cluster.all_but(&stalled));
     let stall = shim.stall(&stalled, RAFT_LOG);
     let tail: BTreeSet<String> = (0..writes).map(|number| format!("tail/{number}")).collect();
     let mut waiting: JoinSet<_> = (tail.iter().zip((0..SERVERS).cycle()))
         .map(|(key, server)| insist(recorder.clone(), server, key.clone()))
         .collect();
-    let entries = await_tail(&cluster, &witnesses, &tail).await;
+    let entries = await_tail(&cluster, &unstalled, &tail).await;
     let applied = furthest_position(&cluster).await;
     assert!(waiting.try_join_next().is_none(), "a write was answered without a majority");
 
@@ -73,8 +74,8 @@ async fn fail_over(writes: usize) -> Duration {
     recorder.advance(100).await;
     traffic.finish().await;
 
-    // Any new leader needs every survivor's vote, so it has the whole tail and must commit it. The
-    // part that came through the dead servers has had nobody to propose it again.
+    // A new leader needs every survivor's vote, so it has the whole tail and must commit it. The
+    // writes that came through the dead servers prove that, since nobody could propose them again.
     let log = recorder.log(survivors[0]).await;
     let inherited =
         log.iter().filter(|line| line.key.as_ref().is_some_and(|key| tail.contains(key)));
@@ -91,7 +92,7 @@ async fn fail_over(writes: usize) -> Duration {
     outage
 }
 
-/// Makes a write, again if it is turned away at the door.
+/// Makes a write, and repeats it if the server refuses it before doing anything.
 async fn insist(recorder: Recorder, server: usize, key: String) {
     while recorder.put(server, &key, TAIL_VALUE_BYTES, Condition::Always).await == Answer::Declined
     {
@@ -99,11 +100,11 @@ async fn insist(recorder: Recorder, server: usize, key: String) {
     }
 }
 
-/// Waits until every witness has every write of the tail on disk, above its commit index. Returns
-/// the number of uncommitted batches that the last of them has.
-async fn await_tail(cluster: &Cluster, witnesses: &[usize], tail: &BTreeSet<String>) -> usize {
+/// Waits until each of `survivors` has every write of the tail on disk, above its commit index.
+/// Returns the number of uncommitted batches that the last of them has.
+async fn await_tail(cluster: &Cluster, survivors: &[usize], tail: &BTreeSet<String>) -> usize {
     let mut entries = 0;
-    for &id in witnesses {
+    for &id in survivors {
         entries = eventually("the tail to be logged", async || {
             let mut logged = raft_log::read(cluster, id)?;
             logged.batches.retain(|&(index, _)| index > logged.commit);

@@ -19,7 +19,7 @@ const PACK_BYTES: usize = 32 * KIB;
 const TIMEOUT: Duration = Duration::from_secs(5);
 const MIX: Mix = Mix {
     clients: 32,
-    rest: Duration::from_millis(10),
+    pause: Duration::from_millis(10),
     segment_bytes: 5 * PACK_BYTES,
     segments_kept: 10,
     segment_share: 0.5,
@@ -50,7 +50,7 @@ async fn gateways_pause_in_the_middle_of_writes_and_leave_no_orphans() {
 
 async fn play(fate: Fate) {
     let mut cluster = Cluster::formatted(SERVERS).await;
-    // With files this small, the waste that a settled server may keep is less than any share.
+    // With files this small, a settled server may keep less waste than the size of one share.
     let tuning = [("pack_bytes", PACK_BYTES), ("segment_bytes", 64 * KIB)];
     cluster.tune(&cluster.all(), &[tuning, UNCACHED].concat());
     let (shim, all) = (Shim::new(&cluster).await, cluster.all());
@@ -94,7 +94,7 @@ impl Scene {
         self.restore(&gateways);
     }
 
-    /// Some gateways are back before they are fenced, and the last ones only afterwards.
+    /// Some gateways return before their sessions are closed, and the last ones only afterwards.
     async fn strike_under_load(&mut self, rounds: usize) {
         let traffic = Traffic::start(&self.recorder, MIX);
         for round in 1..=rounds {
@@ -135,7 +135,7 @@ impl Scene {
         client.trim(live.iter().map(|(_, position)| position + 1).max().unwrap()).await.unwrap();
     }
 
-    /// With no value alive, every share is an orphan or dead.
+    /// Waits until the disks hold no shares. No value is live, so every share must be freed.
     async fn await_empty_disks(&mut self) {
         assert_eq!(self.cluster.settled().await.live_bytes, 0);
         eventually("every share to be freed", async || {

@@ -35,7 +35,8 @@ async fn await_packs(cluster: &Cluster, most: u64) -> u64 {
 /// second value stays, so a move that undoes it is seen in the end.
 async fn write_twice(recorder: &Recorder, round: usize) {
     const KEYS: usize = 1500;
-    // The second pass goes in another order than the first, and so than the merging.
+    // The second pass takes the keys in another order than the first, which is the order of
+    // merging.
     for stride in [1, 701] {
         let put = async |turn: usize| {
             let key = format!("twice/{round}/{}", turn * stride % KEYS);
@@ -73,7 +74,7 @@ async fn merging_survives_crashes_and_a_lost_disk_among_readers_overwrites_and_d
     let recorder = Recorder::new(&cluster, Duration::from_secs(10));
     let mix = Mix {
         clients: 16,
-        rest: Duration::from_millis(10),
+        pause: Duration::from_millis(10),
         segment_bytes: 16 * KIB,
         segments_kept: 60,
         segment_share: 0.5,

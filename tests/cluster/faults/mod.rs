@@ -45,8 +45,8 @@ pub fn allow_open_files(needed: usize) {
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
 }
 
-/// With every server running again: the cluster settles, every live value is read, all servers
-/// have one log, and that log explains the history.
+/// Checks, with every server running again, that the cluster settles, that every live value can be
+/// read, that all servers have the same log, and that this log explains the history.
 async fn conclude(cluster: &mut Cluster, recorder: &Recorder) -> Tally {
     let status = cluster.settled().await;
     for node in status.nodes {

@@ -1,8 +1,8 @@
 //! A network that can be cut in any pattern: each server reaches each other through a port of its own.
 //!
-//! A cut link carries nothing and says nothing, as a dead cable would. When it is mended, the bytes
-//! that were held up arrive late, unless the servers have given the connection up meanwhile.
-//! Of the connections between sets, only those that a subscriber makes to a voter can be cut.
+//! A cut link drops everything silently, as a dead cable would. When it is restored, the bytes that
+//! were held up arrive late, unless the servers have closed the connection meanwhile. Of the
+//! connections between sets, only those that a subscriber makes to a voter can be cut.
 
 use std::collections::BTreeSet;
 use std::{fs, io};
@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 
 use crate::harness::{Cluster, KIB};
 
-/// From one server to another.
+/// One direction between two servers: the sender and the receiver.
 pub type Link = (usize, usize);
 
 type Cuts = watch::Receiver<BTreeSet<Link>>;
@@ -26,7 +26,8 @@ pub struct Proxy {
 }
 
 impl Proxy {
-    /// Puts itself into the configurations of servers that have not started yet.
+    /// Rewrites the configurations of servers that have not started yet, so that they use the
+    /// proxy.
     pub async fn new(cluster: &Cluster) -> Proxy {
         let (cuts, mut listeners) = (watch::Sender::default(), JoinSet::new());
         for from in cluster.all() {
@@ -47,7 +48,7 @@ impl Proxy {
         Proxy { cuts, _listeners: listeners }
     }
 
-    /// Cuts these links, and mends all others.
+    /// Cuts these links, and restores all others.
     pub fn cut(&self, links: impl IntoIterator<Item = Link>) {
         self.cuts.send_replace(links.into_iter().collect());
     }

@@ -19,10 +19,10 @@ use super::{FAULTS, SERVERS, allow_open_files, conclude, is_long, raft_log, some
 use crate::harness::{Cluster, KIB, MIB, SHARES, Shim, UNCACHED, eventually, files};
 use crate::history::{Mix, Name, Recorder, Traffic};
 
-/// More than a write's slack, so that they cannot just be left out.
+/// A group of stragglers is larger than a write's slack of 2, so writes cannot just leave it out.
 const STRAGGLERS: std::ops::RangeInclusive<usize> = 3..=8;
 const TIMEOUT: Duration = Duration::from_secs(10);
-/// The values that outlive their round, to be pruned further and read again in the next.
+/// This many values outlive their round, to be pruned further and read again in the next.
 const VALUES_KEPT: usize = 2000;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -30,14 +30,15 @@ async fn twelve_die_while_the_others_prune() {
     let (rounds, segment_bytes) = if is_long() { (20, 64 * KIB) } else { (3, 8 * KIB) };
     let full_rate = Mix {
         clients: 128,
-        rest: Duration::ZERO,
+        pause: Duration::ZERO,
         segment_bytes,
         segments_kept: usize::MAX,
         segment_share: 0.95,
     };
     if std::env::var_os("SHARDWRIGHT_LONG").is_some_and(|form| form == "peak") {
-        // Values average 64 KiB, and there are more clients than it takes to reach the limit.
-        // The crowd writes only new keys: porcupine cannot search so many at the contended ones.
+        // Values average 64 KiB, and there are more clients than it takes to saturate the cluster.
+        // The large group writes only new keys, since porcupine could not check so many on
+        // contended ones.
         let mixed = Mix { segment_bytes: 128 * KIB, ..full_rate };
         let crowd = Mix { clients: 1920, segment_share: 1.0, ..mixed };
         allow_open_files(8 * crowd.clients);

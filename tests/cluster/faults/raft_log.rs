@@ -1,4 +1,4 @@
-//! Reading a running server's Raft log from its disk, to see that a test has set the scene it meant to.
+//! Reads a running server's Raft log from its disk, so that a test can check its own preconditions.
 
 use std::fs;
 use std::sync::Arc;
@@ -12,11 +12,12 @@ use crate::harness::{Cluster, RAFT_LOG, files};
 pub struct Logged {
     /// The last index that the server knew to be committed when it last wrote.
     pub commit: u64,
-    /// By Raft index. A batch that was proposed again is here twice.
+    /// The batches by Raft index. A batch that was proposed again is here twice.
     pub batches: Vec<(u64, Batch)>,
 }
 
-/// Opens a copy, since opening tidies up. A copy of a changing log may be refused: try again.
+/// Opens a copy, because opening a log may change it. A copy of a log that is being written may be
+/// invalid, so the caller should retry after an error.
 pub fn read(cluster: &Cluster, id: usize) -> Result<Logged> {
     let copy = tempfile::tempdir_in(cluster.site.dir())?;
     fs::create_dir(copy.path().join(RAFT_LOG))?;

@@ -1,4 +1,4 @@
-//! Volumes of tens of MiB are read, refilled and corrected without being handled whole by readers.
+//! Volumes of tens of MiB are read and repaired without any reader having to fetch one whole.
 
 use std::fs;
 use std::os::unix::fs::FileExt;
@@ -12,7 +12,7 @@ use crate::harness::monitoring::total;
 use crate::harness::{BUCKET, Cluster, KIB, MIB, UNCACHED, Values, eventually, files};
 
 const SEGMENT_BYTES: usize = 512 * KIB;
-/// For less than this after its write, a value is asked of its gateway first.
+/// Until a value is this old, a reader may ask the gateway that wrote it instead of the holders.
 const NEW: Duration = Duration::from_secs(3);
 const REQUESTS: &str = r#"peer_reads_total{for="clients"}"#;
 const BYTES: &str = r#"share_read_bytes_total{for="clients"}"#;
@@ -26,7 +26,7 @@ fn tuning() -> Vec<(&'static str, usize)> {
 /// a restart of all, no server has any value in memory.
 async fn write_volume(cluster: &mut Cluster, count: usize, bytes: usize) -> Values {
     let (client, mut values) = (cluster.client_of(&[0]), Values::default());
-    // Packs of unequal sizes might not be thought worth joining, so each value gets its own.
+    // Merging may leave packs of unequal sizes alone, so each value gets an equal pack of its own.
     for _ in 0..count {
         values.write_more(&client, [bytes]).await;
     }

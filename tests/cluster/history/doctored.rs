@@ -1,4 +1,4 @@
-//! The checkers must be able to fail. Here is one good history, and many ways to spoil it.
+//! The checkers must be able to fail. Here is one valid history, and many ways to make it invalid.
 
 use std::time::Duration;
 
@@ -51,7 +51,7 @@ fn story() -> Story {
     Story { history: history.map(operation).into(), log }
 }
 
-/// Whether the check by positions, and porcupine, accept the story after a change.
+/// Whether the check by positions, and porcupine, accept the history after `doctor` has changed it.
 fn accepted(doctor: impl FnOnce(&mut Story)) -> (bool, bool) {
     let mut story = story();
     doctor(&mut story);
@@ -113,7 +113,7 @@ fn positions_catch_what_no_single_key_shows() {
             story.history[6].answer = Answer::Written(4);
             story.history[7].answer = Answer::Written(3);
         }),
-        ("an absurd answer", |story| story.history[8].answer = Answer::Absurd("403".into())),
+        ("an absurd answer", |story| story.history[8].answer = Answer::Impossible("403".into())),
     ];
     for (flaw, doctor) in flaws {
         assert_eq!(accepted(doctor), (false, true), "{flaw}");

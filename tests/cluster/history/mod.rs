@@ -1,7 +1,8 @@
-//! What clients asked, what they were told, and when; and whether one sound server could have said it.
+//! A record of what clients asked, what they were told, and when; and checks that it is
+//! linearizable.
 //!
-//! A [`Recorder`] makes each request once and notes the answer. Two checkers then judge the notes:
-//! [`positions`] is exact and knows the log, and [`registers`] is an existing, general search.
+//! A [`Recorder`] makes each request once and notes the answer. Two checkers then judge the record:
+//! [`positions`] is exact and uses the log, and [`registers`] is a library's general search.
 
 mod doctored;
 mod positions;
@@ -20,7 +21,7 @@ pub use traffic::{Mix, Traffic};
 /// writes have the same bytes.
 pub type Digest = String;
 
-/// What a value is read by.
+/// What a client names in order to read a value.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Name {
     Key(String),
@@ -42,12 +43,12 @@ pub enum Answer {
     ConditionFailed,
     Found(Position, Digest),
     Missing,
-    /// Nothing happened: the request was not sent, or was turned away.
+    /// Nothing happened: the request was not sent, or was refused.
     Declined,
     /// A write may have happened, or may yet.
     Unknown,
     /// An answer that is wrong whatever else has happened.
-    Absurd(String),
+    Impossible(String),
 }
 
 /// One request. Its times are counted from the start of the recording.

@@ -1,8 +1,9 @@
 //! An exact test of linearizability that needs no search, because the log claims an order.
 //!
-//! Each answer must be right at some position no earlier than its *floor*: the furthest position
-//! that any client had been shown when the request was made. Taking the earliest such position
-//! leaves the most room for later requests. And each line must be the doing of a request of its own.
+//! Each answer must be right at some position that is no earlier than the furthest one that any
+//! client had been shown when the request was made. The code calls that bound the answer's *floor*.
+//! Taking the earliest position that fits leaves the most room for later requests. Also, each line
+//! of the log must come from a different request.
 
 use std::collections::HashMap;
 
@@ -54,7 +55,7 @@ pub fn check(history: &[Operation], log: &[LogLine]) -> Result<Vec<bool>> {
     Ok(effective)
 }
 
-/// Places every answer, and returns each operation's floor.
+/// Finds a position for every answer, and returns each operation's floor.
 fn floors(history: &[Operation], order: &Order) -> Result<Vec<Position>> {
     let moments = history.iter().enumerate().flat_map(|(number, operation)| {
         [(operation.called, false, number), (operation.returned, true, number)]

@@ -18,7 +18,7 @@ use crate::harness::{BUCKET, Cluster, Value, eventually};
 
 const READS_IN_FLIGHT: usize = 32;
 
-/// Clones share one history.
+/// Makes requests and records them. Clones share one history.
 #[derive(Clone)]
 pub struct Recorder {
     servers: Arc<[SingleClient]>,
@@ -31,14 +31,14 @@ struct Notes {
     acknowledged: AtomicU64,
 }
 
-/// The size of a history that has passed.
+/// The size of a history that has passed its checks.
 #[derive(Debug, Default)]
 pub struct Tally {
     pub acknowledged: usize,
     pub refused: usize,
     pub reads: usize,
     pub unanswered_writes: usize,
-    /// Those of the unanswered writes that took effect.
+    /// How many of the unanswered writes took effect.
     pub effective: usize,
 }
 
@@ -55,7 +55,7 @@ impl Recorder {
     }
 
     /// The same history, for requests that are given up after another `timeout`.
-    pub fn hurried(&self, cluster: &Cluster, timeout: Duration) -> Recorder {
+    pub fn with_timeout(&self, cluster: &Cluster, timeout: Duration) -> Recorder {
         Recorder { notes: self.notes.clone(), ..Recorder::new(cluster, timeout) }
     }
 
@@ -72,7 +72,7 @@ impl Recorder {
         self.notes.history.lock().unwrap().clone()
     }
 
-    /// Writes `len` fresh bytes, which must be too many to come up twice.
+    /// Writes `len` random bytes, which must be enough that no other write has the same.
     pub async fn put(&self, server: usize, key: &str, len: usize, condition: Condition) -> Answer {
         let bytes = Value::fresh(len).bytes();
         let request =
@@ -122,7 +122,7 @@ impl Recorder {
             {
                 Answer::ConditionFailed
             }
-            (Err(error), _) => Answer::Absurd(error.to_string()),
+            (Err(error), _) => Answer::Impossible(error.to_string()),
         };
         let operation =
             Operation { server, request, answer: answer.clone(), called, returned: self.now() };
@@ -204,7 +204,7 @@ impl Recorder {
                 (_, Answer::Written(_)) => tally.acknowledged += 1,
                 (_, Answer::ConditionFailed) => tally.refused += 1,
                 (_, Answer::Found(..) | Answer::Missing) => tally.reads += 1,
-                (Request::Get(_), _) | (_, Answer::Declined | Answer::Absurd(_)) => {}
+                (Request::Get(_), _) | (_, Answer::Declined | Answer::Impossible(_)) => {}
                 (_, Answer::Unknown) => {
                     tally.unanswered_writes += 1;
                     tally.effective += usize::from(effective);
@@ -227,7 +227,7 @@ impl fmt::Display for Tally {
 }
 
 fn written(position: Option<Position>) -> Answer {
-    position.map_or_else(|| Answer::Absurd("a write has no position".into()), Answer::Written)
+    position.map_or_else(|| Answer::Impossible("a write has no position".into()), Answer::Written)
 }
 
 fn digest(bytes: &Bytes) -> Digest {

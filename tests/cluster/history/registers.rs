@@ -10,7 +10,7 @@ use shardwright_client::Condition;
 
 use super::{Answer, Digest, Name, Operation, Request, holds};
 
-/// A key with fewer operations is searched without the thread that a time limit costs.
+/// A key with fewer operations is checked with no time limit, since a limit costs a thread.
 const SHORT: usize = 8;
 /// Running out of time is a failure, not a pass.
 const PATIENCE: Duration = Duration::from_secs(60);

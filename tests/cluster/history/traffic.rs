@@ -16,14 +16,14 @@ const SMALL_BYTES: usize = 2048;
 const CONTENDED_KEYS: u64 = 4;
 /// The contended keys are replaced after this many uses, which bounds porcupine's search.
 const USES_PER_GENERATION: u64 = 400;
-const NOT_SENT_REST: Duration = Duration::from_millis(2);
+const NOT_SENT_PAUSE: Duration = Duration::from_millis(2);
 
 /// What the clients do.
 #[derive(Clone, Copy)]
 pub struct Mix {
     pub clients: usize,
     /// Each client's pause between turns.
-    pub rest: Duration,
+    pub pause: Duration,
     /// The largest value written under a new key.
     pub segment_bytes: usize,
     /// How many of those a client keeps, before it deletes its oldest.
@@ -66,9 +66,10 @@ async fn run(shared: Arc<Shared>) {
             true => shared.write_segment(&mut segments).await,
             false => shared.do_something_else(&segments).await,
         };
-        let rest = if answer == Answer::Declined { NOT_SENT_REST.max(mix.rest) } else { mix.rest };
-        if !rest.is_zero() {
-            sleep(rest).await;
+        let pause =
+            if answer == Answer::Declined { NOT_SENT_PAUSE.max(mix.pause) } else { mix.pause };
+        if !pause.is_zero() {
+            sleep(pause).await;
         }
     }
 }

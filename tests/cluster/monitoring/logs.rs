@@ -24,8 +24,8 @@ async fn logged(cluster: &Cluster, id: usize, fields: Value) -> Value {
     .await
 }
 
-/// Waits until a voter's latest line about each voter says whether that is running, and checks the last
-/// of those lines. Earlier ones prove nothing, since a server that is slow for a moment counts as down.
+/// Waits until the log of voter `id` shows the true state of every voter, and checks the last such
+/// line. Earlier lines prove nothing, since a server that is slow for a moment counts as down.
 async fn logged_states(cluster: &Cluster, id: usize, spare_failures: i16) {
     let last = eventually(&format!("server {id} to log who is up"), async || {
         let log = cluster.log(id);
@@ -62,12 +62,12 @@ async fn a_json_log_tells_of_leaders_failures_repairs_and_sets_but_not_of_reques
     Values::write(&cluster.client_of(&[0]), [20 * KIB; 500]).await;
 
     let old = cluster.leader().await;
-    let witness = (old + 1) % 3;
-    logged_states(&cluster, witness, 1).await;
+    let observer = (old + 1) % 3;
+    logged_states(&cluster, observer, 1).await;
     cluster.kill(&[old]);
-    logged_states(&cluster, witness, 0).await;
+    logged_states(&cluster, observer, 0).await;
     let new = cluster.leader().await;
-    logged(&cluster, witness, json!({"event": "leader", "leader": new})).await;
+    logged(&cluster, observer, json!({"event": "leader", "leader": new})).await;
 
     cluster.wipe(&[old]);
     cluster.start(&[old]);
@@ -78,7 +78,7 @@ async fn a_json_log_tells_of_leaders_failures_repairs_and_sets_but_not_of_reques
     assert_eq!(cluster.log(5), "");
     let _leaving = cluster.release(&cluster.set(1));
     cluster.client().drain_set(1).await.unwrap();
-    logged(&cluster, witness, json!({"event": "set_phase", "set": 1, "phase": "removed"})).await;
+    logged(&cluster, observer, json!({"event": "set_phase", "set": 1, "phase": "removed"})).await;
     // A client whose first attempt got no answer sends its request again, and may be this late.
     cluster.client().drain_set(1).await.unwrap();
 

@@ -18,7 +18,7 @@ async fn the_routes_need_a_token_that_opens_nothing_else() {
     let basic = |password: &str| {
         format!("Authorization: Basic {}", BASE64_STANDARD.encode(format!("me:{password}")))
     };
-    // Watching is wanted most when there is no majority.
+    // Monitoring must work without a majority, since that is when it is needed most.
     cluster.kill(&[1, 2]);
     let local = |path: &str| Request::get(&format!("http://{}/{path}", cluster.endpoint(0)));
     let remote = |path: &str| local(path).header(&format!("Host: {ELSEWHERE}"));
@@ -70,7 +70,7 @@ async fn any_server_tells_the_traffic_of_all_and_how_many_failures_each_set_can_
 
     cluster.kill(&[3]);
     cluster.until(0, "one failure", |status| spare(status) == (0, vec![1, 0])).await;
-    // It runs, but cannot be repaired from one server alone, so it must go on counting.
+    // The wiped server runs but cannot be repaired, so it must still count as a failure.
     cluster.kill(&[4]);
     cluster.wipe(&[3]);
     cluster.start(&[3]);

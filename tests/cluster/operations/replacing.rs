@@ -15,7 +15,7 @@ const SIZES: [usize; 4] = [100, 30 * KIB, 300 * KIB, MIB];
 
 struct Fleet {
     cluster: Cluster,
-    /// The configuration on the machine that has each seat now.
+    /// For each server id, the configuration on the machine that has that id now.
     configs: BTreeMap<usize, PathBuf>,
     machines: usize,
 }
@@ -50,7 +50,7 @@ impl Fleet {
         ids.iter().for_each(|id| self.cluster.start_with(*id, &mut node(&self.configs[id])));
     }
 
-    /// Starts a successor to a server that is dead. Returns the old machine's configuration.
+    /// Starts a new machine in place of a dead server. Returns the old machine's configuration.
     async fn replace(&mut self, id: usize) -> PathBuf {
         let old = self.prepare_successor(id).await;
         self.start(&[id]);
@@ -60,7 +60,8 @@ impl Fleet {
     /// The same, but the successor is not started.
     async fn prepare_successor(&mut self, id: usize) -> PathBuf {
         let (old, servers) = (self.configs[&id].clone(), self.cluster.all().len());
-        // Above the first machines' ports, and those for peers of the successors so far.
+        // The port lies above those of the first machines, and the peer ports of earlier
+        // replacements.
         let (set_size, nth) = (servers / 2, self.machines - servers);
         let used = 2 * servers + nth + nth / set_size * set_size;
         let port = self.cluster.site.more_ports(used, set_size + 1);
@@ -79,7 +80,7 @@ impl Fleet {
     }
 
     /// Starts a machine that has been replaced, which must find that out and stop.
-    async fn haunt(&self, config: &Path) {
+    async fn start_replaced_machine(&self, config: &Path) {
         let log = self.cluster.site.path("ghost.log");
         fs::write(&log, "").unwrap();
         assert!(Process::logged(&mut node(config), &log).exit().await.success());
@@ -142,17 +143,18 @@ async fn a_replaced_machine_that_comes_back_is_turned_away() {
     }
     assert_eq!(fleet.settle().await, [1, 2, 1, 1, 2, 1]);
     for (_, config) in &ghosts {
-        fleet.haunt(config).await;
+        fleet.start_replaced_machine(config).await;
         values.write_more(&fleet.cluster.client(), SIZES).await;
     }
 
-    // Nor does it get in with an empty disk, after everyone's restart, while its successor is away.
+    // The old machine is also refused with an empty disk, after all have restarted, and while its
+    // successor is down.
     fleet.cluster.kill(&fleet.cluster.all());
     fleet.start(&[0, 2, 3, 5]);
     fleet.cluster.serving().await;
     for (id, config) in &ghosts {
         fs::remove_dir_all(config.with_file_name(format!("node-{id}"))).unwrap();
-        fleet.haunt(config).await;
+        fleet.start_replaced_machine(config).await;
     }
     fleet.start(&[1, 4]);
     assert_eq!(fleet.settle().await, [1, 2, 1, 1, 2, 1]);
@@ -244,7 +246,7 @@ async fn a_lost_first_set_is_recovered_onto_new_machines() {
     fleet.start(&[1]);
     fleet.settle().await;
 
-    fleet.haunt(&old_machine).await;
+    fleet.start_replaced_machine(&old_machine).await;
     fleet.cluster.kill(&[2]);
     values.write_more(&fleet.cluster.client_of(&[3, 4, 5]), SIZES).await;
     values.check(&fleet.cluster.client_of(&[3, 4, 5])).await;

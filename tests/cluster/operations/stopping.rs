@@ -47,7 +47,7 @@ async fn work(client: Client, is_done: Arc<AtomicBool>) -> (Values, Vec<u64>) {
 #[tokio::test]
 async fn a_rolling_restart_under_load_loses_no_request() {
     let (mut cluster, is_done) = (two_sets(5).await, Arc::new(AtomicBool::new(false)));
-    // Each is given only two servers, so that every server has clients when its turn comes.
+    // Each client knows only two servers, so that every server has clients when it is stopped.
     let client = |id: usize| cluster.client_of(&[id % 10, (id + 1) % 10]);
     let workers: JoinSet<_> = (0..20).map(|id| work(client(id), is_done.clone())).collect();
     for id in cluster.leader_and_others(10).await {
@@ -119,10 +119,10 @@ async fn requests_under_way_are_finished_and_followers_are_let_go() {
 }
 
 #[tokio::test]
-async fn a_client_that_dawdles_cannot_keep_a_server_from_stopping() {
+async fn a_client_that_stalls_cannot_keep_a_server_from_stopping() {
     let mut cluster = Cluster::tuned(3, &[("stop_timeout_ms", 1000)]).await;
-    let mut dawdler = TcpStream::connect(cluster.endpoint(0)).await.unwrap();
-    dawdler.write_all(b"GET /shardwright/health HTTP/1.1\r\n").await.unwrap();
+    let mut stalled = TcpStream::connect(cluster.endpoint(0)).await.unwrap();
+    stalled.write_all(b"GET /shardwright/health HTTP/1.1\r\n").await.unwrap();
     assert!(terminate(&mut cluster, 0).exit().await.success());
     assert!(cluster.log(0).contains("requests that were still under way"));
 }

@@ -18,7 +18,7 @@ async fn on_screen(mut command: Command) -> (ExitStatus, String) {
     command.env("TERM", "xterm").stdin(Stdio::null());
     let mut process =
         Process::spawn(command.stdout(terminal.try_clone().unwrap()).stderr(terminal));
-    // The reading ends, with an error, once nobody has the terminal open.
+    // The read below ends, with an error, once no process has the terminal open.
     drop(command);
     let drawn = tokio::task::spawn_blocking(|| {
         let mut drawn = Vec::new();

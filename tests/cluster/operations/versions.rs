@@ -1,4 +1,4 @@
-//! What a later release has written or says is refused, and never taken for damage.
+//! Files and messages of a later release are refused, and are never mistaken for damage.
 
 use std::fs;
 
@@ -12,8 +12,8 @@ use crate::harness::{Cluster, KIB, Values, eventually, fails, files, tls};
 
 const TRAILER_BYTES: usize = HEADER_BYTES + 8;
 
-/// Makes a frame a valid one of version 2. Its sum also covers its place, in 16 bytes before the
-/// version; but a CRC is linear, so that need not be known.
+/// Turns a frame into a valid one of version 2. Its checksum also covers 16 bytes that say where
+/// the frame lies. A CRC is linear, so it can be corrected without knowing those.
 fn renew(frame: &mut [u8]) {
     let mut change = [0; 12 + HEADER_BYTES];
     change[16] = frame[4] ^ 2;

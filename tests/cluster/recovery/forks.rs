@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use shardwright_client::Status;
 
-use super::{SIZES, Setback, write_in_turn};
+use super::{DiskRollback, SIZES, write_in_turn};
 use crate::faults::proxy::{Proxy, both_ways};
 use crate::harness::monitoring::watch;
 use crate::harness::{
@@ -16,22 +16,22 @@ use crate::harness::{
 };
 use crate::lost_disks::assert_all_refuse;
 
-/// They miss the first history, and write the second with the harmed server.
+/// These servers miss the first history, and write the second with the damaged server.
 const AWAY: [usize; 2] = [0, 1];
 const HARMED: usize = 2;
-/// They write the first history with the harmed server, and are then cut off.
+/// These servers write the first history with the damaged server, and are then cut off.
 const HOLDERS: [usize; 2] = [3, 4];
 const SECOND_SIDE: [usize; 3] = [0, 1, 2];
 
-/// With these, a few hundred writes leave nothing of the log where the histories part.
+/// With these settings, a few hundred writes trim the log past the point where the histories part.
 const SHORT_LOG: [(&str, usize); 3] =
     [("log_keep_ms", 0), ("log_keep_bytes", 4 * KIB), ("checkpoint_bytes", KIB)];
 
 #[derive(Clone, Copy)]
 struct Plan {
     sets: usize,
-    setback: Setback,
-    /// The writes in each history. More than a few are made with [`SHORT_LOG`].
+    rollback: DiskRollback,
+    /// The number of writes in each history. With more than a few, the servers use [`SHORT_LOG`].
     writes: [usize; 2],
     /// Whether the holders are dead while the second history is written, or run behind a partition.
     holders_are_dead: bool,
@@ -40,7 +40,7 @@ struct Plan {
 const FEW: usize = 10;
 const MANY: usize = 400;
 const USUAL: Plan =
-    Plan { sets: 1, setback: Setback::OldCopy, writes: [FEW, FEW], holders_are_dead: false };
+    Plan { sets: 1, rollback: DiskRollback::OldCopy, writes: [FEW, FEW], holders_are_dead: false };
 
 /// A cluster with two histories.
 struct Fork {
@@ -57,7 +57,7 @@ fn has_diverged(status: &Status) -> bool {
 }
 
 impl Fork {
-    /// Writes the first history, harms the disk, and starts the second side.
+    /// Writes the first history, rolls the disk back, and starts the second side.
     async fn prepare(plan: Plan) -> Fork {
         let mut cluster = Cluster::formatted_sets(plan.sets, 5).await;
         cluster.tune(&cluster.all(), &UNCACHED);
@@ -70,10 +70,10 @@ impl Fork {
         let earlier = Values::write(&cluster.client(), SIZES).await;
         cluster.settled().await;
 
-        // If the leader is among those that go, the harmed server forgets an election too, and
-        // both histories may have the same term.
+        // If the leader is among those that are paused, the damaged server forgets an election too,
+        // and both histories may have the same term.
         cluster.pause(&AWAY);
-        let prepared = plan.setback.prepare(&mut cluster, HARMED);
+        let prepared = plan.rollback.prepare(&mut cluster, HARMED);
         let subscribers = cluster.all_but(&cluster.set(0));
         cluster.kill(&subscribers);
         cluster.kill(&AWAY);
@@ -103,7 +103,7 @@ impl Fork {
             assert!(metrics.lines().any(|line| line == "shardwright_history_diverged 1"));
         }
         let key = self.first.keys().next().unwrap();
-        // A subscriber may know only that it has no voter to turn to.
+        // A subscriber may know only that it can reach no voter, and not why.
         let has_subscribers = cluster.all() != cluster.set(0);
         assert_all_refuse(cluster, key, if has_subscribers { "" } else { "diverged" }).await;
     }
@@ -131,7 +131,7 @@ impl Fork {
         cluster.start(&cluster.all());
     }
 
-    /// Whether the second side takes a write, given several times as long as the silence limit.
+    /// Whether the second side accepts a write within several times the silence limit.
     async fn takes_a_write(&mut self) -> bool {
         let value = Value::fresh(KIB);
         let client = self.cluster.client_of(&AWAY);
@@ -167,7 +167,7 @@ async fn assert_reported_and_kept(mut fork: Fork) {
     let all = fork.cluster.all();
     fork.assert_reported().await;
 
-    // Each side remembers it by itself.
+    // Each side remembers the divergence across a restart, without hearing from the other.
     fork.cluster.kill(&all);
     fork.proxy.cut(both_ways(&HOLDERS, &fork.cluster.all_but(&HOLDERS)));
     fork.cluster.start(&all);
@@ -192,19 +192,19 @@ async fn assert_reported_and_kept(mut fork: Fork) {
     fork.earlier.check(&fork.cluster.client()).await;
 }
 
-/// The format shows that a file has been cut short, so this fork is prevented.
+/// The Raft log's format shows that a file has been truncated, so this fork is prevented.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_voter_with_a_truncated_log_helps_no_second_history() {
-    let mut fork = Fork::prepare(Plan { setback: Setback::TruncatedLog, ..USUAL }).await;
+    let mut fork = Fork::prepare(Plan { rollback: DiskRollback::TruncatedLog, ..USUAL }).await;
     assert!(!fork.takes_a_write().await, "the second side took a write");
     fork.meet();
     fork.assert_nothing_is_lost().await;
 }
 
-/// The server can tell only if it has lately saved some other sign of the writes that are gone.
+/// The server notices the zeros only if it has lately saved some other sign of the lost writes.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_fork_from_a_zeroed_tail_is_prevented_or_reported() {
-    let mut fork = Fork::prepare(Plan { setback: Setback::ZeroedTail, ..USUAL }).await;
+    let mut fork = Fork::prepare(Plan { rollback: DiskRollback::ZeroedTail, ..USUAL }).await;
     let has_taken_a_write = fork.takes_a_write().await;
     fork.meet();
     let has_concluded = |status: &Status| {
@@ -234,7 +234,7 @@ async fn cluster_recover_keeps_the_side_of_a_fork_that_it_is_told_to() {
     fork.earlier.check(&fork.cluster.client()).await;
 }
 
-/// One test for each row.
+/// Each row makes a test.
 macro_rules! forks {
     ($($name:ident: $plan:expr;)*) => {$(
         #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,7 +1,7 @@
 //! F+1 servers start on empty disks, and then one of the real disks is found.
 //!
-//! While it had no disk, that server asked to be succeeded. If the request outlives it, the majority
-//! that its disk restores deposes it, and is a majority no more.
+//! While it had no disk, that server asked to rejoin as a new incarnation. If that request commits
+//! after the disk is found, it removes the very voter that had restored the majority.
 
 use std::time::Duration;
 
@@ -57,7 +57,7 @@ async fn a_disk_found_at_once_restores_the_majority_of_twenty_five() {
     voters_recover(25).await;
 }
 
-/// Here the successor has been admitted already, so only the shares of the found disk are of use.
+/// Here the new incarnation has been admitted already, so only the found disk's shares are of use.
 #[tokio::test]
 async fn a_disk_found_in_a_second_set_brings_its_values_back() {
     let (mut cluster, values) = super::two_sets_with_values_in_the_second(5).await;

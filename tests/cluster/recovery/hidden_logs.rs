@@ -1,7 +1,7 @@
-//! `raft/` is out of a running voter's sight for a second, and comes back with every byte.
+//! A running voter's `raft/` disappears for a second, and comes back with every byte.
 //!
-//! A missing file says nothing about its bytes. A voter that gave up its log and its index for so
-//! little would make itself one of the F failures, and a real one could then be too many.
+//! A missing file may only be unmounted. A voter that gave up its log and its index so quickly
+//! would make itself one of the F failures, and a real failure could then be one too many.
 
 use std::fs;
 use std::time::Duration;
@@ -22,7 +22,7 @@ async fn hide_logs_for_a_second(cluster: &mut Cluster, voters: &[usize]) {
         fs::rename(own, hidden).unwrap();
     }
     sleep(ABSENCE).await;
-    // A volume that is mounted again covers whatever has been made in its place.
+    // Mounting a file system again hides whatever has been created in its place.
     cluster.pause(voters);
     for &id in voters {
         let (own, hidden) = paths(cluster, id);
@@ -42,7 +42,8 @@ async fn assert_first_incarnations(cluster: &mut Cluster, voters: &[usize]) {
     }
 }
 
-/// The leader's turn comes first. Several turns meet whatever a voter does at intervals.
+/// The leader's log is hidden first. There are several rounds, so that some coincide with a voter's
+/// periodic work.
 #[tokio::test]
 async fn a_voter_whose_raft_log_is_out_of_sight_for_a_second_keeps_its_incarnation() {
     let mut cluster = Cluster::uncached(3).await;
@@ -80,7 +81,7 @@ async fn hidden_logs_and_a_lost_disk_do_not_end_the_cluster(servers: usize) {
     let (hidden, lost) = (cluster.all_but(&others), others[1]);
 
     hide_logs_for_a_second(&mut cluster, &hidden).await;
-    // Whatever those voters have set in motion gets a moment to take effect.
+    // Any request to rejoin that those voters have made gets a moment to commit.
     sleep(ABSENCE).await;
     cluster.kill(&[lost]);
     cluster.wipe(&[lost]);

@@ -1,6 +1,6 @@
-//! Every server of a set starts without some of its files, as when a volume is mounted late.
+//! Every server of a set starts without some of its files, as when a file system is mounted late.
 //!
-//! A missing file says nothing about its bytes. When the files are back, no disk has been lost.
+//! A missing file may come back. When these do, no disk may count as lost.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -10,7 +10,7 @@ use shardwright_client::Status;
 use super::SIZES;
 use crate::harness::{Cluster, Values};
 
-/// Stands for every file and directory.
+/// The prefix that matches every file and directory.
 const EVERYTHING: &str = "";
 
 #[derive(Clone, Copy, PartialEq)]
@@ -70,7 +70,8 @@ async fn voters_carry_on(missing: &str, way: Return) {
     if missing == "shares" {
         cluster.serving().await;
     } else {
-        // A server that knows that all the others lack their files too has had time to do its worst.
+        // By the time a server knows that all the others lack their files too, it has had the
+        // chance to destroy something.
         let has_heard_all = |status: &Status| {
             status.problem.as_ref().is_some_and(|problem| problem.contains("3 of 3 servers"))
         };
@@ -82,7 +83,7 @@ async fn voters_carry_on(missing: &str, way: Return) {
     bring_back(&mut cluster, &voters, way);
     values.check(&cluster.client()).await;
     values.write_more(&cluster.client(), SIZES).await;
-    // Without a restart, the first two to notice their files may admit the third as a successor.
+    // Without a restart, the first two servers to notice their files may let the third rejoin.
     let status = cluster.settled().await;
     let successors = status.nodes.iter().filter(|node| node.incarnation > 1).count();
     assert!(successors <= usize::from(way == Return::WhileRunning), "{status:#?}");
@@ -90,7 +91,7 @@ async fn voters_carry_on(missing: &str, way: Return) {
     values.check(&cluster.client()).await;
 }
 
-/// One test for each row: what is missing, and how it returns.
+/// Each row makes a test: what is missing, and how it returns.
 macro_rules! late {
     ($($name:ident: $missing:expr, $way:ident;)*) => {$(
         #[tokio::test]
@@ -111,7 +112,8 @@ late! {
     voters_notice_that_their_empty_directories_are_filled: EVERYTHING, WhileRunning;
 }
 
-/// The voters have a majority, so they admit successors at once. The shares must outlive that.
+/// The voters have a majority, so they admit new incarnations at once. The shares must survive
+/// that.
 #[tokio::test]
 async fn a_second_set_that_once_started_without_its_files_loses_no_value() {
     for missing in [EVERYTHING, "shares"] {

@@ -1,9 +1,12 @@
 //! Faults that are aimed at the moment when servers start: old disks, forks, late volumes, found disks
-//! and sick minorities.
+//! and faulty minorities.
 //!
 //! Each test follows from the promises alone. A lost, old or rotten disk counts as one of the F
 //! failures whether or not anyone has noticed it, and a server that is reachable again does not count.
 
+mod disaster;
+#[cfg(target_os = "linux")]
+mod faulty_minorities;
 #[cfg(target_os = "linux")]
 mod forks;
 mod found_disks;
@@ -12,9 +15,6 @@ mod late_volumes;
 mod old_disks;
 #[cfg(target_os = "linux")]
 mod one_faulty_server;
-mod refounding;
-#[cfg(target_os = "linux")]
-mod sick_minorities;
 
 use std::fs;
 use std::os::unix::fs::FileExt;
@@ -24,14 +24,15 @@ use crate::harness::{BUCKET, Cluster, KIB, UNCACHED, Value, Values, files};
 
 const SIZES: [usize; 4] = [0, 1, 4 * KIB, 100_003];
 
-/// A way for a disk to lose its latest writes, while the rest of it looks sound.
+/// A way for a disk to lose its latest writes, while the rest of it looks intact.
 #[derive(Clone, Copy, Debug)]
-enum Setback {
+enum DiskRollback {
     /// The whole directory is replaced by an earlier copy.
     OldCopy,
     /// A bit is flipped in the last used byte of the Raft log.
     FlippedLastByte,
-    /// The same, and another a little earlier, so that no sound frame follows the last commit.
+    /// That bit is flipped and so is an earlier one, so that no valid frame follows the last
+    /// commit.
     RottenEnd,
     /// The Raft log's file is cut at an earlier end.
     TruncatedLog,
@@ -39,15 +40,15 @@ enum Setback {
     ZeroedTail,
 }
 
-/// A setback that has been prepared: the moment to which the disk will go back has passed.
+/// A rollback that has been prepared: the moment to which the disk will go back has passed.
 struct Prepared {
-    setback: Setback,
+    rollback: DiskRollback,
     id: usize,
     /// The newest file of the Raft log at that moment, and its used length. Only voters have one.
     log_end: Option<(PathBuf, u64)>,
 }
 
-impl Setback {
+impl DiskRollback {
     /// Chooses this moment for a running server's disk to go back to.
     fn prepare(self, cluster: &mut Cluster, id: usize) -> Prepared {
         cluster.pause(&[id]);
@@ -55,30 +56,30 @@ impl Setback {
         let is_voter = cluster.set_of(id) == 0;
         let log_end = is_voter.then(|| files::raft_tail(cluster.data_dir(id)));
         cluster.resume(&[id]);
-        Prepared { setback: self, id, log_end }
+        Prepared { rollback: self, id, log_end }
     }
 }
 
 impl Prepared {
-    /// Does the harm. The server must be dead.
+    /// Rolls the disk back. The server must be dead.
     fn inflict(self, cluster: &Cluster) {
         let dir = cluster.data_dir(self.id);
-        match self.setback {
-            Setback::OldCopy => cluster.restore(self.id),
-            Setback::FlippedLastByte => {
+        match self.rollback {
+            DiskRollback::OldCopy => cluster.restore(self.id),
+            DiskRollback::FlippedLastByte => {
                 let (file, end) = files::raft_tail(dir);
                 files::flip(&file, [end - 1]);
             }
-            Setback::RottenEnd => {
+            DiskRollback::RottenEnd => {
                 let (file, end) = files::raft_tail(dir);
                 files::flip(&file, [end - 1, end - 20]);
             }
-            Setback::TruncatedLog | Setback::ZeroedTail => {
+            DiskRollback::TruncatedLog | DiskRollback::ZeroedTail => {
                 let (file, end) = self.log_end.expect("a voter's log");
                 for later in files::under(&dir.join("raft")).iter().filter(|other| **other > file) {
                     fs::remove_file(later).unwrap();
                 }
-                if let Setback::TruncatedLog = self.setback {
+                if let DiskRollback::TruncatedLog = self.rollback {
                     // The frame that ended there may have had a few zeros at its end.
                     files::edit(&file).set_len(end + 8).unwrap();
                 } else {
@@ -104,7 +105,7 @@ async fn write_in_turn(cluster: &Cluster, id: usize, values: &mut Values, count:
     position
 }
 
-/// A settled cluster of two sets without caches, and values of which some at least lie in the second.
+/// A settled cluster of two sets without caches, and values of which some lie in the second set.
 async fn two_sets_with_values_in_the_second(set_size: usize) -> (Cluster, Values) {
     let mut cluster = Cluster::formatted_sets(2, set_size).await;
     cluster.tune(&cluster.all(), &UNCACHED);

@@ -3,13 +3,13 @@
 //! The servers that were away and the one that has forgotten are a majority that knows nothing of
 //! those writes. But every server is reachable, so only one has failed, and nothing may be lost.
 
-use super::{SIZES, Setback, write_in_turn};
+use super::{DiskRollback, SIZES, write_in_turn};
 use crate::harness::{Cluster, Values};
 
-/// The harmed server is a follower in one round and the leader in the next.
+/// The damaged server is a follower in one round and the leader in the next.
 const ROUNDS: usize = 2;
 
-async fn loses_nothing(servers: usize, setback: Setback) {
+async fn loses_nothing(servers: usize, rollback: DiskRollback) {
     let mut cluster = Cluster::uncached(servers).await;
     let mut values = Values::write(&cluster.client(), SIZES).await;
     for round in 0..ROUNDS {
@@ -17,12 +17,13 @@ async fn loses_nothing(servers: usize, setback: Setback) {
         let away = cluster.all_but(&holders);
         let harmed = holders[(round + 1) % 2];
         cluster.kill(&away);
-        let prepared = setback.prepare(&mut cluster, harmed);
+        let prepared = rollback.prepare(&mut cluster, harmed);
         let last = write_in_turn(&cluster, holders[0], &mut values, 3).await;
         cluster.kill(&holders);
         prepared.inflict(&cluster);
 
-        // Those that lack the writes are the first to stand for election.
+        // The servers that lack the writes get the shorter timeout, so they stand for election
+        // first.
         cluster.tune(&holders, &[("election_timeout_ms", 4000)]);
         cluster.tune(&[&away[..], &[harmed]].concat(), &[("election_timeout_ms", 600)]);
         cluster.start(&holders);
@@ -32,7 +33,7 @@ async fn loses_nothing(servers: usize, setback: Setback) {
         assert!(next > last, "position {next} was given out after position {last}");
         cluster.settled().await;
 
-        // The harmed server has been repaired, so F others may now fail.
+        // The damaged server has been repaired, so F others may now fail.
         let others: Vec<_> = holders.into_iter().filter(|&id| id != harmed).collect();
         cluster.kill(&others);
         values.check(&cluster.client()).await;
@@ -43,43 +44,44 @@ async fn loses_nothing(servers: usize, setback: Setback) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn one_old_disk_of_twenty_five_loses_no_write_made_with_twelve_away() {
-    loses_nothing(25, Setback::OldCopy).await;
+    loses_nothing(25, DiskRollback::OldCopy).await;
 }
 
 #[tokio::test]
 async fn one_old_disk_of_five_loses_no_write_made_with_two_away() {
-    loses_nothing(5, Setback::OldCopy).await;
+    loses_nothing(5, DiskRollback::OldCopy).await;
 }
 
 #[tokio::test]
 async fn a_flipped_bit_in_the_last_byte_of_a_raft_log_loses_no_write() {
-    loses_nothing(5, Setback::FlippedLastByte).await;
+    loses_nothing(5, DiskRollback::FlippedLastByte).await;
 }
 
 #[tokio::test]
 async fn rot_in_the_last_commit_of_a_raft_log_loses_no_write() {
-    loses_nothing(5, Setback::RottenEnd).await;
+    loses_nothing(5, DiskRollback::RottenEnd).await;
 }
 
 #[tokio::test]
 async fn a_truncated_raft_log_loses_no_write() {
-    loses_nothing(5, Setback::TruncatedLog).await;
+    loses_nothing(5, DiskRollback::TruncatedLog).await;
 }
 
 #[tokio::test]
 async fn a_raft_log_whose_tail_is_zeroed_loses_no_write() {
-    loses_nothing(5, Setback::ZeroedTail).await;
+    loses_nothing(5, DiskRollback::ZeroedTail).await;
 }
 
 /// A subscriber has no vote, but it may believe that it holds shares which its old disk lacks.
 #[tokio::test]
 async fn one_old_disk_of_a_second_set_is_refilled_with_the_writes_made_with_two_away() {
     let (mut cluster, mut values) = super::two_sets_with_values_in_the_second(5).await;
-    // With as many away in the first set, a gateway of the second has no better place to write.
+    // The first set has as many servers down, so the second set's gateways keep writing to their
+    // own.
     let away = [0, 1, 5, 6];
     cluster.kill(&away);
     let bytes_before = cluster.settled().await.sets[1].live_bytes;
-    let prepared = Setback::OldCopy.prepare(&mut cluster, 7);
+    let prepared = DiskRollback::OldCopy.prepare(&mut cluster, 7);
     write_in_turn(&cluster, 8, &mut values, 3).await;
     cluster.kill(&cluster.running());
     prepared.inflict(&cluster);

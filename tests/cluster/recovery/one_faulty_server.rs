@@ -10,13 +10,13 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-use super::{SIZES, Setback, write_in_turn};
+use super::{DiskRollback, SIZES, write_in_turn};
 use crate::faults::allow_open_files;
 use crate::faults::proxy::{Proxy, both_ways};
 use crate::harness::{Cluster, KIB, UNCACHED, Values};
 
 const HOLDERS_DELAY: Duration = Duration::from_secs(2);
-/// Long enough for anything that servers save at intervals.
+/// Long enough for the servers to have saved anything that they save periodically.
 const PAUSE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -45,11 +45,11 @@ async fn loses_nothing(servers: usize, rollback: Rollback) {
     let away = cluster.all_but(&holders);
     let (&faulty, sound_holders) = holders.split_last().unwrap();
     cluster.kill(&away);
-    let mut prepared = Setback::OldCopy.prepare(&mut cluster, faulty);
+    let mut prepared = DiskRollback::OldCopy.prepare(&mut cluster, faulty);
     values.overwrite(&cluster.client(), overwritten()).await;
     sleep(PAUSE).await;
     if rollback == Rollback::Brief {
-        prepared = Setback::OldCopy.prepare(&mut cluster, faulty);
+        prepared = DiskRollback::OldCopy.prepare(&mut cluster, faulty);
     }
     let last = write_in_turn(&cluster, holders[0], &mut values, 1).await;
     if rollback == Rollback::Long {
@@ -71,7 +71,7 @@ async fn loses_nothing(servers: usize, rollback: Rollback) {
     values.check(&cluster.client_of(&[faulty])).await;
 }
 
-/// One test for each row: the rollback, and the size of the set.
+/// Each row makes a test: the rollback, and the size of the set.
 macro_rules! tests {
     ($($name:ident: $rollback:ident, $servers:expr;)*) => {$(
         #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

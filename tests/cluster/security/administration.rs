@@ -73,7 +73,7 @@ async fn read_head(connection: &mut BufReader<TcpStream>) -> Vec<String> {
 #[tokio::test]
 async fn a_request_that_is_held_open_while_its_admin_key_is_revoked_changes_nothing() {
     let up = Up::new(2, "").await;
-    let founder = up.at(0, &up.founder());
+    let founder = up.at(0, &up.founding_key());
     let admin = &key_for(Grant::everywhere(Right::Admin));
     let (everything, victim) = (&[String::new()], &up.file.access_key);
     let at_once = &[Expiry { prefix: String::new(), after_s: 1 }];

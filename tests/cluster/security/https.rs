@@ -12,7 +12,7 @@ use crate::harness::{BUCKET, MIB, Value, eventually, shardwright, succeeds};
 #[tokio::test]
 async fn our_commands_speak_https_also_to_a_set_that_is_added() {
     let up = Up::new(1, "--https").await;
-    up.at(0, &up.founder()).put(BUCKET, "film", Value::fresh(3 * MIB).bytes()).await.unwrap();
+    up.at(0, &up.founding_key()).put(BUCKET, "film", Value::fresh(3 * MIB).bytes()).await.unwrap();
     succeeds(&mut up.command("bench put --rate 50 --duration 1 --warmup 0 --quiet")).await;
 
     succeeds(shardwright("cluster add-set --dir").arg(up.site.dir())).await;
@@ -24,7 +24,7 @@ async fn our_commands_speak_https_also_to_a_set_that_is_added() {
     ls.args(["ls", BUCKET, "--endpoints", &format!("https://{}", added.nodes[4].endpoint)]);
     assert!(succeeds(&mut ls).await.contains("film"));
 
-    let plain = Config { https: false, ..up.founder() };
+    let plain = Config { https: false, ..up.founding_key() };
     assert!(up.at(0, &plain).health().await.is_err());
 }
 
@@ -33,7 +33,7 @@ async fn a_certificate_is_checked_and_can_be_replaced_without_a_restart() {
     let up = Up::new(1, "--https").await;
     let (authority, ca_pem) = HttpsAuthority::generate().unwrap();
     fs::write(up.site.path("own-ca.pem"), ca_pem).unwrap();
-    let trusting = |name| Config { trust: Trust::only(up.site.path(name)), ..up.founder() };
+    let trusting = |name| Config { trust: Trust::only(up.site.path(name)), ..up.founding_key() };
     let complaint = async |config| match up.at(0, &config).health().await {
         Err(Error::NotSent(why)) => why,
         other => format!("{other:?}"),
@@ -52,7 +52,7 @@ async fn a_certificate_is_checked_and_can_be_replaced_without_a_restart() {
         Ok(())
     })
     .await;
-    up.at(0, &up.founder()).health().await.unwrap();
+    up.at(0, &up.founding_key()).health().await.unwrap();
     install("key", key).unwrap();
     eventually("the wrong name to be refused", async || {
         ensure!(complaint(trusting("own-ca.pem")).await.contains("not valid for name"));

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use super::{Up, bearer};
 use crate::harness::{BUCKET, Request, eventually, fails, refusal, succeeds};
 
-/// What docs/security.md promises. A busy machine only makes the wait for it longer.
+/// The bound that docs/security.md promises. A busy machine can only make the test wait longer.
 const REVOCATION_BOUND: Duration = Duration::from_secs(5);
 
 pub fn key_for(grant: Grant) -> NewCredential {
@@ -29,10 +29,10 @@ fn presign(up: &Up, id: usize, key: &Config, seconds: u64) -> String {
 async fn a_new_key_works_at_once_through_every_server() {
     let up = Up::new(2, "").await;
     for id in 0..6 {
-        let (maker, wanted) = (up.at(5 - id, &up.founder()), Grant::everywhere(Right::Write));
-        up.at(id, &up.founder()).put(BUCKET, "k", "v").await.unwrap();
+        let (maker, wanted) = (up.at(5 - id, &up.founding_key()), Grant::everywhere(Right::Write));
+        up.at(id, &up.founding_key()).put(BUCKET, "k", "v").await.unwrap();
         let made = maker.create_credential(&key_for(wanted)).await.unwrap();
-        let key = Config { access_key: made.id, secret_key: made.secret.0, ..up.founder() };
+        let key = Config { access_key: made.id, secret_key: made.secret.0, ..up.founding_key() };
         up.at(id, &key).put(BUCKET, "k", "v").await.unwrap();
     }
 }
@@ -48,7 +48,7 @@ async fn an_imported_key_keeps_its_id_and_secret_and_replaces_no_other_key() {
         command
     };
     let (id, secret) = ("ann+video@example.com", "from MinIO/+=");
-    let key = Config { access_key: id.into(), secret_key: secret.into(), ..up.founder() };
+    let key = Config { access_key: id.into(), secret_key: secret.into(), ..up.founding_key() };
     for _ in 0..2 {
         assert!(!succeeds(&mut import(id, secret, "write")).await.contains(secret));
     }
@@ -80,7 +80,7 @@ async fn an_imported_key_keeps_its_id_and_secret_and_replaces_no_other_key() {
 #[tokio::test]
 async fn a_key_can_do_nothing_beyond_its_limits() {
     let up = Up::new(2, "").await;
-    let founder = up.at(0, &up.founder());
+    let founder = up.at(0, &up.founding_key());
     founder.create_bucket("other").await.unwrap();
     let mine = founder.put(BUCKET, "k", "mine").await.unwrap().position.unwrap();
     let theirs = founder.put("other", "k", "theirs").await.unwrap().position.unwrap();
@@ -139,7 +139,7 @@ async fn a_revoked_key_loses_its_requests_its_urls_and_its_follows_and_a_url_exp
     let up = Up::new(2, "").await;
     let key = up.create_key("--right write --label transcoder").await;
     let next = up.at(0, &key).put(BUCKET, "k", "v").await.unwrap().position.unwrap() + 1;
-    let (url, brief) = (presign(&up, 4, &key, 3600), presign(&up, 4, &up.founder(), 1));
+    let (url, brief) = (presign(&up, 4, &key, 3600), presign(&up, 4, &up.founding_key(), 1));
     assert_eq!(Request::get(&url).send().await, (200, "v".into()));
     let mut follows = Vec::new();
     for id in 0..6 {
@@ -164,10 +164,10 @@ async fn a_revoked_key_loses_its_requests_its_urls_and_its_follows_and_a_url_exp
 async fn a_server_that_has_missed_a_revocation_does_not_honour_the_key() {
     let up = Up::new(2, "").await;
     let key = up.create_key("--right write").await;
-    let (client, founder) = (up.at(4, &key), up.at(0, &up.founder()));
+    let (client, founder) = (up.at(4, &key), up.at(0, &up.founding_key()));
     client.put(BUCKET, "k", "before").await.unwrap();
     up.signal(&[4], Signal::STOP);
-    // Whatever it had asked a voter is answered by now.
+    // By now, any question that the server had put to a voter has been answered.
     sleep(Duration::from_millis(500)).await;
     founder.revoke_credential(&key.access_key).await.unwrap();
     sleep(REVOCATION_BOUND).await;
@@ -190,14 +190,14 @@ async fn the_founding_key_can_be_revoked_but_not_the_last_admin_key() {
     let revoke = |key: &Config| up.command(&format!("key revoke {}", key.access_key));
     up.create_key("--right write").await;
     up.create_key(&format!("--right admin --bucket {BUCKET}")).await;
-    assert!(fails(&mut revoke(&up.founder())).await.contains("last admin key"));
+    assert!(fails(&mut revoke(&up.founding_key())).await.contains("last admin key"));
 
     let heir = up.create_key("--right admin").await;
-    succeeds(&mut revoke(&up.founder())).await;
+    succeeds(&mut revoke(&up.founding_key())).await;
     for id in 0..3 {
-        // At once, or it could make itself a successor.
-        assert_eq!(refusal(up.at(id, &up.founder()).credentials().await), 403);
-        assert_eq!(refusal(up.at(id, &up.founder()).buckets().await), 403);
+        // The revoked key must be refused at once, or it could issue a successor to itself.
+        assert_eq!(refusal(up.at(id, &up.founding_key()).credentials().await), 403);
+        assert_eq!(refusal(up.at(id, &up.founding_key()).buckets().await), 403);
         assert_eq!(refusal(up.at(id, &heir).revoke_credential(&heir.access_key).await), 409);
     }
     assert_eq!(up.at(0, &heir).credentials().await.unwrap().len(), 3);
@@ -249,5 +249,5 @@ async fn a_token_works_under_its_prefix_until_it_is_revoked_even_in_the_middle_o
     slow.read_to_string(&mut answer).await.unwrap();
     assert!(answer.starts_with("HTTP/1.1 403"), "{answer}");
     assert_eq!(send(&token, "PUT", "/B/live/3.ts").await.0, 403);
-    assert!(up.at(0, &up.founder()).list_all(BUCKET, "").await.unwrap().is_empty());
+    assert!(up.at(0, &up.founding_key()).list_all(BUCKET, "").await.unwrap().is_empty());
 }

@@ -19,14 +19,14 @@ async fn a_server_with_another_clusters_certificate_is_kept_out_though_it_knows_
     let other = cluster.site.path("other");
     succeeds(shardwright("cluster init --hosts a,b,c --dir").arg(&other)).await;
 
-    // It has the right id, address and data.
+    // The server keeps the right id, address and data. Only its certificate is of another cluster.
     let config = fs::read_to_string(cluster.config(2)).unwrap();
     let foreign = format!("{}/tls/", other.display());
     fs::write(cluster.config(2), config.replace("tls/node", &format!("{foreign}node"))).unwrap();
     assert!(fails(&mut cluster.command("node", 2)).await.contains("not a certificate of server 2"));
     fs::write(cluster.config(2), config.replace("tls/", &foreign)).unwrap();
     cluster.start(&[2]);
-    // A server logs only its first failure to reach a peer, so the stranger must be there by then.
+    // A server logs only its first failure to reach a peer, so server 2 must be listening by then.
     let stranger = cluster.endpoint(2).to_owned();
     eventually("it to listen", async || Ok(TcpStream::connect(&stranger).await?)).await;
     cluster.start(&[0, 1]);
@@ -94,7 +94,7 @@ async fn slow_and_oversized_requests_are_refused_and_store_nothing() {
     assert!(body.contains("RequestTimeout"), "{body}");
     assert!(huge_body.contains("EntityTooLarge"), "{huge_body}");
     assert!(huge_headers.starts_with("HTTP/1.1 431"), "{huge_headers}");
-    assert!(up.at(0, &up.founder()).list_all(BUCKET, "").await.unwrap().is_empty());
+    assert!(up.at(0, &up.founding_key()).list_all(BUCKET, "").await.unwrap().is_empty());
 }
 
 #[tokio::test]

@@ -1,4 +1,4 @@
-//! Tokens that expire, and tokens in numbers that no server holds a copy of.
+//! Tokens that expire, and more tokens than the catalog could hold.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use super::{Up, bearer};
 use crate::harness::{BUCKET, Cluster, Request, eventually, succeeds};
 
-/// What docs/security.md promises.
+/// The bound that docs/security.md promises.
 const REVOCATION_BOUND: Duration = Duration::from_secs(5);
 
 async fn put(endpoint: &str, token: &str, key: &str) -> (u16, String) {
@@ -46,7 +46,7 @@ async fn a_token_that_may_watch_opens_the_metrics_as_a_password_too() {
     let writer = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
     for (token, status) in [(watcher, 200), (writer, 401)] {
         let pair = BASE64_STANDARD.encode(format!("user:{token}"));
-        // A request from this machine would need no token.
+        // `Via` makes the request look proxied, since one from this machine would need no token.
         let request = up.request("GET", 0, "/shardwright/metrics").header("Via: 1.1 proxy");
         assert_eq!(request.header(&format!("Authorization: Basic {pair}")).send().await.0, status);
     }

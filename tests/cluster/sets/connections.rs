@@ -1,4 +1,4 @@
-//! Two sets have connections only while one wants something of the other.
+//! Two sets keep connections to each other only while they use them.
 
 use std::collections::BTreeSet;
 use std::fs;

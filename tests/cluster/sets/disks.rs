@@ -1,6 +1,6 @@
 //! Subscribers that come back with an empty disk, or with an old copy of their own.
 //!
-//! They have no Raft log by which to be found out, and no snapshot to be refilled from.
+//! They have no Raft log that would reveal an old disk, and no snapshot to restore them from.
 
 use shardwright_client::Status;
 
@@ -22,7 +22,7 @@ async fn subscribers_with_empty_and_old_disks_are_refilled_under_load() {
         files::copy(scene.cluster.data_dir(id), &backup(&scene, id));
         scene.cluster.resume(&[id]);
     }
-    // The others prune on the word of disks that are about to forget it.
+    // The others prune, relying on shares that those disks are about to lose.
     scene.recorder.advance(200).await;
     traffic.finish().await;
     scene.put_in(2, 500 * KIB).await;
@@ -37,15 +37,15 @@ async fn subscribers_with_empty_and_old_disks_are_refilled_under_load() {
     scene.cluster.start(&victims);
     scene.cluster.recovered().await;
     // An old disk is brought up to date in place.
-    let are_reborn = |status: &Status| {
-        let reborn = status.nodes.iter().filter(|node| node.incarnation > 1);
-        reborn
+    let have_rejoined = |status: &Status| {
+        let rejoined = status.nodes.iter().filter(|node| node.incarnation > 1);
+        rejoined
             .map(|node| usize::from(node.id))
             .eq(victims.iter().copied().filter(|id| emptied.contains(id)))
     };
-    scene.cluster.until(0, "new incarnations", are_reborn).await;
+    scene.cluster.until(0, "new incarnations", have_rejoined).await;
 
-    // Their own word that they are up must be enough: there is no waiting for things to settle.
+    // It must be enough that they report `up`, so the test does not wait for the cluster to settle.
     let others = scene.cluster.minorities(&victims).await;
     scene.cluster.kill(&others);
     scene.all_serve(&victims).await;

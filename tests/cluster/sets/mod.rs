@@ -1,7 +1,7 @@
 //! Clusters of several sets, with every request and answer recorded and checked.
 //!
-//! Most have three sets of five, which is enough for each role: the voters, a set that something
-//! happens to, and a set that looks on. `SHARDWRIGHT_LONG=1` selects longer and larger forms.
+//! Most have three sets of five, which is enough for each role: the voters, a set that a fault
+//! hits, and a set that it does not. `SHARDWRIGHT_LONG=1` selects longer and larger forms.
 
 mod connections;
 mod disks;
@@ -27,11 +27,11 @@ const SETS: usize = 3;
 const SERVERS: usize = 5;
 const FAULTS: usize = 2;
 
-/// Short, so that background clients who meet a stalled server soon try another.
+/// The timeout is short, so that a client that meets a stalled server soon tries another.
 const TRAFFIC_TIMEOUT: Duration = Duration::from_secs(2);
 const MIX: Mix = Mix {
     clients: 24,
-    rest: Duration::from_millis(20),
+    pause: Duration::from_millis(20),
     segment_bytes: 64 * KIB,
     segments_kept: 20,
     segment_share: 0.4,
@@ -60,7 +60,8 @@ impl Scene {
 
     /// Returns once the first writes have been acknowledged.
     async fn traffic(&self, mix: Mix) -> Traffic {
-        let traffic = Traffic::start(&self.recorder.hurried(&self.cluster, TRAFFIC_TIMEOUT), mix);
+        let traffic =
+            Traffic::start(&self.recorder.with_timeout(&self.cluster, TRAFFIC_TIMEOUT), mix);
         self.recorder.advance(100).await;
         traffic
     }
@@ -106,7 +107,8 @@ impl Scene {
         .await;
     }
 
-    /// Insists that one server finds a value. Whether it is the right one is judged with the history.
+    /// Retries until this server finds the value. The check of the history judges whether it is
+    /// right.
     async fn read(&self, server: usize, name: &Name) {
         eventually(&format!("server {server} to read {name:?}"), async || {
             let answer = self.recorder.get(server, name).await;
@@ -117,7 +119,7 @@ impl Scene {
         .await;
     }
 
-    /// Each of these servers takes a write, and reads that of another.
+    /// Checks that each of these servers takes a write, and reads one that another took.
     async fn all_serve(&self, servers: &[usize]) {
         let serve = async |(index, &writer): (usize, &usize)| {
             let name = self.put(writer, 20 * KIB).await;
@@ -154,14 +156,14 @@ impl Scene {
         client.trim(live.iter().map(|(_, position)| position + 1).max().unwrap()).await.unwrap();
     }
 
-    /// Every live value is read, the running servers have one log, and that explains the history.
+    /// Reads every live value, and checks that the running servers' log explains the history.
     async fn check(&self) {
         let running = self.cluster.running();
         self.recorder.read_everything(&running).await;
         println!("{}", self.recorder.check(&running).await);
     }
 
-    /// The same once the cluster has settled, after faults that cost no disk.
+    /// The same once the cluster has settled. No server may have lost its disk.
     async fn conclude(&mut self) {
         for node in self.cluster.settled().await.nodes {
             assert_eq!(node.incarnation, 1, "server {} took its sound disk for lost", node.id);

@@ -78,7 +78,7 @@ async fn appends_through_every_set_form_one_gapless_order_that_every_server_foll
         assert!(appended.is_sorted(), "a later append got an earlier position");
         appended
     };
-    // Position 1 is the bucket's.
+    // Creating the bucket took position 1.
     let follow = async |id| {
         let mut lines = cluster.at(id).follow(LogQuery::from(2)).await.unwrap();
         let mut followed = Vec::new();
@@ -102,7 +102,7 @@ async fn appends_through_every_set_form_one_gapless_order_that_every_server_foll
         for (&position, value) in appended.iter().skip(id).step_by(7) {
             assert_eq!(server.value_at(position).await.unwrap(), value);
         }
-        // A key that was first used in another set.
+        // This idempotency key was first used through another set.
         let repeated = format!("server-{}-value-0", (id + SERVERS) % (SETS * SERVERS));
         let position = server.append_once(&repeated, repeated.clone()).await.unwrap();
         assert_eq!(appended.get(&position), Some(&repeated));

@@ -1,6 +1,7 @@
 //! Subscribers die or pause in the middle of their writes, to their own set or as guests of another.
 //!
-//! Either way their shares must be freed, though those who hold them may never have pinged them.
+//! Either way their shares must be freed, although the holders may never have pinged those
+//! gateways.
 
 use anyhow::ensure;
 use shardwright_client::Condition;
@@ -23,7 +24,7 @@ enum Fate {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Role {
-    AtHome,
+    Resident,
     Guest,
 }
 
@@ -35,12 +36,12 @@ struct Play {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_subscriber_that_dies_in_the_middle_of_writes_leaves_no_orphans() {
-    play(Fate::Death, Role::AtHome).await;
+    play(Fate::Death, Role::Resident).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_subscriber_that_pauses_in_the_middle_of_writes_leaves_no_orphans() {
-    play(Fate::Pause, Role::AtHome).await;
+    play(Fate::Pause, Role::Resident).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -55,7 +56,7 @@ async fn a_guest_that_pauses_in_the_middle_of_writes_leaves_no_orphans() {
 
 async fn play(fate: Fate, role: Role) {
     let mut cluster = Cluster::formatted_sets(SETS, SERVERS).await;
-    // With files this small, the waste that a settled server may keep is less than any share.
+    // With files this small, a settled server may keep less waste than the size of one share.
     let tuning = [("pack_bytes", PACK_BYTES), ("segment_bytes", 64 * KIB)];
     cluster.tune(&cluster.all(), &[tuning, UNCACHED].concat());
     let (shim, all) = (Shim::new(&cluster).await, cluster.all());
@@ -79,7 +80,7 @@ impl Play {
     async fn strike_before_any_cover(&mut self, role: Role) {
         let scene = &self.scene;
         match role {
-            Role::AtHome => drop(scene.put_in(1, 1).await),
+            Role::Resident => drop(scene.put_in(1, 1).await),
             Role::Guest => scene.await_guest(GATEWAY, 1).await,
         }
         let (hung, sound): (Vec<_>, Vec<_>) =
@@ -91,7 +92,7 @@ impl Play {
             writes.spawn(async move { recorder.put(GATEWAY, &key, len, Condition::Always).await });
         }
         eventually("shares to arrive", async || {
-            let is_target = |id: usize| (id / SERVERS == 1) == (role == Role::AtHome);
+            let is_target = |id: usize| (id / SERVERS == 1) == (role == Role::Resident);
             let has_shares = |id| self.share_bytes(id) > (PACK_BYTES / (FAULTS + 1)) as u64;
             ensure!(sound.iter().any(|&id| id != GATEWAY && is_target(id) && has_shares(id)));
             Ok(())
@@ -104,7 +105,7 @@ impl Play {
         writes.join_all().await;
     }
 
-    /// The gateway is mostly back before it is fenced, and now and then only afterwards.
+    /// The gateway usually returns before its session is closed, and sometimes only afterwards.
     async fn strike_under_load(&mut self, rounds: usize) {
         let mix = Mix { segment_bytes: 5 * PACK_BYTES, segments_kept: 5, ..MIX };
         let traffic = self.scene.traffic(mix).await;
@@ -138,7 +139,7 @@ impl Play {
         }
     }
 
-    /// With no more than a few bytes alive, any share of some size is an orphan or dead.
+    /// Waits until the disks hold no shares of any size. Only a few bytes are live.
     async fn await_empty_disks(&self) {
         eventually("every share to be freed", async || {
             for id in self.scene.cluster.running() {

@@ -1,4 +1,4 @@
-//! As many servers down as every set can bear, and one more than a set can.
+//! Outages of as many servers as every set tolerates, and of one more than a set tolerates.
 
 use std::fmt::Debug;
 
@@ -12,14 +12,14 @@ use crate::faults::{allow_open_files, is_long, some_of};
 use crate::harness::{BUCKET, Cluster, KIB, UNCACHED, eventually};
 use crate::history::{Answer, Name};
 
-/// So that the refusals which a test waits for come soon.
+/// A short timeout, so that the refusals which a test waits for come soon.
 const IMPATIENT: [(&str, usize); 1] = [("request_timeout_ms", 2000)];
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_promises_hold_with_twelve_down_in_every_set_at_once() {
     allow_open_files(10_000);
     let sets = if is_long() { 3 } else { 2 };
-    // One machine stands in for fifty or more, so its servers are given time.
+    // One machine stands in for fifty or more, so the servers get long timeouts.
     let tuning = [[("election_timeout_ms", 2000), ("request_timeout_ms", 25_000)], UNCACHED];
     let mut scene = Scene::open(Cluster::formatted_sets(sets, 25).await, &tuning.concat()).await;
     let lasting = scene.cluster.all().into_iter().cycle().take(sets * 200);
@@ -77,7 +77,7 @@ async fn a_set_without_a_majority_refuses_its_own_values_and_all_else_goes_on() 
         scene.read(id, &held[2]).await;
     };
     join_all(running.iter().map(ask)).await;
-    // A key is not tied to the set that holds its value.
+    // A key can be overwritten although the set that holds its value is down.
     let survivor = scene.one_of(1);
     eventually("a stranded value to be replaced", async || {
         let answer = scene.recorder.put(survivor, &replaced, KIB, Condition::Present).await;
@@ -107,7 +107,7 @@ async fn without_a_majority_of_the_first_set_no_server_answers_anything() {
     // Every server could answer from its cache.
     join_all(scene.cluster.all().into_iter().map(|id| scene.read(id, &name))).await;
     let traffic = scene.traffic(MIX).await;
-    // The leader is spared, as the likeliest to go on answering.
+    // The leader is left running, since it is the likeliest to answer when it should not.
     let (leader, mut voters) = (scene.cluster.leader().await, scene.cluster.set(0));
     voters.retain(|&id| id != leader);
     let doomed = some_of(&voters, FAULTS + 1);
@@ -144,7 +144,7 @@ async fn without_a_majority_of_the_first_set_no_server_answers_anything() {
 
 #[track_caller]
 fn assert_unavailable<T: Debug>(server: usize, outcome: Result<T, Error>) {
-    // An answer to HEAD has no body, so only its status is told.
+    // An answer to HEAD has no body, so its error shows only the status.
     let is_503 = |told: &str| {
         told.contains("(503 ") || told.ends_with("(503)") || told.ends_with("HTTP 503")
     };

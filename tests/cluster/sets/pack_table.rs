@@ -49,14 +49,15 @@ async fn a_subscriber_that_was_away_loads_only_the_part_of_the_table_that_change
     values.merge(write(&cluster, &others, VALUES / 8).await);
     cluster.resume(&[away]);
 
-    // It cannot settle before it has dropped the dead shares, and has been sent the new ones.
+    // The server cannot settle before it has dropped the dead shares, and has been sent the new
+    // ones.
     cluster.settled().await;
     let loaded = metric(&cluster, away, "loaded_packs_total").await - before;
     assert!((1..PACKS / 2).contains(&loaded), "it loaded {loaded} of about {PACKS} rows");
     check_with(&mut cluster, away, &values).await;
 }
 
-/// Kills half the packs, and adds others.
+/// Deletes the values of half the packs, and writes new ones.
 async fn churn(cluster: &Cluster, gateways: &[usize], values: &mut Values) {
     values.delete_some(&cluster.client_of(gateways), 0.5).await;
     values.merge(write(cluster, gateways, VALUES / 8).await);
@@ -68,7 +69,7 @@ async fn a_voter_that_lost_its_shares_is_refilled_though_the_table_changes_while
     cluster.kill(&[0]);
     fs::remove_dir_all(cluster.data_dir(0).join("shares")).unwrap();
     churn(&cluster, &[1, 2], &mut values).await;
-    // It applies those changes between the pages of its checkpoint's table.
+    // The server applies those changes between loading the pages of its checkpoint's pack table.
     cluster.tune(&[0], &[("upkeep_packs", 1)]);
     cluster.start(&[0]);
     cluster.settled().await;

@@ -30,7 +30,7 @@ async fn new_packs_avoid_a_degraded_set_until_its_servers_are_back() {
     scene.conclude().await;
 }
 
-/// Its session shows nothing for all that time, which is longer than a dead guest's is kept.
+/// The guest's session commits nothing for longer than a dead guest's session would be kept open.
 #[tokio::test]
 async fn a_guest_is_not_fenced_in_the_middle_of_a_slow_upload() {
     const SECONDS: usize = 20;
@@ -57,7 +57,7 @@ async fn values_are_refused_for_lack_of_space_only_when_every_set_is_full() {
     let mut cluster = Cluster::formatted_sets(SETS, SERVERS).await;
     cluster.tune(&cluster.all(), &[("capacity_bytes", CAPACITY)]);
     cluster.open().await;
-    // All through one server, whose own set is the first to fill.
+    // All writes go through one server, whose own set is the first to fill.
     let client = cluster.client_of(&[SERVERS]);
     for round in 0..2 {
         let mut values = Values::default();
@@ -73,7 +73,8 @@ async fn values_are_refused_for_lack_of_space_only_when_every_set_is_full() {
             }
         };
         assert_eq!(error.status(), Some(507), "{error}");
-        // With one slow moment after another, every server may have been sent the whole of each.
+        // The bound allows for a busy machine, on which each share may have been as large as its
+        // pack.
         let (least_bytes, sets) = (CAPACITY as u64 * 3 / 4, client.status().await.unwrap().sets);
         assert!(sets.iter().all(|set| set.live_bytes >= least_bytes), "507 with {sets:?}");
         values.check(&cluster.client()).await;

@@ -20,8 +20,8 @@ enum Fault {
     Pause,
     /// The victims lose the other voters, while their subscribers go on asking them.
     Partition,
-    /// The subscribers' errands reach the victims, and no answer comes back.
-    Dumbness,
+    /// The subscribers' requests reach the victims, and no answer comes back.
+    CannotSend,
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -29,11 +29,12 @@ async fn subscribers_stay_linearizable_while_relays_and_leaders_crash_pause_and_
     allow_open_files(10_000);
     let cluster = Cluster::formatted_sets(SETS, SERVERS).await;
     let proxy = Proxy::new(&cluster).await;
-    // With so short a memory, a new relay often has to send the whole pack table, in many pages.
+    // Relays remember so few changes that a new one often sends the whole pack table, in many
+    // pages.
     let mut scene = Scene::open(cluster, &[("change_log_rows", 64)]).await;
     let traffic = scene.traffic(MIX).await;
 
-    let kinds = [Fault::Crash, Fault::Pause, Fault::Partition, Fault::Dumbness];
+    let kinds = [Fault::Crash, Fault::Pause, Fault::Partition, Fault::CannotSend];
     let mut deck: Vec<_> = kinds.iter().flat_map(|&kind| [(kind, false), (kind, true)]).collect();
     let started = Instant::now();
     loop {
@@ -80,7 +81,7 @@ async fn inflict(scene: &mut Scene, proxy: &Proxy, fault: Fault, victims: &[usiz
             scene.cluster.resume(victims);
         }
         Fault::Partition => cut(scene, both_ways(victims, &others)).await,
-        Fault::Dumbness => cut(scene, one_way(victims, &subscribers)).await,
+        Fault::CannotSend => cut(scene, one_way(victims, &subscribers)).await,
     }
 }
 

@@ -12,7 +12,7 @@ use crate::faults::{is_long, some_of, wait_ms};
 use crate::harness::{BUCKET, Cluster, KIB, MIB, UNCACHED, eventually, files};
 use crate::history::Name;
 
-/// Far more than the sockets and the server's read-ahead hold between them.
+/// Far more than the sockets and the server's read-ahead buffers can hold together.
 const LONG_BYTES: usize = 96 * MIB;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -29,7 +29,7 @@ async fn a_set_added_under_load_and_faults_takes_writes_and_no_data_moves() {
     let before = scene.bytes_by_set().await;
     assert_eq!(before.len(), 2, "a set counts only once its servers have started");
 
-    // The leader dies as the set enlists, and the set begins with a bare majority.
+    // The leader dies as the set is added, and the set begins with a bare majority.
     let traffic = scene.traffic(MIX).await;
     let mut absent = scene.cluster.minorities(&[]).await;
     scene.cluster.start(&added[FAULTS..]);
@@ -70,7 +70,7 @@ async fn a_set_is_drained_under_load_crashes_and_long_downloads_and_its_servers_
         drain_through_crashes(&mut scene, &leaving).await;
         is_removed.store(true, Ordering::Relaxed);
     };
-    tokio::join!(drain, dawdle_over(download, &is_removed));
+    tokio::join!(drain, read_slowly(download, &is_removed));
 
     scene.all_serve(&scene.cluster.running()).await;
     traffic.finish().await;
@@ -78,7 +78,7 @@ async fn a_set_is_drained_under_load_crashes_and_long_downloads_and_its_servers_
     let gone = &status.sets[1];
     assert_eq!((gone.phase, gone.live_bytes, gone.packs), (Phase::Removed, 0, 0));
     assert!(status.nodes.iter().all(|node| node.set != 1));
-    // What was moved is as safe as what was written.
+    // Values that were moved must survive as many failures as those that were written.
     let doomed = scene.cluster.minorities(&[]).await;
     scene.cluster.kill(&doomed);
     scene.check().await;
@@ -137,7 +137,7 @@ async fn drain_through_crashes(scene: &mut Scene, leaving: &[usize]) {
 }
 
 /// Reads just enough to keep a download alive until the set has gone, and then the rest.
-async fn dawdle_over(mut download: Download, is_removed: &AtomicBool) {
+async fn read_slowly(mut download: Download, is_removed: &AtomicBool) {
     let (mut md5, mut read_bytes) = (Md5::new(), 0);
     while let Some(chunk) = download.chunk().await.expect("the download was cut short") {
         md5.update(&chunk);

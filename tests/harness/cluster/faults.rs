@@ -1,4 +1,4 @@
-//! What a test can do to servers. One that ends when nothing was done to it fails the test.
+//! What a test can do to servers. A server that ends by itself fails the test.
 
 use std::fs;
 use std::path::PathBuf;
@@ -20,7 +20,7 @@ impl Cluster {
         self.servers[id] = Server::Running(Process::logged(command, &self.log_path(id)));
     }
 
-    /// SIGKILL, to all of them at once.
+    /// Sends SIGKILL to all of these servers at once.
     pub fn kill(&mut self, ids: &[usize]) {
         self.assert_none_has_ended();
         let doomed: Vec<_> = ids.iter().map(|&id| self.take(id)).collect();
@@ -43,7 +43,7 @@ impl Cluster {
         }
     }
 
-    /// Kills as many other servers as the cluster can bear, so that it needs all of these.
+    /// Kills as many other servers as the cluster tolerates, so that it needs all of these.
     pub fn depend_on(&mut self, ids: &[usize]) {
         self.kill(&self.all_but(ids)[..self.servers.len() / 2]);
     }
@@ -81,7 +81,8 @@ impl Cluster {
         self.take(id).exit().await
     }
 
-    /// Hands over servers that may end by themselves at any moment. Here they count as dead.
+    /// Hands over the processes of servers that may end by themselves. The cluster counts them as
+    /// dead.
     pub fn release(&mut self, ids: &[usize]) -> Vec<Process> {
         ids.iter().map(|&id| self.take(id)).collect()
     }

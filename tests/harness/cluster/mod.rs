@@ -18,7 +18,7 @@ pub struct Cluster {
     servers: Vec<Server>,
     set_size: usize,
     file: ClusterFile,
-    /// Last, so that the servers are dead before their directories are removed.
+    /// This field is last, so that the servers are dead before their directories are removed.
     pub site: Site,
 }
 
@@ -34,7 +34,7 @@ impl Cluster {
         Cluster::tuned(servers, &[]).await
     }
 
-    /// The same with no caches, so that no server's memory can cover for what the disks have lost.
+    /// The same with no caches, so that no server's memory can hide what the disks have lost.
     pub async fn uncached(servers: usize) -> Cluster {
         Cluster::tuned(servers, &UNCACHED).await
     }
@@ -108,7 +108,7 @@ impl Cluster {
 
 /// Finding things.
 impl Cluster {
-    /// The name that a server's files bear.
+    /// The cluster and server that this server's files name as their owner.
     pub fn owner(&self, id: usize) -> Owner {
         let config: toml::Table = fs::read_to_string(self.config(id)).unwrap().parse().unwrap();
         let cluster = u64::from_str_radix(config["cluster"].as_str().unwrap(), 16).unwrap();
@@ -141,8 +141,7 @@ impl Cluster {
         self.running().into_iter().filter(|&id| self.set_of(id) == set).collect()
     }
 
-    /// As many running servers of each set as it can bear to lose, the leader first, and none of
-    /// those to spare.
+    /// As many running servers of each set as it can lose, the leader first, and none of `sparing`.
     pub async fn minorities(&mut self, sparing: &[usize]) -> Vec<usize> {
         let ids = self.leader_and_others(self.running().len()).await;
         let minority = |set| {
@@ -229,7 +228,7 @@ impl Cluster {
     /// `shardwright VERB --config …` for one server.
     pub fn command(&self, verb: &str, id: usize) -> Command {
         let mut command = shardwright(verb);
-        // Each server would otherwise take the machine for its own.
+        // Otherwise every server would start a worker thread for each core.
         command.arg("--config").arg(self.config(id)).env("TOKIO_WORKER_THREADS", "2");
         command
     }

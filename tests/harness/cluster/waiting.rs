@@ -18,7 +18,7 @@ impl Cluster {
         }
     }
 
-    /// Waits until a running server takes itself for the leader, and a majority confirms it.
+    /// Waits until a running server says that it leads, and a majority confirms it.
     pub async fn leader(&mut self) -> usize {
         eventually("a leader", async || {
             self.assert_none_has_ended();
@@ -51,7 +51,7 @@ impl Cluster {
         .await
     }
 
-    /// Waits until no running server counts as a failure any more, by its own account.
+    /// Waits until every running server reports itself as `up`.
     pub async fn recovered(&mut self) {
         self.serving().await;
         for id in self.running() {

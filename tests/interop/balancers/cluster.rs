@@ -47,7 +47,7 @@ async fn ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies(p
         .arg(format!("{live}/index.m3u8"));
     let mut encoder = Process::logged(publish.env("no_proxy", "*"), &up.site.path("ffmpeg.log"));
 
-    let client = Client::new(&up.file.endpoints(), &up.founder()).unwrap();
+    let client = Client::new(&up.file.endpoints(), &up.founding_key()).unwrap();
     let mut seen = BTreeSet::new();
     let watch = eventually("the stream to end", async || {
         let (_, playlist) = Request::get(&format!("{live}/index.m3u8")).send().await;
@@ -102,7 +102,7 @@ async fn signed_requests_pass_unchanged_over_https(program: Program) {
     let balancer =
         Balancer::start(program, &up.site, 3, &format!("--cert {}", cert.display())).await;
 
-    let client = Client::new(&[&balancer.address], &up.founder()).unwrap();
+    let client = Client::new(&[&balancer.address], &up.founding_key()).unwrap();
     for (key, bytes) in [("empty", 0), ("a//b/./c d+é%2F?", 1000), ("large", 9 * MIB)] {
         let value: Vec<u8> = (0..bytes).map(|at| (at % 251) as u8).collect();
         client.put(BUCKET, key, value.clone()).await.unwrap();
@@ -110,7 +110,8 @@ async fn signed_requests_pass_unchanged_over_https(program: Program) {
     }
     let url = format!("https://{}/{BUCKET}/empty", balancer.address);
     let put = Request::new("PUT", &url).header("x-amz-meta-under_score: kept").chunked("x");
-    let (status, body) = put.signed(&up.founder()).trusting(up.file.ca.as_deref()).send().await;
+    let (status, body) =
+        put.signed(&up.founding_key()).trusting(up.file.ca.as_deref()).send().await;
     assert_eq!(status, 200, "{body}");
 
     // A follower of the log gets each line at once, not when a buffer is full.
@@ -164,7 +165,7 @@ async fn haproxy_can_name_its_client_by_either_version_of_the_proxy_protocol() {
         let address = format!("127.0.0.1:{}", up.site.more_ports(6, 1));
         let config = format!("listen tcp\n bind {address}\n server s {server} {version}\n");
         let balancer = Balancer::run(Program::Haproxy, &up.site, address, config).await;
-        let client = Client::new(&[&balancer.address], &up.founder()).unwrap();
+        let client = Client::new(&[&balancer.address], &up.founding_key()).unwrap();
         client.put(BUCKET, version, "value").await.unwrap();
         // The proxy is on this machine, but that does not make its clients local.
         let metrics = Request::get(&format!("https://{}/shardwright/metrics", balancer.address));

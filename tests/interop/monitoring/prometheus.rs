@@ -34,7 +34,7 @@ struct Prometheus {
 }
 
 impl Prometheus {
-    /// With the shipped files, but looking more often.
+    /// Starts Prometheus with the files that we ship, but with shorter intervals.
     async fn watch(cluster: &Cluster) -> Prometheus {
         require("Prometheus", "prometheus", &["--version"]);
         let site = &cluster.site;
@@ -151,7 +151,8 @@ async fn prometheus_counts_right_draws_the_dashboard_and_alerts_when_servers_die
     prometheus.comes_to(r#"count(ALERTS{alertname="ShardwrightServersDown"})"#, 2).await;
 }
 
-/// Whatever the rules, the dashboard and the manual name exists, and the manual names it all.
+/// Every metric that the rules, the dashboard or the manual names must exist, and the manual must
+/// name every metric.
 async fn check_names(cluster: &Cluster) {
     let mut described = String::new();
     // The leader has metrics of its own, and so has a subscriber.

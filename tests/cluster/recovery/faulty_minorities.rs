@@ -1,8 +1,9 @@
-//! After a restart of all, up to F servers are sick in a way that is harder to ignore than death.
+//! After all servers restart, up to F of them misbehave in a way that is harder to ignore than a
+//! crash.
 //!
 //! Promise 4 says that the sound majority serves within 20 s, whatever the others do. The simulator
-//! holds the servers to that figure, and to 3 s if all come back. It also has one-way links, which a
-//! connection cannot be opened over. Here the limit only tells a busy machine from an outage.
+//! checks that figure, and 3 s if all come back. It also has one-way links, over which no real
+//! connection can be opened. Here the time limit only tells a busy machine from an outage.
 
 use std::time::Duration;
 
@@ -22,22 +23,23 @@ const UPTIME: Duration = Duration::from_millis(400);
 struct Crashed {
     cluster: Cluster,
     values: Values,
-    /// The first of them was the leader.
-    sick: Vec<usize>,
+    /// The servers that will misbehave. The first of them was the leader.
+    faulty: Vec<usize>,
     sound: Vec<usize>,
 }
 
 impl Crashed {
-    /// Opens a formatted cluster and kills it. The logs of the `sick` servers then end with an entry
-    /// that no sound server has, and the first sound server has a longer log than the other sound ones.
-    async fn with_longest_logs(mut cluster: Cluster, sick: usize) -> Crashed {
+    /// Opens a formatted cluster and kills it. The logs of the `faulty` servers then end with an
+    /// entry that no sound server has, and the first sound server has a longer log than the other
+    /// ones.
+    async fn with_longest_logs(mut cluster: Cluster, faulty: usize) -> Crashed {
         cluster.tune(&cluster.all(), &UNCACHED);
         cluster.open().await;
         let values = Values::write(&cluster.client(), SIZES).await;
         cluster.settled().await;
-        let sick = cluster.leader_and_others(sick).await;
-        let sound = cluster.all_but(&sick);
-        let leader = cluster.at(sick[0]);
+        let faulty = cluster.leader_and_others(faulty).await;
+        let sound = cluster.all_but(&faulty);
+        let leader = cluster.at(faulty[0]);
         leader.delete(BUCKET, "absent").await.unwrap();
         // A delete has no shares, so it reaches the leader's log without the help of a majority.
         for left_behind in [&sound[1..], &sound[..1]] {
@@ -45,11 +47,12 @@ impl Crashed {
             _ = timeout(Duration::from_millis(200), leader.delete(BUCKET, "absent")).await;
         }
         cluster.kill(&cluster.all());
-        Crashed { cluster, values, sick, sound }
+        Crashed { cluster, values, faulty, sound }
     }
 
-    /// Starts the sound servers, and sees that they serve while `ail` does its worst to the others.
-    async fn serves_despite(mut self, ail: impl AsyncFnOnce(&mut Cluster, &[usize])) {
+    /// Starts the sound servers, and checks that they serve while `afflict` acts on the faulty
+    /// ones.
+    async fn serves_despite(mut self, afflict: impl AsyncFnOnce(&mut Cluster, &[usize])) {
         self.cluster.start(&self.sound);
         let client = self.cluster.client_of(&self.sound);
         let serve = async {
@@ -58,7 +61,7 @@ impl Crashed {
             self.values.check(&client).await;
         };
         let ail_for_good = async {
-            ail(&mut self.cluster, &self.sick).await;
+            afflict(&mut self.cluster, &self.faulty).await;
             std::future::pending().await
         };
         tokio::select! {
@@ -68,16 +71,16 @@ impl Crashed {
         }
 
         self.cluster.kill(&Vec::from_iter(
-            self.cluster.running().into_iter().filter(|id| self.sick.contains(id)),
+            self.cluster.running().into_iter().filter(|id| self.faulty.contains(id)),
         ));
         self.values.write_more(&client, SIZES).await;
     }
 }
 
-async fn slow_disks_hold_up_no_restart(servers: usize, sick: usize) {
-    let crashed = Crashed::with_longest_logs(Cluster::formatted(servers).await, sick).await;
+async fn slow_disks_hold_up_no_restart(servers: usize, faulty: usize) {
+    let crashed = Crashed::with_longest_logs(Cluster::formatted(servers).await, faulty).await;
     let shim = Shim::new(&crashed.cluster).await;
-    crashed.serves_despite(async |cluster, sick| shim.start_slow(cluster, sick)).await;
+    crashed.serves_despite(async |cluster, faulty| shim.start_slow(cluster, faulty)).await;
 }
 
 #[tokio::test]
@@ -95,11 +98,11 @@ async fn twelve_slow_disks_with_the_longest_logs_hold_up_no_restart() {
     slow_disks_hold_up_no_restart(25, 12).await;
 }
 
-/// Every `interval` the next of the sick servers starts, and is soon killed again.
+/// Every `interval` the next of the faulty servers starts, and is soon killed again.
 async fn crash_loops_hold_up_no_restart(servers: usize, interval: Duration) {
     let crashed = Crashed::with_longest_logs(Cluster::formatted(servers).await, servers / 2).await;
-    let crash_in_turn = async |cluster: &mut Cluster, sick: &[usize]| {
-        for &id in sick.iter().cycle() {
+    let crash_in_turn = async |cluster: &mut Cluster, faulty: &[usize]| {
+        for &id in faulty.iter().cycle() {
             cluster.start(&[id]);
             sleep(UPTIME).await;
             cluster.kill(&[id]);
@@ -120,19 +123,19 @@ async fn twelve_of_twenty_five_in_a_crash_loop_hold_up_no_restart() {
     crash_loops_hold_up_no_restart(25, Duration::from_secs(2)).await;
 }
 
-/// Each sick server reaches the other sick ones, and one sound server.
-async fn partial_links_hold_up_no_restart(servers: usize, sick: usize) {
+/// Each faulty server reaches the other faulty ones, and one sound server.
+async fn partial_links_hold_up_no_restart(servers: usize, faulty: usize) {
     allow_open_files(servers * servers * 16);
     let cluster = Cluster::formatted(servers).await;
     let proxy = Proxy::new(&cluster).await;
-    let crashed = Crashed::with_longest_logs(cluster, sick).await;
-    let links = crashed.sick.iter().enumerate().flat_map(|(number, &id)| {
+    let crashed = Crashed::with_longest_logs(cluster, faulty).await;
+    let links = crashed.faulty.iter().enumerate().flat_map(|(number, &id)| {
         let mut unreached = crashed.sound.clone();
         unreached.remove(number);
         both_ways(&[id], &unreached)
     });
     proxy.cut(links);
-    crashed.serves_despite(async |cluster, sick| cluster.start(sick)).await;
+    crashed.serves_despite(async |cluster, faulty| cluster.start(faulty)).await;
 }
 
 #[tokio::test]
@@ -162,23 +165,24 @@ fn awaited(text: &str) -> Vec<usize> {
 /// back waits for no deadline.
 #[tokio::test]
 async fn status_and_the_log_name_whom_the_election_waits_for() {
-    let Crashed { mut cluster, values, mut sick, sound } =
+    let Crashed { mut cluster, values, mut faulty, sound } =
         Crashed::with_longest_logs(Cluster::formatted(5).await, 2).await;
-    sick.sort_unstable();
+    faulty.sort_unstable();
     cluster.tune(&cluster.all(), &[("silence_limit_ms", 3_600_000)]);
     cluster.start(&sound);
     for &id in &sound {
-        let names_them = |status: &Status| awaited(status.problem.as_deref().unwrap_or("")) == sick;
+        let names_them =
+            |status: &Status| awaited(status.problem.as_deref().unwrap_or("")) == faulty;
         cluster.until(id, "the status to name the absent servers", names_them).await;
         eventually("the log to name the absent servers", async || {
             anyhow::ensure!(
-                cluster.log(id).lines().any(|line| awaited(line) == sick),
+                cluster.log(id).lines().any(|line| awaited(line) == faulty),
                 "it does not"
             );
             Ok(())
         })
         .await;
     }
-    cluster.start(&sick);
+    cluster.start(&faulty);
     values.check(&cluster.client()).await;
 }

@@ -98,7 +98,8 @@ async fn one_voter_of_twenty_five_brings_back_the_values_of_another_set() {
     values.check(&cluster.client()).await;
     values.write_more(&cluster.client(), SIZES).await;
 
-    // Twelve of the old disks return in place of new ones, which is as many as the set can lose.
+    // Twelve of the old disks are put back in place of new ones, which is as many as the set can
+    // lose.
     let returning = &lost[..12];
     cluster.kill(returning);
     returning.iter().for_each(|&id| cluster.restore(id));
@@ -118,7 +119,8 @@ async fn one_voter_of_twenty_five_brings_back_the_values_of_another_set() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_set_that_followed_the_lost_history_goes_on_and_no_position_is_given_out_twice() {
     let (mut cluster, mut values) = with_dedicated_voters(3).await;
-    // It is large, since a few dead shares stay on disk and are found again at the next start.
+    // The value is large, since a few small dead shares may stay on disk and be found at the next
+    // start.
     cluster.client().put(BUCKET, "deleted", Value::fresh(24 * MIB).bytes()).await.unwrap();
     let kept = cluster.client().append("kept").await.unwrap();
     cluster.settled().await;
@@ -205,8 +207,8 @@ async fn shares_that_outlived_their_raft_logs_are_used_and_the_longest_log_is_ke
     assert!(shorter_log == bytes_in(&cluster, 0, "raft.generation-0"));
 }
 
-/// The steps for real machines. No configuration file names the new generation here, so only the
-/// servers' own messages fence the old voters.
+/// These are the runbook's steps for real machines. No configuration file names the new generation
+/// here, so only the servers' own messages keep the old voters out.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_majority_of_old_voters_is_fenced_by_the_servers_that_it_meets() {
     let (mut cluster, mut values) = with_dedicated_voters(5).await;
@@ -311,7 +313,7 @@ async fn old_disks_that_meet_nobody_are_fenced_by_their_configuration() {
     assert!(cluster.at(0).put(BUCKET, "key", "value").await.is_err());
     assert!(log == bytes_in(&cluster, 0, "raft"));
 
-    // That is a second loss, and a second recovery mends it.
+    // That is a second disaster, and a second recovery repairs it.
     cluster.kill(&[0, 1]);
     assert!(succeeds(&mut recover(&cluster, "--yes")).await.contains("server 2, as generation 2"));
     cluster.start(&cluster.all());
