@@ -1,6 +1,6 @@
 # Shares that cannot be read, and files that say whose they are
 
-**What holds now.** A layer that cannot be read, or that fails its checksum, is set aside and repaired, but its file is removed
+**What holds now.** A layer that cannot be read, or that fails its checksum, is quarantined and repaired, but its file is removed
 only once a replacement is durable. The server keeps trying to read it, so a fault that strikes all servers at once loses nothing.
 Every file names its cluster and its server. [Volumes](volumes.md) says what has since become of shares that were coded wrongly.
 
