@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::Moment;
+use crate::{Moment, MovingAverage};
 
 /// The average covers about this much of the past. It is longer than the time between the bursts of
 /// a live stream, so that the pressure is already known when the next burst comes.
@@ -21,31 +21,33 @@ const SHORTEST_BATCHING: f64 = 0.25;
 ///
 /// Batching saves processor time and costs latency. This tells a server which of the two is scarce.
 #[derive(Default)]
-pub struct CpuPressure(Mutex<Option<Reading>>);
+pub struct CpuPressure {
+    last: Mutex<Option<Reading>>,
+    /// The time for which some task waited, in each second.
+    wait_per_second: MovingAverage,
+}
 
 #[derive(Clone, Copy)]
 struct Reading {
     at: Moment,
     total_wait: Duration,
-    pressure: f64,
 }
 
 impl CpuPressure {
     /// Takes in a new value of [`Runtime::cpu_wait`](crate::Runtime::cpu_wait).
     pub fn note(&self, now: Moment, total_wait: Duration) {
-        let mut last = self.0.lock();
-        let pressure = last.map_or(0.0, |last| {
-            let elapsed = now.saturating_sub(last.at);
-            let waited = total_wait.saturating_sub(last.total_wait).min(elapsed);
-            // A moving average in which each reading weighs as much as the time that it covers.
-            (MEMORY.mul_f64(last.pressure) + waited).div_duration_f64(MEMORY + elapsed)
-        });
-        *last = Some(Reading { at: now, total_wait, pressure });
+        let last = self.last.lock().replace(Reading { at: now, total_wait });
+        let Some(last) = last.filter(|last| last.at < now) else { return };
+        let elapsed = now - last.at;
+        let waited = total_wait.saturating_sub(last.total_wait).min(elapsed);
+        // Each reading weighs as much as the time that it covers.
+        let weight = elapsed.div_duration_f64(MEMORY + elapsed);
+        self.wait_per_second.add(Duration::from_secs_f64(waited.div_duration_f64(elapsed)), weight);
     }
 
     /// The pressure, from 0 to 1, unless the machine does not report it.
     pub fn get(&self) -> Option<f64> {
-        self.0.lock().map(|reading| reading.pressure)
+        self.last.lock().map(|_| self.wait_per_second.get().as_secs_f64())
     }
 
     /// How long to gather requests into a batch: from a quarter of `longest` while processors are

@@ -10,6 +10,7 @@ mod disk;
 mod link_queue;
 #[cfg(any(test, feature = "memory"))]
 mod memory;
+mod moving_average;
 mod network;
 mod pool;
 mod runtime;
@@ -20,6 +21,7 @@ pub use disk::{Disk, File, Space, Stamp};
 pub use link_queue::{Class, LinkQueue, Rank, Transfer};
 #[cfg(any(test, feature = "memory"))]
 pub use memory::{DiskImage, MemoryDisk, ReadFault};
+pub use moving_average::MovingAverage;
 pub use network::{Frame, Inbox, Lane, MAX_FRAME_BYTES, Network};
 pub use pool::Pool;
 pub use runtime::{Env, Moment, Runtime, Work};

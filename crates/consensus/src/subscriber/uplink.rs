@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_core::model::record::Record;
 use shardwright_core::policy::room::Room;
-use shardwright_env::{Lane, Moment};
+use shardwright_env::{Lane, Moment, MovingAverage};
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{
     Notice, RelayReply, RelayRequest, RelayStatus, Reply, Request, StaleRows,
@@ -49,6 +49,8 @@ pub(super) struct Uplink {
     context: Arc<Context>,
     relay: Watch<ServerId>,
     observed: Mutex<Observed>,
+    /// How long requests on the ordering lane take.
+    usual_wait: MovingAverage,
     suspicion: Notify,
 }
 
@@ -62,8 +64,6 @@ struct Observed {
     /// Since when requests that need a leader have been outstanding, without any of them
     /// completing.
     waiting_since: Option<Moment>,
-    /// A moving average of the time that requests on the ordering lane take.
-    usual_wait: Duration,
     /// The Raft index that this server has followed up to.
     applied: u64,
     /// The part of its pack table that is older than that.
@@ -78,6 +78,7 @@ impl Uplink {
             context: context.clone(),
             relay: Watch::new(usual_relay(context)),
             observed: Mutex::default(),
+            usual_wait: MovingAverage::default(),
             suspicion: Notify::new(),
         });
         context.env.spawn(uplink.clone().supervise());
@@ -87,11 +88,11 @@ impl Uplink {
     /// The first timeout for a short request. It grows with the usual wait, or a slow cluster would
     /// get more load from retries.
     pub(super) fn timeout(&self) -> Duration {
-        (self.observed.lock().usual_wait * 4).clamp(MIN_TIMEOUT, MAX_TIMEOUT)
+        (self.usual_wait.get() * 4).clamp(MIN_TIMEOUT, MAX_TIMEOUT)
     }
 
     pub(super) fn usual_wait(&self) -> Duration {
-        self.observed.lock().usual_wait
+        self.usual_wait.get()
     }
 
     /// Sends a request to one relay after another, until one has served it.
@@ -155,7 +156,7 @@ impl Uplink {
     /// starved for a moment is not worth replacing, but all its subscribers' reads would wait for
     /// it.
     pub(super) async fn hedge(&self, request: impl FnOnce() -> RelayRequest) -> Option<RelayReply> {
-        let late = MIN_HEDGE.max(self.observed.lock().usual_wait * 4);
+        let late = MIN_HEDGE.max(self.usual_wait.get() * 4);
         self.context.env.sleep(late).await;
         let voter = *self.others(self.relay.get(), 0).first()?;
         tracing::debug!("a relay is late, so a second voter is asked too");
@@ -200,7 +201,7 @@ impl Uplink {
                 self.suspect(relay);
             }
         } else if lane == Lane::Order {
-            observed.usual_wait = (observed.usual_wait * 7 + waited) / 8;
+            self.usual_wait.add(waited, 1.0 / 8.0);
         }
     }
 

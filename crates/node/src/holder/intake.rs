@@ -12,7 +12,7 @@ use shardwright_api::RoomFor;
 use shardwright_core::model::rows::MAX_PACK_BYTES;
 use shardwright_core::model::seal::{Label, Sealed};
 use shardwright_core::policy::room::{Headroom, Limit, Purpose};
-use shardwright_env::{Moment, Space};
+use shardwright_env::{Moment, MovingAverage, Space};
 use shardwright_erasure::Level;
 use shardwright_runtime::budget::{Budget, Reservation};
 use shardwright_runtime::context::Context;
@@ -49,7 +49,7 @@ pub(super) struct Intake {
     /// When the write that is under way began.
     writing_since: Mutex<Option<Moment>>,
     /// A moving average of the time that a write takes.
-    usual_write: Mutex<Duration>,
+    usual_write: MovingAverage,
 }
 
 /// The file system, as it was last measured.
@@ -94,7 +94,7 @@ impl Intake {
             disk: Mutex::default(),
             refused_at: Mutex::default(),
             writing_since: Mutex::default(),
-            usual_write: Mutex::default(),
+            usual_write: MovingAverage::default(),
         }
     }
 }
@@ -102,10 +102,10 @@ impl Intake {
 impl Holder {
     /// How long a share is likely to wait for the disk.
     pub(crate) fn disk_lag(&self) -> Duration {
-        let write_classes = self.intake.writing_since.lock().map(|since| self.env().since(since));
+        let writing = self.intake.writing_since.lock().map(|since| self.env().since(since));
         // A write in progress counts a quarter, so that a hung sync shows and one slow sync does
         // not.
-        self.intake.usual_write.lock().max(write_classes.unwrap_or_default() / 4)
+        self.intake.usual_write.get().max(writing.unwrap_or_default() / 4)
     }
 
     /// Verifies a share and queues it for the disk. `reply` is called after the sync, or at once
@@ -229,8 +229,7 @@ pub(super) async fn run(holder: Arc<Holder>) -> Result<(), Stop> {
         if has_shares {
             holder.context.counters.sync_time.observe(holder.env().since(started).as_secs_f64());
         }
-        let usual = (*intake.usual_write.lock() * 3 + holder.env().since(started)) / 4;
-        *intake.usual_write.lock() = usual;
+        intake.usual_write.add(holder.env().since(started), 1.0 / 4.0);
         holder.env().timeout(SPACE_INTERVAL, intake.ordinary.arrived.notified()).await;
     }
 }

@@ -12,7 +12,6 @@
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,7 +20,7 @@ use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::rows::Extent;
 use shardwright_core::model::seal::{Label, Sealed, checksum_of, whole_blocks};
-use shardwright_env::{Class, Lane, Rank};
+use shardwright_env::{Class, Lane, MovingAverage, Rank};
 use shardwright_erasure::Level;
 use shardwright_runtime::budget::{Budget, Reservation};
 use shardwright_runtime::context::Context;
@@ -54,10 +53,10 @@ pub(crate) struct Reader {
     pub(crate) read_ahead: Arc<ReadAhead>,
     pub(super) rebuilds: Budget,
     pub(super) decodes: Budget,
-    /// A moving average of the time that a fragment takes to come, in microseconds.
-    usual_us: AtomicU64,
+    /// A moving average of the time that a fragment takes to come.
+    usual_wait: MovingAverage,
     /// The same on the background lane, where fragments wait behind shares of volumes.
-    usual_background_us: AtomicU64,
+    usual_background_wait: MovingAverage,
 }
 
 /// Some bytes, end to end; or `None` if too few servers gave their fragments.
@@ -83,8 +82,8 @@ impl Reader {
             read_ahead: ReadAhead::new(&context),
             rebuilds: Budget::new(context.env.clone(), REBUILD_BYTES),
             decodes: Budget::new(context.env.clone(), DECODE_BYTES),
-            usual_us: AtomicU64::new(0),
-            usual_background_us: AtomicU64::new(0),
+            usual_wait: MovingAverage::default(),
+            usual_background_wait: MovingAverage::default(),
             context,
             order,
         }
@@ -283,7 +282,7 @@ impl Reader {
     /// latency, within limits. With a fixed delay, a busy cluster would answer slowness with K
     /// times the load.
     pub(super) fn hedge_after(&self, lane: Lane) -> Duration {
-        let usual = Duration::from_micros(self.usual_us(lane).load(Ordering::Relaxed));
+        let usual = self.usual_wait(lane).get();
         let least = Duration::from_millis(self.context.settings.hedge_ms);
         (usual * 4).min(self.longest_hedge(lane)).max(least)
     }
@@ -312,12 +311,11 @@ impl Reader {
     pub(super) fn observe(&self, lane: Lane, waited: Duration) {
         let waited =
             waited.min(self.hedge_after(lane) * 2).min(self.context.settings.request_timeout() / 4);
-        let usual = self.usual_us(lane).load(Ordering::Relaxed);
-        self.usual_us(lane).store((usual * 31 + waited.as_micros() as u64) / 32, Ordering::Relaxed);
+        self.usual_wait(lane).add(waited, 1.0 / 32.0);
     }
 
-    fn usual_us(&self, lane: Lane) -> &AtomicU64 {
-        if lane == Lane::Background { &self.usual_background_us } else { &self.usual_us }
+    fn usual_wait(&self, lane: Lane) -> &MovingAverage {
+        if lane == Lane::Background { &self.usual_background_wait } else { &self.usual_wait }
     }
 }
 
