@@ -61,9 +61,13 @@ A helper reads a volume in steps of 4 MiB into one buffer, so that it can verify
 
 ## A miscoded share
 
-A share that was wrong before it was sealed used to stay for ever, and silently used up one of the F failures. Now the reader that finds one names
-the holders that it doubts. Each has its share coded afresh, and replaces it only if two helpers agree, since one of those might be the faulty coder.
-The scrub cannot see such a share, so a wrong parity share is still found only when a read decodes from it. The simulator has no such fault yet.
+A share that was wrong before its checksums were made passes every check but that of a whole value. The reader that meets one decodes from
+other shares, counts it in `miscoded_reads_total`, and logs its holder, for [an operator to rebuild](../docs/operations.md#a-miscoded-share).
+
+For a time the holder replaced such a share by itself, if two helpers agreed on other bytes for it. We removed that. It was the only code that replaced
+stored bytes which pass their checksums, and the simulator had no such fault, so one test with real servers was all that checked it. We could have simulated
+the fault instead. But the scrub cannot see such a share, so the repair never covered more than those that a read happened to meet. And the cause is a faulty
+machine, which needs an operator in any case. The cost is that the pack survives one failure fewer until somebody acts.
 
 ## What went wrong
 

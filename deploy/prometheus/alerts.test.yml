@@ -187,6 +187,7 @@ tests:
       - {series: 'shardwright_disk_free_bytes{job="shardwright", set="0", server="3"}', values: 0 39-1x39}
       - {series: 'shardwright_disk_full{job="shardwright", set="0", server="3"}', values: 0x35 1x4}
       - {series: 'shardwright_damaged_shares_total{job="shardwright", set="0", server="3"}', values: 0x19 2x20}
+      - {series: 'shardwright_miscoded_reads_total{job="shardwright", set="0", server="3"}', values: 0x19 2x20}
       - {series: 'shardwright_unreadable_files{job="shardwright", set="0", server="3"}', values: 0x19 1x20}
     alert_rule_test:
       - {alertname: ShardwrightDiskFillingUp, eval_time: 30m}
@@ -205,6 +206,14 @@ tests:
             exp_annotations:
               summary: "Set 0 has servers that refuse new shares: 1."
               runbook: docs/operations.md#a-disk-is-full
+      - {alertname: ShardwrightMiscodedShares, eval_time: 19m}
+      - alertname: ShardwrightMiscodedShares
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {job: shardwright, set: 0, server: 3, severity: ticket}
+            exp_annotations:
+              summary: "A read through server 3 has met a miscoded share in the last hour."
+              runbook: docs/operations.md#a-miscoded-share
       - {alertname: ShardwrightDamagedShares, eval_time: 19m}
       - alertname: ShardwrightDamagedShares
         eval_time: 21m

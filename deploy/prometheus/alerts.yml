@@ -131,6 +131,13 @@ groups:
           summary: "Server {{ $labels.server }} has found damaged shares in the last hour."
           runbook: docs/operations.md#damaged-shares
 
+      - alert: ShardwrightMiscodedShares
+        expr: increase(shardwright_miscoded_reads_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A read through server {{ $labels.server }} has met a miscoded share in the last hour."
+          runbook: docs/operations.md#a-miscoded-share
+
       - alert: ShardwrightUnreadableFiles
         expr: shardwright_unreadable_files > 0
         for: 5m

@@ -38,6 +38,7 @@ pub struct Counters {
     pub hedges: IntCounter,
     pub column_decodes: IntCounter,
     pub share_decodes: IntCounter,
+    pub miscoded_reads: IntCounter,
     pub peer_reads: ByCause,
     pub share_read_bytes: ByCause,
     pub elections: IntCounter,
@@ -155,6 +156,10 @@ impl Counters {
                 .counter("hedges_total", "Times that a read was late, and others were asked."),
             column_decodes: decodes.with_label_values(&["columns"]),
             share_decodes: decodes.with_label_values(&["shares"]),
+            miscoded_reads: all.counter(
+                "miscoded_reads_total",
+                "Reads whose fragments all passed their checksums, but gave a value that failed its own.",
+            ),
             peer_reads: all.by_cause(
                 "peer_reads_total",
                 "Requests for bytes of values or shares that this server got, also from itself.",

@@ -126,7 +126,7 @@ async fn a_full_volume_is_read_and_refilled_with_twelve_of_twenty_five_down() {
 }
 
 #[tokio::test]
-async fn a_miscoded_share_of_a_volume_is_read_around_and_then_replaced() {
+async fn a_miscoded_share_of_a_volume_is_read_around_and_reported() {
     // Each of the three fragments has four values and a little of the table of contents: 512 blocks.
     const VALUE_BYTES: usize = SEGMENT_BYTES - KIB;
     let mut cluster = Cluster::tuned(5, &tuning()).await;
@@ -159,10 +159,15 @@ async fn a_miscoded_share_of_a_volume_is_read_around_and_then_replaced() {
     let (_, bytes) = cost(&cluster, &values, key, 0).await;
     assert!(bytes > VALUE_BYTES * 3, "the value passed its checksum");
     assert!(bytes < 4 * MIB, "{bytes} bytes were read for one value");
-    cluster.until(id, "a correction", |status| status.nodes[id].damaged_shares > 0).await;
-    assert!(cluster.log(id).contains("was miscoded"));
-    cluster.settled().await;
+    assert!(total(&cluster, &cluster.all(), "miscoded_reads_total").await > 0);
+    let logs: String = cluster.all().into_iter().map(|id| cluster.log(id)).collect();
+    let reports: Vec<_> = logs.lines().filter(|it| it.contains("holds a miscoded share")).collect();
+    let names_the_holder = |report: &&str| report.ends_with(&format!("server={id}"));
+    assert!(!reports.is_empty() && reports.iter().all(names_the_holder), "{reports:?}");
+
+    // The runbook's remedy gives that server a share that the cluster can depend on.
     cluster.kill(&[id]);
+    cluster.wipe(&[id]);
     cluster.start(&[id]);
     cluster.recovered().await;
     cluster.depend_on(&[id]);

@@ -200,7 +200,6 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
                     sources: vec![ServerId(0); 3],
                 },
             },
-            Request::Doubt { pack: *id },
             Request::SetReport,
             Request::Probe,
             Request::Relay(RelayRequest::Ask(vec![

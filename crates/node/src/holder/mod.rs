@@ -15,7 +15,6 @@ mod announce;
 mod intake;
 mod inventory;
 mod lost;
-mod miscoded;
 mod prune;
 mod prune_ahead;
 mod repair;
@@ -64,7 +63,6 @@ pub(crate) struct Holder {
     shares: Arc<ShareStore>,
     planner: Mutex<PrunePlanner<Shares>>,
     intake: Intake,
-    doubts: miscoded::Doubts,
     reads: Arc<Semaphore>,
     read_threads: Arc<Semaphore>,
     /// Whether the planner has been current at least once since the start.
@@ -119,7 +117,6 @@ impl Holder {
             shares,
             planner: Mutex::new(planner),
             intake: Intake::new(context),
-            doubts: miscoded::Doubts::default(),
             reads: Arc::new(Semaphore::new(READS_IN_FLIGHT)),
             read_threads: Arc::new(Semaphore::new(READ_THREADS)),
             caught_up: AtomicBool::new(false),
@@ -136,7 +133,6 @@ impl Holder {
         context.spawn_vital(intake::run(self.clone()));
         context.env.spawn(prune::run(self.clone(), order.clone()));
         context.spawn_vital(intake::run_volumes(self.clone()));
-        context.spawn_vital(miscoded::run(self.clone()));
         context.spawn_vital(prune::reclaim(self.clone()));
         context.spawn_vital(scrub::scrub(self.clone()));
         context.spawn_vital(scrub::recheck(self.clone()));

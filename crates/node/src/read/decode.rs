@@ -59,11 +59,14 @@ impl Reader {
         self.compute(pack_len, decode).await.map(Bytes::from)
     }
 
-    /// Recovers an extent whose blocks all passed their checksums while the extent failed its own.
-    /// Some share was then wrong before it was sealed. This fetches every share, and decodes from
-    /// different subsets until the extent's checksum matches.
+    /// Reads an extent that failed its checksum although every block passed its own. That means that a
+    /// share was *miscoded*: wrong before its checksums were made, as by a server's faulty memory. It is
+    /// not known which share, so this fetches all that it can, and decodes from them in many orders.
+    ///
+    /// The wrong share stays on its disk. This reports it, for an operator to act on.
     pub(super) async fn search_shares(&self, extent: &Extent, lane: Lane) -> Option<Bytes> {
-        tracing::error!(pack = %extent.pack, "intact fragments gave the wrong bytes; trying others");
+        self.context.counters.miscoded_reads.inc();
+        tracing::error!(pack = %extent.pack, "a share is miscoded, so the value is decoded from others");
         let env = &self.context.env;
         let servers = self.context.identity.shape.servers();
         let _memory =
@@ -95,17 +98,20 @@ impl Reader {
             })
         };
         let (rows, bytes) = env.blocking(search).await?;
-        self.raise_doubts(&extent, rows);
+        self.report_miscoded(&extent, rows);
         Some(bytes)
     }
 
-    /// Tells the holders of these rows to check their shares. If no plain fragment was wrong, any other
-    /// layer that was used may have been, so all are told.
-    fn raise_doubts(&self, extent: &Extent, rows: Vec<CodeRow>) {
-        let (shape, pack) = (self.context.identity.shape, extent.pack);
-        for row in shape.rows().filter(|row| rows.is_empty() || rows.contains(row)) {
+    /// Logs the servers whose data fragments were wrong. If `rows` is empty, the wrong bytes were in a
+    /// parity fragment or an upper layer, and their server is not known.
+    fn report_miscoded(&self, extent: &Extent, mut rows: Vec<CodeRow>) {
+        let shape = self.context.identity.shape;
+        let pack = extent.pack;
+        rows.sort_unstable();
+        rows.dedup();
+        for row in rows {
             let server = extent.set.server(shape, pack.place(shape, row));
-            drop(self.context.peers.call(server, Lane::Background, Request::Doubt { pack }));
+            tracing::error!(%pack, %server, "this server holds a miscoded share, and needs a rebuild");
         }
     }
 

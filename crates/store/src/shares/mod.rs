@@ -232,29 +232,6 @@ impl ShareStore {
         })
     }
 
-    /// Puts the right bytes in place of held layers that are intact, but were wrong before they were
-    /// sealed. The old ones are given up once the new are durable, and their files are then emptied,
-    /// so that no later restart finds them. Layers that are not held at that length are skipped.
-    pub fn replace(&self, pack: PackId, layers: &[(Level, Sealed)]) -> Result<()> {
-        let mut writer = self.volume_appender.lock();
-        self.unless_failed(|| {
-            let mut wrong = Vec::new();
-            let mut new_layers = Vec::new();
-            for &(layer, ref sealed) in layers {
-                let fits =
-                    |it: &LayerEntry| (it.layer, it.len as usize) == (layer, sealed.bytes.len());
-                if let Some(entry) = self.index.lock().find(pack, layer).filter(fits) {
-                    new_layers.push(NewLayer { pack, layer, top: entry.top, sealed });
-                    wrong.push(entry);
-                }
-            }
-            writer.commit(self, &new_layers, 0, |index, number, copy| {
-                index.relocate(&wrong[number], copy);
-                index.space.evacuate(wrong[number].segment);
-            })
-        })
-    }
-
     /// The next append's sequence number. The argument shows that the `appender`'s lock is held.
     fn next_number(&self, _appender: &Writer) -> u64 {
         self.progress().max(self.taken_number.load(Ordering::Relaxed)) + 1

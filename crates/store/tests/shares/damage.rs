@@ -196,23 +196,3 @@ fn mangled_files_never_yield_wrong_bytes_and_are_mended() {
         (0..20).for_each(|number| assert_holds(&store, number, 3));
     }
 }
-
-#[test]
-fn a_miscoded_layer_that_has_been_replaced_does_not_return_after_a_crash() {
-    let (disk, right) = (MemoryDisk::new(0), layer(pack(1), 0, 300));
-    let store = open(&disk);
-    let label = Label { pack: pack(1), owner: OWNER, layer: 0 };
-    let layers = vec![Sealed::new(label, vec![7; 300].into())];
-    let wrong = Delivery { pack: pack(1), first_layer: 0, layers };
-    store.append(&[wrong, delivery(2, 0, &[100_000])]).unwrap();
-    store.replace(pack(1), &[(0, right.clone())]).unwrap();
-    assert_eq!(store.read(pack(1), 0, ALL).as_ref(), Some(&right));
-
-    reclaim_all(&store, false);
-    disk.crash();
-    let has_wrong = |(path, _): &(String, u64)| {
-        contents(&disk, path).windows(300).any(|window| window == [7; 300])
-    };
-    assert!(!segments(&disk).iter().any(has_wrong));
-    assert_eq!(open(&disk).read(pack(1), 0, ALL), Some(right));
-}

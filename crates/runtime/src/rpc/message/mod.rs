@@ -205,8 +205,6 @@ pub enum Request {
     Recent { pack: PackId, start: u32, end: u32, priority: Priority },
     /// Send the blocks of every layer held that are needed to decode these columns of layer 0.
     Share { pack: PackId, pack_len: u32, start: u32, end: u32 },
-    /// The receiver's share of this pack may have been miscoded. Nobody waits for the reply.
-    Doubt { pack: PackId },
     /// Decode this pack, and code these layers of the asker's share.
     Rebuild { id: PackId, pack: Pack, first_layer: Level, level: Level },
     /// To the leader: how far must a voter have applied the log before it serves a linearizable
@@ -353,7 +351,6 @@ pub enum Reply {
     Fragment(Sealed),
     Recent(Bytes),
     Share(Vec<Sealed>),
-    Doubt,
     Rebuild(Vec<Sealed>),
     ReadIndex(Commit),
     Tables {
