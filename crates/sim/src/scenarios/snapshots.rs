@@ -31,6 +31,16 @@ fn slow_copies() -> Settings {
     }
 }
 
+/// How many times the index's bytes a voter may be sent.
+#[derive(Clone, Copy)]
+enum Limit {
+    Always(f64),
+    /// For scenarios in which the source does not keep its replaced tables for the voter. If the
+    /// source's own compaction happens to rewrite most of its index meanwhile, that part has to be
+    /// sent again, and the limit is one copy plus that part plus a tenth.
+    UnlessRewritten(f64),
+}
+
 /// A voter that has half of a snapshot.
 #[derive(Clone, Copy)]
 struct Halfway {
@@ -72,6 +82,18 @@ fn received_bytes(cluster: &Cluster, id: usize) -> i64 {
     cluster.counter(id, "snapshot_received_bytes_total") as i64
 }
 
+/// The path and the length of each table in a server's index.
+fn tables(cluster: &Cluster, id: usize) -> Vec<(String, u64)> {
+    cluster.disk(id).files().into_iter().filter(|(path, _)| path.ends_with(".table")).collect()
+}
+
+/// The fraction of the bytes in the tables `before` that compaction has since replaced.
+fn rewritten_fraction(before: &[(String, u64)], now: &[(String, u64)]) -> f64 {
+    let total_bytes: u64 = before.iter().map(|(_, bytes)| bytes).sum();
+    let gone = before.iter().filter(|table| !now.contains(table));
+    gone.map(|(_, bytes)| bytes).sum::<u64>() as f64 / total_bytes as f64
+}
+
 /// Cuts the receiver's power, and returns how much it had been sent.
 fn stop_receiver(cluster: &Cluster, receiver: usize) -> i64 {
     let bytes = received_bytes(cluster, receiver);
@@ -80,13 +102,9 @@ fn stop_receiver(cluster: &Cluster, receiver: usize) -> i64 {
 }
 
 /// Wipes one of five voters, lets `interrupt` strike halfway, and sees that the voter is a full voter again after one
-/// install and no more than `most_copies` times the index's bytes. `interrupt` returns what to add to
+/// install and within the `limit` on the bytes copied. `interrupt` returns what to add to
 /// the voter's own count of those, such as what it had received before a restart.
-async fn copy(
-    cluster: &Arc<Cluster>,
-    most_copies: f64,
-    interrupt: impl AsyncFnOnce(Halfway) -> i64,
-) {
+async fn copy(cluster: &Arc<Cluster>, limit: Limit, interrupt: impl AsyncFnOnce(Halfway) -> i64) {
     fill(cluster, 0).await;
     let receiver = follower(cluster);
     // A write that was abandoned would be missing from the history, so the last one is awaited.
@@ -94,6 +112,7 @@ async fn copy(
     let scenario = async {
         trace::begin(false);
         trace::finish();
+        let tables_before: Vec<_> = (0..cluster.size()).map(|id| tables(cluster, id)).collect();
         wipe(cluster, receiver);
         let is_halfway = |copy: &SnapshotProgress| copy.copied_bytes > copy.total_bytes / 2;
         let halfway = || progress(cluster, receiver).filter(is_halfway);
@@ -107,6 +126,11 @@ async fn copy(
         until(cluster, is_up).await;
         let copies =
             (earlier_bytes + received_bytes(cluster, receiver)) as f64 / total_bytes as f64;
+        let rewritten = rewritten_fraction(&tables_before[source], &tables(cluster, source));
+        let most_copies = match limit {
+            Limit::UnlessRewritten(_) if rewritten > 0.5 => 1.1 + rewritten,
+            Limit::UnlessRewritten(copies) | Limit::Always(copies) => copies,
+        };
         assert!((1.0..most_copies).contains(&copies), "it copied the index {copies} times");
         assert_eq!(counted(INSTALLS), 1);
         is_over.store(true, Ordering::Relaxed);
@@ -132,7 +156,7 @@ async fn copy(
 #[test]
 fn a_copy_goes_on_through_elections_and_the_death_of_the_leader() {
     lasting::run(5, slow_copies(), |cluster| async move {
-        copy(&cluster, 1.4, async |Halfway { leader, source, .. }| {
+        copy(&cluster, Limit::Always(1.4), async |Halfway { leader, source, .. }| {
             cluster.stop(leader, End::Kill);
             until(&cluster, || cluster.leader().is_some()).await;
             if let Some(second) = cluster.leader().filter(|&second| second != source) {
@@ -148,15 +172,19 @@ fn a_copy_goes_on_through_elections_and_the_death_of_the_leader() {
 #[test]
 fn a_copy_resumes_after_a_power_cut_of_its_receiver_and_of_its_source() {
     lasting::run(5, slow_copies(), |cluster| async move {
-        copy(&cluster, 1.4, async |Halfway { receiver, source, .. }| {
-            let bytes = stop_receiver(&cluster, receiver);
-            cluster.start(receiver);
-            until(&cluster, || received_bytes(&cluster, receiver) > 0).await;
-            cluster.stop(source, End::PowerCut);
-            cluster.sleep(Duration::from_secs(3)).await;
-            cluster.start(source);
-            bytes
-        })
+        copy(
+            &cluster,
+            Limit::UnlessRewritten(1.4),
+            async |Halfway { receiver, source, .. }| {
+                let bytes = stop_receiver(&cluster, receiver);
+                cluster.start(receiver);
+                until(&cluster, || received_bytes(&cluster, receiver) > 0).await;
+                cluster.stop(source, End::PowerCut);
+                cluster.sleep(Duration::from_secs(3)).await;
+                cluster.start(source);
+                bytes
+            },
+        )
         .await;
     });
 }
@@ -164,7 +192,7 @@ fn a_copy_resumes_after_a_power_cut_of_its_receiver_and_of_its_source() {
 #[test]
 fn a_source_that_dies_for_good_costs_only_what_had_been_copied_from_it() {
     lasting::run(5, slow_copies(), |cluster| async move {
-        copy(&cluster, 2.0, async |Halfway { source, .. }| {
+        copy(&cluster, Limit::Always(2.0), async |Halfway { source, .. }| {
             cluster.stop(source, End::PowerCut);
             0
         })
@@ -176,7 +204,7 @@ fn a_source_that_dies_for_good_costs_only_what_had_been_copied_from_it() {
 #[test]
 fn a_receiver_whose_disk_fills_waits_and_says_why() {
     lasting::run(5, slow_copies(), |cluster| async move {
-        copy(&cluster, 1.4, async |Halfway { receiver, index_bytes, .. }| {
+        copy(&cluster, Limit::Always(1.4), async |Halfway { receiver, index_bytes, .. }| {
             let disk = cluster.disk(receiver);
             disk.set_capacity(Some(disk.used_bytes()));
             let wait = || cluster.own_status(receiver).and_then(|own| own.waits_for_room);
@@ -197,7 +225,7 @@ fn a_receiver_whose_disk_fills_waits_and_says_why() {
 #[test]
 fn a_source_releases_its_tables_when_the_receiver_dies() {
     lasting::run(5, slow_copies(), |cluster| async move {
-        copy(&cluster, 1.4, async |Halfway { receiver, .. }| {
+        copy(&cluster, Limit::UnlessRewritten(1.4), async |Halfway { receiver, .. }| {
             let bytes = stop_receiver(&cluster, receiver);
             let released = "server: released a snapshot whose receiver has fallen silent";
             until(&cluster, || counted(released) == 1).await;
@@ -211,7 +239,7 @@ fn a_source_releases_its_tables_when_the_receiver_dies() {
 #[test]
 fn a_copy_ends_though_its_source_keeps_replaced_tables_for_only_a_second() {
     lasting::run(5, Settings { snapshot_pin_ms: 1000, ..slow_copies() }, |cluster| async move {
-        copy(&cluster, 1.4, async |_| 0).await;
+        copy(&cluster, Limit::UnlessRewritten(1.4), async |_| 0).await;
         assert!(counted("server: let go of a snapshot's replaced tables") > 3);
         assert_eq!(counted(SOURCES_GIVEN_UP), 0);
     });
