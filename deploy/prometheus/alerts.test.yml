@@ -291,3 +291,25 @@ tests:
             exp_annotations:
               summary: "The cover stage of a write takes 497.5ms at p99."
               runbook: docs/operations.md#overload
+
+  - name: one certificate has 60 days and an hour left, and another 7 days and an hour
+    interval: 1m
+    input_series:
+      - {series: 'shardwright_certificate_expiry_timestamp_seconds{job="shardwright", server="4", certificate="peer"}', values: 5187600x90}
+      - {series: 'shardwright_certificate_expiry_timestamp_seconds{job="shardwright", server="4", certificate="https"}', values: 608400x90}
+    alert_rule_test:
+      - {alertname: ShardwrightHttpsCertificateAboutToExpire, eval_time: 59m}
+      - alertname: ShardwrightHttpsCertificateAboutToExpire
+        eval_time: 80m
+        exp_alerts:
+          - exp_labels: {job: shardwright, severity: page}
+            exp_annotations:
+              summary: "Clients will refuse a server's certificate within 7 days, or do already."
+              runbook: docs/operations.md#certificates-are-expiring
+      - alertname: ShardwrightCertificateExpiring
+        eval_time: 59m
+        exp_alerts:
+          - exp_labels: {job: shardwright, certificate: https, severity: ticket}
+            exp_annotations:
+              summary: "A server's https certificate has less than 60 days left."
+              runbook: docs/operations.md#certificates-are-expiring

@@ -185,3 +185,20 @@ groups:
         annotations:
           summary: "The {{ $labels.stage }} stage of a write takes {{ $value | humanizeDuration }} at p99."
           runbook: docs/operations.md#overload
+
+      - alert: ShardwrightCertificateExpiring
+        expr: min by (job, certificate) (shardwright_certificate_expiry_timestamp_seconds) - time() < 60 * 86400
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A server's {{ $labels.certificate }} certificate has less than 60 days left."
+          runbook: docs/operations.md#certificates-are-expiring
+
+      - alert: ShardwrightHttpsCertificateAboutToExpire
+        # Clients refuse an expired certificate. Servers go on accepting each other's.
+        expr: min by (job) (shardwright_certificate_expiry_timestamp_seconds{certificate="https"}) - time() < 7 * 86400
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "Clients will refuse a server's certificate within 7 days, or do already."
+          runbook: docs/operations.md#certificates-are-expiring

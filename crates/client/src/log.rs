@@ -162,6 +162,13 @@ impl<R: Route> Client<R> {
         self.route.exchange(&Request::new(Method::GET, "/shardwright/status")).await?.json()
     }
 
+    /// One server's metrics, in Prometheus's text format.
+    pub async fn metrics(&self) -> Result<String> {
+        let answer =
+            self.route.exchange(&Request::new(Method::GET, "/shardwright/metrics")).await?;
+        Ok(String::from_utf8_lossy(&answer.bytes).into_owned())
+    }
+
     /// Succeeds if a server can serve now.
     pub async fn health(&self) -> Result<()> {
         self.route.exchange(&Request::new(Method::GET, "/shardwright/health")).await.map(drop)

@@ -12,13 +12,17 @@ mod authority;
 mod cert_versions;
 mod connection;
 mod delay;
+mod expiry;
 mod framing;
+mod https_authority;
 mod link;
 mod links;
 mod mesh;
 mod tls;
 
-pub use authority::{Authority, Credentials, HttpsAuthority};
+pub use authority::{Authority, Credentials};
+pub use expiry::Expiry;
+pub use https_authority::HttpsAuthority;
 pub use mesh::{Limits, Mesh, Options};
 
 /// Why certificates could not be made or a mesh could not be bound.

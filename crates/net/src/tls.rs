@@ -1,5 +1,8 @@
 //! The handshake settles three things: which server is at the other end (by its certificate),
 //! and the lane and the version of the wire format (by ALPN).
+//!
+//! A server's credentials can be replaced while it runs. Each connection then checks that it would
+//! still be accepted, so removing an authority also ends the connections made under it.
 
 use std::fmt::Display;
 use std::io;
@@ -15,11 +18,13 @@ use rustls::{AlertDescription, ClientConfig, RootCertStore, ServerConfig};
 use shardwright_core::model::ids::ServerId;
 use shardwright_env::Lane;
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
-use crate::authority::{certified, certified_name};
+use crate::authority::certified_name;
 use crate::cert_versions::{CertVersions, PeerCert, RevocationVerifier};
-use crate::{Credentials, Error};
+use crate::expiry::IssueTime;
+use crate::{Credentials, Error, Expiry};
 
 /// Every lane, each at the index `lane as usize`.
 pub(crate) const LANES: [Lane; 4] = [Lane::Order, Lane::Write, Lane::Read, Lane::Background];
@@ -44,30 +49,54 @@ pub(crate) struct Secured {
     pub socket: TcpStream,
     pub tls: rustls::Connection,
     pub peer_cert: PeerCert,
+    pub credentials: CredentialWatch,
 }
 
 /// Both ends of the handshake, for one server.
 pub(crate) struct Tls {
-    connector: TlsConnector,
-    server: Arc<ServerConfig>,
+    me: ServerId,
+    configs: watch::Sender<Arc<Configs>>,
     /// The version of this server's own certificate.
     pub cert_version: u64,
     pub cert_versions: Arc<CertVersions>,
 }
 
-impl Tls {
-    /// Checks this server's credentials as its peers would, so that a mistake gets a clear error at
-    /// start-up.
-    pub fn new(me: ServerId, credentials: &Credentials) -> Result<Tls, Error> {
-        let ca = CertificateDer::from_pem_slice(credentials.ca_pem.as_bytes())
-            .map_err(bad("the authority's certificate"))?;
+/// All that is derived from a server's credentials.
+struct Configs {
+    credentials: Credentials,
+    connector: TlsConnector,
+    server: Arc<ServerConfig>,
+    verifier: Arc<WebPkiServerVerifier>,
+    /// The time as of which certificates are judged.
+    issued_at: UnixTime,
+}
+
+/// Tells one connection when this server's credentials are replaced.
+pub(crate) struct CredentialWatch {
+    at_handshake: Arc<Configs>,
+    latest: watch::Receiver<Arc<Configs>>,
+}
+
+impl Configs {
+    /// Checks this server's credentials as its peers would, so that a mistake gets a clear error.
+    fn new(
+        me: ServerId,
+        credentials: &Credentials,
+        cert_versions: &Arc<CertVersions>,
+    ) -> Result<Configs, Error> {
+        let mut roots = RootCertStore::empty();
+        for ca in CertificateDer::pem_slice_iter(credentials.ca_pem.as_bytes()) {
+            let ca = ca.map_err(bad("the authority's certificate"))?;
+            roots.add(ca).map_err(bad("the authority's certificate"))?;
+        }
+        let roots = Arc::new(roots);
         let cert = CertificateDer::from_pem_slice(credentials.cert_pem.as_bytes())
             .map_err(bad("the server's certificate"))?;
         let key = PrivateKeyDer::from_pem_slice(credentials.key_pem.as_bytes())
             .map_err(bad("the server's key"))?;
-        let mut roots = RootCertStore::empty();
-        roots.add(ca).map_err(bad("the authority's certificate"))?;
-        let roots = Arc::new(roots);
+        let expiry = Expiry::of_der(&cert).ok_or("it is malformed");
+        let clock = Arc::new(IssueTime::from(expiry.map_err(bad("the server's certificate"))?));
+        let issued_at = clock.0;
         let provider = Arc::new(provider());
 
         let of_servers =
@@ -76,24 +105,22 @@ impl Tls {
         let of_clients = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
         let of_clients = of_clients.build().map_err(bad("the authority's certificate"))?;
         of_servers
-            .verify_server_cert(&cert, &[], &server_name(me), &[], UnixTime::now())
+            .verify_server_cert(&cert, &[], &server_name(me), &[], issued_at)
             .map_err(bad(&format!("not a certificate of server {me} of this cluster")))?;
-        let cert_version = certified(&cert).map_or(0, |(_, cert_version)| cert_version);
-        let cert_versions = Arc::<CertVersions>::default();
         let of_clients = Arc::new(RevocationVerifier {
             inner: of_clients,
             cert_versions: cert_versions.clone(),
         });
 
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
+        let mut client = ClientConfig::builder_with_details(provider.clone(), clock.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider supports TLS 1.3")
-            .with_webpki_verifier(of_servers)
+            .with_webpki_verifier(of_servers.clone())
             .with_client_auth_cert(vec![cert.clone()], key.clone_key())
             .map_err(bad("the server's key"))?;
         client.resumption = Resumption::disabled();
 
-        let mut server = ServerConfig::builder_with_provider(provider)
+        let mut server = ServerConfig::builder_with_details(provider, clock)
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider supports TLS 1.3")
             .with_client_cert_verifier(of_clients)
@@ -102,12 +129,67 @@ impl Tls {
         server.alpn_protocols = LANES.map(protocol).into();
         server.send_tls13_tickets = 0;
 
-        Ok(Tls {
+        Ok(Configs {
+            credentials: credentials.clone(),
             connector: Arc::new(client).into(),
             server: Arc::new(server),
-            cert_version,
-            cert_versions,
+            verifier: of_servers,
+            issued_at,
         })
+    }
+}
+
+impl CredentialWatch {
+    /// Completes when the credentials are next replaced, or at once if that happened during the
+    /// handshake.
+    pub async fn changed(&mut self) {
+        if self.latest.changed().await.is_err() {
+            std::future::pending().await
+        }
+    }
+
+    /// Fails if the certificate that `peer` showed in the handshake would be refused now.
+    pub fn verify_again(&self, peer: ServerId, tls: &rustls::CommonState) -> io::Result<()> {
+        let latest = self.latest.borrow().clone();
+        let chain = tls.peer_certificates().and_then(<[_]>::split_first);
+        let (cert, rest) = chain.expect("the verifiers demand a certificate");
+        let name = server_name(peer);
+        let verdict = latest.verifier.verify_server_cert(cert, rest, &name, &[], latest.issued_at);
+        verdict.map(drop).map_err(io::Error::other)
+    }
+
+    /// Whether this server has another certificate now than it showed in the handshake.
+    pub fn has_new_certificate(&self) -> bool {
+        self.latest.borrow().credentials.cert_pem != self.at_handshake.credentials.cert_pem
+    }
+}
+
+impl Tls {
+    pub fn new(me: ServerId, credentials: &Credentials) -> Result<Tls, Error> {
+        let cert_versions = Arc::<CertVersions>::default();
+        let configs = watch::Sender::new(Arc::new(Configs::new(me, credentials, &cert_versions)?));
+        let cert_version = credentials.cert_version().unwrap_or(0);
+        Ok(Tls { me, configs, cert_version, cert_versions })
+    }
+
+    pub fn credentials(&self) -> Credentials {
+        self.configs.borrow().credentials.clone()
+    }
+
+    pub fn replace_credentials(&self, credentials: &Credentials) -> Result<(), Error> {
+        let configs = Configs::new(self.me, credentials, &self.cert_versions)?;
+        // A machine that has been replaced must not take over its successor's certificate.
+        if credentials.cert_version() != Some(self.cert_version) {
+            return Err(Error::Credentials("they are for another machine of this server".into()));
+        }
+        self.configs.send_replace(Arc::new(configs));
+        Ok(())
+    }
+
+    fn watch(&self) -> CredentialWatch {
+        let mut latest = self.configs.subscribe();
+        let at_handshake = latest.borrow_and_update().clone();
+        CredentialWatch { at_handshake, latest }
     }
 
     /// Succeeds only if `peer` itself answers.
@@ -117,7 +199,8 @@ impl Tls {
         peer: ServerId,
         lane: Lane,
     ) -> Result<Secured, Refusal> {
-        let connector = self.connector.with_alpn(vec![protocol(lane)]);
+        let credentials = self.watch();
+        let connector = credentials.at_handshake.connector.with_alpn(vec![protocol(lane)]);
         let stream = connector.connect(server_name(peer), socket).await.map_err(|error| {
             let alert = rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol);
             let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
@@ -125,7 +208,7 @@ impl Tls {
         });
         let (socket, tls) = stream?.into_inner();
         agreed_lane(&tls)?;
-        Ok(self.secure(socket, tls.into())?)
+        Ok(self.secure(socket, tls.into(), credentials)?)
     }
 
     /// Succeeds only if a server of this cluster is calling, and says which.
@@ -133,23 +216,30 @@ impl Tls {
         let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
         let offered = hello.client_hello().alpn().into_iter().flatten().filter_map(version);
         let nearest = offered.min_by_key(|offered| offered.abs_diff(VERSION));
-        let stream = hello.into_stream(self.server.clone()).await.map_err(|error| match nearest {
+        let credentials = self.watch();
+        let config = credentials.at_handshake.server.clone();
+        let stream = hello.into_stream(config).await.map_err(|error| match nearest {
             Some(theirs) if theirs != VERSION => Refusal::TheirVersion(theirs),
             _ => error.into(),
         });
         let (socket, tls) = stream?.into_inner();
         let lane = agreed_lane(&tls)?;
-        let secured = self.secure(socket, tls.into())?;
+        let secured = self.secure(socket, tls.into(), credentials)?;
         Ok((secured.peer_cert.server, lane, secured))
     }
 
     /// Reads the certificate that the handshake has verified.
-    fn secure(&self, socket: TcpStream, tls: rustls::Connection) -> io::Result<Secured> {
+    fn secure(
+        &self,
+        socket: TcpStream,
+        tls: rustls::Connection,
+        credentials: CredentialWatch,
+    ) -> io::Result<Secured> {
         let cert = tls.peer_certificates().and_then(<[_]>::first);
         match self.cert_versions.admit(cert.expect("the verifiers demand a certificate")) {
             None => Err(io::Error::other("the certificate names no server")),
             Some(peer_cert) if peer_cert.is_outdated() => Err(replaced()),
-            Some(peer_cert) => Ok(Secured { socket, tls, peer_cert }),
+            Some(peer_cert) => Ok(Secured { socket, tls, peer_cert, credentials }),
         }
     }
 }

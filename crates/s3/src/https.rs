@@ -17,7 +17,12 @@ const RELOAD_PERIOD: Duration = Duration::from_secs(2);
 /// A certificate chain and its key, in PEM files. TLS 1.2 and 1.3 are accepted.
 pub struct Https {
     paths: [PathBuf; 2],
-    acceptor: RwLock<TlsAcceptor>,
+    current: RwLock<Loaded>,
+}
+
+struct Loaded {
+    acceptor: TlsAcceptor,
+    chain: Vec<CertificateDer<'static>>,
 }
 
 type Contents = [Vec<u8>; 2];
@@ -26,12 +31,17 @@ impl Https {
     /// Fails unless the files hold a chain, and the key of its first certificate.
     pub fn load(cert: &Path, key: &Path) -> io::Result<Arc<Https>> {
         let paths = [cert.to_owned(), key.to_owned()];
-        let acceptor = RwLock::new(acceptor(&read(&paths)?)?);
-        Ok(Arc::new(Https { paths, acceptor }))
+        let current = RwLock::new(parse(&read(&paths)?)?);
+        Ok(Arc::new(Https { paths, current }))
+    }
+
+    /// The certificates that clients are shown at the moment.
+    pub fn chain(&self) -> Vec<CertificateDer<'static>> {
+        self.current.read().chain.clone()
     }
 
     pub(crate) fn acceptor(&self) -> TlsAcceptor {
-        self.acceptor.read().clone()
+        self.current.read().acceptor.clone()
     }
 
     /// Reloads the files whenever they change. They cannot both be replaced at the same instant, so
@@ -46,9 +56,9 @@ impl Https {
             };
             let contents = contents.map_err(|error| error.to_string());
             if seen.as_ref() != Some(&contents) {
-                match contents.clone().and_then(|it| acceptor(&it).map_err(|e| e.to_string())) {
-                    Ok(acceptor) => {
-                        *self.acceptor.write() = acceptor;
+                match contents.clone().and_then(|it| parse(&it).map_err(|e| e.to_string())) {
+                    Ok(loaded) => {
+                        *self.current.write() = loaded;
                         tracing::info!(path = %self.paths[0].display(), "serving HTTPS with this certificate");
                     }
                     Err(error) => tracing::warn!(error, "keeping the earlier HTTPS certificate"),
@@ -69,7 +79,7 @@ fn read([cert, key]: &[PathBuf; 2]) -> io::Result<Contents> {
 
 /// Parses the files. The parser's own errors could quote the private key, so they are not passed
 /// on.
-fn acceptor([cert, key]: &Contents) -> io::Result<TlsAcceptor> {
+fn parse([cert, key]: &Contents) -> io::Result<Loaded> {
     let chain = CertificateDer::pem_slice_iter(cert).collect::<Result<Vec<_>, _>>().ok();
     let chain = chain.filter(|chain| !chain.is_empty());
     let chain = chain.ok_or_else(|| io::Error::other("the certificate is not in PEM"))?;
@@ -79,10 +89,10 @@ fn acceptor([cert, key]: &Contents) -> io::Result<TlsAcceptor> {
         .with_safe_default_protocol_versions()
         .expect("the provider supports them")
         .with_no_client_auth()
-        .with_single_cert(chain, key)
+        .with_single_cert(chain.clone(), key)
         .map_err(|error| {
             io::Error::other(format!("the key does not fit the certificate: {error}"))
         })?;
     config.alpn_protocols = vec![b"http/1.1".to_vec()];
-    Ok(Arc::new(config).into())
+    Ok(Loaded { acceptor: Arc::new(config).into(), chain })
 }

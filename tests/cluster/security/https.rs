@@ -31,8 +31,10 @@ async fn our_commands_speak_https_also_to_a_set_that_is_added() {
 #[tokio::test]
 async fn a_certificate_is_checked_and_can_be_replaced_without_a_restart() {
     let up = Up::new(1, "--https").await;
-    let (authority, ca_pem) = HttpsAuthority::generate().unwrap();
-    fs::write(up.site.path("own-ca.pem"), ca_pem).unwrap();
+    let mut authority = HttpsAuthority::generate().unwrap();
+    let [misnamed, right] =
+        ["elsewhere.example", "127.0.0.1"].map(|name| authority.issue(vec![name.into()]).unwrap());
+    fs::write(up.site.path("own-ca.pem"), authority.cert_pem().unwrap()).unwrap();
     let trusting = |name| Config { trust: Trust::only(up.site.path(name)), ..up.founding_key() };
     let complaint = async |config| match up.at(0, &config).health().await {
         Err(Error::NotSent(why)) => why,
@@ -44,7 +46,7 @@ async fn a_certificate_is_checked_and_can_be_replaced_without_a_restart() {
 
     let install =
         |extension, pem| fs::write(up.site.path(&format!("tls/node-0-https.{extension}")), pem);
-    let (cert, key) = authority.issue(vec!["elsewhere.example".into()]).unwrap();
+    let (cert, key) = misnamed;
     install("pem", cert).unwrap();
     eventually("the half-replaced pair to be noticed", async || {
         let log = fs::read_to_string(up.site.path("node-0.log"))?;
@@ -60,7 +62,7 @@ async fn a_certificate_is_checked_and_can_be_replaced_without_a_restart() {
     })
     .await;
 
-    let (cert, key) = authority.issue(vec!["127.0.0.1".into()]).unwrap();
+    let (cert, key) = right;
     install("pem", cert).and(install("key", key)).unwrap();
     eventually("the right one", async || Ok(up.at(0, &trusting("own-ca.pem")).health().await?))
         .await;

@@ -68,6 +68,7 @@ pub struct Config {
     pub log_level: LogLevel,
     /// If given, every request gets a line in this file.
     pub access_log: Option<PathBuf>,
+    /// For connections between servers. The files are read again whenever they change.
     pub tls: TlsFiles,
     /// If given, clients must use HTTPS. The files are read again whenever they change.
     pub https: Option<HttpsFiles>,
@@ -90,6 +91,16 @@ pub struct HttpsFiles {
     /// The server's certificate, and then any intermediate ones.
     pub cert: PathBuf,
     pub key: PathBuf,
+}
+
+impl TlsFiles {
+    pub fn read(&self) -> Result<Credentials> {
+        Ok(Credentials {
+            ca_pem: read_text(&self.ca)?,
+            cert_pem: read_text(&self.cert)?,
+            key_pem: read_text(&self.key)?,
+        })
+    }
 }
 
 pub fn default_region() -> String {
@@ -209,11 +220,7 @@ impl Config {
             me: self.id,
             listen: self.peer_listen.clone(),
             peers: self.id.set(shape).servers(shape).zip(self.peers.iter().cloned()).collect(),
-            credentials: Credentials {
-                ca_pem: read_text(&self.tls.ca)?,
-                cert_pem: read_text(&self.tls.cert)?,
-                key_pem: read_text(&self.tls.key)?,
-            },
+            credentials: self.tls.read()?,
             delay: Duration::from_secs_f64(self.delay_ms / 1000.0),
             limits: shardwright_net::Limits {
                 idle: Duration::from_millis(self.settings()?.other_set_idle_ms),

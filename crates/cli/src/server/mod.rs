@@ -1,5 +1,6 @@
 //! The commands that set up and run servers.
 
+mod certificates;
 pub mod cluster;
 mod config;
 pub mod data_dir;

@@ -18,6 +18,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
+use super::certificates::Certificates;
 use super::config::Config;
 use super::data_dir::DataDir;
 use super::descriptors::Descriptors;
@@ -133,9 +134,13 @@ async fn serve(
     };
     let node = Node::start(config.identity()?, config.settings()?, surroundings);
     mesh.start(node.clone());
-    let watched = (node.clone(), mesh.clone());
-    s3_options.monitor.metrics =
-        Arc::new(move || Box::pin(metrics::gather(watched.0.clone(), watched.1.clone())));
+    let certificates = Certificates { mesh: mesh.clone(), https: s3_options.https.clone() };
+    tokio::spawn(certificates.clone().keep_current(config.tls.clone()));
+    let watched = (node.clone(), mesh.clone(), certificates);
+    s3_options.monitor.metrics = Arc::new(move || {
+        let (node, mesh, certificates) = watched.clone();
+        Box::pin(metrics::gather(node, mesh, certificates))
+    });
     let (close, closed) = oneshot::channel();
     let mut s3 = tokio::spawn(serve_clients(s3_port, node.clone(), s3_options, limits, closed));
     info!(id = %config.id, s3 = config.s3_listen, peers = config.peer_listen, "listening");

@@ -234,6 +234,19 @@ impl Link {
         }
     }
 
+    /// Has a connection replaced by a new one, if it is still the active one. If the peer's address
+    /// is unknown, it is closed instead, and the peer will dial.
+    pub fn redial(&self, id: ConnectionId) {
+        let mut state = self.state.lock();
+        if state.address.is_none() {
+            drop(state);
+            self.close(id);
+        } else if let Some(active) = state.active(id).filter(|active| !active.closing) {
+            active.wants_redial = true;
+            self.changed.notify_one();
+        }
+    }
+
     /// Closes the active connection if it has not been used for `idle`, and otherwise returns when
     /// to look again. Only the end that dialled does so, because it is sure to be able to dial
     /// again if a request crosses its close marker.

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod closing;
+mod credentials;
 mod delivery;
 mod harness;
 mod strangers;

@@ -6,6 +6,7 @@
 //! monitor-token, targets.json   for Prometheus
 //! node-3.toml                   one server's configuration
 //! tls/ca.pem, tls/ca.key        the cluster's CA; no server needs its key
+//! tls/ca-next.key               during a rotation, the key of the CA that is about to take over
 //! tls/node-3.pem, node-3.key    one server's certificate and key
 //! tls/https-ca.pem, .key        with --https: the CA that clients trust
 //! tls/node-3-https.pem, .key    and one server's certificate for clients
@@ -14,6 +15,7 @@
 //! node-3.log                    its log, under `cluster up`
 //! ```
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -24,7 +26,8 @@ use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_erasure::Shape;
-use shardwright_net::Authority;
+use shardwright_net::{Authority, Expiry};
+use time::OffsetDateTime;
 
 use super::terminal::server_bar;
 use super::{https, listing, roster};
@@ -34,6 +37,9 @@ use crate::server::data_dir;
 
 /// How many servers' files are written at once.
 const WRITERS: usize = 64;
+
+pub const CA_CERT: &str = "tls/ca.pem";
+pub const CA_KEY: &str = "tls/ca.key";
 
 pub struct Directory {
     path: PathBuf,
@@ -115,14 +121,40 @@ impl Directory {
     pub fn create_authority(&self) -> Result<Authority> {
         let authority = Authority::generate()?;
         fs::create_dir(self.path.join("tls"))?;
-        write_private(&self.path.join("tls/ca.pem"), authority.cert_pem())?;
-        write_private(&self.path.join("tls/ca.key"), &authority.key_pem())?;
+        write_private(&self.path.join(CA_CERT), authority.cert_pem())?;
+        write_private(&self.path.join(CA_KEY), &authority.key_pem())?;
         Ok(authority)
     }
 
+    /// The authority, set to issue certificates that work with those in use.
     pub fn read_authority(&self) -> Result<Authority> {
         let read = |name| read_text(&self.path.join(name));
-        Ok(Authority::from_pem(&read("tls/ca.pem")?, &read("tls/ca.key")?)?)
+        let authority = Authority::from_pem(&read(CA_CERT)?, &read(CA_KEY)?).context(CA_KEY)?;
+        let configs = self.read_members()?;
+        let certs = configs.iter().flat_map(|config| read_text(&self.path.join(&config.tls.cert)));
+        let in_use: Vec<_> = certs.filter_map(|pem| Expiry::of_pem(&pem)).collect();
+        Ok(authority.issuing_until(Expiry::next(OffsetDateTime::now_utc(), &in_use)))
+    }
+
+    /// The configurations of all servers, except those of sets that have been removed.
+    pub fn read_members(&self) -> Result<Vec<Config>> {
+        let removed = roster::Roster::read(&self.path)?.removed;
+        let ids: BTreeSet<_> =
+            self.cluster_entries()?.iter().filter_map(|path| owner(path)).collect();
+        let ids = ids.into_iter().filter(|&id| self.config_path(id).exists());
+        let mut configs = ids.map(|id| self.read_config(id)).collect::<Result<Vec<_>>>()?;
+        configs.retain(|config| !removed.contains(&config.set()));
+        Ok(configs)
+    }
+
+    /// Gives these servers new keys and certificates for their peers.
+    pub fn renew(&self, authority: &Authority, configs: &[Config]) -> Result<()> {
+        in_parallel(server_bar("Writing keys", configs.len()), configs, |config| {
+            let cert = self.path.join(&config.tls.cert);
+            let credentials = authority.renew(&read_text(&cert)?)?;
+            write_private(&self.path.join(&config.tls.key), &credentials.key_pem)?;
+            write_private(&cert, &credentials.cert_pem)
+        })
     }
 
     /// Writes new servers' configurations and certificates.

@@ -4,13 +4,14 @@
 //! given affects who may join the cluster.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use shardwright_core::model::ids::ServerId;
 use shardwright_net::HttpsAuthority;
 
 use super::directory::Directory;
+use super::terminal::say;
 use crate::files::{read_text, remove, write_private};
 use crate::server::config::{Config, HttpsFiles};
 
@@ -32,20 +33,47 @@ pub fn authority_path(dir: &Directory) -> Option<PathBuf> {
 
 /// Issues a certificate for each of these servers that lacks one in the usual place.
 pub fn certify(dir: &Directory, configs: &[Config]) -> Result<()> {
-    let mut authority = None;
+    issue(dir, configs, |cert| !cert.exists())
+}
+
+/// The same, and also replaces the certificates that our CA has issued.
+pub fn renew(dir: &Directory, configs: &[Config]) -> Result<()> {
+    let has_authority = authority_path(dir).is_some();
+    // The operator may have put a certificate from elsewhere in the usual place.
+    let is_ours = |cert: &Path| read_text(cert).is_ok_and(|pem| HttpsAuthority::is_named_by(&pem));
+    issue(dir, configs, |cert| !cert.exists() || has_authority && is_ours(cert))
+}
+
+fn issue(dir: &Directory, configs: &[Config], is_due: impl Fn(&Path) -> bool) -> Result<()> {
+    let mut due = Vec::new();
     for config in configs {
         let usual = usual_files(config.id);
         let [cert, key] = [&usual.cert, &usual.key].map(|path| dir.path().join(path));
-        if config.https != Some(usual) || cert.exists() {
-            continue;
+        if config.https == Some(usual) && is_due(&cert) {
+            due.push((names(config)?, cert, key));
         }
-        let authority = match &mut authority {
-            Some(authority) => authority,
-            none => none.insert(open_authority(dir)?),
-        };
-        let (cert_pem, key_pem) = authority.issue(names(config)?)?;
-        write_private(&key, &key_pem)?;
-        write_private(&cert, &cert_pem)?;
+    }
+    if due.is_empty() {
+        return Ok(());
+    }
+    let mut authority = open_authority(dir)?;
+    let former_scope = authority.scope();
+    let issued = due.iter().map(|(names, ..)| authority.issue(names.clone()));
+    let issued = issued.collect::<Result<Vec<_>, _>>()?;
+    if authority.scope() != former_scope {
+        if let Some(path) = authority_path(dir) {
+            say!(
+                "{} now covers more hosts or a later date. Give it to clients: their earlier copies \
+                 work only for the earlier hosts, and until {}.\n",
+                path.display(),
+                former_scope.1
+            );
+        }
+        write_private(&dir.path().join(CA_CERT), &authority.cert_pem()?)?;
+    }
+    for ((_, cert, key), (cert_pem, key_pem)) in due.iter().zip(issued) {
+        write_private(key, &key_pem)?;
+        write_private(cert, &cert_pem)?;
     }
     Ok(())
 }
@@ -62,12 +90,11 @@ pub fn remove_certificate(dir: &Directory, config: &Config) -> Result<()> {
 
 fn open_authority(dir: &Directory) -> Result<HttpsAuthority> {
     let key = dir.path().join(CA_KEY);
-    if authority_path(dir).is_some() {
-        return Ok(HttpsAuthority::from_key_pem(&read_text(&key)?)?);
+    if let Some(cert) = authority_path(dir) {
+        return Ok(HttpsAuthority::from_pem(&read_text(&cert)?, &read_text(&key)?)?);
     }
-    let (authority, cert_pem) = HttpsAuthority::generate()?;
+    let authority = HttpsAuthority::generate()?;
     write_private(&key, &authority.key_pem())?;
-    write_private(&dir.path().join(CA_CERT), &cert_pem)?;
     Ok(authority)
 }
 
@@ -75,7 +102,10 @@ fn open_authority(dir: &Directory) -> Result<HttpsAuthority> {
 fn names(config: &Config) -> Result<Vec<String>> {
     let (host, _) = config.address()?.rsplit_once(':').context("its address has no port")?;
     let mut names = BTreeSet::from([host.trim_matches(['[', ']']).to_owned()]);
-    names.extend(config.domains.iter().flat_map(|domain| [domain.clone(), format!("*.{domain}")]));
+    names.extend(config.domains.iter().cloned());
+    // Most clients take a wildcard under a single label, such as `*.localhost`, as malformed.
+    let dotted = config.domains.iter().filter(|domain| domain.contains('.'));
+    names.extend(dotted.map(|domain| format!("*.{domain}")));
     if names.contains("localhost") {
         names.insert("127.0.0.1".into());
     }

@@ -2,6 +2,7 @@
 
 mod add_set;
 mod balancer;
+mod certificates;
 mod configs;
 mod directory;
 mod drain;
@@ -41,6 +42,11 @@ pub enum Command {
     Replace(replace::Args),
     /// Rebuild the first set from a surviving voter, after most of its disks are lost.
     Recover(recover::Args),
+    /// Give every server new keys and certificates, before the present ones expire.
+    Renew(certificates::Args),
+    /// Replace the authority by which servers know each other, in three steps and with no outage.
+    #[command(subcommand)]
+    RotateCa(certificates::Step),
 }
 
 /// Runs `cluster`.
@@ -54,5 +60,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Drain(args) => block_on(drain::run(args)),
         Command::Replace(args) => replace::run(args),
         Command::Recover(args) => recover::run(args),
+        Command::Renew(args) => block_on(certificates::renew(args)),
+        Command::RotateCa(step) => block_on(certificates::rotate(step)),
     }
 }
