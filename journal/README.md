@@ -63,6 +63,7 @@ In this order, they explain why the system is as it is.
 
 - [The S3 front end](s3-front-end.md), [everyday S3](everyday-s3.md), and [multipart uploads and copies](multipart.md)
 - [Ignoring what S3 ignores](ignoring-parameters.md), and [reading XML strictly](strict-xml.md)
+- [Rotating certificates, and expiry without a clock](certificates.md)
 - [Keys and revocation](keys.md), [a token for each stream](tokens.md), and [administration in the replicated order](administration.md)
 - [Expiry, open buckets and encoders](lifecycle.md), and [reads that wait for a put](waiting-reads.md)
 - [Load balancers](load-balancers.md), and [which writes the client repeats](client-retries.md)

@@ -15,6 +15,7 @@ mod examples;
 mod minio;
 mod mirror;
 mod monitoring;
+mod packages;
 mod presign;
 mod s3fs;
 mod shells;

@@ -11,8 +11,10 @@ mod progress;
 mod server;
 
 use std::io::{self, Write};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anyhow::Context;
 use clap::{CommandFactory, Parser, Subcommand};
 
 // Cargo unifies features across one command. So building the server together with the simulator's
@@ -49,6 +51,12 @@ enum Command {
         /// The shell.
         shell: clap_complete::Shell,
     },
+    /// Write a manual page for each command.
+    #[command(hide = true)]
+    Manual {
+        /// The directory to write them to.
+        dir: PathBuf,
+    },
 }
 
 fn run(cli: Cli) -> anyhow::Result<()> {
@@ -66,6 +74,8 @@ fn run(cli: Cli) -> anyhow::Result<()> {
             clap_complete::generate(shell, &mut Cli::command(), "shardwright", &mut script);
             Ok(io::stdout().write_all(&script)?)
         }
+        Command::Manual { dir } => clap_mangen::generate_to(Cli::command(), &dir)
+            .with_context(|| format!("cannot write to {}", dir.display())),
     }
 }
 
