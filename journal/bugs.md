@@ -664,3 +664,11 @@ some of its requests timed out meanwhile. A wait now counts for no more than its
 **Shedding one client's requests cut everybody's queue timeout to 25 ms,** so an attacker's downloads could get another client's reads refused on a slow machine. Only the timeouts of
 principals that are being shed are cut now, unless there are several. Test: `shedding_one_principals_requests_does_not_cut_the_timeout_of_anothers`. With three servers and the attacker on two cores,
 `unread_downloads_from_many_urls_get_none_of_their_keys_reads_refused` still failed in 2 runs of 6, against 7 of 12 before; we did not find which wait ran out.
+
+## Found by reading the code for certificates
+
+**A server trusted only the first certificate in `ca.pem`,** and silently ignored the rest, so the authority could not be replaced while the cluster ran.
+Test: `retiring_an_authority_closes_its_connections_even_if_they_are_idle`.
+
+**The authority that `--https` made could vouch for any name, until the year 4096.** It now has [name constraints and a date](certificates.md#the-authority-for-https).
+Test: `its_key_vouches_only_for_the_clusters_names_and_not_for_ever`.

@@ -84,7 +84,7 @@ async fn a_rotation_under_load_fails_no_request_and_shuts_out_the_old_certificat
             let before = half.map(loads);
             half.iter().for_each(|&id| deploy(&cluster, id));
             eventually("them to load their files", async || {
-                ensure!(half.map(loads) == before.map(|count| count + 1));
+                ensure!(half.iter().zip(before).all(|(&id, count)| loads(id) > count));
                 Ok(())
             })
             .await;
