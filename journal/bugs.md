@@ -229,7 +229,7 @@ had a later incarnation before any peer had refused it, and restarted. `cluster 
 ran from, so it read its successor's, and exited with status 1 since the port was taken. A server now stops, and does not
 restart, when the catalog shows a later tenure for its seat. That alone would not do: a successor's tenure is recorded only
 after its incarnation, and a restart has other causes too. So a server also hands its tenure across the restart, and stops if
-its files then give a later one. Tests: `a_machine_does_not_try_to_win_its_seat_back_from_a_later_cert_version`,
+its files then give a later one. Tests: `a_machine_does_not_try_to_win_its_id_back_from_a_later_cert_version`,
 `a_replaced_server_that_restarts_itself_does_not_become_its_successor`.
 
 **CreateBucket with `public-read` opened an existing private bucket** (outside testing). rclone sends it before each upload.

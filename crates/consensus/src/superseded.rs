@@ -29,7 +29,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_machine_does_not_try_to_win_its_seat_back_from_a_later_cert_version() {
+    fn a_machine_does_not_try_to_win_its_id_back_from_a_later_cert_version() {
         let mut set_view = ClusterMeta::genesis(Shape::new(3).unwrap()).voters_set_view();
         let address = Address { at: "new:1".into(), has_moved: true, cert_version: 7 };
         Arc::make_mut(&mut set_view.catalog).addresses.insert(ServerId(1), address);

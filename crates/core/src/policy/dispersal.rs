@@ -116,7 +116,7 @@ impl Dispersal {
     /// How long to wait for the silent servers before [`Dispersal::give_up_on_silent`], or `None`
     /// if giving up would not help. The wait grows with the bytes that giving up would cost, or a
     /// busy cluster would respond to slowness with more load.
-    pub fn patience(&self, unit: Duration) -> Option<Duration> {
+    pub fn straggler_timeout(&self, unit: Duration) -> Option<Duration> {
         let silent = self.silent();
         let threshold = self.shape.threshold() as u32;
         let helps = silent > self.level && silent <= self.shape.faults();

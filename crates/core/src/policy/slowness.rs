@@ -4,8 +4,7 @@
 //! One slow server in 25 takes part in 4% of the reads, which is enough to set the 99th percentile.
 //! But most of its work is not for its own clients, and other servers can do it instead. So a
 //! server that is far behind the rest declares itself *slow*, and for a while is sent no shares and
-//! asked for no fragments. Safety is unaffected, since the cover rule treats it as a server that is
-//! away.
+//! asked for no fragments. Safety is unaffected, since the cover rule treats it as absent.
 
 use std::time::Duration;
 

@@ -19,7 +19,8 @@
 //!
 //! # An example
 //!
-//! A pack of 1,430 KB is written while server 24 is down and server 23 is slow.
+//! A pack of 1,430 KB is written while server 23 is slow, and just as server 24 dies. The gateway
+//! knows of neither, so it allows for the usual two stragglers.
 //!
 //! | what has happened | servers that hold it | floor | each keeps | disk used |
 //! |---|---|---|---|---|

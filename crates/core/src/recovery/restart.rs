@@ -508,7 +508,7 @@ impl Recovery {
         }
     }
 
-    /// Asks the next peer in turn for its tail. One is asked in each tick, so that a sick peer
+    /// Asks the next peer in turn for its tail. One is asked in each tick, so that a slow peer
     /// delays the others by a tick, and 24 copies of one tail are not sent at once.
     fn fetch(&mut self, raft: RaftState) -> Option<Action> {
         let next = self.offers.iter().position(|offer| offer.wait.is_zero())?;

@@ -164,8 +164,8 @@ pub fn is_worth_another_pass(
 ///
 /// Voters compact independently, so no other source has the same tables. Waiting for as long as it
 /// would take to copy them again costs at most twice the better choice. The wait is from 5 s to 15
-/// minutes, since a machine that is away for longer than a reboot is unlikely to return soon.
-pub fn patience(held_bytes: u64, bytes_per_s: u64) -> Duration {
+/// minutes, since a machine that is down for longer than a reboot is unlikely to return soon.
+pub fn source_timeout(held_bytes: u64, bytes_per_s: u64) -> Duration {
     // A majority may need this voter within 20 s, and the election may already have taken half of
     // that.
     const RESTART_S: u64 = 5;

@@ -10,7 +10,7 @@
 //!    └────────┴───────────────┴────────────────────────┘
 //! ```
 //!
-//! A missing file says nothing about the bytes: the volume may be late to mount, or out of sight
+//! A missing file says nothing about the bytes: the disk may be late to mount, or out of sight
 //! for a moment. A rejoin costs the server its vote until it has caught up, and so makes it one of
 //! the F failures. So the server gives up its directory only after it has looked at it again and
 //! again, the last time just before it replaces it. By then a rejoin record has committed without
@@ -69,7 +69,7 @@ pub enum Event {
 pub struct Startup {
     rejoin: Rejoin,
     /// How much longer the directory must stay unusable before the server asks to rejoin.
-    patience: Duration,
+    until_rejoin: Duration,
     /// How much longer to ask to rejoin before loading the directory again.
     until_reload: Duration,
     /// The incarnation that a rejoin record has given this server, until its directory is made.
@@ -82,22 +82,22 @@ pub struct Startup {
 }
 
 impl Startup {
-    /// Begins a start, and returns its first action. `patience` is how long a directory may be
+    /// Begins a start, and returns its first action. `timeout` is how long a directory may be
     /// unusable without being given up, and `nonce` is random.
     ///
     /// `is_superseded` says that the last run stopped because this server had a later incarnation.
     /// If the other voters then turn out to have no majority without it, it runs as before.
     pub fn new(
         me: ServerId,
-        patience: Duration,
+        timeout: Duration,
         nonce: u64,
         is_superseded: bool,
     ) -> (Startup, Action) {
         let rejoin = Rejoin { server: me, nonce, replaces: Incarnation::FIRST };
         let startup = Startup {
             rejoin,
-            patience: if Flaw::RejoinInHaste.is_planted() { Duration::ZERO } else { patience },
-            until_reload: patience,
+            until_rejoin: if Flaw::RejoinInHaste.is_planted() { Duration::ZERO } else { timeout },
+            until_reload: timeout,
             admitted: None,
             is_superseded,
             has_retired: is_superseded,
@@ -114,8 +114,8 @@ impl Startup {
             Event::Unusable if Flaw::VoteAsFormerSelf.is_planted() => {
                 Action::Create(Incarnation::FIRST)
             }
-            Event::Unusable if !self.patience.is_zero() => {
-                self.patience = self.patience.saturating_sub(RELOAD_INTERVAL + elapsed);
+            Event::Unusable if !self.until_rejoin.is_zero() => {
+                self.until_rejoin = self.until_rejoin.saturating_sub(RELOAD_INTERVAL + elapsed);
                 Action::Wait(RELOAD_INTERVAL)
             }
             Event::Unusable => {
@@ -130,7 +130,7 @@ impl Startup {
 
     /// How long the server must run, after [`Action::Serve`], before it acts on [`should_retire`].
     ///
-    /// Peers can be running and still be too sick to commit. If this voter has just stopped to
+    /// Peers can be running and still be too faulty to commit. If this voter has just stopped to
     /// rejoin and nobody admitted it, its vote is probably needed. It would never get as far as
     /// voting if it stopped again at once.
     pub fn retirement_delay(&self) -> Duration {

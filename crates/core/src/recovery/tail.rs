@@ -3,7 +3,7 @@
 //! Raft has a voter refuse any candidate whose log is less complete than its own. A restarted voter
 //! must also refuse those that lack what it has forgotten, and it learns of that from other voters'
 //! logs. If it merely noted how far those logs go, the owner of the fullest would have a veto, and
-//! could block every election by being too sick to win one. So a voter takes another's log into
+//! could block every election by being too faulty to win one. So a voter takes another's log into
 //! account only once it holds a copy of the *tail*: the entries that are not known to be committed.
 //!
 //! A tail is small, because a leader limits its uncommitted entries. The committed entries before

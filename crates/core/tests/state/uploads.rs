@@ -97,7 +97,7 @@ fn parts_are_freed_however_they_come_to_be_unwanted() {
 
     let upload = story.upload([1, 2]);
     story.write([complete(upload, &[2]), delete("k")]);
-    assert_eq!(story.trimmed(), 0, "deleted before the rest was swept");
+    assert_eq!(story.trimmed(), 0, "deleted before part GC took the rest");
     let upload = story.upload([0, u16::MAX]);
     story.one(step("k", Step::Abort { upload })).unwrap();
     assert_eq!(story.trimmed(), 0, "aborted");

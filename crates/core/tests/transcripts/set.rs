@@ -228,7 +228,8 @@ impl Set {
 
     fn give_up(&mut self) -> Result<()> {
         let mut upload = self.upload.take().ok_or("no pack is being written")?;
-        let wait = upload.dispersal.patience(STRAGGLER_WAIT).ok_or("giving up would not help")?;
+        let wait =
+            upload.dispersal.straggler_timeout(STRAGGLER_WAIT).ok_or("giving up would not help")?;
         upload.dispersal.give_up_on_silent();
         let level = upload.dispersal.level();
         self.lines.push(format!("after {} ms, raises the level to {level}", wait.as_millis()));

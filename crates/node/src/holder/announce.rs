@@ -1,7 +1,8 @@
 //! Telling the other servers, through the log, what this one holds.
 //!
-//! Its *watermarks* say up to which pack it holds each level, and the floors are computed from
-//! them. A *retraction* withdraws its acknowledgements of packs that are not yet committed.
+//! Its *watermarks* say which packs it holds at their floors, and the state machine lowers the
+//! floors by them. A *retraction* withdraws its acknowledgements of packs that are not yet
+//! committed.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;

@@ -2,13 +2,15 @@
 //!
 //! A pack is written with extra layers, so that it is durable before the stragglers have their
 //! shares. Once enough servers hold the lower layers, the upper ones are redundant.
+//! [`shardwright_core::prune`] has a worked example, and says why this is safe.
 //!
-//! 1. Every server [announces](super::announce) its watermarks in the log: up to which pack it
-//!    durably holds each level.
-//! 2. The state machine lowers a pack's *floor* when the watermarks show that the pack survives any
-//!    F failures at the lower level (`core/src/prune/floors.rs`).
+//! 1. Every server [announces](super::announce) its watermarks in the log: "I durably hold the
+//!    floor of every pack up to this one, except in these gaps." A pack's *floor* is the lowest
+//!    level at which it has been known to survive any F failures.
+//! 2. The state machine lowers a pack's floor to L when the watermarks show that N−L servers hold
+//!    level L (`core/src/prune/floors.rs`).
 //! 3. The holder's `PrunePlanner` learns the new floors and the dead packs, as a
-//!    `PackTableObserver`.
+//!    `PackTableObserver` (in `holder/mod.rs`).
 //! 4. Four times a second, [`Holder::prune`] runs the planner (`core/src/prune/planner`). It calls
 //!    `prune_to` on the share store, to cut each share down to its floor and to drop those of dead
 //!    packs.

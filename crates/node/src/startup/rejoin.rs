@@ -4,16 +4,17 @@
 //! under its old name. It takes the next *incarnation*, in these steps:
 //!
 //! 1. [`super::load`] finds the data directory empty or damaged. It looks again twice a second, in case
-//!    the volume is only late to mount. The core's `Startup` decides when to give up: after 5 s.
+//!    its disk is only late to mount. The core's `Startup` decides when to give up: after 5 s.
 //! 2. [`ask`] sends a rejoin record to a voter, which proposes it (`consensus/src/sponsor.rs`).
-//! 3. Every voter applies the record. It gives the server its next incarnation, and from then on
-//!    nothing that the old one claimed to hold is counted.
+//! 3. Every voter applies the record (`core/src/state/machine/mod.rs`). It gives the server its next
+//!    incarnation, and from then on nothing that the old one claimed to hold is counted.
 //! 4. The server looks at its directory one last time. If that is still unusable, [`create_directory`]
 //!    gives it the new incarnation and an empty Raft log. Its shares stay, and so does a sound index.
 //! 5. The server starts as usual ([`launch`](super::launch())), and takes new shares at once.
 //! 6. If it is a voter, the leader adds it as a Raft learner, and sends it the log or has it copy a
 //!    snapshot (`consensus/src/voter/snapshot`). When it has caught up, one joint change of membership
-//!    replaces the old incarnation with it (`consensus/src/voter/driver/leading.rs`).
+//!    replaces the old incarnation with it. `core/src/model/membership.rs` decides each step, and
+//!    `consensus/src/voter/driver/leading.rs` proposes it.
 //! 7. The holder fetches its share of every pack (`holder/repair.rs`). Until it has them all, the
 //!    server is `recovering`, and counts as one of the F failures.
 
@@ -32,7 +33,8 @@ use shardwright_runtime::stop::Stop;
 
 use super::directory::{self, retry_while_full};
 
-/// The time for a ping to tell the voters that this server has no disk. They refuse it until they know.
+/// The time for a ping to tell the voters that this server has no disk. Until they know that, they
+/// refuse to propose its rejoin record.
 const ANNOUNCE_WAIT: Duration = Duration::from_millis(100);
 /// How long a voter has to report the record's result.
 const REJOIN_WAIT: Duration = Duration::from_secs(1);

@@ -56,7 +56,7 @@ struct Shipment {
 
 impl Gateway {
     /// How many bytes of values [`Gateway::relocate`] can put in one pack, with the servers that
-    /// are away just now. A single value may be larger.
+    /// are absent just now. A single value may be larger.
     pub(crate) fn volume_bytes(&self, recipients: &Recipients) -> u64 {
         let (identity, settings) = (self.context.identity, &self.context.settings);
         if self.order.set_view().catalog.is(identity.set(), Phase::Draining) {

@@ -22,8 +22,8 @@ pub fn requests(oracle: &Oracle, history: &[Operation]) -> Vec<Operation> {
                 _ => None,
             })
         };
-        let is_mortal = key.bucket == *bucket && key.key.starts_with(prefix);
-        if !is_mortal || written().any(|(at, _)| at == position) {
+        let is_under_rule = key.bucket == *bucket && key.key.starts_with(prefix);
+        if !is_under_rule || written().any(|(at, _)| at == position) {
             return None;
         }
         count("check: deletes that may be expiries");

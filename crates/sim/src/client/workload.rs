@@ -15,7 +15,7 @@ use crate::trace::{count, say};
 
 /// One put in this many is a multipart upload.
 const IN_PARTS: u64 = 7;
-const BURST_PATIENCE: Duration = Duration::from_millis(500);
+const BURST_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What the clients of one run do.
 #[derive(Clone, Debug)]
@@ -123,7 +123,7 @@ impl Client {
                 }
             };
             let mut client = Client::new(&self.cluster);
-            async move { client.ask(server, Request::Write(command), BURST_PATIENCE).await }
+            async move { client.ask(server, Request::Write(command), BURST_TIMEOUT).await }
         });
         join_all(writes).await;
     }

@@ -1,7 +1,7 @@
 //! Layers and segments that cannot be trusted, but must not be destroyed. No I/O.
 //!
 //! A failed read may be temporary, and the same fault may strike every server at once. So a layer
-//! that cannot be read, or that fails its checksum, is quarantined, or *set aside*. It is no longer
+//! that cannot be read, or that fails its checksum, is *quarantined*. It is no longer
 //! held, so the server stops reporting it and has it repaired. But it pins its segment until it can
 //! be read again, a replacement is durable, or the layer is no longer wanted.
 //!

@@ -27,7 +27,7 @@ fn no_blocks() -> Sealed {
 
 impl ShareStore {
     /// The whole blocks of a layer that contain `range`, or `None` if it is not held. If they are
-    /// damaged or unreadable, the layer and those above it are set aside, and the pack is noted as damaged.
+    /// damaged or unreadable, the layer and those above it are quarantined, and the pack is noted as damaged.
     pub fn read(&self, pack: PackId, layer: Level, range: Range<usize>) -> Option<Sealed> {
         loop {
             let (entry, blocks) = self.locate(pack, layer, range.clone())?;

@@ -114,7 +114,7 @@ impl ShareIndex {
         }
     }
 
-    /// Forgets a pack's layers above `level`, whether they are held or set aside.
+    /// Forgets a pack's layers above `level`, whether they are held or quarantined.
     pub fn prune_to(&mut self, pack: PackId, level: Option<Level>) {
         self.quarantine.release_above(&mut self.space, pack, level);
         self.remove_above(pack, level, |index, entry| index.space.note_deleted(&entry));

@@ -196,8 +196,8 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<Fetched>, Stop> {
         };
         let held = staged.held().filter(|&(server, _)| server == from.server);
         let held_bytes = held.map_or(0, |(_, bytes)| bytes);
-        let patience = snapshot::patience(held_bytes, settings.snapshot_bytes_per_s);
-        let is_overdue = env.since(from.useful_at) >= patience.max(min_timeout);
+        let timeout = snapshot::source_timeout(held_bytes, settings.snapshot_bytes_per_s);
+        let is_overdue = env.since(from.useful_at) >= timeout.max(min_timeout);
         if is_overdue || from.corrupt_passes >= CORRUPT_PASSES {
             if held_bytes > 0 {
                 tracing::warn!(source = %from.server, held_bytes, "gave up on a snapshot's source");
