@@ -19,6 +19,12 @@ pub enum Error {
     /// Too many disks are full. Nothing happened; delete something.
     #[error("the cluster is full: delete objects or add space")]
     Full,
+    /// Too many servers have filled their flash, although their drives have room. Nothing happened;
+    /// try again when merging has caught up.
+    #[error(
+        "the servers' flash is full, since values arrive faster than they can be merged onto the drives: write more slowly"
+    )]
+    FlashFull,
     /// Too many voters are down to their disk reserve, so no key can be added, whatever space the
     /// other sets have. Nothing happened; delete something.
     #[error(

@@ -42,8 +42,8 @@ pub use multipart::{
 pub use position::Position;
 pub use read::{Bucket, Download, Info, Line, ListRequest, Listing, LogRequest, Name, Op, Span};
 pub use status::{
-    BucketUsage, IndexSpace, NodeState, NodeStatus, Phase, RoomFor, SetStatus, SnapshotProgress,
-    Status,
+    BucketUsage, DriveState, DriveStatus, IndexSpace, NodeState, NodeStatus, Phase, RoomFor,
+    SetStatus, SnapshotProgress, Status,
 };
 pub use token::{
     MAX_TOKENS, RevokedTokens, TOKENS_PER_PAGE, Terms, TokenRecord, TokenSerial, token_id,

@@ -110,7 +110,7 @@ pub struct NodeStatus {
     pub state: NodeState,
     /// 1 for a founding member, and one more each time it has lost its disk.
     pub incarnation: u32,
-    /// The bytes allocated to its data directory.
+    /// The bytes allocated to its data directory and its drives.
     pub disk_bytes: u64,
     /// The size of its file system; or of its quota, if less is left of that.
     pub capacity_bytes: u64,
@@ -156,6 +156,63 @@ pub struct NodeStatus {
     /// Files of shares that it cannot read at present, and keeps in case they are needed.
     #[serde(default)]
     pub unreadable_files: u64,
+    /// Its drives for volumes, by path. Those in use count in its sizes above.
+    #[serde(default)]
+    pub drives: Vec<DriveStatus>,
+}
+
+/// The state of one of a server's drives. The sizes are 0 unless it is in use.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DriveStatus {
+    /// Where it is mounted.
+    pub path: String,
+    /// Whether it is in use.
+    pub state: DriveState,
+    /// The bytes of its files of shares.
+    pub disk_bytes: u64,
+    /// The size of its file system.
+    pub capacity_bytes: u64,
+    /// The free part of that, including the reserve.
+    pub free_bytes: u64,
+    /// Why it has failed, if it has.
+    pub problem: Option<String>,
+}
+
+/// Whether a drive is in use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DriveState {
+    /// The server is still finding out what it holds.
+    #[default]
+    Opening,
+    /// It serves its shares, and takes new ones.
+    Up,
+    /// It serves its shares, but has no room for more.
+    Full,
+    /// Its shares are being moved to the server's other drives.
+    Retiring,
+    /// That has been done, and it can be removed.
+    Retired,
+    /// It is missing, hangs or gives errors. Its shares are repaired onto the other drives.
+    Failed,
+}
+
+impl DriveState {
+    /// Every state.
+    pub const ALL: [DriveState; 6] =
+        [Self::Opening, Self::Up, Self::Full, Self::Retiring, Self::Retired, Self::Failed];
+
+    /// The word for it, as in the JSON.
+    pub fn name(self) -> &'static str {
+        match self {
+            DriveState::Opening => "opening",
+            DriveState::Up => "up",
+            DriveState::Full => "full",
+            DriveState::Retiring => "retiring",
+            DriveState::Retired => "retired",
+            DriveState::Failed => "failed",
+        }
+    }
 }
 
 /// The progress of a voter that is copying a snapshot of another voter's index.

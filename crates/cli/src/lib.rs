@@ -40,6 +40,9 @@ enum Command {
     Cluster(server::cluster::Command),
     /// Prepare a server's data directory, once, when its cluster is created.
     Format(server::data_dir::Args),
+    /// Add, retire or remove one of a server's drives, while it runs.
+    #[command(subcommand)]
+    Drive(server::drives::Command),
     /// Run one server. If its data directory is empty, it recovers from the others.
     Node(server::node::Args),
 
@@ -63,6 +66,7 @@ fn run(cli: Cli) -> anyhow::Result<()> {
     match cli.command {
         Command::Cluster(command) => server::cluster::run(command),
         Command::Format(args) => server::data_dir::run(args),
+        Command::Drive(command) => server::drives::run(command),
         Command::Node(args) => server::node::run(args),
 
         Command::Client(command) => command.run(),

@@ -43,6 +43,9 @@ pub struct ClusterNode {
     /// Its data directory.
     #[serde(default)]
     pub data_dir: PathBuf,
+    /// Its drives for volumes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drives: Vec<PathBuf>,
 }
 
 impl ClusterFile {

@@ -18,6 +18,9 @@ pub enum Flaw {
     CountLostDisk,
     /// A server that may have lost some shares does not retract its acknowledgements of them.
     SkipRetraction,
+    /// A server that loses a drive repairs the packs that have committed, and forgets those that
+    /// may still commit.
+    ForgetOpenBatches,
     /// A server that lost its disk counts as recovered with layer 0 of each pack, whatever the
     /// floor.
     RejoinWithOneFragment,
@@ -127,11 +130,12 @@ pub(crate) fn spoils_tables() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 32] = [
+    pub const ALL: [Flaw; 33] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
         Flaw::SkipRetraction,
+        Flaw::ForgetOpenBatches,
         Flaw::RejoinWithOneFragment,
         Flaw::RejoinOnOthersWord,
         Flaw::SkipReadIndex,

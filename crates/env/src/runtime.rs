@@ -34,6 +34,11 @@ pub trait Runtime: Send + Sync + 'static {
     }
     /// Runs work that waits for the disk, where it holds up no task.
     fn spawn_blocking(&self, work: Work);
+    /// The same, for work that waits only for the drive at this path. A simulator can then make one
+    /// drive hang.
+    fn spawn_blocking_on(&self, _drive: &str, work: Work) {
+        self.spawn_blocking(work);
+    }
     /// Starts this many threads, which do the work that is sent to them until the sender is dropped.
     /// A runtime without threads returns `None`. See [`Pool`](crate::Pool).
     fn start_threads(&self, _name: &str, _count: usize) -> Option<mpsc::Sender<Work>> {
@@ -76,11 +81,18 @@ impl Env {
     ) -> T {
         let (done, result) = oneshot::channel();
         self.0.spawn_blocking(Box::new(move || drop(done.send(work()))));
-        match result.await {
-            Ok(result) => result,
-            // Work is dropped only when the process is ending.
-            Err(_) => std::future::pending().await,
-        }
+        result_of(result).await
+    }
+
+    /// The same, for work that waits only for the drive at this path.
+    pub async fn blocking_on<T: Send + 'static>(
+        &self,
+        drive: &str,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (done, result) = oneshot::channel();
+        self.0.spawn_blocking_on(drive, Box::new(move || drop(done.send(work()))));
+        result_of(result).await
     }
 
     /// The result of `future`, unless it takes longer than `limit`.
@@ -102,5 +114,13 @@ impl Env {
     /// The time since `moment`.
     pub fn since(&self, moment: Moment) -> Duration {
         self.now().saturating_sub(moment)
+    }
+}
+
+async fn result_of<T>(work: oneshot::Receiver<T>) -> T {
+    match work.await {
+        Ok(result) => result,
+        // Work is dropped only when the process is ending.
+        Err(_) => std::future::pending().await,
     }
 }

@@ -34,7 +34,7 @@ mod write;
 pub use shardwright_runtime::identity::Identity;
 pub use shardwright_runtime::settings::Settings;
 pub use shardwright_runtime::stop::Stop;
-pub use shardwright_runtime::surroundings::{IndexDir, LsmDir, Surroundings};
+pub use shardwright_runtime::surroundings::{Drives, IndexDir, LsmDir, Surroundings};
 
 pub use crate::node::Node;
 pub use crate::startup::{abandon_history, format, inspect, refound};

@@ -17,7 +17,7 @@ use crate::settings::Settings;
 use crate::space::RoomWaits;
 use crate::startup_status::StartupStatus;
 use crate::stop::Stop;
-use crate::surroundings::{IndexDir, Surroundings};
+use crate::surroundings::{Drives, IndexDir, Surroundings};
 use crate::watch::Watch;
 
 /// One server's identity, settings, environment and shared services. Nearly every task holds it.
@@ -32,6 +32,8 @@ pub struct Context {
     pub disk: Arc<dyn Disk>,
     /// Where a voter keeps its index.
     pub index_dir: Arc<dyn IndexDir>,
+    /// The drives for volumes, if the server can have any.
+    pub drives: Option<Arc<dyn Drives>>,
     /// The connections to other servers. Messages go through `peers`.
     pub network: Arc<dyn Network>,
     /// The `host:port` at which other servers reach this one.
@@ -65,7 +67,7 @@ pub struct Context {
 impl Context {
     /// The context of a server that is about to start. It does not listen to its peers yet.
     pub fn new(identity: Identity, settings: Settings, surroundings: Surroundings) -> Context {
-        let Surroundings { env, disk, index, network, address, generation } = surroundings;
+        let Surroundings { env, disk, index, drives, network, address, generation } = surroundings;
         let peers = Arc::new(Peers::new(identity, &settings, env.clone(), network.clone()));
         peers.enter_generation(generation);
         let code = Code::new(identity.shape);
@@ -75,6 +77,7 @@ impl Context {
             env,
             disk,
             index_dir: index,
+            drives,
             network,
             address,
             code,

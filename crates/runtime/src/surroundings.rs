@@ -1,5 +1,6 @@
 //! Everything outside a server, which the binary and the simulator each supply in their own way.
 
+use std::io;
 use std::sync::Arc;
 
 use shardwright_core::model::ids::{Generation, Owner};
@@ -16,6 +17,8 @@ pub struct Surroundings {
     pub disk: Arc<dyn Disk>,
     /// The index, which is part of a voter's data directory.
     pub index: Arc<dyn IndexDir>,
+    /// The drives for volumes. With `None`, the server never has any.
+    pub drives: Option<Arc<dyn Drives>>,
     /// The other servers.
     pub network: Arc<dyn Network>,
     /// The `host:port` at which they can reach this one.
@@ -23,6 +26,16 @@ pub struct Surroundings {
     /// The cluster's generation, as the configuration has it. The disk or a peer may know a later
     /// one.
     pub generation: Generation,
+}
+
+/// Where a server's drives are mounted. The list may change while the server runs.
+pub trait Drives: Send + Sync {
+    /// The paths, as they were last read.
+    fn paths(&self) -> Vec<String>;
+    /// Reads the list again. It may wait for the disk.
+    fn reload(&self);
+    /// Opens the directory at a path, and creates nothing. It may wait for the drive.
+    fn open(&self, path: &str) -> io::Result<Arc<dyn Disk>>;
 }
 
 /// Where the index is kept. A server has an [`LsmDir`], which the simulator wraps to observe it.

@@ -271,6 +271,7 @@ impl Cluster {
         let started = world.now() + timing.lock().jumped;
         let disk = server.disk.for_process();
         let surroundings = Surroundings {
+            drives: None,
             env: Env::new(ServerRuntime { world, pid, server: id, cluster, timing, started }),
             disk: disk.shared(),
             index: Arc::new(self.index_on(id, &disk)),

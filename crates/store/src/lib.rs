@@ -7,6 +7,7 @@
 
 pub mod archive;
 pub mod ballast;
+pub mod drive;
 mod error;
 pub mod frame;
 mod index;

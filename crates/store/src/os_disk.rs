@@ -19,16 +19,39 @@ pub struct OsDisk {
     root: PathBuf,
     locked: fs::File,
     is_in_memory: bool,
+    /// For a drive, the device and the inode that `root` must still lead to.
+    pinned: Option<(u64, u64)>,
 }
 
 impl OsDisk {
     /// Opens and locks `dir`, which is created durably if need be.
     pub fn open(dir: &Path) -> io::Result<OsDisk> {
+        create_durably(&std::path::absolute(dir)?)?;
+        OsDisk::lock(dir)
+    }
+
+    /// Opens and locks a drive's directory, and creates nothing. Calls fail once the path leads
+    /// anywhere else. Otherwise two share stores could come to work on the same files, and each
+    /// could remove what it took for a second copy.
+    pub fn open_drive(dir: &Path) -> io::Result<OsDisk> {
+        let disk = OsDisk::lock(dir)?;
+        let stat = disk.locked.metadata()?;
+        Ok(OsDisk { pinned: Some((stat.dev(), stat.ino())), ..disk })
+    }
+
+    fn locate(&self, path: &str) -> io::Result<PathBuf> {
+        let found = || fs::metadata(&self.root).ok().map(|stat| (stat.dev(), stat.ino()));
+        if self.pinned.is_some() && found() != self.pinned {
+            return Err(io::Error::other("the drive is no longer at its path"));
+        }
+        Ok(self.root.join(path))
+    }
+
+    fn lock(dir: &Path) -> io::Result<OsDisk> {
         let root = std::path::absolute(dir)?;
-        create_durably(&root)?;
         let locked = fs::File::open(&root)?;
         match locked.try_lock() {
-            Ok(()) => Ok(OsDisk { root, is_in_memory: is_tmpfs(&locked), locked }),
+            Ok(()) => Ok(OsDisk { root, is_in_memory: is_tmpfs(&locked), locked, pinned: None }),
             Err(TryLockError::Error(error)) => Err(error),
             Err(TryLockError::WouldBlock) => {
                 let message = format!("{} is in use by another server", root.display());
@@ -38,7 +61,7 @@ impl OsDisk {
     }
 
     fn file(&self, path: &str, options: &mut OpenOptions) -> io::Result<Arc<dyn File>> {
-        let file = options.read(true).write(true).open(self.root.join(path))?;
+        let file = options.read(true).write(true).open(self.locate(path)?)?;
         Ok(Arc::new(OsFile { file, is_in_memory: self.is_in_memory }))
     }
 }
@@ -75,25 +98,25 @@ impl Disk for OsDisk {
     /// The stamp uses ctime, because a copying tool can set mtime but not ctime. A change of
     /// permissions also moves ctime.
     fn stamp(&self, path: &str) -> io::Result<Stamp> {
-        let stat = fs::metadata(self.root.join(path))?;
+        let stat = fs::metadata(self.locate(path)?)?;
         let change = stat.ctime().wrapping_mul(1_000_000_000).wrapping_add(stat.ctime_nsec());
         Ok(Stamp { size: stat.len(), change: change as u64 })
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
-        fs::remove_file(self.root.join(path))
+        fs::remove_file(self.locate(path)?)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.root.join(from), self.root.join(to))
+        fs::rename(self.locate(from)?, self.locate(to)?)
     }
 
     fn create_dir(&self, path: &str) -> io::Result<()> {
-        create_if_absent(&self.root.join(path))
+        create_if_absent(&self.locate(path)?)
     }
 
     fn list(&self, path: &str) -> io::Result<Vec<String>> {
-        let mut names = fs::read_dir(self.root.join(path))?
+        let mut names = fs::read_dir(self.locate(path)?)?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect::<io::Result<Vec<_>>>()?;
         names.sort_unstable();
@@ -101,7 +124,7 @@ impl Disk for OsDisk {
     }
 
     fn sync_dir(&self, path: &str) -> io::Result<()> {
-        fs::File::open(self.root.join(path))?.sync_all()
+        fs::File::open(self.locate(path)?)?.sync_all()
     }
 
     fn space(&self) -> io::Result<Space> {
@@ -190,6 +213,20 @@ mod tests {
         assert_eq!(OsDisk::open(&dir).unwrap_err().kind(), ErrorKind::ResourceBusy);
         drop(first);
         OsDisk::open(&dir).unwrap();
+    }
+
+    #[test]
+    fn a_drive_is_never_created_nor_followed_to_another_directory() {
+        let parent = tempfile::tempdir().unwrap();
+        let [dir, away] = ["drive", "away"].map(|name| parent.path().join(name));
+        assert_eq!(OsDisk::open_drive(&dir).unwrap_err().kind(), ErrorKind::NotFound);
+        fs::create_dir(&dir).unwrap();
+        let drive = OsDisk::open_drive(&dir).unwrap();
+        drive.create("file").unwrap();
+        fs::rename(&dir, away).unwrap();
+        fs::create_dir(&dir).unwrap();
+        assert!(drive.create("file").is_err() && drive.list("").is_err());
+        assert_eq!(fs::read_dir(&dir).unwrap().count(), 0);
     }
 
     #[test]

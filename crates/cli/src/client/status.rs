@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Args;
 use shardwright_client::{
-    BucketUsage, IndexSpace, NodeState, NodeStatus, Phase, RequestStats, SetStatus,
+    BucketUsage, DriveState, IndexSpace, NodeState, NodeStatus, Phase, RequestStats, SetStatus,
     SnapshotProgress,
 };
 
@@ -164,6 +164,7 @@ impl Overview<'_> {
             ),
             (node.snapshot.is_some(), node.snapshot.map(copying).unwrap_or_default()),
             (node.slow, "slow".to_owned()),
+            (!node.drives.is_empty(), count_drives(node)),
             (node.incarnation > 1, format!("incarnation {}", node.incarnation)),
             (node.damaged_shares > 0, format!("{} damaged shares found", node.damaged_shares)),
             (node.unreadable_files > 0, format!("{} unreadable files", node.unreadable_files)),
@@ -229,6 +230,31 @@ impl Overview<'_> {
         writeln!(f)
     }
 
+    /// The drives that are not simply up, or with `--all` every drive.
+    fn write_drives(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let nodes = self.status.nodes.iter();
+        let drives = nodes.flat_map(|node| node.drives.iter().map(|drive| (node.id, drive)));
+        let listed: Vec<_> =
+            drives.filter(|(_, drive)| self.all || drive.state != DriveState::Up).collect();
+        if listed.is_empty() {
+            return Ok(());
+        }
+        let (shown, more) =
+            listed.split_at(listed.len().min(if self.all { usize::MAX } else { FEW_SERVERS }));
+        writeln!(f, "server  drive         shares       free       size")?;
+        for (id, drive) in shown {
+            let [used, free, size] =
+                [drive.disk_bytes, drive.free_bytes, drive.capacity_bytes].map(bytes_or_dash);
+            let (state, path) = (drive.state.name(), &drive.path);
+            let problem = drive.problem.as_ref().map(|it| format!(": {it}")).unwrap_or_default();
+            writeln!(f, "{id:>6}  {state:<10} {used:>9}  {free:>9}  {size:>9}  {path}{problem}")?;
+        }
+        if !more.is_empty() {
+            writeln!(f, "        and {} more that are not up; --all lists them", more.len())?;
+        }
+        writeln!(f)
+    }
+
     fn write_buckets(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut buckets: Vec<_> = self.status.buckets.iter().flatten().collect();
         if buckets.is_empty() {
@@ -267,6 +293,11 @@ fn index(space: &IndexSpace) -> String {
     format!("{size}, with room for {free} more on server {}: {outlook}", space.server)
 }
 
+fn count_drives(node: &NodeStatus) -> String {
+    let up = node.drives.iter().filter(|drive| drive.state == DriveState::Up).count();
+    format!("{up} of {} drives up", node.drives.len())
+}
+
 fn has_problem(node: &NodeStatus) -> bool {
     node.state != NodeState::Up
         || node.full
@@ -275,6 +306,7 @@ fn has_problem(node: &NodeStatus) -> bool {
         || node.slow
         || node.damaged_shares > 0
         || node.unreadable_files > 0
+        || node.drives.iter().any(|drive| drive.state == DriveState::Failed)
 }
 
 fn bytes_or_dash(count: u64) -> String {
@@ -293,6 +325,7 @@ impl fmt::Display for Overview<'_> {
             self.write_sets(f)?;
         }
         self.write_servers(f)?;
+        self.write_drives(f)?;
         self.write_buckets(f)?;
         let leader = self.status.leader.map_or("none".to_owned(), |id| format!("server {id}"));
         writeln!(f, "servers   {}", self.servers())?;

@@ -34,6 +34,9 @@ pub struct Config {
     /// This server. With N in a set, set s has the ids from s·N on.
     pub id: ServerId,
     pub data_dir: PathBuf,
+    /// Where its drives for volumes are mounted. A running server reads this list again.
+    #[serde(default)]
+    pub drives: Vec<PathBuf>,
     pub s3_listen: String,
     pub peer_listen: String,
     /// Where to reach each server of its set, this one included, in order.
@@ -123,7 +126,7 @@ impl Config {
         let path = std::path::absolute(path)?;
         let TlsFiles { ca, cert, key } = &mut config.tls;
         let https = config.https.iter_mut().flat_map(|HttpsFiles { cert, key }| [cert, key]);
-        let optional = https.chain(&mut config.access_log);
+        let optional = https.chain(&mut config.access_log).chain(&mut config.drives);
         for relative in [&mut config.data_dir, ca, cert, key].into_iter().chain(optional) {
             *relative = path.parent().expect("a file is in a directory").join(&relative);
         }
@@ -149,6 +152,12 @@ impl Config {
             ensure!(!all[..at].contains(address), "peers: {address} is listed twice");
         }
         ensure!(!self.data_dir.as_os_str().is_empty(), "data_dir: must not be empty");
+        for (at, drive) in self.drives.iter().enumerate() {
+            let path = drive.display();
+            ensure!(!drive.as_os_str().is_empty(), "drives: a path must not be empty");
+            ensure!(!self.drives[..at].contains(drive), "drives: {path} is listed twice");
+            ensure!(!drive.starts_with(&self.data_dir), "drives: {path} is inside data_dir");
+        }
         ensure!(!self.access_key.is_empty(), "access_key: must not be empty");
         ensure!(!self.secret_key.is_empty(), "secret_key: must not be empty");
         ensure!(!self.region.is_empty(), "region: must not be empty");

@@ -9,6 +9,7 @@ use shardwright_node::{IndexDir, LsmDir, Stop};
 use shardwright_store::OsDisk;
 
 use super::config::Config;
+use super::drives::{self, MountCheck};
 
 /// The options of `format`.
 #[derive(clap::Args)]
@@ -20,6 +21,8 @@ pub struct Args {
     /// the old ones away first. The voter keeps its vote and its shares.
     #[arg(long)]
     abandon_history: bool,
+    #[command(flatten)]
+    mounts: MountCheck,
 }
 
 /// Runs `format`.
@@ -31,6 +34,7 @@ pub fn run(args: Args) -> Result<()> {
         shardwright_node::abandon_history(config.identity()?, &disk, &*index)
             .map_err(|stop| refusal(&config, stop))?;
     } else {
+        config.drives.iter().try_for_each(|path| args.mounts.check(&config, path))?;
         format(&config)?;
     }
     println!("Formatted {} for server {}. Start it with:", config.data_dir.display(), config.id);
@@ -41,6 +45,8 @@ pub fn run(args: Args) -> Result<()> {
 /// Makes a server a founding member of its cluster.
 pub(super) fn format(config: &Config) -> Result<()> {
     let DataDir { disk, index } = DataDir::lock(config)?;
+    // The drives come first, since a data directory can be formatted only once.
+    config.drives.iter().try_for_each(|path| drives::label(config, path))?;
     shardwright_node::format(config.identity()?, config.generation, &disk, &*index)
         .map_err(|stop| refusal(config, stop))
 }

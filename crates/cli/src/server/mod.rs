@@ -5,6 +5,7 @@ pub mod cluster;
 mod config;
 pub mod data_dir;
 mod descriptors;
+pub mod drives;
 mod logging;
 mod metrics;
 pub mod node;

@@ -2,7 +2,7 @@
 
 use std::mem::ManuallyDrop;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -22,6 +22,7 @@ use super::certificates::Certificates;
 use super::config::Config;
 use super::data_dir::DataDir;
 use super::descriptors::Descriptors;
+use super::drives::ConfiguredDrives;
 use super::port::ReservedPort;
 use super::{logging, metrics};
 use crate::process;
@@ -73,7 +74,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     // Dropping it would wait for disk writes that may never end.
     let runtime = ManuallyDrop::new(runtime.enable_all().build()?);
-    match runtime.block_on(serve(&config, mesh_options))? {
+    match runtime.block_on(serve(&args.config, &config, mesh_options))? {
         None => Ok(()),
         Some(stop @ Stop::Removed) => {
             info!("{stop}");
@@ -109,6 +110,7 @@ fn has_successors_files(cert_version: u64) -> bool {
 
 /// Returns why the server stopped itself, or `None` if it was asked to.
 async fn serve(
+    config_path: &Path,
     config: &Config,
     mut mesh_options: shardwright_net::Options,
 ) -> Result<Option<Stop>> {
@@ -128,6 +130,7 @@ async fn serve(
         env,
         disk,
         index,
+        drives: Some(Arc::new(ConfiguredDrives::new(config_path, config))),
         network: mesh.clone(),
         address: config.address()?.into(),
         generation: config.generation,

@@ -9,6 +9,7 @@
 //! else here costs time or space, but cannot lose data.
 
 pub mod dispersal;
+pub mod drives;
 pub mod health;
 pub mod placement;
 pub mod room;

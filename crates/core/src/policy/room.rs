@@ -93,12 +93,18 @@ impl Limit {
         self.total_bytes.saturating_sub(self.used_bytes)
     }
 
+    /// The same limit, once `bytes` more have been written.
+    pub fn after(self, bytes: u64) -> Limit {
+        Limit { used_bytes: self.used_bytes.saturating_add(bytes), ..self }
+    }
+
     /// The free space beyond so many eighths of the reserve.
     fn free_beyond(self, eighths: u64) -> u64 {
         self.free_bytes().saturating_sub(self.reserve_bytes / 8 * eighths)
     }
 
-    fn room(self) -> Room {
+    /// How near it is to its reserve.
+    pub fn room(self) -> Room {
         match self.free_bytes() {
             free if free > self.reserve_bytes.saturating_mul(2) => Room::Plenty,
             free if free > self.reserve_bytes => Room::Tight,
@@ -107,7 +113,8 @@ impl Limit {
         }
     }
 
-    fn takes(self, purpose: Purpose, bytes: u64) -> bool {
+    /// Whether it takes a share of this size.
+    pub fn takes(self, purpose: Purpose, bytes: u64) -> bool {
         let fits = |eighths| bytes.max(1) <= self.free_beyond(eighths);
         match purpose {
             Purpose::Write => self.room() <= Room::Tight && fits(0),
@@ -125,16 +132,39 @@ impl Limit {
 /// One server's room for shares.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Headroom {
-    /// Its file system, which may hold other files too.
+    /// The file system of its data directory, which may hold other files too.
     pub disk: Limit,
     /// Its `capacity_bytes`, which counts only shares.
     pub quota: Limit,
+    /// Its drives, if it has any in use. They then take all shares but those of clients' writes.
+    pub drives: Option<DriveRoom>,
+}
+
+/// The room of a server that has drives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DriveRoom {
+    /// The drive with the most room. A share must fit on one drive, so a sum would promise too much.
+    pub roomiest: Limit,
+    /// The bytes of shares in the data directory, which merging could move to the drives.
+    pub flash_share_bytes: u64,
 }
 
 impl Headroom {
     /// The room under whichever limit is nearer to its reserve.
     pub fn room(self) -> Room {
-        self.disk.room().max(self.quota.room())
+        self.volume_disk().room().max(self.quota.room())
+    }
+
+    /// The file system that takes the shares of repair, merging and compaction.
+    fn volume_disk(self) -> Limit {
+        self.drives.map_or(self.disk, |drives| drives.roomiest)
+    }
+
+    /// The percentage that shares have taken of the flash that they could have. It is 0 without
+    /// drives, since merging then frees nothing.
+    pub fn flash_percent(self) -> u64 {
+        let used = self.drives.map_or(0, |drives| u128::from(drives.flash_share_bytes));
+        (used * 100 / (used + u128::from(self.disk.free_beyond(8))).max(1)) as u64
     }
 
     /// Whether the server takes any shares for this purpose.
@@ -146,7 +176,8 @@ impl Headroom {
     pub fn takes(self, purpose: Purpose, bytes: u64) -> bool {
         let overdraft_bytes = if purpose == Purpose::Overdraft { OVERDRAFT_BYTES } else { 0 };
         let total_bytes = self.quota.total_bytes.saturating_add(overdraft_bytes);
-        self.disk.takes(purpose, bytes) && Limit { total_bytes, ..self.quota }.takes(purpose, bytes)
+        let disk = if purpose == Purpose::Write { self.disk } else { self.volume_disk() };
+        disk.takes(purpose, bytes) && Limit { total_bytes, ..self.quota }.takes(purpose, bytes)
     }
 
     /// The purpose under which the server would store `new_bytes`, if that lets it drop
@@ -163,7 +194,8 @@ impl Headroom {
 
     /// The free space that replacements may still use.
     pub fn move_bytes(self) -> u64 {
-        self.disk.free_beyond(REPLACEMENT_EIGHTHS).min(self.quota.free_beyond(REPLACEMENT_EIGHTHS))
+        let free = |limit: Limit| limit.free_beyond(REPLACEMENT_EIGHTHS);
+        free(self.volume_disk()).min(free(self.quota))
     }
 
     /// The largest share that the server has room to replace, however full it gets.
@@ -172,14 +204,13 @@ impl Headroom {
         // single values.
         let largest =
             |limit: Limit| limit.protected_bytes().max((limit.total_bytes / 64).min(1 << 20));
-        largest(self.disk).min(largest(self.quota))
+        largest(self.volume_disk()).min(largest(self.quota))
     }
 
     /// The headroom that is left once `bytes` more have been written.
     pub fn after(self, bytes: u64) -> Headroom {
-        let take =
-            |limit: Limit| Limit { used_bytes: limit.used_bytes.saturating_add(bytes), ..limit };
-        Headroom { disk: take(self.disk), quota: take(self.quota) }
+        let drives = self.drives.map(|it| DriveRoom { roomiest: it.roomiest.after(bytes), ..it });
+        Headroom { disk: self.disk.after(bytes), quota: self.quota.after(bytes), drives }
     }
 }
 
@@ -203,6 +234,20 @@ mod tests {
         let purposes = [Write, Upkeep, Replacement, Overdraft];
         assert_eq!(purposes.map(|purpose| least_free(purpose, 1)), [801, 501, 301, 301]);
         assert_eq!(purposes.map(|purpose| least_free(purpose, 900)), [900, 1300, 1200, 1200]);
+    }
+
+    #[test]
+    fn with_drives_a_full_flash_refuses_only_clients_and_full_drives_only_upkeep() {
+        let with = |flash_free, drive_free| Headroom {
+            disk: limit(flash_free),
+            drives: Some(DriveRoom { roomiest: limit(drive_free), flash_share_bytes: 3000 }),
+            ..Headroom::default()
+        };
+        let admitted = |headroom: Headroom| [Write, Upkeep].map(|it| headroom.admits(it));
+        assert_eq!(admitted(with(0, 6400)), [false, true]);
+        assert_eq!(admitted(with(3000, 0)), [true, false]);
+        assert_eq!(with(0, 6400).room(), Room::Plenty, "merging goes on");
+        assert_eq!([3800, 1800, 800].map(|free| with(free, 6400).flash_percent()), [50, 75, 100]);
     }
 
     #[test]

@@ -78,6 +78,7 @@ pub(super) fn start(
         identity,
         settings,
         Surroundings {
+            drives: None,
             env,
             disk,
             index,

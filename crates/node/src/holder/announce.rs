@@ -14,14 +14,14 @@ use shardwright_core::model::record::Record;
 use shardwright_core::model::watermarks::Watermarks;
 use shardwright_core::prune::planner::PrunePlanner;
 
-use super::{Holder, Shares};
+use super::{Holder, Stores};
 
 const PINGS_PER_ANNOUNCEMENT: u32 = 2;
 const RETRACT_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Holder {
     /// This server's watermarks, if they differ from those in the replicated state.
-    pub(super) fn unannounced(&self, planner: &PrunePlanner<Shares>) -> Option<Watermarks> {
+    pub(super) fn unannounced(&self, planner: &PrunePlanner<Stores>) -> Option<Watermarks> {
         let watermarks = planner.watermarks();
         let me = planner.set_view().member(self.context.identity.me);
         (me.incarnation != self.incarnation || me.watermarks != watermarks).then_some(watermarks)

@@ -2,26 +2,33 @@
 //! acknowledged, or counted in a watermark, before that sync has returned.
 //!
 //! The large shares that compaction and repair bring have a queue, a memory budget and a writer of
-//! their own, so that a client's share neither waits behind them nor is refused for their sake.
+//! their own, so that a client's share neither waits behind them nor is refused for their sake. If
+//! the server has drives, they go to the writer of one of those.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardwright_api::RoomFor;
+use shardwright_core::model::ids::PackId;
 use shardwright_core::model::rows::MAX_PACK_BYTES;
 use shardwright_core::model::seal::{Label, Sealed};
-use shardwright_core::policy::room::{Headroom, Limit, Purpose};
-use shardwright_env::{Moment, MovingAverage, Space};
+use shardwright_core::policy::drives::{Candidate, choose};
+use shardwright_core::policy::room::{DriveRoom, Headroom, Limit, Purpose, Room};
+use shardwright_core::prune::planner::LocalShares;
+use shardwright_env::{Disk, Moment, MovingAverage, Space};
 use shardwright_erasure::Level;
-use shardwright_runtime::budget::{Budget, Reservation};
+use shardwright_runtime::budget::Budget;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::Reply;
 use shardwright_runtime::stop::Stop;
 use shardwright_store::{Delivery, ShareStore, StoreError};
-use tokio::sync::Notify;
 
 use super::Holder;
+use super::drive::{Call, Drive};
+use super::queue::{Queue, Sender, bytes_of};
+use super::stores::Store;
 
 /// The memory for shares that wait for the disk. Beyond it shares are refused, and gateways treat
 /// this server as down.
@@ -42,7 +49,10 @@ pub(super) const REFUSAL_MEMORY: Duration = Duration::from_secs(15);
 
 pub(super) struct Intake {
     ordinary: Queue,
+    ordinary_memory: Budget,
     volumes: Queue,
+    /// For the shares in `volumes` and in the queues of all drives.
+    volume_memory: Budget,
     disk: Mutex<Measurement>,
     /// When the file system last refused shares, unless it has taken some since.
     refused_at: Mutex<Option<Moment>>,
@@ -60,37 +70,25 @@ struct Measurement {
     store_bytes: u64,
 }
 
-struct Queue {
-    arrivals: Mutex<Vec<Arrival>>,
-    arrived: Notify,
-    memory: Budget,
-}
-
-impl Queue {
-    fn new(context: &Context, bytes: u64) -> Queue {
-        let memory = Budget::new(context.env.clone(), bytes);
-        Queue { arrivals: Mutex::default(), arrived: Notify::new(), memory }
-    }
-
-    fn take(&self) -> Vec<Arrival> {
-        std::mem::take(&mut self.arrivals.lock())
-    }
+/// Where a share comes from, as far as that decides which disk it goes to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Placement {
+    /// It is new to this server, and goes to a drive only if it is large.
+    BySize,
+    /// It comes from another of this server's disks, and goes to a drive whatever its size.
+    Moved,
 }
 
 /// One of the store's ways to append.
 type Append = fn(&ShareStore, &[Delivery]) -> Result<(), StoreError>;
 
-struct Arrival {
-    delivery: Delivery,
-    reply: Box<dyn FnOnce(Reply) + Send>,
-    memory: Reservation,
-}
-
 impl Intake {
     pub(super) fn new(context: &Context) -> Intake {
         Intake {
-            ordinary: Queue::new(context, QUEUE_BYTES),
-            volumes: Queue::new(context, VOLUME_QUEUE_BYTES),
+            ordinary: Queue::default(),
+            ordinary_memory: Budget::new(context.env.clone(), QUEUE_BYTES),
+            volumes: Queue::default(),
+            volume_memory: Budget::new(context.env.clone(), VOLUME_QUEUE_BYTES),
             disk: Mutex::default(),
             refused_at: Mutex::default(),
             writing_since: Mutex::default(),
@@ -116,26 +114,115 @@ impl Holder {
         purpose: Purpose,
         reply: impl FnOnce(Reply) + Send + 'static,
     ) {
-        let bytes: usize = delivery.layers.iter().map(|layer| layer.bytes.len()).sum();
-        if !self.has_room_after(0, purpose, bytes as u64) {
+        self.enqueue(delivery, purpose, Placement::BySize, reply);
+    }
+
+    pub(super) fn enqueue(
+        &self,
+        delivery: Delivery,
+        purpose: Purpose,
+        placement: Placement,
+        reply: impl FnOnce(Reply) + Send + 'static,
+    ) {
+        let (intake, bytes) = (&self.intake, bytes_of(&delivery));
+        if !self.has_room_after(0, purpose, bytes) {
             return reply(Reply::Full);
         }
-        let is_large = bytes as u64 >= self.context.settings.volume_share_bytes / VOLUME_DIVISOR;
-        let queue = match is_large && purpose != Purpose::Write {
-            true => &self.intake.volumes,
-            false => &self.intake.ordinary,
+        let is_large = bytes >= self.context.settings.volume_share_bytes / VOLUME_DIVISOR;
+        let is_volume = is_large && purpose != Purpose::Write || placement == Placement::Moved;
+        let store = match self.choose_store(&delivery, purpose, is_volume) {
+            Ok(store) => store,
+            Err(refusal) => return reply(refusal),
         };
-        let memory = queue.memory.try_reserve(bytes as u64 + SHARE_OVERHEAD_BYTES);
+        let (queue, budget) = match &store {
+            Store::Drive(drive) => (&drive.queue, &intake.volume_memory),
+            Store::Flash(_) if is_volume => (&intake.volumes, &intake.volume_memory),
+            Store::Flash(_) => (&intake.ordinary, &intake.ordinary_memory),
+        };
+        let memory = budget.try_reserve(bytes + SHARE_OVERHEAD_BYTES);
         let Some(memory) = memory.filter(|_| self.is_intact(&delivery)) else {
             return reply(Reply::Refused);
         };
-        queue.arrivals.lock().push(Arrival { delivery, reply: Box::new(reply), memory });
-        queue.arrived.notify_one();
+        queue.push(delivery, Sender::new(reply, memory));
+    }
+
+    /// The store that a share should go to, or the reply if none can take it now.
+    fn choose_store(
+        &self,
+        delivery: &Delivery,
+        purpose: Purpose,
+        is_volume: bool,
+    ) -> Result<Store, Reply> {
+        let (flash, bytes) = (self.shares.on_flash(), bytes_of(delivery));
+        if delivery.first_layer > 0 {
+            let store = self.shares.holding(delivery.pack).unwrap_or(flash);
+            return if self.fits(&store, purpose, bytes) { Ok(store) } else { Err(Reply::Full) };
+        }
+        let mut drives = self.shares.drives();
+        drives.retain(|drive| !drive.is_retiring());
+        if drives.is_empty()
+            || purpose == Purpose::Write
+            || !is_volume && self.fits(&flash, Purpose::Write, bytes)
+        {
+            return Ok(flash);
+        }
+        drives.retain(|drive| self.fits(&Store::Drive(drive.clone()), purpose, bytes));
+        if drives.is_empty() {
+            return Err(Reply::Full);
+        }
+        drives.retain(|drive| !drive.is_late(Call::Write) && !drive.is_late(Call::Read));
+        // Pass over the drives that have a backlog, so that a slow one does not set the pace.
+        let waiting = drives.iter().map(|drive| drive.queue.waiting_bytes()).min().unwrap_or(0);
+        let most_waiting = waiting + self.context.settings.volume_share_bytes;
+        drives.retain(|drive| drive.queue.waiting_bytes() <= most_waiting);
+
+        // The drives are always in the same order, so these locks cannot deadlock.
+        let mut credits: Vec<_> = drives.iter().map(|drive| drive.credit.lock()).collect();
+        let mut candidates = Vec::new();
+        for (drive, credit) in drives.iter().zip(&mut credits) {
+            candidates.push(Candidate { free_bytes: drive.limit().free_bytes(), credit });
+        }
+        let chosen = choose(&mut candidates, bytes).ok_or(Reply::Refused)?;
+        Ok(Store::Drive(drives[chosen].clone()))
+    }
+
+    /// Whether one store has room for a share.
+    fn fits(&self, store: &Store, purpose: Purpose, bytes: u64) -> bool {
+        let limit = match store {
+            Store::Flash(_) => self.flash_limit().after(self.intake.ordinary_memory.used_bytes()),
+            Store::Drive(drive) => drive.limit().after(drive.queue.waiting_bytes()),
+        };
+        limit.takes(purpose, bytes)
+    }
+
+    /// Whether the disk that has a pack's share is the best place for `bytes` more of it.
+    pub(super) fn can_extend(&self, pack: PackId, bytes: u64) -> bool {
+        let has_room = |store| self.fits(&store, Purpose::Upkeep, bytes);
+        self.shares.drives().is_empty() || self.shares.holding(pack).is_some_and(has_room)
+    }
+
+    /// The room of one store, under its file system's limit and the quota.
+    pub(super) fn room_of(&self, store: &Store) -> Room {
+        let limit = match store {
+            Store::Flash(_) => self.flash_limit(),
+            Store::Drive(drive) => drive.limit(),
+        };
+        limit.room().max(self.quota().room())
     }
 
     /// This server's room for shares.
     pub(super) fn headroom(&self) -> Headroom {
-        let settings = &self.context.settings;
+        let taking = self.shares.drives().into_iter().filter(|drive| !drive.is_retiring());
+        let limits = taking.map(|drive| drive.limit());
+        let roomiest = limits.max_by_key(|limit| (Reverse(limit.room()), limit.free_bytes()));
+        let drives = roomiest.map(|roomiest| DriveRoom {
+            roomiest,
+            flash_share_bytes: self.shares.flash.usage().disk_bytes,
+        });
+        Headroom { disk: self.flash_limit(), quota: self.quota(), drives }
+    }
+
+    fn flash_limit(&self) -> Limit {
         let mut disk = self.intake.disk.lock().limit;
         // Report the disk as full if it has just refused a write, whatever its free space. Do the
         // same while this voter waits for room for a snapshot, since new shares would take that
@@ -144,20 +231,26 @@ impl Holder {
         if self.has_refused_within(SPACE_INTERVAL) || is_saving_room {
             disk.used_bytes = disk.total_bytes;
         }
-        let quota = match settings.capacity_bytes {
+        disk
+    }
+
+    fn quota(&self) -> Limit {
+        let settings = &self.context.settings;
+        match settings.capacity_bytes {
             0 => Limit::default(),
             total_bytes => Limit {
                 total_bytes,
                 used_bytes: self.shares.usage().disk_bytes,
                 reserve_bytes: settings.reserve(total_bytes),
             },
-        };
-        Headroom { disk, quota }
+        }
     }
 
-    /// Whether the file system was last measured with a share store of this size.
-    pub(super) fn is_measured_with(&self, store_bytes: u64) -> bool {
+    /// Whether every file system has been measured since its share store last changed in size.
+    pub(super) fn is_measured(&self) -> bool {
+        let store_bytes = self.shares.flash.usage().disk_bytes;
         self.intake.disk.lock().store_bytes == store_bytes
+            && self.shares.drives().iter().all(|drive| drive.is_measured())
     }
 
     pub(super) fn has_refused_within(&self, time: Duration) -> bool {
@@ -167,9 +260,15 @@ impl Holder {
     /// Whether there is room for a share, after `coming_bytes` of others. Those that are waiting to be
     /// written count too, or a burst of them could take the room that is kept for compaction.
     pub(super) fn has_room_after(&self, coming_bytes: u64, purpose: Purpose, bytes: u64) -> bool {
-        let Intake { ordinary, volumes, .. } = &self.intake;
-        let waiting_bytes = ordinary.memory.used_bytes() + volumes.memory.used_bytes();
-        self.headroom().after(waiting_bytes + coming_bytes).takes(purpose, bytes)
+        let headroom = self.headroom();
+        let ordinary_bytes = self.intake.ordinary_memory.used_bytes();
+        let volume_bytes = self.intake.volume_memory.used_bytes();
+        let waiting_bytes = match (headroom.drives, purpose) {
+            (None, _) => ordinary_bytes + volume_bytes,
+            (Some(_), Purpose::Write) => ordinary_bytes,
+            (Some(_), _) => volume_bytes,
+        };
+        headroom.after(waiting_bytes + coming_bytes).takes(purpose, bytes)
     }
 
     fn is_intact(&self, Delivery { pack, first_layer, layers }: &Delivery) -> bool {
@@ -182,38 +281,56 @@ impl Holder {
         fits && layers.iter().zip(*first_layer..).all(opens)
     }
 
-    fn append_and_sync(&self, arrivals: Vec<Arrival>, append: Append) -> Result<(), Stop> {
-        let (deliveries, waiting): (Vec<_>, Vec<_>) = arrivals
-            .into_iter()
-            .map(|arrival| (arrival.delivery, (arrival.reply, arrival.memory)))
-            .unzip();
-        let stored = match append(&self.shares, &deliveries) {
+    /// Writes shares to flash, and measures its room.
+    fn append_and_sync(
+        &self,
+        (deliveries, senders): (Vec<Delivery>, Vec<Sender>),
+        append: Append,
+    ) -> Result<(), Stop> {
+        let stored = match append(&self.shares.flash, &deliveries) {
             Ok(()) => true,
             Err(StoreError::Full) => false,
             Err(error) => return Err(Stop::Fatal(error.to_string())),
         };
-        for (Delivery { pack, .. }, (reply, _memory)) in deliveries.iter().zip(waiting) {
-            let level = self.shares.level(*pack);
+        let packs: Vec<_> = deliveries.iter().map(|delivery| delivery.pack).collect();
+        self.acknowledge(&packs, senders, stored);
+        if !deliveries.is_empty() {
+            *self.intake.refused_at.lock() = (!stored).then(|| self.env().now());
+        }
+        let store_bytes = self.shares.flash.usage().disk_bytes;
+        let limit = measure(&self.context, &*self.context.disk)?;
+        *self.intake.disk.lock() = Measurement { limit, store_bytes };
+        Ok(())
+    }
+
+    /// Answers the senders of shares whose write has ended. Each is told what the stores in use hold
+    /// now, so a drive that has just been given up acknowledges nothing.
+    pub(super) fn acknowledge(&self, packs: &[PackId], senders: Vec<Sender>, is_stored: bool) {
+        for (&pack, sender) in packs.iter().zip(senders) {
+            self.shares.drop_copies(pack);
+            let level = self.shares.level(pack);
             assert!(
                 level <= Some(self.context.identity.shape.faults()),
                 "no share is above level F"
             );
-            reply(if stored { Reply::Store(level) } else { Reply::Full });
+            sender.reply(if is_stored { Reply::Store(level) } else { Reply::Full });
         }
         let mut planner = self.planner.lock();
-        deliveries.iter().for_each(|delivery| planner.review(delivery.pack));
-        drop(planner);
-        if !deliveries.is_empty() {
-            *self.intake.refused_at.lock() = (!stored).then(|| self.env().now());
-        }
-        let store_bytes = self.shares.usage().disk_bytes;
-        let Space { total_bytes, free_bytes } = self.context.disk.space()?;
-        let used_bytes = total_bytes.saturating_sub(free_bytes);
-        let reserve_bytes = self.context.settings.reserve(total_bytes);
-        let limit = Limit { total_bytes, used_bytes, reserve_bytes };
-        *self.intake.disk.lock() = Measurement { limit, store_bytes };
-        Ok(())
+        packs.iter().for_each(|&pack| planner.review(pack));
     }
+
+    /// Refuses the shares that were waiting for a drive that has failed.
+    pub(super) fn refuse_waiting(&self, drive: &Drive) {
+        drive.queue.take().1.into_iter().for_each(|sender| sender.reply(Reply::Refused));
+    }
+}
+
+/// The size and the use of a file system. It may wait for the disk.
+pub(super) fn measure(context: &Context, disk: &dyn Disk) -> Result<Limit, StoreError> {
+    let Space { total_bytes, free_bytes } =
+        disk.space().map_err(|error| StoreError::io(".", error))?;
+    let used_bytes = total_bytes.saturating_sub(free_bytes);
+    Ok(Limit { total_bytes, used_bytes, reserve_bytes: context.settings.reserve(total_bytes) })
 }
 
 pub(super) async fn run(holder: Arc<Holder>) -> Result<(), Stop> {
@@ -223,7 +340,7 @@ pub(super) async fn run(holder: Arc<Holder>) -> Result<(), Stop> {
         let intake = &holder.intake;
         let started = holder.env().now();
         *intake.writing_since.lock() = Some(started);
-        let has_shares = !arrivals.is_empty();
+        let has_shares = !arrivals.0.is_empty();
         holder.env().blocking(move || writer.append_and_sync(arrivals, ShareStore::append)).await?;
         *intake.writing_since.lock() = None;
         if has_shares {
@@ -242,7 +359,7 @@ pub(super) async fn run_volumes(holder: Arc<Holder>) -> Result<(), Stop> {
         queue.arrived.notified().await;
         let writer = holder.clone();
         let arrivals = queue.take();
-        if !arrivals.is_empty() {
+        if !arrivals.0.is_empty() {
             let write = move || writer.append_and_sync(arrivals, ShareStore::append_volumes);
             holder.env().blocking(write).await?;
         }

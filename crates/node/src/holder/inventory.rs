@@ -11,6 +11,7 @@ use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::{PackId, Serial};
 use shardwright_core::model::set::Holding;
 use shardwright_core::model::watermarks::Watermarks;
+use shardwright_core::prune::planner::LocalShares;
 use shardwright_core::recovery::loss;
 use shardwright_erasure::Level;
 use shardwright_runtime::rpc::message::{MAX_LISTED_PACKS, Reply, Request};

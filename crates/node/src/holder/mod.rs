@@ -9,17 +9,24 @@
 //! - [`prune`] drops the layers above each pack's floor, and the shares of dead packs.
 //! - [`repair`] fetches the shares that are missing, and [`scrub`] finds those that are damaged.
 //! - [`inventory`] and [`lost`] find the packs and the values that cannot be rebuilt.
+//! - [`stores`] makes flash and drives look like one store. [`drives`] keeps the drives in use, and
+//!   [`migrate`] moves shares between them.
 //! - [`sparse`] tells the compactor which packs to rewrite.
 
 mod announce;
+mod drive;
+mod drives;
 mod intake;
 mod inventory;
 mod lost;
+mod migrate;
 mod prune;
 mod prune_ahead;
+mod queue;
 mod repair;
 mod scrub;
 mod sparse;
+mod stores;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -27,7 +34,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardwright_api::{Loss, NodeState, NodeStatus};
+use shardwright_api::{DriveState, Loss, NodeState, NodeStatus};
 use shardwright_consensus::order::Order;
 use shardwright_consensus::pack_table::PackTableObserver;
 use shardwright_core::flaws::Flaw;
@@ -35,18 +42,21 @@ use shardwright_core::model::ids::{Incarnation, PackId};
 use shardwright_core::model::rows::PackPage;
 use shardwright_core::model::set::SetView;
 use shardwright_core::policy::room::{Limit, Purpose};
-use shardwright_core::prune::planner::{Backlog, Contradiction, LocalShares, PrunePlanner};
+use shardwright_core::prune::planner::{Backlog, Contradiction, PrunePlanner};
 use shardwright_env::{Env, Moment};
 use shardwright_erasure::Level;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Changes, Reply, Report};
 use shardwright_runtime::rpc::peers::Responder;
-use shardwright_store::ShareStore;
-use tokio::sync::Semaphore;
+use shardwright_runtime::stop::Stop;
+use shardwright_store::{ShareStore, StoreError};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
+use self::drives::Mounts;
 use self::intake::Intake;
 pub(crate) use self::lost::LossSearch;
 pub(crate) use self::sparse::SparsePacks;
+use self::stores::{Store, Stores};
 
 /// Reads for other servers that may wait for the disk at once. Further ones are refused.
 const READS_IN_FLIGHT: usize = 4096;
@@ -60,8 +70,9 @@ const LOADING_POLL: Duration = Duration::from_millis(20);
 pub(crate) struct Holder {
     context: Arc<Context>,
     incarnation: Incarnation,
-    shares: Arc<ShareStore>,
-    planner: Mutex<PrunePlanner<Shares>>,
+    shares: Stores,
+    mounts: Mounts,
+    planner: Mutex<PrunePlanner<Stores>>,
     intake: Intake,
     reads: Arc<Semaphore>,
     read_threads: Arc<Semaphore>,
@@ -75,26 +86,6 @@ pub(crate) struct Holder {
     damaged_shares: AtomicU64,
 }
 
-struct Shares(Arc<ShareStore>);
-
-impl LocalShares for Shares {
-    fn level(&self, pack: PackId) -> Option<Level> {
-        self.0.level(pack)
-    }
-
-    fn highest_set_aside(&self, pack: PackId) -> Option<Level> {
-        self.0.highest_set_aside(pack)
-    }
-
-    fn packs_from(&self, first: PackId, limit: usize) -> Vec<PackId> {
-        self.0.packs_from(first, limit)
-    }
-
-    fn prune_to(&self, pack: PackId, level: Option<Level>) {
-        self.0.prune_to(pack, level);
-    }
-}
-
 impl Holder {
     /// Makes a holder, which stores and serves shares at once. Its planner is empty until the pack
     /// table has been loaded.
@@ -103,11 +94,10 @@ impl Holder {
         incarnation: Incarnation,
         shares: ShareStore,
     ) -> Arc<Holder> {
-        let shares = Arc::new(shares);
+        let shares = Stores::new(shares);
         let step_packs = context.settings.upkeep_packs as usize;
-        let mut planner =
-            PrunePlanner::new(Shares(shares.clone()), context.identity.shape, step_packs);
-        shares.packs_set_aside().into_iter().for_each(|pack| planner.review(pack));
+        let mut planner = PrunePlanner::new(shares.clone(), context.identity.shape, step_packs);
+        shares.flash.packs_set_aside().into_iter().for_each(|pack| planner.review(pack));
         if context.identity.is_voter() || !Flaw::TrustOldShares.is_planted() {
             planner.doubt_acknowledgements();
         }
@@ -115,6 +105,7 @@ impl Holder {
             context: context.clone(),
             incarnation,
             shares,
+            mounts: Mounts::default(),
             planner: Mutex::new(planner),
             intake: Intake::new(context),
             reads: Arc::new(Semaphore::new(READS_IN_FLIGHT)),
@@ -133,9 +124,12 @@ impl Holder {
         context.spawn_vital(intake::run(self.clone()));
         context.env.spawn(prune::run(self.clone(), order.clone()));
         context.spawn_vital(intake::run_volumes(self.clone()));
-        context.spawn_vital(prune::reclaim(self.clone()));
-        context.spawn_vital(scrub::scrub(self.clone()));
-        context.spawn_vital(scrub::recheck(self.clone()));
+        self.spawn_on_flash(|holder, flash| async move { prune::reclaim(&holder, &flash).await });
+        self.spawn_on_flash(|holder, flash| async move { scrub::scrub(&holder, &flash).await });
+        self.spawn_on_flash(|holder, flash| async move { scrub::recheck(&holder, &flash).await });
+        if context.drives.is_some() {
+            context.env.spawn(migrate::volumes_to_drives(self.clone()));
+        }
         context.env.spawn(announce::retract(self.clone(), order.clone()));
         let (holder, order) = (self.clone(), order.clone());
         context.env.spawn(async move {
@@ -149,6 +143,32 @@ impl Holder {
         });
     }
 
+    /// Runs a task that looks after the store on flash. If that fails, the server stops.
+    fn spawn_on_flash<F: Future<Output = StoreError> + Send + 'static>(
+        self: &Arc<Self>,
+        task: impl FnOnce(Arc<Holder>, Store) -> F,
+    ) {
+        let task = task(self.clone(), self.shares.on_flash());
+        self.context.spawn_vital(async move { Err(Stop::Fatal(task.await.to_string())) });
+    }
+
+    /// Has the planner decide again about packs whose shares have been stored or found.
+    fn review(&self, packs: &[PackId]) {
+        let mut planner = self.planner.lock();
+        for &pack in packs {
+            self.shares.drop_copies(pack);
+            planner.review(pack);
+        }
+    }
+
+    /// Waits for a store's turn at work that takes memory. The store on flash never waits.
+    async fn upkeep_turn(&self, store: &Store) -> Option<SemaphorePermit<'_>> {
+        match store {
+            Store::Flash(_) => None,
+            Store::Drive(_) => self.mounts.upkeep.acquire().await.ok(),
+        }
+    }
+
     /// Waits until the planner has the whole pack table of this Raft index, or of a later one.
     pub(crate) async fn await_table(&self, applied: u64) {
         while self.planner.lock().set_view().applied < applied {
@@ -159,10 +179,14 @@ impl Holder {
     /// Serves a reader a range of this server's layer 0 of a pack.
     pub(crate) fn serve_fragment(&self, pack: PackId, range: Range<usize>, responder: Responder) {
         // What was written lately is still in the page cache, and not worth waking a thread for.
-        match self.shares.read_cached(pack, 0, range.clone()) {
-            Ok(blocks) => answer(&self.context, responder, blocks.map(Reply::Fragment)),
-            Err(_) => self
-                .serve(responder, move |shares| shares.read(pack, 0, range).map(Reply::Fragment)),
+        if let Ok(Some(blocks)) = self.shares.flash.read_cached(pack, 0, range.clone()) {
+            return answer(&self.context, responder, Some(Reply::Fragment(blocks)));
+        }
+        match self.shares.holding(pack) {
+            Some(store) => self.serve(store, responder, move |shares| {
+                shares.read(pack, 0, range).map(Reply::Fragment)
+            }),
+            None => answer(&self.context, responder, None),
         }
     }
 
@@ -179,7 +203,8 @@ impl Holder {
             return responder.reply(Reply::Refused);
         }
         let by_layer = code.columns_by_layer(pack_len as usize, columns);
-        self.serve(responder, move |shares| {
+        let store = self.shares.holding(pack).unwrap_or_else(|| self.shares.on_flash());
+        self.serve(store, responder, move |shares| {
             let layers = (0..=shares.level(pack)?).zip(by_layer);
             let layers = layers.map_while(|(layer, columns)| shares.read(pack, layer, columns));
             Some(Reply::Share(layers.collect()))
@@ -188,17 +213,25 @@ impl Holder {
 
     fn serve(
         &self,
+        store: Store,
         responder: Responder,
         read: impl FnOnce(&ShareStore) -> Option<Reply> + Send + 'static,
     ) {
         let Ok(permit) = self.reads.clone().try_acquire_owned() else {
             return responder.reply(Reply::Refused);
         };
-        let (shares, context) = (self.shares.clone(), self.context.clone());
+        let context = self.context.clone();
         let thread = self.read_threads.clone().acquire_owned();
         self.env().spawn(async move {
-            let _permits = (permit, thread.await);
-            answer(&context, responder, context.env.blocking(move || read(&shares)).await);
+            let _permit = permit;
+            let reply = match store {
+                Store::Flash(shares) => {
+                    let _thread = thread.await;
+                    context.env.blocking(move || read(&shares)).await
+                }
+                Store::Drive(drive) => drive.read(read).await,
+            };
+            answer(&context, responder, reply);
         });
     }
 
@@ -210,10 +243,17 @@ impl Holder {
         // as space to reclaim.
         let planner = self.planner.lock();
         let usage = self.shares.usage();
-        let is_measured = self.is_measured_with(usage.disk_bytes);
+        let is_measured = self.is_measured();
+        let drives = self.drive_statuses();
         let headroom = self.headroom();
-        let limits =
-            [headroom.disk, headroom.quota].into_iter().filter(|&it| it != Limit::default());
+        let disks = drives.iter().fold(headroom.disk, |sum, drive| Limit {
+            total_bytes: sum.total_bytes.saturating_add(drive.capacity_bytes),
+            used_bytes: sum.used_bytes.saturating_add(drive.capacity_bytes - drive.free_bytes),
+            ..sum
+        });
+        let is_moving_shares =
+            drives.iter().any(|it| matches!(it.state, DriveState::Opening | DriveState::Retiring));
+        let limits = [disks, headroom.quota].into_iter().filter(|&it| it != Limit::default());
         let tightest = limits.min_by_key(|limit| limit.free_bytes());
         // Each of the N servers holds 1/K of the dead bytes that this one will compact, and N/K is
         // about 2.
@@ -234,6 +274,7 @@ impl Holder {
             unreadable_files: usage.unreadable_files,
             lost_packs: planner.count_postponed(Loss::Gone),
             unreachable_packs: planner.count_postponed(Loss::Unreachable),
+            drives,
             ..NodeStatus::default()
         };
         for Backlog { held, level, packs, pack_bytes } in planner.backlog(repair_level) {
@@ -253,8 +294,9 @@ impl Holder {
             && planner.is_balanced()
             && self.unannounced(&planner).is_none();
         let balanced_at = is_balanced.then(|| planner.set_view().changed_at);
-        let settled_at = balanced_at
-            .filter(|&at| compaction.scanned_at == Some(at) && compaction.due_bytes == 0);
+        let settled_at = balanced_at.filter(|&at| {
+            !is_moving_shares && compaction.scanned_at == Some(at) && compaction.due_bytes == 0
+        });
         let has_refused = self.has_refused_within(intake::REFUSAL_MEMORY);
         Report {
             status,

@@ -28,10 +28,9 @@ use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::Serial;
 use shardwright_core::policy::room::Room;
 use shardwright_core::prune::planner::PrunePlanner;
-use shardwright_runtime::stop::Stop;
-use shardwright_store::StoreError;
+use shardwright_store::{ShareStore, StoreError};
 
-use super::{Holder, Shares, prune_ahead};
+use super::{Holder, Store, Stores, prune_ahead};
 
 const PRUNE_INTERVAL: Duration = Duration::from_millis(250);
 /// The pause between the steps of a long prune, so that the planner's lock is free most of the
@@ -48,7 +47,7 @@ const GRACE: Duration = Duration::from_secs(1);
 
 impl Holder {
     /// Tells the planner of the damage that the store has found since the last call.
-    pub(super) fn note_damage(&self, planner: &mut PrunePlanner<Shares>) {
+    pub(super) fn note_damage(&self, planner: &mut PrunePlanner<Stores>) {
         for pack in self.shares.take_damaged() {
             tracing::debug!(%pack, "a share is damaged, and will be repaired");
             self.damaged_shares.fetch_add(1, Ordering::Relaxed);
@@ -98,14 +97,15 @@ async fn prune_by_own_table(holder: &Holder) {
     }
 }
 
-/// The task that returns the blocks of pruned and dropped shares to the file system.
-pub(super) async fn reclaim(holder: Arc<Holder>) -> Result<(), Stop> {
+/// The task that returns the blocks of pruned and dropped shares to the file system. It ends only
+/// if the store fails.
+pub(super) async fn reclaim(holder: &Holder, store: &Store) -> StoreError {
     let env = holder.env();
     let segment_bytes = holder.context.settings.segment_bytes;
     let steady_pause = Duration::from_millis(segment_bytes * 1000 / STEADY_BYTES_PER_S);
     let mut last_steady = env.now();
     loop {
-        let usage = holder.shares.usage();
+        let usage = store.shares().usage();
         let is_steady_due = env.since(last_steady) >= steady_pause
             && usage.waste_bytes > usage.held_bytes / STEADY_WASTE_DIVISOR + 4 * segment_bytes;
         if is_steady_due {
@@ -113,16 +113,18 @@ pub(super) async fn reclaim(holder: Arc<Holder>) -> Result<(), Stop> {
         }
         // Freeing the last few blocks means copying shares, so do it only when quiet or short of
         // room.
-        let thorough = holder.is_quiet() || holder.headroom().room() != Room::Plenty;
-        let shares = holder.shares.clone();
-        let step = move || match is_steady_due && !thorough {
+        let thorough = holder.is_quiet() || holder.room_of(store) != Room::Plenty;
+        let step = move |shares: &ShareStore| match is_steady_due && !thorough {
             true => Ok(shares.write_hints()? | shares.reclaim_steadily()?),
             false => Ok(shares.write_hints()? | shares.reclaim(thorough)?),
         };
-        match env.blocking(step).await {
+        let turn = holder.upkeep_turn(store).await;
+        let outcome = store.run(env, step).await;
+        drop(turn);
+        match outcome {
             Ok(true) => {}
             Ok(false) | Err(StoreError::Full) => env.tick(RECLAIM_INTERVAL).await,
-            Err(error) => return Err(Stop::Fatal(error.to_string())),
+            Err(error) => return error,
         }
     }
 }

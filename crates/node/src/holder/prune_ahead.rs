@@ -15,6 +15,7 @@ use shardwright_core::model::ids::PackId;
 use shardwright_core::model::rows::PackPage;
 use shardwright_core::model::set::SetView;
 use shardwright_core::policy::health::Work;
+use shardwright_core::prune::planner::LocalShares;
 use shardwright_env::Lane;
 use shardwright_runtime::rpc::message::{RelayReply, RelayRequest, Reply, Request};
 

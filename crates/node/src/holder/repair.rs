@@ -198,7 +198,8 @@ impl Holder {
         }
         let bytes = bytes_wanted(&context.code, pack.len, held, level);
         let helper = context.peers.any(Work::Optional)?;
-        let first_layer = held.map_or(0, |held| held + 1);
+        // A share lies on one disk. If that has no room for more layers, all go to another.
+        let first_layer = held.filter(|_| self.can_extend(id, bytes)).map_or(0, |held| held + 1);
         let reply = context.peers.call(
             helper,
             Lane::Background,

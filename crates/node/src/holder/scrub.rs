@@ -1,12 +1,11 @@
-//! Scrubbing: looking for damaged shares, and restoring those that become readable again.
+//! Scrubbing: looking for damaged shares, and restoring those that become readable again. Each
+//! store has these tasks, which end only if it fails.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_runtime::stop::Stop;
-use shardwright_store::ScrubPace;
+use shardwright_store::{ScrubPace, ShareStore, StoreError};
 
-use super::Holder;
+use super::{Holder, Store};
 
 const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
 const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -17,7 +16,7 @@ const MAX_RECHECK_PAUSE: Duration = Duration::from_secs(20);
 
 /// Reads all shares in the background. Ordinary reads never touch parity, so nothing else would
 /// find it corrupt before it is needed.
-pub(super) async fn scrub(holder: Arc<Holder>) -> Result<(), Stop> {
+pub(super) async fn scrub(holder: &Holder, store: &Store) -> StoreError {
     let env = holder.env();
     let settings = &holder.context.settings;
     let pace = ScrubPace {
@@ -25,34 +24,35 @@ pub(super) async fn scrub(holder: Arc<Holder>) -> Result<(), Stop> {
         longest_round: Duration::from_secs(settings.scrub_round_days * 86_400),
     };
     if pace.least_bytes_per_s == 0 {
-        return Ok(());
+        return std::future::pending().await;
     }
     let mut last_step = env.now();
     loop {
         env.tick(SCRUB_INTERVAL).await;
-        let shares = holder.shares.clone();
+        let _turn = holder.upkeep_turn(store).await;
         let elapsed = env.since(last_step);
         last_step += elapsed;
-        let scrubbed = env.blocking(move || shares.scrub_at(pace, elapsed)).await;
-        scrubbed.map_err(|error| Stop::Fatal(error.to_string()))?;
+        if let Err(error) = store.run(env, move |shares| shares.scrub_at(pace, elapsed)).await {
+            return error;
+        }
     }
 }
 
 /// Restores quarantined shares that can be read again. If every server lost access to them at once,
 /// repair could not bring them back.
-pub(super) async fn recheck(holder: Arc<Holder>) -> Result<(), Stop> {
+pub(super) async fn recheck(holder: &Holder, store: &Store) -> StoreError {
     let env = holder.env();
     loop {
-        let shares = holder.shares.clone();
         let started = env.now();
-        let step = env.blocking(move || shares.recheck()).await;
-        let step = step.map_err(|error| Stop::Fatal(error.to_string()))?;
+        let step = match store.run(env, ShareStore::recheck).await {
+            Ok(step) => step,
+            Err(error) => return error,
+        };
         if step.packs.is_empty() {
             env.sleep((env.since(started) * RECHECK_PAUSE_FACTOR).min(MAX_RECHECK_PAUSE)).await;
         } else {
             tracing::debug!(packs = step.packs.len(), "shares have been found again");
-            let mut planner = holder.planner.lock();
-            step.packs.into_iter().for_each(|pack| planner.review(pack));
+            holder.review(&step.packs);
         }
         if step.ends_round {
             env.tick(RECHECK_INTERVAL).await;

@@ -37,6 +37,7 @@ pub(crate) async fn launch(
     let Loaded { contents, moves } = loaded;
     let Contents { incarnation, durable, shares } = contents;
     let holder = Holder::new(context, incarnation, shares);
+    holder.open_drives().await;
     let order = match durable {
         Some(durable) => {
             let voter = Voter::start(context, incarnation, durable, holder.clone());

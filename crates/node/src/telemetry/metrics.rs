@@ -4,7 +4,7 @@
 use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
 use prometheus::{GaugeVec, IntCounter};
-use shardwright_api::{NodeState, Phase};
+use shardwright_api::{DriveState, DriveStatus, NodeState, Phase};
 use shardwright_consensus::order::Order;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::counters::{VALID, named};
@@ -133,6 +133,7 @@ impl Snapshot {
             counter.inc_by(value);
             self.0.extend(counter.collect());
         }
+        self.of_drives(&me.drives, report.headroom.flash_percent());
         if let Some(index) = me.index {
             self.gauge("index_bytes", "The size of this voter's index.", index.bytes);
             self.gauge("index_free_bytes", "How much more its disk can take.", index.free_bytes);
@@ -142,6 +143,28 @@ impl Snapshot {
         }
         let help = "Its usual round trip to its peers, or its disk's delay if that is more.";
         self.gauges("lag_seconds", help, [], [([], f64::from(report.lag_us) / 1e6)]);
+    }
+
+    fn of_drives(&mut self, drives: &[DriveStatus], flash_percent: u64) {
+        let count = |state| drives.iter().filter(|drive| drive.state == state).count() as f64;
+        let states = DriveState::ALL.map(|state| ([state.name()], count(state)));
+        self.gauges("drives", "Its drives for volumes.", ["state"], states);
+        let help = "The part that shares have taken of the flash that they could have, or 0 without drives.";
+        self.gauges("flash_fill_ratio", help, [], [([], flash_percent as f64 / 100.)]);
+        // The encoder refuses a metric that has no series.
+        if drives.is_empty() {
+            return;
+        }
+        let mut each = |name, help, value: fn(&DriveStatus) -> u64| {
+            let series = drives.iter().map(|drive| ([&*drive.path], value(drive) as f64));
+            self.gauges(name, help, ["drive"], series);
+        };
+        each("drive_failed", "Whether a drive is missing, hangs or gives errors.", |drive| {
+            (drive.state == DriveState::Failed).into()
+        });
+        each("drive_bytes", "The size of a drive's files of shares.", |drive| drive.disk_bytes);
+        each("drive_capacity_bytes", "The size of its file system.", |drive| drive.capacity_bytes);
+        each("drive_free_bytes", "What is left of that.", |drive| drive.free_bytes);
     }
 
     fn of_order(&mut self, server: &Server) {

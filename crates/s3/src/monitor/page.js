@@ -170,6 +170,7 @@ function notes(node) {
     node.incarnation > 1 && `incarnation ${node.incarnation}`,
     node.damaged_shares && `${count(node.damaged_shares, "damaged share")} found`,
     node.unreadable_files && count(node.unreadable_files, "unreadable file"),
+    node.drives.length && `${node.drives.filter(drive => drive.state === "up").length} of ${node.drives.length} drives up`,
   ]);
 }
 
@@ -245,6 +246,24 @@ function drawServers(nodes) {
   ]));
 }
 
+// ---- Drives
+
+// Lists the drives that are not up, or all those of the chosen set. A few drives are always listed.
+function drawDrives(nodes) {
+  const all = nodes.flatMap(node => node.drives.map(drive => ({ ...drive, node })));
+  const isAll = chosenSet !== null || all.length <= LISTED;
+  const wanted = all.filter(drive => chosenSet !== null ? drive.node.set === chosenSet : isAll || drive.state !== "up");
+  if (!wanted.length) return $("drives").replaceChildren();
+  const cells = drive => [
+    `${drive.node.id}`, drive.path,
+    el("span", { up: "good", failed: "bad" }[drive.state] ?? "warn", drive.state),
+    ...[drive.disk_bytes, drive.free_bytes, drive.capacity_bytes].map(bytesOrDash), drive.problem ?? "",
+  ];
+  $("drives").replaceChildren(
+    el("h2", "", isAll ? "Drives" : "Drives that are not up"),
+    el("table", "", rows(["server", "<drive", "<state", "shares", "free", "size", "<"], wanted.map(cells))));
+}
+
 // ---- Buckets
 
 function drawBuckets(buckets) {
@@ -275,6 +294,7 @@ function draw() {
   drawSets(sets);
   drawBuckets(latest.buckets);
   drawServers(nodes);
+  drawDrives(nodes);
 }
 
 function start(status) {

@@ -26,7 +26,9 @@ pub fn from_service(error: Error) -> S3Error {
     let message = error.to_string();
     match error {
         Error::Refused(refusal) => from_refusal(refusal, message),
-        Error::Overloaded => S3Error::with_message(S3ErrorCode::SlowDown, message),
+        Error::Overloaded | Error::FlashFull => {
+            S3Error::with_message(S3ErrorCode::SlowDown, message)
+        }
         Error::Unavailable(_) => S3Error::with_message(S3ErrorCode::ServiceUnavailable, message),
         Error::Full | Error::IndexFull | Error::LogFull => {
             custom(StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage", message)

@@ -125,7 +125,20 @@ pub struct Usage {
     pub unreadable_files: u64,
 }
 
-/// The shares that one server holds. Methods marked "No I/O" never wait for the disk.
+impl std::iter::Sum for Usage {
+    fn sum<I: Iterator<Item = Usage>>(usages: I) -> Usage {
+        usages.fold(Usage::default(), |a, b| Usage {
+            disk_bytes: a.disk_bytes + b.disk_bytes,
+            held_bytes: a.held_bytes + b.held_bytes,
+            reclaim_bytes: a.reclaim_bytes + b.reclaim_bytes,
+            waste_bytes: a.waste_bytes + b.waste_bytes,
+            written_bytes: a.written_bytes + b.written_bytes,
+            unreadable_files: a.unreadable_files + b.unreadable_files,
+        })
+    }
+}
+
+/// The shares that one server holds on one disk. Methods marked "No I/O" never wait for the disk.
 pub struct ShareStore {
     options: ShareOptions,
     files: Files,

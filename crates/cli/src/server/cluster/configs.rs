@@ -1,6 +1,7 @@
 //! Making the configurations of new servers.
 
-use std::path::Path;
+use std::ffi::OsStr;
+use std::path::{Path, PathBuf};
 
 use rand::distr::{Alphanumeric, SampleString};
 use shardwright_core::model::ids::{Generation, ServerId, SetId};
@@ -17,6 +18,7 @@ pub fn for_cluster(placements: &[Placement], shape: Shape, data_base: &Path) -> 
         generation: Generation(0),
         id: ServerId(0),
         data_dir: data_base.into(),
+        drives: Vec::new(),
         s3_listen: String::new(),
         peer_listen: String::new(),
         peers: addresses(&placements[..shape.servers()]),
@@ -53,6 +55,7 @@ pub fn for_set(
     let config = |id| {
         let data_dir = data_base.join(format!("node-{id}"));
         let mut config = Config { id, data_dir, tls: tls_files(id), ..voter.clone() };
+        config.drives = voter.drives.iter().map(|path| drive_of(id, path, voter.id)).collect();
         if voter.https == Some(https::usual_files(voter.id)) {
             config.https = Some(https::usual_files(id));
         }
@@ -60,6 +63,20 @@ pub fn for_set(
         config
     };
     set.servers(shape).map(config).collect()
+}
+
+/// Where `cluster up` puts one of a server's drives.
+pub fn loopback_drive(id: ServerId, number: u8) -> PathBuf {
+    format!("node-{id}.drives/{number}").into()
+}
+
+/// The drive of server `id` that corresponds to the one at `path` of server `model`.
+fn drive_of(id: ServerId, path: &Path, model: ServerId) -> PathBuf {
+    let rename = |part: &OsStr| match part.to_str()?.strip_prefix(&format!("node-{model}"))? {
+        rest @ ("" | ".drives") => Some(format!("node-{id}{rest}").into()),
+        _ => None,
+    };
+    path.iter().map(|part| rename(part).unwrap_or_else(|| part.to_owned())).collect()
 }
 
 /// Tells a server where its own set is, and where the voters are.

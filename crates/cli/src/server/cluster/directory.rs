@@ -12,6 +12,7 @@
 //! tls/node-3-https.pem, .key    and one server's certificate for clients
 //! sets/                         the sets that were added or removed later
 //! node-3/                       its data, unless that is elsewhere
+//! node-3.drives/0/              its drives, under `cluster up --drives`
 //! node-3.log                    its log, under `cluster up`
 //! ```
 

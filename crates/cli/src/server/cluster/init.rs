@@ -29,6 +29,9 @@ pub struct Args {
     dir: PathBuf,
     #[command(flatten)]
     on_host: OnHost,
+    /// Where each machine's drives for volumes are mounted. Server i uses MOUNT/node-i on each.
+    #[arg(long, value_name = "MOUNT,…", value_delimiter = ',')]
+    drives: Vec<PathBuf>,
     #[command(flatten)]
     creation: CreationOptions,
     #[command(flatten)]
@@ -49,6 +52,10 @@ pub fn run(args: Args) -> Result<()> {
     let placements = hosts::place(&hosts, shape, args.on_host.port, &[]).context("--hosts")?;
     let mut configs =
         configs::for_cluster(&placements, shape, &args.on_host.data_dir.unwrap_or_default());
+    for config in &mut configs {
+        let directory = format!("node-{}", config.id);
+        config.drives = args.drives.iter().map(|mount| mount.join(&directory)).collect();
+    }
     args.creation.apply(&mut configs)?;
     configs.iter_mut().try_for_each(|config| args.overrides.apply(config))?;
 

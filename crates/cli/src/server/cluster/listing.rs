@@ -38,7 +38,16 @@ impl Directory {
         let id = config.id.0;
         let set = config.set().0;
         let data_dir = self.path().join(&config.data_dir);
-        ClusterNode { id, set, endpoint, pid, config: self.config_path(config.id), data_dir }
+        let drives = config.drives.iter().map(|drive| self.path().join(drive)).collect();
+        ClusterNode {
+            id,
+            set,
+            endpoint,
+            pid,
+            config: self.config_path(config.id),
+            data_dir,
+            drives,
+        }
     }
 
     /// What `cluster.json` says; or, while there is none, what `any` server's configuration implies.

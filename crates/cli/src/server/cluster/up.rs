@@ -47,6 +47,10 @@ pub struct Args {
     /// take the ports after those [default: 9000]
     #[arg(long)]
     port: Option<NonZero<u16>>,
+    /// Give each server of a new cluster this many directories for volumes, as if they were drives
+    /// [default: 0]
+    #[arg(long, value_name = "D")]
+    drives: Option<u8>,
     #[command(flatten)]
     creation: CreationOptions,
     #[command(flatten)]
@@ -97,6 +101,8 @@ fn create(dir: &Directory, shape: Shape, args: &Args) -> Result<Vec<Config>> {
     let machine = Machine::this();
     for config in &mut configs {
         machine.fit(config, founders);
+        let numbers = 0..args.drives.unwrap_or(0);
+        config.drives = numbers.map(|number| configs::loopback_drive(config.id, number)).collect();
         config.monitor_open_on_loopback = true;
         args.overrides.apply(config)?;
     }
@@ -139,6 +145,11 @@ fn resume(dir: &Directory, roster: &Roster, args: &Args) -> Result<Vec<Config>> 
         saved.extend(dir.read_set(layout.shape, set)?);
     }
     args.creation.check(&saved[0])?;
+    ensure!(
+        args.drives
+            .is_none_or(|asked| saved.iter().any(|it| it.drives.len() == usize::from(asked))),
+        "--drives is for a new cluster; leave it out, and use `drive add` or `drive retire`"
+    );
     let mut configs = saved.clone();
     if let Some(port) = args.port {
         relocate(&mut configs, Loopback { port, ..layout })?;

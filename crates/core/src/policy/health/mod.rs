@@ -7,6 +7,8 @@
 //! This view comes from pings, and may be out of date. That can waste work but cannot lose data,
 //! since only acknowledgements make a cover.
 
+use std::time::Duration;
+
 use shardwright_api::Phase;
 use shardwright_erasure::{Level, Shape};
 
@@ -14,6 +16,7 @@ use crate::maintenance::compaction::{self, SparsePack};
 use crate::model::ids::Place;
 use crate::model::set::Set;
 use crate::policy::dispersal::Dispersal;
+use crate::policy::drives;
 use crate::policy::placement::Fitness;
 use crate::policy::room::{Headroom, Purpose, Room};
 
@@ -210,6 +213,37 @@ impl SetHealth {
 
     fn count(&self, passes: impl Fn(&PeerHealth) -> bool) -> Level {
         self.servers.iter().filter(|server| passes(server)).count() as Level
+    }
+}
+
+/// Servers with [drives](super::drives).
+impl SetHealth {
+    /// Whether some server needs merging to empty its flash.
+    pub fn is_flash_low(&self) -> bool {
+        self.flash_percents().any(|percent| percent >= drives::EARLY_MERGE_PERCENT)
+    }
+
+    /// How long a write should wait for merging. It follows the median server, since a minority
+    /// that is full refuses no write, and must not slow them all.
+    pub fn write_delay(&self) -> Duration {
+        let mut percents: Vec<_> = self.flash_percents().collect();
+        percents.sort_unstable();
+        drives::write_delay(percents.get(self.shape.threshold() - 1).copied().unwrap_or(0))
+    }
+
+    /// Whether merging will give enough servers room for writes again.
+    pub fn will_merging_make_room(&self) -> bool {
+        let will_have_room = |server: &PeerHealth| {
+            let headroom = server.headroom;
+            let can_merge = headroom.flash_percent() > 0 && headroom.room() == Room::Plenty;
+            server.takes(Purpose::Write, 0) || server.is_serving && can_merge
+        };
+        self.are_roomy() && usize::from(self.count(will_have_room)) >= self.shape.threshold()
+    }
+
+    fn flash_percents(&self) -> impl Iterator<Item = u64> {
+        let up = self.servers.iter().filter(|server| server.is_serving);
+        up.map(|server| server.headroom.flash_percent())
     }
 }
 

@@ -133,6 +133,8 @@ pub struct PrunePlanner<S> {
     /// It is `recovering` while it is short of any of them.
     owed_through: Serial,
     acknowledgements: Acknowledgements,
+    /// The number of lost drives whose shares the planner has not been told of yet.
+    losses_under_way: u32,
 }
 
 impl<S: LocalShares> PrunePlanner<S> {
@@ -154,6 +156,7 @@ impl<S: LocalShares> PrunePlanner<S> {
             lowered: VecDeque::new(),
             owed_through: Serial(0),
             acknowledgements: Acknowledgements::Sound,
+            losses_under_way: 0,
         }
     }
 
@@ -195,6 +198,28 @@ impl<S: LocalShares> PrunePlanner<S> {
             None if self.set_view.is_decided(id.batch) => {}
             None => self.doubt_acknowledgements(),
         }
+    }
+
+    /// Notes that a drive has been lost. It may have had millions of shares, so the caller names
+    /// them in several calls of [`PrunePlanner::lose`]. The server is `recovering` meanwhile.
+    pub fn begin_loss(&mut self) {
+        self.losses_under_way += 1;
+    }
+
+    /// Notes that the shares of these packs were on a lost drive. Repairing the live ones is not
+    /// enough, since one that was acknowledged may commit later. Such a share calls for a
+    /// retraction, like any other that is damaged.
+    pub fn lose(&mut self, ids: &[PackId]) {
+        for &id in ids {
+            if self.is_live(id) || !Flaw::ForgetOpenBatches.is_planted() {
+                self.damaged(id);
+            }
+        }
+    }
+
+    /// Notes that every share of a lost drive has been named.
+    pub fn end_loss(&mut self) {
+        self.losses_under_way -= 1;
     }
 
     /// Notes that shares of uncommitted packs may have been lost. Every start must assume so.
@@ -352,6 +377,7 @@ impl<S: LocalShares> PrunePlanner<S> {
     pub fn is_recovering(&self) -> bool {
         let mut owed = self.short.through(self.owed_through);
         self.acknowledgements != Acknowledgements::Sound
+            || self.losses_under_way > 0
             || owed.any(|(serial, held)| !flaw_excuses(&self.set_view, serial, held))
     }
 

@@ -24,6 +24,7 @@ use shardwright_core::maintenance::compaction::Scan;
 use shardwright_core::maintenance::merging;
 use shardwright_core::model::contents::LiveExtent;
 use shardwright_core::model::ids::Serial;
+use shardwright_core::policy::drives::EARLY_MERGE_AFTER_MS;
 use shardwright_core::policy::health::Recipients;
 use shardwright_core::state::query::InPlace;
 use shardwright_env::Moment;
@@ -128,7 +129,7 @@ impl Compactor {
         let found = self.find(&round.packs).await?;
         let context = &self.context;
         let catalog = self.order.set_view().catalog;
-        let soon_ms = context.env.wall_ms().saturating_add(context.settings.merge_after_ms);
+        let soon_ms = context.env.wall_ms().saturating_add(self.merge_after_ms());
         let volumes =
             merging::merge(found.values, &catalog, soon_ms, self.volume_bytes(&round.recipients));
         let count = |bytes| {
@@ -196,6 +197,15 @@ impl Compactor {
 
     fn volume_bytes(&self, recipients: &Recipients) -> u64 {
         self.gateway.volume_bytes(recipients)
+    }
+
+    /// The age at which packs are merged. It falls to almost nothing while flash is low.
+    fn merge_after_ms(&self) -> u64 {
+        let usual_ms = self.context.settings.merge_after_ms;
+        match self.context.peers.set_health().is_flash_low() {
+            true => usual_ms.min(EARLY_MERGE_AFTER_MS),
+            false => usual_ms,
+        }
     }
 
     fn now_s(&self) -> u32 {

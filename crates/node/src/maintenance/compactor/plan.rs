@@ -134,7 +134,7 @@ impl Compactor {
             workers.retain(|&place| Some(context.identity.set().server(shape, place)) != leader);
         }
         let now_s = self.now_s();
-        let age_ms = context.settings.merge_after_ms;
+        let age_ms = self.merge_after_ms();
         let age_s = u32::try_from(age_ms.div_ceil(1000)).unwrap_or(u32::MAX);
         let (aged, is_more_coming) =
             self.holder.aged(&self.partitions(&workers), (now_s, age_s), ROUND_PACKS);
@@ -161,7 +161,8 @@ impl Compactor {
             merging::Round::Nothing => None,
             merging::Round::Full(packs) => {
                 let waited_s = now_s.saturating_sub(packs[0].1.born_s);
-                let is_urgent = waited_s > age_s.saturating_add(age_s.max(LATE_S));
+                let is_urgent =
+                    set_health.is_flash_low() || waited_s > age_s.saturating_add(age_s.max(LATE_S));
                 Some(Round { packs, is_full: true, is_urgent, recipients })
             }
             merging::Round::Short(packs) => {

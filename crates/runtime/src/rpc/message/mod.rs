@@ -65,7 +65,7 @@ pub enum Body {
         run: Run,
         stage: Stage,
         clock: Clock,
-        report: Report,
+        report: Box<Report>,
     },
     /// The sender has halted, because two committed histories conflict. Voters are sent both
     /// histories, and other servers an empty list.

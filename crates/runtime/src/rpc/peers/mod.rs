@@ -197,7 +197,7 @@ impl Peers {
         self.note_direct_contact(from, &body);
         match body {
             Body::Ping { run, stage, clock, report } => {
-                self.pinged(from, run, stage, clock, report)
+                self.pinged(from, run, stage, clock, *report)
             }
             Body::Halted(_) | Body::Recovered(_) => {}
             Body::PassOn { to, frame } => self.pass_on(from, to, frame),

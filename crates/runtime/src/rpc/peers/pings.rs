@@ -11,6 +11,7 @@ use std::time::Duration;
 use shardwright_api::{NodeState, RoomFor};
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::policy::health::{PeerHealth, SetHealth, Work};
+use shardwright_core::policy::room::Purpose;
 use shardwright_core::recovery::{Run, Stage};
 use shardwright_env::{Lane, Moment};
 
@@ -37,7 +38,8 @@ impl Report {
     /// The fields whose changes peers must learn of at once. The others may be a second old.
     fn urgent_fields(&self) -> impl PartialEq + use<> {
         let Report { status, serving, leaving, headroom, settled_at, .. } = self;
-        (status.state, status.slow, *serving, *leaving, headroom.room(), *settled_at)
+        let room = (headroom.room(), headroom.admits(Purpose::Write));
+        (status.state, status.slow, *serving, *leaving, room, *settled_at)
     }
 }
 
@@ -287,7 +289,11 @@ impl Peers {
         let echo_us = self.heard.lock().get(&peer).and_then(echo);
         let clock = Clock { sent_us: self.env.now().as_micros() as u64, echo_us };
         let stage = *self.stage.lock();
-        self.send(peer, Lane::Order, Body::Ping { run: self.run, stage, clock, report });
+        self.send(
+            peer,
+            Lane::Order,
+            Body::Ping { run: self.run, stage, clock, report: Box::new(report) },
+        );
     }
 
     fn is_alive(&self, heard: &LastPing) -> bool {

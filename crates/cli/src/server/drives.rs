@@ -1,0 +1,205 @@
+//! A server's drives, and `shardwright drive`.
+//!
+//! The commands change only files: a drive's label, and the list in the server's configuration. A
+//! running server reads both again every second.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use anyhow::{Context, Result, ensure};
+use shardwright_env::Disk;
+use shardwright_node::Drives;
+use shardwright_store::{OsDisk, drive};
+
+use super::config::Config;
+use crate::files::read_text;
+
+/// A server locks a configured directory for a moment whenever it looks for a label there.
+const LOCK_ATTEMPTS: u32 = 50;
+const LOCK_PAUSE: Duration = Duration::from_millis(20);
+
+/// The subcommands of `drive`. They run on the server's machine, as the user that it runs as.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Label an empty drive and list it in the configuration. This also replaces a dead drive.
+    Add {
+        #[command(flatten)]
+        target: Target,
+        #[command(flatten)]
+        mounts: MountCheck,
+    },
+    /// Have the server move a drive's shares to its other drives. `status` shows when it is done.
+    Retire(Target),
+    /// Take a retired or dead drive out of the configuration.
+    Remove(Target),
+}
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// The drive's directory.
+    path: PathBuf,
+    /// The server's configuration.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+/// Guards against labelling the mount point of a drive that is not mounted.
+#[derive(clap::Args)]
+pub struct MountCheck {
+    /// Accept a drive that is on the root file system, or on that of the data directory.
+    #[arg(long)]
+    shared_file_system: bool,
+}
+
+impl MountCheck {
+    pub fn check(&self, config: &Config, path: &Path) -> Result<()> {
+        let device = |path: &Path| path.ancestors().find_map(|it| Some(it.metadata().ok()?.dev()));
+        let is_shared = [Path::new("/"), &config.data_dir].map(device).contains(&device(path));
+        ensure!(
+            self.shared_file_system || !is_shared,
+            "{} is on the root file system or that of data_dir, so its drive is probably not \
+             mounted; mount it, or pass --shared-file-system",
+            path.display()
+        );
+        Ok(())
+    }
+}
+
+/// Runs `drive`.
+pub fn run(command: Command) -> Result<()> {
+    crate::process::keep_files_private();
+    let (Command::Add { target, .. } | Command::Retire(target) | Command::Remove(target)) =
+        &command;
+    let config = Config::load(&target.config)?;
+    let path = std::path::absolute(&target.path)?;
+    let real = |path: &Path| path.canonicalize().unwrap_or_else(|_| path.into());
+    let place = config.drives.iter().position(|listed| real(listed) == real(&path));
+    let (shown, id) = (path.display(), config.id);
+    let listed = || place.with_context(|| format!("{shown} is not a drive of server {id}"));
+    let mut as_written = Config::read(&target.config)?;
+
+    match &command {
+        Command::Add { mounts, .. } => {
+            mounts.check(&config, &path)?;
+            ensure!(!path.starts_with(&config.data_dir), "{shown} is inside data_dir");
+            label(&config, &path)?;
+            if place.is_none() {
+                as_written.drives.push(path.clone());
+                save_list(&target.config, &as_written)?;
+            }
+            println!(
+                "Added {shown} to server {id}. If that is running, it uses the drive at once."
+            );
+        }
+        Command::Retire(_) => {
+            listed()?;
+            let has_label = path.join(drive::LABEL).exists();
+            ensure!(has_label, "{shown} has no label; if the drive is dead, use `drive remove`");
+            fs::File::create(path.join(drive::RETIRING))
+                .and_then(|_| fs::File::open(&path)?.sync_all())
+                .with_context(|| format!("cannot write to {shown}"))?;
+            println!("Server {id} is to empty {shown}. Wait until `status` shows it as retired.");
+        }
+        Command::Remove(_) => {
+            as_written.drives.remove(listed()?);
+            save_list(&target.config, &as_written)?;
+            println!(
+                "Removed {shown} from the configuration of server {id}. If the drive is still in \
+                 use, it stays so until the server restarts."
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Makes an empty directory one of a server's drives. A directory that has just been labelled for
+/// the same server passes too, so that an interrupted command can be repeated.
+pub(super) fn label(config: &Config, path: &Path) -> Result<()> {
+    let owner = config.identity()?.owner();
+    let label = || {
+        let disk = lock(path)?;
+        let names = disk.list("")?;
+        if drive::read_label(&disk, owner)?.is_some_and(|label| !label.is_retired) {
+            return Ok(());
+        }
+        let is_leftover = |name: &str| name == "lost+found" || name == "drive.draft";
+        if let Some(name) = names.iter().find(|name| !is_leftover(name)) {
+            anyhow::bail!("it already holds `{name}`, and only an empty drive can be labelled");
+        }
+        Ok(drive::write_label(&disk, owner, rand::random())?)
+    };
+    label().with_context(|| format!("cannot use {} as a drive", path.display()))
+}
+
+fn lock(path: &Path) -> io::Result<OsDisk> {
+    for _ in 1..LOCK_ATTEMPTS {
+        match OsDisk::open(path) {
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy => thread::sleep(LOCK_PAUSE),
+            opened => return opened,
+        }
+    }
+    OsDisk::open(path)
+}
+
+/// Replaces the list of drives in a configuration file. The rest of its text, its owner and its
+/// permissions stay as they are.
+fn save_list(file: &Path, config: &Config) -> Result<()> {
+    #[derive(serde::Deserialize)]
+    struct Listed {
+        drives: Option<toml::Spanned<toml::Value>>,
+    }
+    config.check()?;
+    let mut text = read_text(file)?;
+    let list = toml::Value::try_from(&config.drives)?.to_string();
+    match toml::from_str::<Listed>(&text)?.drives {
+        Some(old) => text.replace_range(old.span(), &list),
+        None => text.insert_str(0, &format!("drives = {list}\n")),
+    }
+    let replace = || {
+        let (file, old) = (file.canonicalize()?, file.metadata()?);
+        let draft = file.with_extension("draft");
+        fs::write(&draft, &text)?;
+        std::os::unix::fs::chown(&draft, Some(old.uid()), Some(old.gid()))?;
+        fs::set_permissions(&draft, old.permissions())?;
+        fs::File::open(&draft)?.sync_all()?;
+        fs::rename(draft, &file)?;
+        fs::File::open(file.parent().expect("a file is in a directory"))?.sync_all()
+    };
+    replace().with_context(|| format!("cannot change the list of drives in {}", file.display()))
+}
+
+/// The drives that a running server's configuration file lists.
+pub(super) struct ConfiguredDrives {
+    file: PathBuf,
+    paths: Mutex<Vec<String>>,
+}
+
+impl ConfiguredDrives {
+    pub fn new(file: &Path, config: &Config) -> ConfiguredDrives {
+        ConfiguredDrives { file: file.into(), paths: Mutex::new(paths_of(config)) }
+    }
+}
+
+fn paths_of(config: &Config) -> Vec<String> {
+    config.drives.iter().map(|path| path.to_string_lossy().into()).collect()
+}
+
+impl Drives for ConfiguredDrives {
+    fn paths(&self) -> Vec<String> {
+        self.paths.lock().expect("nothing panics with the lock").clone()
+    }
+
+    /// A file that cannot be read may be half edited, so the last list stands.
+    fn reload(&self) {
+        if let Ok(config) = Config::load(&self.file) {
+            *self.paths.lock().expect("nothing panics with the lock") = paths_of(&config);
+        }
+    }
+
+    fn open(&self, path: &str) -> io::Result<Arc<dyn Disk>> {
+        Ok(Arc::new(OsDisk::open_drive(Path::new(path))?))
+    }
+}

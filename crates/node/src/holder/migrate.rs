@@ -1,0 +1,88 @@
+//! Moving shares between a server's own disks: off a drive that is being retired, and from flash to
+//! the drives if they belong to volumes.
+//!
+//! A share is read and stored again like one from repair. The old copy is dropped only when the new
+//! one is durable, by the rule for all second copies in [`stores`](super::stores).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_core::model::ids::PackId;
+use shardwright_core::policy::room::Purpose;
+use shardwright_store::{Delivery, ShareStore, StoreError, drive as label};
+use tokio::sync::oneshot;
+
+use super::Holder;
+use super::drive::{Call, Drive};
+use super::intake::Placement;
+use super::stores::Store;
+
+const INTERVAL: Duration = Duration::from_millis(250);
+
+/// Waits until an operator retires a drive, and returns once it holds nothing.
+pub(super) async fn retire(holder: &Holder, drive: &Arc<Drive>) -> Result<(), StoreError> {
+    let (store, shares) = (Store::Drive(drive.clone()), drive.shares());
+    let mut from = PackId::FIRST;
+    loop {
+        holder.env().tick(INTERVAL).await;
+        if !drive.is_retiring() || drive.is_writing() {
+            continue;
+        }
+        if shares.packs_from(PackId::FIRST, 1).is_empty() && shares.packs_set_aside().is_empty() {
+            return drive.call(Call::Upkeep, |drive| label::mark_retired(drive.disk())).await;
+        }
+        for pack in next_page(holder, shares, &mut from) {
+            move_share(holder, &store, pack).await;
+        }
+    }
+}
+
+/// Moves volumes from flash to the drives. A volume's share is on flash if it is small, or if the
+/// server had no drive in use when it arrived.
+pub(super) async fn volumes_to_drives(holder: Arc<Holder>) {
+    let flash = holder.shares.on_flash();
+    let mut from = PackId::FIRST;
+    loop {
+        holder.env().tick(INTERVAL).await;
+        let has_room = || {
+            let headroom = holder.headroom();
+            headroom.drives.is_some() && headroom.admits(Purpose::Upkeep)
+        };
+        if !has_room() {
+            continue;
+        }
+        let mut packs = next_page(&holder, flash.shares(), &mut from);
+        {
+            let planner = holder.planner.lock();
+            packs.retain(|&id| planner.pack(id).is_some_and(|pack| pack.is_volume));
+        }
+        for pack in packs.into_iter().take_while(|_| has_room()) {
+            move_share(&holder, &flash, pack).await;
+        }
+    }
+}
+
+/// The next packs of a store. After the last of them it begins again.
+fn next_page(holder: &Holder, shares: &ShareStore, from: &mut PackId) -> Vec<PackId> {
+    let step = holder.context.settings.upkeep_packs as usize;
+    let mut packs = shares.packs_from(*from, step + 1);
+    *from = if packs.len() > step { packs.pop() } else { None }.unwrap_or(PackId::FIRST);
+    packs
+}
+
+/// Tries to move a share. If that fails, the next pass over the store meets it again.
+async fn move_share(holder: &Holder, source: &Store, pack: PackId) {
+    let env = holder.env();
+    let read = move |shares: &ShareStore| {
+        (0..=shares.level(pack)?).map(|layer| shares.read(pack, layer, 0..usize::MAX)).collect()
+    };
+    let Some(layers) = source.run(env, read).await else { return };
+    let (done, stored) = oneshot::channel();
+    let delivery = Delivery { pack, first_layer: 0, layers };
+    holder.enqueue(delivery, Purpose::Upkeep, Placement::Moved, |reply| drop(done.send(reply)));
+    _ = stored.await;
+    match source.shares().level(pack) {
+        None => tracing::debug!("moved a share to another of this server's disks"),
+        Some(_) => env.sleep(INTERVAL).await,
+    }
+}
