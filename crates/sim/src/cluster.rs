@@ -12,6 +12,7 @@ use shardwright_node::{Identity, IndexDir, LsmDir, Node, Settings, Stop, Surroun
 use shardwright_store::IndexSizes;
 
 use crate::check::Oracle;
+use crate::drives::Bays;
 use crate::forgotten::Forgotten;
 use crate::history::Operation;
 use crate::index::{self, ObservedDir};
@@ -48,6 +49,8 @@ pub enum ShareLoss {
 /// One machine.
 pub struct Server {
     pub disk: MemoryDisk,
+    /// Its drives for volumes. They outlast whatever happens to `disk`.
+    bays: Bays,
     pub timing: Arc<Mutex<Timing>>,
     pub process: Option<(Pid, Arc<Node>)>,
     /// How many machines have had this server id before. All have the same address.
@@ -106,6 +109,7 @@ impl Server {
         });
         self.share_loss
             .take_if(|loss| *loss == ShareLoss::BeforeStart && status.state == NodeState::Up);
+        self.bays.note_status(&status);
         Some(status)
     }
 
@@ -136,6 +140,7 @@ impl Cluster {
         let network = SimNetwork::new(world.clone(), rng.fork(), shape, sets);
         let server = |_| Server {
             disk: MemoryDisk::new(rng.bits()),
+            bays: Bays::default(),
             timing: Arc::default(),
             process: None,
             cert_version: 0,
@@ -201,6 +206,23 @@ impl Cluster {
         self.server(id).disk.clone()
     }
 
+    pub fn bays(&self, id: usize) -> Bays {
+        self.server(id).bays.clone()
+    }
+
+    /// Gives most servers a few drives. None may have started yet.
+    pub fn install_drives(&self) {
+        count("run: with drives");
+        let mut rng = self.world.with_rng(SimRng::fork);
+        for id in 0..self.servers.len() {
+            (0..rng.pick(&[0, 1, 2, 2, 3])).for_each(|_| self.bays(id).add(owner(id), &mut rng));
+        }
+    }
+
+    pub fn has_drives(&self) -> bool {
+        (0..self.servers.len()).any(|id| !self.bays(id).all().is_empty())
+    }
+
     pub fn process(&self, id: usize) -> Option<(Pid, Arc<Node>)> {
         self.server(id).process.clone()
     }
@@ -229,13 +251,18 @@ impl Cluster {
     /// Whether a server's disk counts as one of the F failures that its set may have.
     pub fn is_harmed(&self, id: usize) -> bool {
         let mut server = self.server(id);
-        if server.lost.is_some() || server.forgotten.is_some() || server.share_loss.is_some() {
+        if server.lost.is_some()
+            || server.forgotten.is_some()
+            || server.share_loss.is_some()
+            || server.bays.has_loss()
+        {
             server.own_status(id);
         }
         server.rotten
             || server.lost.is_some()
             || server.forgotten.is_some()
             || server.share_loss.is_some()
+            || server.bays.has_loss()
     }
 
     /// A server that believes that it leads.
@@ -270,8 +297,9 @@ impl Cluster {
         let (timing, cluster) = (server.timing.clone(), Arc::downgrade(self));
         let started = world.now() + timing.lock().jumped;
         let disk = server.disk.for_process();
+        let has_drives = !server.bays.all().is_empty();
         let surroundings = Surroundings {
-            drives: None,
+            drives: has_drives.then(|| Arc::new(server.bays.clone()) as _),
             env: Env::new(ServerRuntime { world, pid, server: id, cluster, timing, started }),
             disk: disk.shared(),
             index: Arc::new(self.index_on(id, &disk)),
@@ -298,6 +326,7 @@ impl Cluster {
             End::Kill => self.disk(id).kill(),
             End::PowerCut => self.cut_power(id),
         }
+        self.bays(id).all().iter_mut().for_each(|bay| bay.disconnect(end == End::PowerCut));
         if let Some((pid, _)) = process {
             self.network.hang_up(id, end == End::Kill);
             self.world.kill(pid);

@@ -13,6 +13,7 @@
 mod check;
 mod client;
 mod cluster;
+mod drives;
 mod faults;
 mod forgotten;
 mod garble;
@@ -66,6 +67,8 @@ pub struct Options {
     pub garble: bool,
     /// Whether every run ends with voters that fill.
     pub fill: bool,
+    /// Whether every run gives servers drives. Otherwise one seed in four does.
+    pub drives: bool,
     /// Whether to print everything that happens.
     pub verbose: bool,
 }
@@ -95,7 +98,12 @@ pub struct Report {
 
 /// Runs one seed, on this thread.
 pub fn run(seed: u64, options: Options) -> Report {
-    simulate(seed, options, RunPlan::play)
+    simulate(seed, options, |plan, cluster| {
+        if options.drives || seed % 4 == 3 {
+            cluster.install_drives();
+        }
+        plan.play(cluster)
+    })
 }
 
 /// Builds the cluster that a seed calls for, and runs the event loop until `scenario` has finished.

@@ -44,6 +44,9 @@ struct Arguments {
     /// Ends every run with voters that fill.
     #[arg(long)]
     fill: bool,
+    /// Gives servers drives in every run, and not just in one of four.
+    #[arg(long)]
+    drives: bool,
     /// How many seeds run at once. By default, one for each core.
     #[arg(long)]
     threads: Option<usize>,
@@ -70,8 +73,11 @@ impl Arguments {
         let spoil = self.spoil_tables.then(|| " --spoil-tables".into());
         let garble = self.garble.then(|| " --garble".into());
         let fill = self.fill.then(|| " --fill".into());
-        let options: String =
-            [servers, sets, flaw, defer_frees, spoil, garble, fill].into_iter().flatten().collect();
+        let drives = self.drives.then(|| " --drives".into());
+        let options: String = [servers, sets, flaw, defer_frees, spoil, garble, fill, drives]
+            .into_iter()
+            .flatten()
+            .collect();
         let features = if cfg!(feature = "flaws") { " --features flaws" } else { "" };
         format!("cargo run --release -p shardwright-sim{features} -- --replay {seed}{options}")
     }
@@ -91,6 +97,7 @@ fn main() -> ExitCode {
         spoil_tables: arguments.spoil_tables,
         garble: arguments.garble,
         fill: arguments.fill,
+        drives: arguments.drives,
         verbose: arguments.replay.is_some(),
     };
     if options.needs_flaws() && !cfg!(feature = "flaws") {

@@ -29,6 +29,7 @@ pub struct Timing {
     pub never_stalls: bool,
 }
 
+#[derive(Clone)]
 pub struct ServerRuntime {
     pub world: World,
     pub pid: Pid,
@@ -102,6 +103,17 @@ impl Runtime for ServerRuntime {
             // must not live to act on the error.
             cluster.reap(server);
         });
+    }
+
+    /// Work on a drive that hangs begins only when the fault is over.
+    fn spawn_blocking_on(&self, drive: &str, work: Box<dyn FnOnce() + Send>) {
+        let cluster = self.cluster.upgrade().expect("the cluster outlives its processes");
+        if !cluster.bays(self.server).is_hung(drive) {
+            return self.spawn_blocking(work);
+        }
+        let (runtime, drive) = (self.clone(), drive.to_owned());
+        let retry = move || runtime.spawn_blocking_on(&drive, work);
+        self.world.after(self.pid, Duration::from_millis(100), retry);
     }
 
     fn random(&self) -> u64 {

@@ -72,6 +72,11 @@ fn counting_the_acknowledgement_of_a_lost_share_is_caught() {
 }
 
 #[test]
+fn recovering_from_a_lost_drive_before_its_open_batches_are_decided_is_caught() {
+    is_caught(Flaw::ForgetOpenBatches, "not durable");
+}
+
+#[test]
 fn rejoining_with_one_fragment_is_caught() {
     is_caught(Flaw::RejoinWithOneFragment, "not durable");
 }

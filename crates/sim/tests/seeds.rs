@@ -146,6 +146,29 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
 }
 
 #[test]
+fn servers_with_drives_pass_and_meet_every_fault_of_drives() {
+    let totals = passes(0..200, Options { drives: true, ..Options::default() });
+    let expected = [
+        "fault: a drive FailsASync",
+        "fault: a drive Fills",
+        "fault: a drive GivesErrors",
+        "fault: a drive Hangs",
+        "fault: a drive IsAdded",
+        "fault: a drive IsSwapped",
+        "fault: a drive IsUnmounted",
+        "fault: lost drive, with the share of an uncommitted pack",
+        "operator: replaced a drive",
+        "server: a drive is out of use",
+        "server: a drive is retired, and may go",
+        "server: a write waits, since the servers' flash is nearly full",
+        "server: moved a share to another of this server's disks",
+    ];
+    for what in expected {
+        assert!(totals.contains_key(what), "no run reached `{what}`");
+    }
+}
+
+#[test]
 fn twenty_five_servers_pass() {
     let options =
         |sets| Options { shape: Shape::new(25).ok(), sets: Some(sets), ..Options::default() };

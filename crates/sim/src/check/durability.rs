@@ -28,6 +28,21 @@ pub fn open_shares(copy: MemoryDisk, id: usize) -> ShareStore {
         .expect("damage never fails it")
 }
 
+/// The shares on copies of all of one server's disks.
+pub struct Holdings(pub Vec<ShareStore>);
+
+impl Holdings {
+    pub fn open(cluster: &Cluster, id: usize, copy: fn(&MemoryDisk) -> MemoryDisk) -> Holdings {
+        let disks = [cluster.disk(id)].into_iter().chain(cluster.bays(id).disks());
+        Holdings(disks.map(|disk| open_shares(copy(&disk), id)).collect())
+    }
+
+    /// The store that has the most layers of a pack.
+    pub fn best(&self, pack: PackId) -> &ShareStore {
+        self.0.iter().max_by_key(|store| store.level(pack)).expect("a server has a disk")
+    }
+}
+
 /// The bytes after a pack's values are not counted as dead, so they must be nothing but a table of
 /// contents.
 fn assert_is_table(rest: &[u8]) {
@@ -52,7 +67,7 @@ impl Auditor {
         let sound =
             sets.iter().flat_map(|&set| cluster.members(set)).filter(|&id| !cluster.is_harmed(id));
         let stores: BTreeMap<_, _> =
-            sound.map(|id| (id, open_shares(cluster.disk(id).durable_copy(), id))).collect();
+            sound.map(|id| (id, Holdings::open(cluster, id, MemoryDisk::durable_copy))).collect();
         let oracle = cluster.oracle.lock();
         let (mut packs, mut unchanged) = (BTreeMap::new(), BTreeSet::new());
         for (_, (position, value)) in oracle.contents.live() {
@@ -89,11 +104,11 @@ impl Auditor {
     }
 
     /// Decodes an extent's pack from the worst survivors, unless they are the same as last time.
-    fn rebuild(&mut self, stores: &BTreeMap<usize, ShareStore>, extent: &Extent) -> Option<Bytes> {
+    fn rebuild(&mut self, stores: &BTreeMap<usize, Holdings>, extent: &Extent) -> Option<Bytes> {
         let (shape, pack) = (self.code.shape(), extent.pack);
         let holders =
             stores.iter().filter(|&(&id, _)| ServerId(id as u16).set(shape) == extent.set);
-        let held: Survivors = holders.map(|(&id, store)| (store.level(pack), id)).collect();
+        let held: Survivors = holders.map(|(&id, all)| (all.best(pack).level(pack), id)).collect();
         let row = |id| pack.row(shape, ServerId(id as u16).place(shape));
         let mut survivors = held.clone();
         survivors.sort_by_key(|&(level, id)| (level, row(id).0.wrapping_neg()));
@@ -102,8 +117,8 @@ impl Auditor {
             return None;
         }
         let share = |&(level, id): &(Option<Level>, usize)| {
-            let layers =
-                (0..=level?).map_while(|layer| stores[&id].read(pack, layer, 0..usize::MAX));
+            let layers = (0..=level?)
+                .map_while(|layer| stores[&id].best(pack).read(pack, layer, 0..usize::MAX));
             Some((row(id), layers.map(|sealed| sealed.bytes).collect()))
         };
         let shares: Vec<_> = survivors.iter().filter_map(share).collect();

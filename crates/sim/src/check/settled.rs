@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use shardwright_api::{NodeState, Phase, Service, Status};
 use shardwright_core::model::ids::{PackId, ServerId, SetId};
 use shardwright_core::model::meta::ClusterMeta;
+use shardwright_env::MemoryDisk;
 use shardwright_erasure::Code;
 use shardwright_store::RaftLog;
 
-use super::durability::open_shares;
+use super::durability::Holdings;
 use crate::cluster::{Cluster, owner};
 use crate::sets::Stage;
 
@@ -142,15 +143,16 @@ fn is_at_floor(cluster: &Cluster, set: usize) -> Result<(), String> {
                 .map_err(|error| format!("server {id}: {error}"))?;
         }
         // What must be there must be durable. What must be gone need not be, as removals are not synced.
-        let (shares, durable) =
-            (open_shares(disk, id), open_shares(cluster.disk(id).durable_copy(), id));
+        let stores = Holdings::open(cluster, id, MemoryDisk::copy).0;
+        let durable = Holdings::open(cluster, id, MemoryDisk::durable_copy);
         if let Some(pack) =
-            packs.keys().find(|&&pack| durable.read(pack, 0, 0..usize::MAX).is_none())
+            packs.keys().find(|&&pack| durable.best(pack).read(pack, 0, 0..usize::MAX).is_none())
         {
             return Err(format!("server {id} lacks pack {pack}"));
         }
-        let held_bytes = shares.usage().held_bytes;
-        if held_bytes > floor_bytes + floor_bytes / 100 + cluster.settings.segment_bytes / 64 {
+        let held_bytes: u64 = stores.iter().map(|store| store.usage().held_bytes).sum();
+        let slack_bytes = cluster.settings.segment_bytes / 64 * stores.len() as u64;
+        if held_bytes > floor_bytes + floor_bytes / 100 + slack_bytes {
             return Err(format!(
                 "server {id} holds {held_bytes} bytes, and its floor is {floor_bytes}"
             ));

@@ -8,6 +8,7 @@
 
 mod budget;
 mod disks;
+mod drives;
 mod elections;
 mod files;
 mod fork;
@@ -140,6 +141,8 @@ impl FaultMix {
         };
         let inject = async {
             let mut faults = Vec::new();
+            let of_drives =
+                cluster.has_drives().then(|| cluster.world.launch(injector.fork().harass_drives()));
             while cluster.world.now() < until {
                 if !early_end.is_signalled() {
                     let fault = injector.fork().inject(rng.weighted(&self.mix));
@@ -149,6 +152,7 @@ impl FaultMix {
                 cluster.sleep(gap.min(until.saturating_sub(cluster.world.now()))).await;
             }
             join_all(faults).await;
+            join_all(of_drives).await;
         };
         select(Box::pin(inject), Box::pin(early_end.watch(cluster))).await;
         cluster.network.set_conditions(Conditions::FAIR);

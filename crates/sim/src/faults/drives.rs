@@ -1,0 +1,232 @@
+//! What happens to drives, beside all the other faults.
+//!
+//! Only a drive that dies loses bytes, so only that is kept to F servers of a set. The other faults
+//! may strike any number, and the audit of durability still counts on those drives.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use shardwright_api::DriveState;
+use shardwright_core::model::ids::{PackId, SetId};
+use shardwright_env::DiskImage;
+use shardwright_store::drive::{LABEL, RETIRING, write_label};
+
+use super::Injector;
+use crate::check::open_shares;
+use crate::cluster::{Cluster, owner};
+use crate::drives::{Bay, state_of};
+use crate::rng::SimRng;
+use crate::trace::{count, say};
+use crate::world::Pid;
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Dies,
+    DiesBeforeACommit,
+    Hangs,
+    GivesErrors,
+    FailsASync,
+    Fills,
+    IsUnmounted,
+    IsSwapped,
+    IsRetired,
+    IsAdded,
+}
+
+/// A server, and the number of one of its bays.
+type Place = (usize, usize);
+
+fn with_bay<T>(cluster: &Cluster, (id, bay): Place, act: impl FnOnce(&mut Bay) -> T) -> T {
+    let bays = cluster.bays(id);
+    act(&mut bays.all()[bay])
+}
+
+impl Injector {
+    /// Injects faults of drives until the time is up, and returns once all of them are over.
+    pub(super) async fn harass_drives(mut self) {
+        use Fault::*;
+        let others = [
+            Dies,
+            Hangs,
+            GivesErrors,
+            FailsASync,
+            Fills,
+            IsUnmounted,
+            IsSwapped,
+            IsRetired,
+            IsAdded,
+        ];
+        let mut mix = others.map(|fault| (fault, self.rng.pick(&[0, 1, 3]))).to_vec();
+        mix.push((DiesBeforeACommit, 3));
+        let mut faults = Vec::new();
+        while self.cluster.world.now() < self.until {
+            if !self.early_end.is_signalled() {
+                let fault = self.rng.weighted(&mix);
+                for id in self.victims() {
+                    let strike = self.fork().strike_drive(id, fault);
+                    faults.push(self.cluster.world.launch(strike));
+                }
+            }
+            let left = self.until.saturating_sub(self.cluster.world.now());
+            self.cluster.sleep(self.rng.millis(20..=4000).min(left)).await;
+        }
+        join_all(faults).await;
+    }
+
+    /// Reserves a working drive of a server for one fault.
+    fn take_drive(&mut self, id: usize) -> Option<Place> {
+        let bays = self.cluster.bays(id);
+        let bays = &mut *bays.all();
+        let is_free = |bay: &Bay| !bay.is_taken && bay.disk.contents(RETIRING).is_none();
+        let free = (0..bays.len()).filter(|&at| is_free(&bays[at]) && !bays[at].is_retired());
+        let bay = self.rng.try_pick(&free.collect::<Vec<_>>())?;
+        bays[bay].is_taken = true;
+        Some((id, bay))
+    }
+
+    async fn strike_drive(mut self, id: usize, fault: Fault) {
+        let Some(place) = self.take_drive(id) else { return };
+        let cluster = self.cluster.clone();
+        let disk = with_bay(&cluster, place, |bay| bay.disk.clone());
+        say(format_args!("fault: drive {} of s{id}: {fault:?}", place.1));
+        count(&format!("fault: a drive {fault:?}"));
+        match fault {
+            Fault::Dies if self.destroy(place) => return,
+            Fault::DiesBeforeACommit if self.destroy_before_commit(place).await => return,
+            Fault::Dies | Fault::DiesBeforeACommit => {}
+            Fault::Hangs => {
+                // A server that starts meanwhile waits a little for it, so it counts as slow.
+                cluster.server(id).disk_failures += 1;
+                with_bay(&cluster, place, |bay| bay.is_hung = true);
+                self.linger(20_000).await;
+                with_bay(&cluster, place, |bay| bay.is_hung = false);
+                cluster.server(id).disk_failures -= 1;
+            }
+            Fault::GivesErrors => {
+                disk.die_after(self.rng.spread(0..=30));
+                self.linger(8000).await;
+                if disk.is_dead() {
+                    with_bay(&cluster, place, |bay| bay.disconnect(true));
+                }
+                disk.die_after(u32::MAX.into());
+            }
+            Fault::FailsASync => {
+                disk.fail_sync_after(self.rng.spread(0..=5));
+                self.linger(8000).await;
+                disk.fail_sync_after(u32::MAX.into());
+            }
+            Fault::Fills => {
+                let other_bytes = disk.other_bytes();
+                disk.set_other_bytes(0);
+                disk.set_capacity(Some(disk.used_bytes() + self.rng.spread(0..=20_000)));
+                self.linger(8000).await;
+                disk.set_capacity(None);
+                disk.set_other_bytes(other_bytes);
+            }
+            Fault::IsUnmounted => {
+                with_bay(&cluster, place, |bay| {
+                    bay.is_mounted = false;
+                    bay.disconnect(true);
+                });
+                self.linger(8000).await;
+                with_bay(&cluster, place, |bay| bay.is_mounted = true);
+            }
+            Fault::IsSwapped => {
+                if let Some(other) = self.take_drive(id) {
+                    let theirs = with_bay(&cluster, other, |bay| bay.disk.clone());
+                    for (place, disk) in [(place, theirs), (other, disk)] {
+                        with_bay(&cluster, place, |bay| {
+                            bay.disconnect(false);
+                            bay.disk = disk;
+                        });
+                    }
+                    with_bay(&cluster, other, |bay| bay.is_taken = false);
+                }
+            }
+            Fault::IsRetired => disk.plant_file(RETIRING, &[]),
+            Fault::IsAdded => cluster.bays(id).add(owner(id), &mut self.rng),
+        }
+        with_bay(&cluster, place, |bay| bay.is_taken = false);
+    }
+
+    /// Destroys a drive's contents if the budget allows that, and returns whether it did.
+    fn destroy(&mut self, place @ (id, _): Place) -> bool {
+        let cluster = self.cluster.clone();
+        let mut victims = vec![id];
+        self.keep_to_budget(&mut victims);
+        // A report from before this loss must not be taken for the end of it.
+        let path = with_bay(&cluster, place, |bay| bay.path.clone());
+        let state = cluster.own_status(id).and_then(|status| state_of(&status, &path));
+        if !victims.contains(&id) || state == Some(DriveState::Failed) {
+            return false;
+        }
+        say(format_args!("s{id} loses {path}"));
+        count("fault: lost drive");
+        with_bay(&cluster, place, |bay| {
+            bay.disk.restore(&DiskImage::default());
+            (bay.is_lost, bay.lock) = (true, None);
+        });
+        cluster.world.spawn(Pid::HARNESS, replace(cluster.clone(), place, self.rng.fork()));
+        true
+    }
+
+    /// Waits until a drive has stored the share of an uncommitted pack, and then destroys it. The
+    /// pack's gateway is paused meanwhile, so that the server can recover before the pack commits.
+    async fn destroy_before_commit(&mut self, place @ (id, _): Place) -> bool {
+        let cluster = self.cluster.clone();
+        let disk = with_bay(&cluster, place, |bay| bay.disk.clone());
+        let mut used_bytes = disk.used_bytes();
+        let gateway = loop {
+            cluster.sleep(Duration::from_millis(2)).await;
+            if cluster.world.now() >= self.until || self.early_end.is_signalled() {
+                return false;
+            }
+            if std::mem::replace(&mut used_bytes, disk.used_bytes()) < used_bytes {
+                let packs = open_shares(disk.copy(), id).packs();
+                let mut gateways = packs.iter().filter_map(|&pack| gateway_of(&cluster, id, pack));
+                if let Some((pid, _)) = gateways.find_map(|gateway| cluster.process(gateway)) {
+                    break pid;
+                }
+            }
+        };
+        if cluster.world.is_paused(gateway) || !self.destroy(place) {
+            return false;
+        }
+        count("fault: lost drive, with the share of an uncommitted pack");
+        cluster.world.pause(gateway);
+        for _ in 0..30 {
+            let has_time = cluster.world.now() < self.until && !self.early_end.is_signalled();
+            if has_time && cluster.is_harmed(id) {
+                cluster.sleep(Duration::from_millis(100)).await;
+            }
+        }
+        cluster.world.resume(gateway);
+        true
+    }
+}
+
+/// The other server that may still commit a pack of which server `id` has a share.
+fn gateway_of(cluster: &Cluster, id: usize, pack: PackId) -> Option<usize> {
+    if cluster.oracle.lock().value_bytes.contains_key(&pack) {
+        return None;
+    }
+    let meta = cluster.meta()?;
+    let session =
+        meta.sets.get(&SetId(cluster.set_of(id) as u16))?.sessions.get(&pack.batch.session)?;
+    Some(usize::from(session.server.0)).filter(|&gateway| gateway != id)
+}
+
+/// Labels a new drive in place of a dead one, some time after the server has recovered without it.
+async fn replace(cluster: Arc<Cluster>, place @ (id, _): Place, mut rng: SimRng) {
+    while with_bay(&cluster, place, |bay| bay.is_lost) {
+        cluster.sleep(Duration::from_millis(500)).await;
+    }
+    cluster.sleep(rng.millis(0..=3000)).await;
+    count("operator: replaced a drive");
+    with_bay(&cluster, place, |bay| {
+        assert!(bay.disk.contents(LABEL).is_none(), "mistaken: a server has labelled a drive");
+        write_label(&bay.disk, owner(id), rng.bits()).expect("a fresh disk");
+        bay.is_taken = false;
+    });
+}
