@@ -28,6 +28,7 @@ In this order, they explain why the system is as it is.
 - [The Raft library](raft-library.md), [the rules that a voter adds to it](voting-rules.md), and [the Raft log on disk](raft-log.md)
 - [Shares that are lost before their pack commits](retractions.md)
 - [Shares that cannot be read](unreadable-shares.md)
+- [Many drives in one server](drives.md)
 - Beyond the fault bound: [histories that diverge](divergence.md), [finding the lost values](lost-values.md), and [going on after the first set is lost](losing-the-first-set.md)
 
 **Latency and throughput**

@@ -180,6 +180,20 @@ tests:
               summary: "Server 3 cannot go on until its disk has room."
               runbook: docs/operations.md#a-server-waits-for-room
 
+  - name: a drive fails
+    interval: 1m
+    input_series:
+      - {series: 'shardwright_drives{job="shardwright", set="0", server="3", state="failed"}', values: 0x9 1x10}
+    alert_rule_test:
+      - {alertname: ShardwrightDriveFailed, eval_time: 11m}
+      - alertname: ShardwrightDriveFailed
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {job: shardwright, set: 0, server: 3, state: failed, severity: ticket}
+            exp_annotations:
+              summary: "Server 3 has drives that have failed: 1."
+              runbook: docs/operations.md#a-drive-is-dead
+
   - name: a disk fills, and rots
     interval: 1m
     input_series:

@@ -138,6 +138,14 @@ groups:
           summary: "A read through server {{ $labels.server }} has met a miscoded share in the last hour."
           runbook: docs/operations.md#a-miscoded-share
 
+      - alert: ShardwrightDriveFailed
+        expr: shardwright_drives{state="failed"} > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Server {{ $labels.server }} has drives that have failed: {{ $value }}."
+          runbook: docs/operations.md#a-drive-is-dead
+
       - alert: ShardwrightUnreadableFiles
         expr: shardwright_unreadable_files > 0
         for: 5m
