@@ -39,5 +39,5 @@ The window is a few milliseconds, so the simulator aims at it: it pauses a volum
 
 - Asking each store makes a lookup of a pack's level take one search for each drive. Loading a table of 2 × 10^7 packs on 36 drives does about 1.4 × 10^9 of them. That is a projection, and has not been timed.
 - Memory for shares in flight does not grow with the drives: they share the volumes' budget of 144 MiB, and at most eight scrub or copy at once.
-- A drive that is unmounted says nothing of its packs. So with more than F of them away, `lost` calls packs gone that return with the drives.
+- A drive that is unmounted says nothing of its packs. So while a server has one out of use, `lost` counts every share that it lacks as unreachable, and not as gone. That ends with `drive remove` or `drive add`.
 - Shares are not rebalanced when a drive is added.

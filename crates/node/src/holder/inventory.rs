@@ -6,22 +6,27 @@
 use std::collections::BTreeMap;
 
 use futures::StreamExt;
-use shardwright_api::Loss;
+use shardwright_api::{DriveState, DriveStatus, Loss};
 use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::{PackId, Serial};
 use shardwright_core::model::set::Holding;
 use shardwright_core::model::watermarks::Watermarks;
 use shardwright_core::prune::planner::LocalShares;
 use shardwright_core::recovery::loss;
-use shardwright_erasure::Level;
 use shardwright_runtime::rpc::message::{MAX_LISTED_PACKS, Reply, Request};
 
 use super::Holder;
 
 impl Holder {
     /// The level that this server holds of each pack.
-    pub(crate) fn levels(&self, packs: &[PackId]) -> Vec<Option<Level>> {
-        packs.iter().map(|&pack| self.shares.level(pack)).collect()
+    pub(crate) fn levels(&self, packs: &[PackId]) -> Reply {
+        let is_missing =
+            |it: &DriveStatus| matches!(it.state, DriveState::Opening | DriveState::Failed);
+        Reply::Levels {
+            incarnation: self.incarnation,
+            is_drive_missing: self.drive_statuses().iter().any(is_missing),
+            levels: packs.iter().map(|&pack| self.shares.level(pack)).collect(),
+        }
     }
 
     /// This server's current watermarks. Those in the log may date from before a loss.
@@ -42,9 +47,12 @@ impl Holder {
         let mut holdings = vec![vec![Holding::Unknown; shape.servers()]; packs.len()];
         let mut replies = self.context.peers.ask_own_set(|| Request::Levels(packs.to_vec()));
         while let Some((place, reply)) = replies.next().await {
-            let Reply::Levels(_, levels) = reply else { continue };
+            let Reply::Levels { levels, is_drive_missing, .. } = reply else { continue };
             for (of_pack, level) in holdings.iter_mut().zip(levels) {
-                of_pack[place] = Holding::Known(level);
+                // A share that a server lacks may be on a drive that has only failed to mount.
+                if level.is_some() || !is_drive_missing {
+                    of_pack[place] = Holding::Known(level);
+                }
             }
             if holdings.iter().all(|of_pack| loss::can_rebuild(shape, of_pack)) {
                 return BTreeMap::new();

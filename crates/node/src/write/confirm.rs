@@ -96,7 +96,7 @@ impl Gateway {
                 return covers;
             }
             match replies.next().await {
-                Some((place, Reply::Levels(incarnation, levels)))
+                Some((place, Reply::Levels { incarnation, levels, .. }))
                     if incarnation == set_view.set.members[place].incarnation =>
                 {
                     for (of_pack, level) in holdings.iter_mut().zip(levels) {

@@ -374,7 +374,14 @@ pub enum Reply {
     Probe(Bytes),
     Fitness(Fitness),
     SetReport(SetReport),
-    Levels(Incarnation, Vec<Option<Level>>),
+    Levels {
+        /// The incarnation that holds them.
+        incarnation: Incarnation,
+        /// One for each pack.
+        levels: Vec<Option<Level>>,
+        /// One of its drives is out of use, and may return with more.
+        is_drive_missing: bool,
+    },
     Confirm(Vec<Option<Cover>>),
     Watermarks(Watermarks),
     LostPacks(LostPacks),
