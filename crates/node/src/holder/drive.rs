@@ -46,6 +46,8 @@ pub(super) struct Drive {
     pub(super) id: u64,
     pub(super) queue: Queue,
     pub(super) is_retiring: AtomicBool,
+    /// The planner has been told of every share that it had when it was opened.
+    pub(super) is_adopted: AtomicBool,
     /// Its standing in [`shardwright_core::policy::drives::choose`].
     pub(super) credit: Mutex<f64>,
     env: Env,
@@ -79,6 +81,7 @@ impl Drive {
             id,
             queue: Queue::default(),
             is_retiring: AtomicBool::new(false),
+            is_adopted: AtomicBool::new(false),
             credit: Mutex::default(),
             env: env.clone(),
             opened: Some(opened),

@@ -272,6 +272,7 @@ async fn use_drive(
         // Until there is a pack table, every share would seem to be an orphan.
         holder.await_table(1).await;
         holder.walk(&drive, |packs| holder.review(packs)).await;
+        drive.is_adopted.store(true, Ordering::Relaxed);
         migrate::retire(holder, &drive).await.map_err(explain)
     };
     let outcome = tokio::select! {

@@ -5,6 +5,7 @@
 //! when a share is moved, or when a drive returns after its shares have been repaired elsewhere.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use parking_lot::RwLock;
 use shardwright_core::model::ids::PackId;
@@ -46,9 +47,11 @@ impl Store {
     /// Of two equal copies of a share, the one in the store with the higher preference is kept.
     fn preference(&self) -> u8 {
         match self {
-            Store::Drive(drive) if drive.is_retiring() => 0,
-            Store::Flash(_) => 1,
-            Store::Drive(_) => 2,
+            // A drive that has just returned from a failure is the most likely to be damaged.
+            Store::Drive(drive) if !drive.is_adopted.load(Ordering::Relaxed) => 0,
+            Store::Drive(drive) if drive.is_retiring() => 1,
+            Store::Flash(_) => 2,
+            Store::Drive(_) => 3,
         }
     }
 
