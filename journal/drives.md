@@ -21,7 +21,7 @@ One process for each drive would need 1,440 sets, and would give a machine's fai
 | How is a running server told of a change? | It reads its configuration and the labels every second. | A request over the network would need a right of its own, and the change would still have to reach the file. |
 | What if no drive works? | The server behaves as one without drives, and moves the volumes later. | Refusing shares would keep it `recovering` until somebody came. |
 
-Second copies need one rule, which serves three cases: a drive that returns after repair, a drive that is retired, and volumes that leave flash. The copy with the highest level is kept. Of equal ones, that on a working drive is.
+Second copies need one rule, which serves three cases: a drive that returns after repair, a drive that is retired, and volumes that leave flash. The copy with the highest level is kept. Of equal ones, that on a drive which has been working is.
 
 ## The trap
 
