@@ -195,24 +195,33 @@ async fn only_reads_and_encoders_writes_are_sent_twice(program: Program) {
         .await;
     }
 
-    // Like ffmpeg, this encoder has gone before its first server fails. It leaves only once that server has
-    // its request, because HAProxy 2.6 sometimes takes an earlier hang-up for an abort.
-    let attempts = async |count: usize| {
+    let send = async |path: &str| {
+        let request = stage.request("PUT", path).header(TOKEN).head(1) + "x";
+        let mut encoder = TcpStream::connect(&stage.balancer.address).await.unwrap();
+        encoder.write_all(request.as_bytes()).await.unwrap();
+        encoder
+    };
+    let attempts = async |path: &str, counts: &[usize]| {
         eventually("an attempt", async || {
-            ensure!(stage.servers_of("/b/fatal/unattended").len() == count);
+            ensure!(counts.contains(&stage.servers_of(path).len()));
             Ok(())
         })
         .await
     };
+
+    // This encoder goes after its first server has the request, and before that server fails.
     stage.record.lock().unwrap().are_failures_held_back = true;
-    let request = stage.request("PUT", "/b/fatal/unattended").header(TOKEN).head(1) + "x";
-    let mut encoder = TcpStream::connect(&stage.balancer.address).await.unwrap();
-    encoder.write_all(request.as_bytes()).await.unwrap();
-    attempts(1).await;
+    let encoder = send("/b/fatal/unattended").await;
+    attempts("/b/fatal/unattended", &[1]).await;
     drop(encoder);
     sleep(Duration::from_millis(200)).await;
     stage.record.lock().unwrap().are_failures_held_back = false;
-    attempts(2).await;
+    attempts("/b/fatal/unattended", &[2]).await;
+
+    // Like ffmpeg, this one goes at once. HAProxy 2.6 sometimes takes that for an abort, and does not retry.
+    drop(send("/b/fatal/hasty").await);
+    let counts: &[usize] = if matches!(program, Program::Haproxy) { &[1, 2] } else { &[2] };
+    attempts("/b/fatal/hasty", counts).await;
 }
 
 async fn a_write_that_no_server_has_received_goes_to_another(program: Program) {
