@@ -28,6 +28,7 @@ def target_of(options):
         cluster = json.loads(Path(options.cluster).read_text())
         endpoints = [node["endpoint"] for node in cluster["nodes"]]
         data_dirs = [node.get("data_dir", "") for node in cluster["nodes"]]
+        data_dirs += [drive for node in cluster["nodes"] for drive in node.get("drives", [])]
         local = all(map(os.path.isdir, data_dirs)) and all(e.startswith("127.") for e in endpoints)
         return Target(endpoints, cluster["access_key"], cluster["secret_key"], data_dirs if local else [])
     endpoints = [endpoint.removeprefix("http://") for endpoint in options.endpoints.split(",")]
@@ -104,8 +105,8 @@ def run(options):
         logs = Path(f"{options.record}-logs")
         settings = {**upkeep.TUNING, **(UNCACHED if options.uncached else {}), **dict(s.split("=") for s in options.tune)}
         tuning = [f"{key}={setting}" for key, setting in settings.items()]
-        directory = Path(data) / "cluster"
-        cluster = Cluster(options.binary, directory, logs, options.sets, options.nodes, options.port, tuning)
+        directory = Path(data).resolve() / "cluster"
+        cluster = Cluster(options.binary, directory, logs, options.sets, options.nodes, options.port, tuning, options.drives)
         try:
             cluster.start(*["--dedicated-voters"] * options.dedicated_voters)
             workload.begin_record(cluster.target, options.record)
@@ -158,6 +159,7 @@ def parser():
     sub[run].add_argument("--binary", default=Path(__file__).resolve().parents[2] / "target/release/shardwright")
     sub[run].add_argument("--sets", type=int, default=1, help="each fault strikes all of them at once")
     sub[run].add_argument("--nodes", type=int, default=25, help="in each set")
+    sub[run].add_argument("--drives", type=int, default=0, help="for each server; their faults need at least 2")
     sub[run].add_argument("--port", type=int, default=21000, help="the first of some hundreds; the tests use 12000 to 18499")
     sub[run].add_argument("--data", help="where to put the servers' directories, which are removed afterwards")
     sub[run].add_argument("--faults", nargs="+", choices=faults.NAMES, default=faults.NAMES)

@@ -40,9 +40,10 @@ def _is_free(port):
 
 
 class Cluster:
-    def __init__(self, binary, directory, logs, sets, size, port, tuning):
+    def __init__(self, binary, directory, logs, sets, size, port, tuning, drives=0):
         self.binary, self.directory, self.logs = binary, Path(directory), Path(logs)
         self.sets, self.size, self.next_port, self.tuning = sets, size, port, tuning
+        self.drives = drives
         self.children, self.pids, self.processes, self.nodes, self.newest = [], {}, {}, {}, -1
 
     def start(self, *options):
@@ -70,23 +71,25 @@ class Cluster:
     def forget(self, servers):
         self.kill(servers)
         for server in servers:
-            shutil.rmtree(self.nodes.pop(server)["data_dir"])
+            for directory in _directories(self.nodes.pop(server)):
+                shutil.rmtree(directory)
         self.retarget()
 
     def replace(self, server):
-        """Gives its place to a new address and an empty directory. Returns the old process, and its directory."""
+        """Gives its place to a new address and an empty directory. Returns the old process, and its directories."""
         node, host = self.nodes[server], self._hosts(1)[0]
-        old = self.processes.pop(server), node["data_dir"]
+        old = self.processes.pop(server), _directories(node)
         del self.pids[server]
         base = self.directory / f"machine-{self.next_port}"
         self.command("cluster", "replace", server, "--host", host, "--dir", self.directory, "--data-dir", base)
         node.update(endpoint=host, data_dir=str(base / f"node-{server}"))
+        self._give_drives(server)
         self.retarget()
         return old
 
     def retarget(self):
         self.target.endpoints[:] = [node["endpoint"] for node in self.nodes.values()]
-        self.target.data_dirs[:] = [node["data_dir"] for node in self.nodes.values()]
+        self.target.data_dirs[:] = [directory for node in self.nodes.values() for directory in _directories(node)]
 
     def _hosts(self, count):
         """Leaves room for the peers' ports, which lie as far above as there are servers.
@@ -123,10 +126,30 @@ class Cluster:
         return [node["id"] for node in new]
 
     def _bear(self, servers):
-        formats = [self._spawn("cluster", "format", "--config", self.nodes[server]["config"]) for server in servers]
+        command = ["format", *["--shared-file-system"] * bool(self.drives), "--config"]
+        formats = [self._spawn("cluster", *command, self.nodes[server]["config"]) for server in servers]
         if any([child.wait() for child in formats]):
             raise SystemExit(f"format failed; see {self.logs}")
+        for server in servers:
+            self._give_drives(server)
         self.restart(servers)
+
+    def _give_drives(self, server):
+        """New ones beside its data directory, instead of any that its configuration has taken over from another machine."""
+        node = self.nodes[server]
+        node["drives"] = [f"{node['data_dir']}.drives/{n}" for n in range(self.drives)]
+        if self.drives:
+            config = Path(node["config"])
+            config.write_text(re.sub(r"(?m)^drives = \[[^\]]*\]\n", "", config.read_text()))
+        for drive in node["drives"]:
+            self.add_drive(server, drive)
+
+    def add_drive(self, server, drive):
+        os.makedirs(drive, exist_ok=True)
+        self.drive("add", server, drive, "--shared-file-system")
+
+    def drive(self, verb, server, drive, *options):
+        self.command("drive", verb, drive, "--config", self.nodes[server]["config"], *options)
 
     def _confine(self, server):
         """To loopback, and to a share of the cores, as `cluster up` would."""
@@ -294,7 +317,8 @@ class Cluster:
     def corrupt(self, server, random, flips):
         """Flips bits in files chosen blindly, half by size and half evenly. Returns where."""
         root = Path(self.nodes[server]["data_dir"])
-        sizes = {path: path.stat().st_size for path in sorted(root.rglob("*")) if path.is_file()}
+        shares = [path for drive in self.nodes[server]["drives"] for path in sorted(Path(drive, "shares").rglob("*"))]
+        sizes = {path: path.stat().st_size for path in sorted(root.rglob("*")) + shares if path.is_file()}
         paths = [path for path, size in sizes.items() if size]
         if not paths:
             return []
@@ -302,7 +326,11 @@ class Cluster:
         places = [(path, random.randrange(sizes[path])) for path in chosen]
         for path, offset in places:
             _flip(path, offset, random.randrange(8))
-        return [f"{path.relative_to(root)}@{offset}" for path, offset in places]
+        return [f"{os.path.relpath(path, root)}@{offset}" for path, offset in places]
+
+
+def _directories(node):
+    return [node["data_dir"], *node["drives"]]
 
 
 def _flip(path, offset, bit):

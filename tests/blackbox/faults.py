@@ -10,6 +10,7 @@ import os
 import random
 import time
 
+import drives
 import fan_out
 import readback
 from aimed import Aimed
@@ -23,12 +24,12 @@ OPENING = [
     "fan_out_then_lose_the_holders", "restore_an_old_disk", "rot_the_end_of_a_log", "start_without_indexes",
     "forbid_all_shares", "find_a_lost_disk", "outlast_the_log_in_memory", "rot_the_archives", "interrupt_snapshots",
     "spoil_all_hints", "cut_off_an_old_disk", "restart_with_slow_disks", "restart_with_crash_loops",
-    "restart_with_few_links", "lose_shares_during_uploads", "hide_the_logs",
+    "restart_with_few_links", "lose_shares_during_uploads", "hide_the_logs", *drives.NAMES,
 ]  # fmt: skip
 """Dealt before the deck: each needs all F failures, and rot would use some up."""
 
 
-class Faults(Operations, Aimed, Restarts, Upkeep):
+class Faults(Operations, Aimed, Restarts, Upkeep, drives.Drives):
     def __init__(self, cluster, directory, seed):
         self.cluster, self.target, self.directory = cluster, cluster.target, directory
         self.random = random.Random(seed)
@@ -44,6 +45,7 @@ class Faults(Operations, Aimed, Restarts, Upkeep):
     def inject(self, seconds, names, whole_deck, openings):
         """Deals the faults like a deck, so that each comes once before any comes twice."""
         deck, names = [], [name for name in names if name != "lose_a_set" or len(self.sets) > 1]
+        names = [name for name in names if name not in drives.NAMES or self.cluster.drives]
         time.sleep(3)
         self.try_monitoring()
         for name in [name for name in OPENING if name in names] * openings:

@@ -80,11 +80,12 @@ class Operations:
             for process, _ in old.values():
                 os.kill(process.pid, signal.SIGCONT)
         deadline = time.monotonic() + EXIT_S
-        for server, (process, data_dir) in old.items():
+        for server, (process, directories) in old.items():
             note(self.directory, "replaced", server=server, status=exit_status(process, deadline))
             process.kill()
             process.wait()
-            shutil.rmtree(data_dir)
+            for directory in directories:
+                shutil.rmtree(directory)
         self.depend_on(victims)
 
     def add_and_drain_a_set(self):

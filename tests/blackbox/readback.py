@@ -128,11 +128,21 @@ def finish(target, directory, settle_s, read_s):
     _await_expiry(target, directory)
     _note_disk(target, directory, settle_s)
     serving = [endpoint for endpoint in target.endpoints if target.healthy(endpoint)]
+    for endpoint in serving:
+        note_usage(target, directory, endpoint, at_rest=True)
     reader = Reader(target, directory, "final", serving or target.endpoints, read_s)
     reader.values(live_entries(reader.log(reader.meta["first"])))
     reader.listing()
     for endpoint in random.sample(reader.endpoints, min(LOG_SERVERS, len(reader.endpoints))):
         reader.log(reader.meta["first"], endpoint)
+
+
+def note_usage(target, directory, endpoint, at_rest=False):
+    """What this server says that the record's bucket holds. Under load, one that has lost its index may not know the bucket."""
+    status, name = target.status(endpoint), read_meta(directory)["bucket"]
+    bucket = next((bucket for bucket in (status or {}).get("buckets") or [] if bucket["name"] == name), {})
+    if bucket or (status and at_rest):
+        note(directory, "usage", endpoint=endpoint, at_rest=at_rest, objects=bucket.get("objects"), bytes=bucket.get("bytes"))
 
 
 def _await_expiry(target, directory):

@@ -6,7 +6,9 @@ import unittest
 import aimed_checks
 import bulk_checks
 import checks
+import drive_checks
 import feature_checks
+import live_checks
 import restart_checks
 import upkeep_checks
 from client import authorization
@@ -16,7 +18,7 @@ from values import digest, value
 
 SIZE = 100
 EXPIRY = {"prefix": "brief/", "seconds": 4}
-PARTS = (feature_checks, bulk_checks, aimed_checks, restart_checks, upkeep_checks)
+PARTS = (feature_checks, bulk_checks, aimed_checks, restart_checks, upkeep_checks, live_checks, drive_checks)
 FEATURES = [check.__name__ for part in PARTS for check in part.CHECKS]
 
 

@@ -1,6 +1,7 @@
 """Keeps merging, snapshots and the log's archive at work in a small cluster, and notes what the metrics say of them."""
 
 import collections
+import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -29,7 +30,7 @@ WAKING_S = 2
 
 
 def watching(cluster, directory):
-    """For the length of the block, notes each second how far the counters rose, and the newest term and position."""
+    """For the length of the block, notes each second how far the counters rose, the newest term and position, and the bucket's usage."""
     stop, highest = threading.Event(), collections.Counter()
 
     def ask(server):
@@ -51,7 +52,11 @@ def watching(cluster, directory):
                         order = max(order, (int(figures["term"]), int(figures["position"])))
                 note(directory, "upkeep", term=order[0], position=order[1], **rises)
 
-    return background.running([watch], stop)
+    def watch_usage():
+        while not stop.wait(0.2):
+            readback.note_usage(cluster.target, directory, random.choice(cluster.target.endpoints[:]))
+
+    return background.running([watch, watch_usage], stop)
 
 
 class Upkeep:

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import features
+import live
 import slow
 from recorder import Recorder, read_meta, succeeded, undecided, write_meta
 from values import MAX_BYTES, MIN_BYTES
@@ -212,9 +213,13 @@ def _process(target, directory, load, number, stop, fill_s):
             worker = Worker(recorder, target.endpoints, gossip, load, f"{number}-0")
             slow.ROLES[number - load.processes - 1](worker, target, directory, open_recorder).run(stop)
 
-    job, threads = (work, load.threads) if number < load.processes else (use_features, len(features.ROLES))
-    if number > load.processes:
-        job, threads = be_slow, 1
+    def go_live(thread):
+        with open_recorder("load", 5) as recorder, open_recorder("load", live.WAIT_S + 10) as patient:
+            worker = Worker(recorder, target.endpoints, gossip, load, f"{number}-{thread}")
+            live.ROLES[thread](worker, patient).run(stop)
+
+    others = [(use_features, len(features.ROLES)), *[(be_slow, 1)] * len(slow.ROLES), (go_live, len(live.ROLES))]
+    job, threads = (work, load.threads) if number < load.processes else others[number - load.processes]
     with ThreadPoolExecutor(threads) as pool:
         jobs = [pool.submit(job, thread) for thread in range(threads)]
         while wait(jobs, timeout=0.5).not_done:
@@ -231,7 +236,7 @@ class Running:
         self.stop = context.Event()
         self.processes = [
             context.Process(target=_process, args=(target, directory, load, number, self.stop, fill_s), daemon=True)
-            for number in range(load.processes + 1 + len(slow.ROLES))  # The last are for `features` and `slow`.
+            for number in range(load.processes + 2 + len(slow.ROLES))  # The last are for `features`, `slow` and `live`.
         ]
 
     def __enter__(self):
