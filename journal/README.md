@@ -73,6 +73,7 @@ In this order, they explain why the system is as it is.
 
 - [Monitoring](monitoring.md), and [buckets' sizes and the access log](usage-and-access-log.md)
 - [Stopping a server](stopping.md), [replacing a machine](replacing.md), and [the commands for many sets](cluster-commands.md)
+- [Hosts, racks and zones](zones.md)
 - [Settings, and who they are for](settings.md)
 - [The layout of the server's code](layout.md)
 - [The mirror](mirror.md)

@@ -672,3 +672,10 @@ Test: `retiring_an_authority_closes_its_connections_even_if_they_are_idle`.
 
 **The authority that `--https` made could vouch for any name, until the year 4096.** It now has [name constraints and a date](certificates.md#the-authority-for-https).
 Test: `its_key_vouches_only_for_the_clusters_names_and_not_for_ever`.
+
+## Found by laying sets out on real machines
+
+**`cluster init` accepted a layout that the loss of one machine would stop.** It cut the list of hosts into sets without looking at them. It now spreads or refuses
+a layout with more than F of a set on one host, rack or zone, and warns above 4. Tests: `init_keeps_a_safe_order_and_spreads_an_unsafe_one` and `init_refuses_an_unsafe_layout_and_says_how_to_mend_it`.
+
+**`status` said "settled: nothing to repair or prune" while 11 servers were down.** It now says "degraded". Test: `status_and_may_stop_say_what_can_be_lost_now`.

@@ -181,7 +181,7 @@ async fn up_resumes_with_the_key_that_replaced_the_founding_one() {
 #[tokio::test]
 async fn an_interrupted_creation_is_redone() {
     let shell = Shell::new().await;
-    shell.succeeds("cluster init --dir c --hosts a,a,a,a,a");
+    shell.succeeds("cluster init --dir c --hosts a,b,c,d,e");
     shell.succeeds("format --config c/node-0.toml");
     fs::remove_file(shell.path("c/cluster.json")).unwrap();
     shell.fails("cluster up --dir c", "another cluster's files");

@@ -24,6 +24,7 @@ mod foreign_shares;
 #[cfg(target_os = "linux")]
 mod full_voters;
 mod large_sets;
+mod layouts;
 mod log;
 #[cfg(target_os = "linux")]
 mod lookahead;

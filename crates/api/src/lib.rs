@@ -10,6 +10,7 @@ mod command;
 mod config;
 mod error;
 pub mod fair;
+mod location;
 mod loss;
 mod multipart;
 mod position;
@@ -34,6 +35,7 @@ pub use config::{
 };
 pub use error::{Error, Refusal, Result};
 pub use fair::Client;
+pub use location::{DomainKind, Location, Tolerance};
 pub use loss::{Loss, LostPage, LostValue, ValueName};
 pub use multipart::{
     Layout, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Pending, Step, UploadId,

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Traffic;
+use crate::{Location, Tolerance, Traffic};
 
 /// The state of the whole cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +26,17 @@ pub struct Status {
     pub refusing: Option<String>,
     /// The fewest [`SetStatus::spare_failures`] of any set.
     pub spare_failures: i16,
+    /// How many whole zones, racks or hosts may be lost instead of single servers. A kind is left
+    /// out if no server has that label, and hosts are if no two servers of a set share one.
+    #[serde(default)]
+    pub tolerance: Vec<Tolerance>,
+    /// The sum of all servers' [`NodeStatus::capacity_bytes`]. A file system that several servers
+    /// share is counted once for each.
+    #[serde(default)]
+    pub capacity_bytes: u64,
+    /// The sum of the running servers' [`NodeStatus::free_bytes`].
+    #[serde(default)]
+    pub free_bytes: u64,
     /// The sum of the sets' [`SetStatus::lost_packs`].
     #[serde(default)]
     pub lost_packs: u64,
@@ -106,6 +117,15 @@ pub struct NodeStatus {
     pub id: u16,
     /// Its set.
     pub set: u16,
+    /// Its machine. It is empty if no server of its set answers.
+    #[serde(default)]
+    pub host: String,
+    /// Its rack, if it has that label.
+    #[serde(default)]
+    pub rack: Option<String>,
+    /// Its zone, if it has that label.
+    #[serde(default)]
+    pub zone: Option<String>,
     /// Whether it can be counted on.
     pub state: NodeState,
     /// 1 for a founding member, and one more each time it has lost its disk.
@@ -212,6 +232,18 @@ impl DriveState {
             DriveState::Retired => "retired",
             DriveState::Failed => "failed",
         }
+    }
+}
+
+impl NodeStatus {
+    /// Its host, rack and zone.
+    pub fn location(&self) -> Location {
+        Location { zone: self.zone.clone(), rack: self.rack.clone(), host: self.host.clone() }
+    }
+
+    /// The same status, with this host, rack and zone.
+    pub fn at(self, Location { zone, rack, host }: Location) -> NodeStatus {
+        NodeStatus { host, rack, zone, ..self }
     }
 }
 

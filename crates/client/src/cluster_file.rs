@@ -34,6 +34,12 @@ pub struct ClusterNode {
     pub set: u16,
     /// Where it serves S3, as `host:port`.
     pub endpoint: String,
+    /// Its zone, if it has that label.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
+    /// Its rack, if it has that label.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rack: Option<String>,
     /// Its process, if `cluster up` started it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pid: Option<u32>,

@@ -45,10 +45,10 @@ mod sign;
 mod trust;
 
 pub use shardwright_api::{
-    BucketUsage, CredentialKind, DriveState, DriveStatus, Grant, IndexSpace, IssuedCredential,
-    ListedCredential, Loss, LostPage, LostValue, NewCredential, NodeState, NodeStatus, Phase,
-    RequestStats, Right, RoomFor, Secret, SetStatus, SnapshotProgress, Span, Status, Traffic,
-    ValueName, WriteClass,
+    BucketUsage, CredentialKind, DomainKind, DriveState, DriveStatus, Grant, IndexSpace,
+    IssuedCredential, ListedCredential, Loss, LostPage, LostValue, NewCredential, NodeState,
+    NodeStatus, Phase, RequestStats, Right, RoomFor, Secret, SetStatus, SnapshotProgress, Span,
+    Status, Tolerance, Traffic, ValueName, WriteClass,
 };
 
 pub use buckets::Expiry;

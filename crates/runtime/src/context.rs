@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use shardwright_api::Meter;
+use shardwright_api::{Location, Meter, NodeStatus};
+use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::lineage::Lineage;
 use shardwright_env::{CpuPressure, Disk, Env, Network};
 use shardwright_erasure::Code;
@@ -38,6 +39,7 @@ pub struct Context {
     pub network: Arc<dyn Network>,
     /// The `host:port` at which other servers reach this one.
     pub address: String,
+    locations: Vec<Location>,
     /// The erasure code for this size of set.
     pub code: Code,
     /// Requests to other servers, and what is known of their health.
@@ -67,7 +69,8 @@ pub struct Context {
 impl Context {
     /// The context of a server that is about to start. It does not listen to its peers yet.
     pub fn new(identity: Identity, settings: Settings, surroundings: Surroundings) -> Context {
-        let Surroundings { env, disk, index, drives, network, address, generation } = surroundings;
+        let Surroundings { env, disk, index, drives, network, address, locations, generation } =
+            surroundings;
         let peers = Arc::new(Peers::new(identity, &settings, env.clone(), network.clone()));
         peers.enter_generation(generation);
         let code = Code::new(identity.shape);
@@ -80,6 +83,7 @@ impl Context {
             drives,
             network,
             address,
+            locations,
             code,
             peers,
             isolation: Isolation::new(),
@@ -93,6 +97,16 @@ impl Context {
             has_recorded_divergence: Watch::new(false),
             stop: Watch::new(None),
         }
+    }
+
+    /// Where the configuration puts a server of this set.
+    pub fn configured_location(&self, id: ServerId) -> Location {
+        self.locations.get(id.place(self.identity.shape).index()).cloned().unwrap_or_default()
+    }
+
+    /// A status for this server that says only where it is.
+    pub fn blank_status(&self) -> NodeStatus {
+        NodeStatus::default().at(self.configured_location(self.identity.me))
     }
 
     /// Spawns a task whose failure stops the server.

@@ -19,7 +19,9 @@ pub fn gather(context: &Context) -> SetReport {
             *tally = tally.plus(*report.tally);
         }
         let state = if alive { report.status.state } else { NodeState::Down };
-        NodeStatus { id: id.0, set: set.0, state, ..report.status }
+        let status = NodeStatus { id: id.0, set: set.0, state, ..report.status };
+        // A server's own word comes first, since it may have moved after this one was configured.
+        if status.host.is_empty() { status.at(context.configured_location(id)) } else { status }
     });
     let is_diskless = |&id: &ServerId| context.peers.stage_of(id) == Some(Stage::Diskless);
     let diskless = set.servers(context.identity.shape).filter(is_diskless).count();

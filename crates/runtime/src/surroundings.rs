@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use shardwright_api::Location;
 use shardwright_core::model::ids::{Generation, Owner};
 use shardwright_core::model::index::{self, Index};
 use shardwright_env::{Disk, Env, Network};
@@ -23,6 +24,8 @@ pub struct Surroundings {
     pub network: Arc<dyn Network>,
     /// The `host:port` at which they can reach this one.
     pub address: String,
+    /// Where each server of its set is, in order, as far as its configuration says.
+    pub locations: Vec<Location>,
     /// The cluster's generation, as the configuration has it. The disk or a peer may know a later
     /// one.
     pub generation: Generation,

@@ -305,6 +305,7 @@ impl Cluster {
             index: Arc::new(self.index_on(id, &disk)),
             network: self.network.port(id, server.cert_version),
             address: format!("s{id}"),
+            locations: Vec::new(),
             generation: Generation(0),
         };
         let capacity_bytes = server.quota_bytes.unwrap_or(self.settings.capacity_bytes);

@@ -15,6 +15,7 @@ pub mod proxy;
 mod pruning;
 mod raft_log;
 mod volumes;
+mod zones;
 
 use std::time::Duration;
 

@@ -53,6 +53,8 @@ async fn a_browser_with_the_token_sees_the_cluster_as_it_fails() {
     shows(&cluster, &url, &[&format!(">{BUCKET}</td><td>10</td><td>1.0 MB<")]).await;
     cluster.kill(&[4]);
     shows(&cluster, &url, &["survives 1 more failure<", "1 down", "server 4: down"]).await;
+    shows(&cluster, &url, &["Degraded", "host 127.0.0.1 would leave too few", ">127.0.0.1</td>"])
+        .await;
     cluster.kill(&[2, 3]);
     shows(&cluster, &url, &["Too many servers have failed", "no majority", "no leader"]).await;
 }

@@ -7,6 +7,7 @@ pub mod fetch_status;
 mod keys;
 mod log;
 mod lost;
+mod may_stop;
 mod mirror;
 mod objects;
 mod status;
@@ -23,6 +24,8 @@ use clap::Subcommand;
 pub enum Command {
     /// Show the leader, each set's and server's state, disk use, and what is left to repair or prune.
     Status(status::Status),
+    /// Say whether a host, rack or zone may be stopped now. The exit status is 0 only if it may.
+    MayStop(may_stop::MayStop),
     /// List the objects, parts and appended values whose bytes cannot be rebuilt.
     Lost(lost::Lost),
     /// Store a file, or standard input, as an object.
@@ -51,6 +54,7 @@ impl Command {
     pub fn run(self) -> Result<()> {
         let result = match self {
             Command::Status(status) => block_on(status.run()),
+            Command::MayStop(may_stop) => block_on(may_stop.run()),
             Command::Lost(lost) => block_on(lost.run()),
             Command::Put(put) => block_on(put.run()),
             Command::Get(get) => block_on(get.run()),

@@ -9,7 +9,7 @@ use anyhow::Result;
 use clap::Args;
 use shardwright_client::{
     BucketUsage, DriveState, IndexSpace, NodeState, NodeStatus, Phase, RequestStats, SetStatus,
-    SnapshotProgress,
+    SnapshotProgress, Tolerance,
 };
 
 use super::connect::Connect;
@@ -109,7 +109,12 @@ impl Overview<'_> {
         let prune = bytes(running().map(|node| node.reclaim_bytes).sum());
         let seconds = running().filter_map(|node| node.repair_seconds).max();
         let left = seconds.map(|seconds| format!(" (about {seconds} s)")).unwrap_or_default();
+        let down = self.count(NodeState::Down);
         match self.status.settled {
+            true if down > 0 => format!(
+                "degraded: {down} down, and repair waits for {}",
+                if down == 1 { "it" } else { "them" }
+            ),
             true => "settled: nothing to repair or prune".to_owned(),
             false => format!("settling: {repair} to repair{left}, {prune} to prune"),
         }
@@ -153,7 +158,7 @@ impl Overview<'_> {
         join([(true, served.unwrap_or("none".to_owned())), (stats.failures > 0, failed)])
     }
 
-    fn row(&self, node: &NodeStatus) -> String {
+    fn row(&self, node: &NodeStatus, place: &str) -> String {
         let notes = [
             (self.status.leader == Some(node.id), "leader".to_owned()),
             (node.full, "disk full".to_owned()),
@@ -174,7 +179,7 @@ impl Overview<'_> {
         let id = node.id;
         let state = format!("{:?}", node.state).to_lowercase();
         let notes = join(notes);
-        format!("{id:>6}  {state:<10} {disk:>9}  {repair:>9}  {prune:>9}  {notes}")
+        format!("{id:>6}  {place}{state:<10} {disk:>9}  {repair:>9}  {prune:>9}  {notes}")
     }
 
     fn sets(&self) -> impl Iterator<Item = &SetStatus> {
@@ -222,8 +227,11 @@ impl Overview<'_> {
         }
         let (shown, more) =
             listed.split_at(listed.len().min(if all { usize::MAX } else { FEW_SERVERS }));
-        writeln!(f, "server  state           disk  to repair   to prune")?;
-        shown.iter().try_for_each(|node| writeln!(f, "{}", self.row(node).trim_end()))?;
+        let (heading, places) = location_columns(shown);
+        writeln!(f, "server  {heading}state           disk  to repair   to prune")?;
+        for (node, place) in shown.iter().zip(places) {
+            writeln!(f, "{}", self.row(node, &place).trim_end())?;
+        }
         if !more.is_empty() {
             writeln!(f, "        and {} more with problems; --all lists them", more.len())?;
         }
@@ -273,6 +281,39 @@ impl Overview<'_> {
             writeln!(f, "{:>12}  {:>9}  {}", bucket.objects, bytes(bucket.bytes), bucket.name)?;
         }
         writeln!(f)
+    }
+}
+
+/// The heading and the rows of the columns for zone, rack and host. One that no server has a name
+/// for is left out.
+fn location_columns(nodes: &[&NodeStatus]) -> (String, Vec<String>) {
+    let column = |name: fn(&NodeStatus) -> Option<&str>| -> Vec<&str> {
+        nodes.iter().map(|node| name(node).unwrap_or_default()).collect()
+    };
+    let (mut headings, mut rows) = (String::new(), vec![String::new(); nodes.len()]);
+    for (heading, names) in [
+        ("zone", column(|node| node.zone.as_deref())),
+        ("rack", column(|node| node.rack.as_deref())),
+        ("host", column(|node| Some(&node.host))),
+    ] {
+        let Some(width @ 1..) = names.iter().map(|name| name.len()).max() else { continue };
+        let width = width.max(heading.len()) + 2;
+        headings += &format!("{heading:<width$}");
+        rows.iter_mut().zip(names).for_each(|(row, name)| *row += &format!("{name:<width$}"));
+    }
+    (headings, rows)
+}
+
+fn describe_tolerance(Tolerance { kind, count, more_servers, worst }: &Tolerance) -> String {
+    let domains = match count {
+        0 => return format!("the loss of {kind} {worst} would leave too few servers"),
+        1 => format!("any one {kind}"),
+        _ => format!("any {count} {kind}s"),
+    };
+    match more_servers {
+        0 => format!("{domains} may be lost"),
+        1 => format!("{domains} and 1 more server may be lost"),
+        _ => format!("{domains} and {more_servers} more servers may be lost"),
     }
 }
 
@@ -330,9 +371,16 @@ impl fmt::Display for Overview<'_> {
         let leader = self.status.leader.map_or("none".to_owned(), |id| format!("server {id}"));
         writeln!(f, "servers   {}", self.servers())?;
         writeln!(f, "safety    {}", self.safety())?;
+        for tolerance in &self.status.tolerance {
+            writeln!(f, "{}s     {}", tolerance.kind, describe_tolerance(tolerance))?;
+        }
         writeln!(f, "leader    {leader}")?;
         writeln!(f, "position  {}", self.status.position)?;
         writeln!(f, "disk      {}", self.disk())?;
+        if self.status.capacity_bytes > 0 {
+            let (free, total) = (bytes(self.status.free_bytes), bytes(self.status.capacity_bytes));
+            writeln!(f, "room      {free} free of {total}")?;
+        }
         self.status.index.iter().try_for_each(|space| writeln!(f, "index     {}", index(space)))?;
         writeln!(f, "upkeep    {}", self.backlog())?;
         writeln!(f, "writes    {}", self.describe_traffic(&self.status.traffic.writes))?;
@@ -446,7 +494,7 @@ safety    the data survives 11 more failures in set 2
 leader    server 3
 position  0
 disk      50.0 MB for 12.0 MB live: 4.17x, of which the index is 0.00x (full copies would be 25x)
-upkeep    settled: nothing to repair or prune
+upkeep    degraded: 1 down, and repair waits for it
 writes    none
 reads     none
 ";

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
+use shardwright_api::Location;
 use shardwright_core::model::ids::{Generation, ServerId, SetId};
 use shardwright_erasure::Shape;
 use shardwright_net::Credentials;
@@ -41,6 +42,9 @@ pub struct Config {
     pub peer_listen: String,
     /// Where to reach each server of its set, this one included, in order.
     pub peers: Vec<String>,
+    /// The zone and rack of each of `peers`, as `zone=NAME rack=NAME`. It may be left out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub peer_labels: Vec<String>,
     /// Where to reach each server of the first set, if this server is not in it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub voters: Vec<String>,
@@ -144,6 +148,7 @@ impl Config {
         self.identity()?;
         self.settings()?;
         self.trusted_proxies()?;
+        self.locations()?;
         check_address(&self.s3_listen).context("s3_listen")?;
         check_address(&self.peer_listen).context("peer_listen")?;
         let all = [&self.peers[..], &self.voters].concat();
@@ -202,6 +207,33 @@ impl Config {
     /// Where the others reach this server.
     pub fn address(&self) -> Result<&str> {
         Ok(&self.peers[self.id.place(self.identity()?.shape)])
+    }
+
+    /// The host, rack and zone of each server of its set, in order.
+    pub fn locations(&self) -> Result<Vec<Location>> {
+        ensure!(
+            [0, self.peers.len()].contains(&self.peer_labels.len()),
+            "peer_labels: must list as many as peers does"
+        );
+        let location = |(at, address): (usize, &String)| {
+            let (host, _) = address.rsplit_once(':').unwrap_or_default();
+            let labels = self.peer_labels.get(at).map_or("", String::as_str);
+            Location::parse(host, labels).map_err(|why| anyhow!("peer_labels: {why}"))
+        };
+        self.peers.iter().enumerate().map(location).collect()
+    }
+
+    /// Its own host, rack and zone.
+    pub fn location(&self) -> Result<Location> {
+        Ok(self.locations()?.swap_remove(self.id.place(self.identity()?.shape).index()))
+    }
+
+    /// Sets the rack and zone of each server of its set.
+    pub fn label<'a>(&mut self, set: impl IntoIterator<Item = &'a Location>) {
+        self.peer_labels = set.into_iter().map(Location::labels).collect();
+        if self.peer_labels.iter().all(String::is_empty) {
+            self.peer_labels.clear();
+        }
     }
 
     pub fn settings(&self) -> Result<Settings> {
@@ -339,6 +371,8 @@ pub(super) mod tests {
             ("id = 2", "id = 2\nmonitor_token = ''", "monitor_token: must"),
             ("id = 2", "id = 2\nlog_format = 'xml'", "expected `text` or `json`"),
             ("id = 2", "id = 2\ntrusted_proxies = ['lb']", "trusted_proxies: \"lb\" is"),
+            ("id = 2", "id = 2\npeer_labels = ['zone=a']", "as many as peers"),
+            ("id = 2", "id = 2\npeer_labels = ['', '', 'row=1']", "neither zone=NAME"),
             ("ff00", "xyz", "cluster: must"),
             (r#""a:9003", "#, "", "odd number"),
             ("a:9003", "b:9003", "listed twice"),

@@ -133,6 +133,7 @@ async fn serve(
         drives: Some(Arc::new(ConfiguredDrives::new(config_path, config))),
         network: mesh.clone(),
         address: config.address()?.into(),
+        locations: config.locations()?,
         generation: config.generation,
     };
     let node = Node::start(config.identity()?, config.settings()?, surroundings);

@@ -4,11 +4,13 @@
 //! - [`health`] says which servers of that set can take shares. It uses each one's free space
 //!   ([`room`]), and whether it has found itself far slower than its peers ([`slowness`]).
 //! - [`dispersal`] tracks one pack's shares until the acknowledgements cover it.
+//! - [`domains`] spreads sets over hosts, racks and zones, and says which of those may be lost.
 //!
 //! Safety rests only on [`Dispersal::cover`](dispersal::Dispersal::cover). A wrong choice anywhere
 //! else here costs time or space, but cannot lose data.
 
 pub mod dispersal;
+pub mod domains;
 pub mod drives;
 pub mod health;
 pub mod placement;

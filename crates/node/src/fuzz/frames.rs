@@ -84,6 +84,7 @@ pub(super) fn start(
             index,
             network,
             address: me.to_string(),
+            locations: Vec::new(),
             generation: Generation(0),
         },
     )

@@ -275,7 +275,7 @@ impl Holder {
             lost_packs: planner.count_postponed(Loss::Gone),
             unreachable_packs: planner.count_postponed(Loss::Unreachable),
             drives,
-            ..NodeStatus::default()
+            ..self.context.blank_status()
         };
         for Backlog { held, level, packs, pack_bytes } in planner.backlog(repair_level) {
             let mean_len = (pack_bytes / packs) as u32;

@@ -53,7 +53,7 @@ pub(crate) async fn announce(context: &Context) -> Infallible {
             state: NodeState::Recovering,
             incarnation: context.startup_status.incarnation.get().0,
             waits_for_room: context.room_waits.most_urgent(),
-            ..NodeStatus::default()
+            ..context.blank_status()
         };
         context.peers.ping_all(Report { status, ..Report::default() });
         context.env.sleep(PING_INTERVAL).await;

@@ -28,7 +28,15 @@ pub(crate) fn status(context: &Context, server: Option<&Server>) -> Status {
     status.traffic = set_report.tally.traffic(WINDOW);
     status.index = scarcest_index(&set_report.nodes);
     status.index_bytes = index_bytes(&set_report.nodes);
+    (status.capacity_bytes, status.free_bytes) = room(&set_report.nodes);
     Status { nodes: set_report.nodes, ..status }
+}
+
+/// The capacity of all servers, and the free bytes of those that are running.
+pub(crate) fn room(nodes: &[NodeStatus]) -> (u64, u64) {
+    let running = nodes.iter().filter(|node| node.state != NodeState::Down);
+    let capacity_bytes = nodes.iter().map(|node| node.capacity_bytes).fold(0, u64::saturating_add);
+    (capacity_bytes, running.map(|node| node.free_bytes).fold(0, u64::saturating_add))
 }
 
 /// The index space of the running voter that will fill first.

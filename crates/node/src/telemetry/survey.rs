@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use shardwright_api::{BucketUsage, NodeState, NodeStatus, Phase, SetStatus, Status, Tally};
 use shardwright_core::model::ids::SetId;
+use shardwright_core::policy::domains;
 use shardwright_core::state::query::AllUsage;
 use shardwright_env::Lane;
 use shardwright_erasure::Shape;
@@ -84,6 +85,11 @@ pub(crate) async fn survey(server: &Server) -> Status {
     status.lost_packs = status.sets.iter().map(|set| set.lost_packs).fold(0, u64::saturating_add);
     status.index = status::scarcest_index(&status.nodes);
     status.index_bytes = status::index_bytes(&status.nodes);
+    (status.capacity_bytes, status.free_bytes) = status::room(&status.nodes);
+    let sets = status.sets.iter().filter(|set| set.phase != Phase::Removed);
+    let servers = status.nodes.chunk_by(|a, b| a.set == b.set);
+    let sets: Vec<_> = sets.map(|set| set.spare_failures).zip(servers).collect();
+    status.tolerance = domains::tolerance(&sets);
     Status { traffic: tally.traffic(WINDOW), ..status }
 }
 

@@ -80,6 +80,12 @@ function tone(spare, nodes) {
   return spare <= 0 && inState(nodes, "up") < nodes.length ? "bad" : nodes.some(isUnwell) ? "warn" : "good";
 }
 
+function describeTolerance({ kind, count: domains, more_servers: more, worst }) {
+  if (!domains) return `The loss of ${kind} ${worst} would leave too few servers`;
+  const any = domains === 1 ? `Any one ${kind}` : `Any ${count(domains, kind)}`;
+  return `${any}${more ? ` and ${count(more, "more server")}` : ""} may be lost`;
+}
+
 function drawVerdict(status, sets) {
   const { spare_failures: spare, nodes } = status;
   const worst = sets.find(set => set.spare_failures === spare);
@@ -98,7 +104,8 @@ function drawVerdict(status, sets) {
   $("verdict").className = problem ? "bad" : tone(spare, nodes);
   $("verdict").replaceChildren(
     el("b", "", spare < 0 ? "!" : `${spare}`),
-    el("div", "", el("strong", "", headline), el("p", "", servers.join(", ")), problem && el("div", "", problem)));
+    el("div", "", el("strong", "", headline), el("p", "", servers.join(", ")),
+      status.tolerance.map(tolerance => el("p", "", describeTolerance(tolerance))), problem && el("div", "", problem)));
   document.title = `${spare < 0 || problem ? "!" : spare} · Shardwright`;
 }
 
@@ -121,7 +128,7 @@ function indexRoom({ bytes: size, free_bytes: free, seconds_left: left }) {
   return [pair("one voter's index", `${bytes(size)}, ${bytes(free)} free`), pair("at the recent rate", outlook)];
 }
 
-function drawDisk({ nodes, live_bytes: live, index_bytes: indexes, index }, sets) {
+function drawDisk({ nodes, live_bytes: live, index_bytes: indexes, index, capacity_bytes: total, free_bytes: free }, sets) {
   const disk = sum(nodes, "disk_bytes"), fullest = Math.max(0, ...running(nodes).map(fill));
   const copies = nodes.length / Math.max(sets.length, 1);
   $("disk").replaceChildren(
@@ -129,6 +136,7 @@ function drawDisk({ nodes, live_bytes: live, index_bytes: indexes, index }, sets
     live ? figure(`${(disk / live).toFixed(disk < 100 * live ? 2 : 0)}×`, `full copies: ${copies}×`) : figure("Empty"),
     pair("live values", bytes(live)), pair("on disk", bytes(disk)),
     pair("of which the index", bytes(indexes) + (live ? ` (${(indexes / live).toFixed(2)}×)` : "")),
+    pair("room", `${bytes(free)} free of ${bytes(total)}`),
     pair("fullest disk", percent(fullest)), bar(fullest, fullest > TIGHT ? "warn" : ""),
     ...index ? indexRoom(index) : []);
 }
@@ -143,11 +151,13 @@ function backlog(name, left, seconds) {
 function drawUpkeep(status, sets) {
   const nodes = running(status.nodes), repair = sum(nodes, "repair_bytes");
   const draining = sets.filter(set => set.phase === "draining");
+  const down = inState(status.nodes, "down");
   const isRepairing = repair && (inState(nodes, "recovering") || nodes.some(node => node.repair_seconds));
   $("upkeep").replaceChildren(
     el("h2", "", "upkeep"),
-    figure(status.problem ? "Stopped" : status.settled ? "Settled"
+    figure(status.problem ? "Stopped" : status.settled ? (down ? "Degraded" : "Settled")
       : isRepairing ? "Repairing" : draining.length ? "Draining" : "Settling"),
+    ...down ? [pair("repair waits for", count(down, "server"))] : [],
     ...backlog("repair", repair, Math.max(0, ...nodes.map(node => node.repair_seconds))),
     ...backlog("pruning", sum(nodes, "reclaim_bytes")),
     ...draining.flatMap(set => backlog(`drain of set ${set.id}`, set.live_bytes)));
@@ -217,12 +227,14 @@ function drawSets(sets) {
   $("sets").replaceChildren(head, ...body);
 }
 
+const locationFields = () => ["zone", "rack", "host"].filter(field => latest.nodes.some(node => node[field]));
+
 function serverCells(node) {
   const isRunning = node.state !== "down";
   const repair = node.repair_seconds ? `${bytes(node.repair_bytes)}, ${duration(node.repair_seconds)}`
     : bytesOrDash(node.repair_bytes);
   return [
-    `${node.id}`, `${node.set}`,
+    `${node.id}`, `${node.set}`, ...locationFields().map(field => node[field] || "–"),
     el("span", { up: "good", recovering: "warn", down: "bad" }[node.state], node.state),
     bytesOrDash(node.disk_bytes), node.capacity_bytes ? percent(fill(node)) : "–",
     isRunning ? repair : "–", isRunning ? bytesOrDash(node.reclaim_bytes) : "–",
@@ -237,7 +249,7 @@ function drawServers(nodes) {
     : nodes.filter(chosenSet === null ? needsCare : node => node.set === chosenSet);
   const shown = isAll || chosenSet !== null ? wanted : wanted.slice(0, LISTED);
   const title = isAll ? "Servers" : chosenSet === null ? "Servers that need attention" : `Servers of set ${chosenSet}`;
-  const headings = ["server", "set", "<state", "disk", "used", "to repair", "to prune", "<"];
+  const headings = ["server", "set", ...locationFields().map(field => `<${field}`), "<state", "disk", "used", "to repair", "to prune", "<"];
   $("servers").replaceChildren(...present([
     el("h2", "", title),
     shown.length && el("table", "", rows(headings, shown.map(serverCells))),

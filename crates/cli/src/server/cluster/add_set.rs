@@ -15,7 +15,8 @@ use shardwright_erasure::Shape;
 use tokio::time::{sleep, timeout};
 
 use super::directory::Directory;
-use super::hosts::{self, Hosts, OnHost};
+use super::hosts::{self, Host, Hosts, OnHost};
+use super::layout::Layout;
 use super::loopback::{Loopback, ensure_ports_free};
 use super::overrides::Overrides;
 use super::roster::{Roster, RosterLock};
@@ -37,6 +38,8 @@ pub struct Args {
     dir: PathBuf,
     #[command(flatten)]
     hosts: Hosts,
+    #[command(flatten)]
+    layout: Layout,
     #[command(flatten)]
     on_host: OnHost,
     #[command(flatten)]
@@ -76,7 +79,7 @@ pub async fn run(args: Args) -> Result<()> {
     let roster_lock = RosterLock::take(dir.path())?;
     let set = unused_set(&dir, shape, &status)?;
     let addition = Addition { args: &args, dir: &dir, roster_lock, voter, shape, set };
-    if is_local { wait_for(&dir, &addition.here()?).await } else { addition.on(&hosts) }
+    if is_local { wait_for(&dir, &addition.here()?).await } else { addition.on(hosts) }
 }
 
 /// The next set id that has never been used. Both sources are needed: the directory knows of sets
@@ -98,7 +101,8 @@ fn unused_set(dir: &Directory, shape: Shape, status: &Status) -> Result<SetId> {
 impl Addition<'_> {
     /// Formats the servers, and leaves it to `cluster up` to start them.
     fn here(self) -> Result<Vec<Config>> {
-        let configs = self.configs(&Loopback::of(&self.voter)?.place(self.set)?)?;
+        let mut configs = self.configs(&Loopback::of(&self.voter)?.place(self.set)?)?;
+        configs.iter_mut().for_each(|config| config.peer_labels = self.voter.peer_labels.clone());
         ensure_ports_free(&configs)?;
         self.dir.populate(&self.dir.read_authority()?, &configs)?;
         self.dir.format(&configs)?;
@@ -106,15 +110,19 @@ impl Addition<'_> {
         Ok(configs)
     }
 
-    fn on(self, hosts: &[String]) -> Result<()> {
+    fn on(self, hosts: Vec<Host>) -> Result<()> {
         let Addition { dir, shape, set, .. } = self;
         let mut nodes = dir.read_cluster_file()?.nodes;
         let mut taken: Vec<_> = nodes.iter().map(|node| node.endpoint.clone()).collect();
+        let mut existing = Vec::new();
         for node in nodes.iter().filter(|node| ServerId(node.id).place(shape) == Place(0)) {
-            taken.extend(dir.read_config(ServerId(node.id))?.peers);
+            let config = dir.read_config(ServerId(node.id))?;
+            existing.extend(config.locations()?);
+            taken.extend(config.peers);
         }
+        let hosts = self.args.layout.arrange(hosts, shape, &existing, false)?;
         let placements =
-            hosts::place(hosts, shape, self.args.on_host.port, &taken).context("--hosts")?;
+            hosts::place(&hosts, shape, self.args.on_host.port, &taken).context("--hosts")?;
         let configs = self.configs(&placements)?;
         dir.populate(&dir.read_authority()?, &configs)?;
         self.roster_lock.note_added(set)?;

@@ -22,6 +22,7 @@ pub fn for_cluster(placements: &[Placement], shape: Shape, data_base: &Path) -> 
         s3_listen: String::new(),
         peer_listen: String::new(),
         peers: addresses(&placements[..shape.servers()]),
+        peer_labels: Vec::new(),
         voters: Vec::new(),
         access_key: Alphanumeric.sample_string(&mut rand::rng(), 20).to_uppercase(),
         secret_key: Alphanumeric.sample_string(&mut rand::rng(), 40),
@@ -60,6 +61,7 @@ pub fn for_set(
             config.https = Some(https::usual_files(id));
         }
         locate(&mut config, placements, &voter.peers);
+        config.label(placements.iter().map(|placement| &placement.location));
         config
     };
     set.servers(shape).map(config).collect()

@@ -1,4 +1,4 @@
-//! Which ports each server gets.
+//! The list of hosts that a command is given, and which ports each server gets.
 //!
 //! The servers of one host serve S3 on consecutive ports. With N in a set, each listens for its
 //! peers N above its S3 port, or further if some host has more than N. So 25 servers on one machine
@@ -9,7 +9,8 @@ use std::net::IpAddr;
 use std::num::NonZero;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use shardwright_api::Location;
 use shardwright_erasure::Shape;
 
 use crate::files::read_text;
@@ -22,7 +23,7 @@ pub const DEFAULT_PORT: NonZero<u16> = NonZero::new(9000).unwrap();
 /// The machines that a command is to put servers on.
 #[derive(clap::Args)]
 pub struct Hosts {
-    /// Each server's machine, as HOST or HOST:S3_PORT. A host may repeat.
+    /// Each server's machine, as `HOST[:S3_PORT] [zone=NAME] [rack=NAME]`. A host may repeat.
     #[arg(long, value_delimiter = ',', value_name = "A,B,...")]
     hosts: Vec<String>,
     /// The same, from a file with one on each line.
@@ -32,13 +33,36 @@ pub struct Hosts {
 
 impl Hosts {
     /// Empty if neither option was given.
-    pub fn list(&self) -> Result<Vec<String>> {
-        let Some(path) = &self.hosts_file else { return Ok(self.hosts.clone()) };
+    pub fn list(&self) -> Result<Vec<Host>> {
+        let Some(path) = &self.hosts_file else {
+            return self.hosts.iter().map(|line| Host::parse(line).context("--hosts")).collect();
+        };
         let text = read_text(path)?;
         let lines = text.lines().map(|line| line.split('#').next().unwrap_or_default().trim());
-        let hosts: Vec<String> = lines.filter(|line| !line.is_empty()).map(String::from).collect();
+        let parse = |(line, number)| {
+            Host::parse(line).with_context(|| format!("line {number} of {}", path.display()))
+        };
+        let lines = lines.zip(1..).filter(|(line, _)| !line.is_empty());
+        let hosts: Vec<Host> = lines.map(parse).collect::<Result<_>>()?;
         ensure!(!hosts.is_empty(), "{} lists no hosts", path.display());
         Ok(hosts)
+    }
+}
+
+/// One entry of a list of hosts.
+#[derive(Clone)]
+pub struct Host {
+    pub location: Location,
+    s3_port: Option<NonZero<u16>>,
+}
+
+impl Host {
+    /// Reads `HOST[:S3_PORT] [zone=NAME] [rack=NAME]`.
+    pub fn parse(line: &str) -> Result<Host> {
+        let line = line.trim();
+        let (address, labels) = line.split_once(char::is_whitespace).unwrap_or((line, ""));
+        let (host, s3_port) = split(address)?;
+        Ok(Host { location: Location::parse(host, labels).map_err(|why| anyhow!(why))?, s3_port })
     }
 }
 
@@ -57,23 +81,23 @@ pub struct OnHost {
 
 /// Where one server is.
 pub struct Placement {
-    /// A name, or an address as it is written before a port.
-    host: String,
+    /// Its host is a name, or an address as it is written before a port.
+    pub location: Location,
     s3_port: u16,
     peer_port: u16,
 }
 
 impl Placement {
-    pub fn new(host: &str, s3_port: u16, peer_port: u16) -> Placement {
-        Placement { host: host.to_owned(), s3_port, peer_port }
+    pub fn new(location: Location, s3_port: u16, peer_port: u16) -> Placement {
+        Placement { location, s3_port, peer_port }
     }
 
     pub fn s3_address(&self) -> String {
-        format!("{}:{}", self.host, self.s3_port)
+        format!("{}:{}", self.location.host, self.s3_port)
     }
 
     pub fn peer_address(&self) -> String {
-        format!("{}:{}", self.host, self.peer_port)
+        format!("{}:{}", self.location.host, self.peer_port)
     }
 
     pub fn s3_listen(&self) -> String {
@@ -88,19 +112,19 @@ impl Placement {
     /// own, so a server listens on all interfaces. A server with a loopback address listens only
     /// there.
     fn interface(&self) -> &str {
-        match self.host.trim_matches(['[', ']']).parse::<IpAddr>() {
-            Ok(ip) if ip.is_loopback() => &self.host,
+        match self.location.host.trim_matches(['[', ']']).parse::<IpAddr>() {
+            Ok(ip) if ip.is_loopback() => &self.location.host,
             Ok(IpAddr::V6(_)) => "[::]",
-            _ if self.host == "localhost" => "127.0.0.1",
+            _ if self.location.host == "localhost" => "127.0.0.1",
             _ => "0.0.0.0",
         }
     }
 }
 
-/// Places one server on each of `hosts`, which are `host` or `host:s3_port`. Unless it is given a
-/// port, a server goes above the `addresses_in_use` of its host.
+/// Places one server on each of `hosts`. Unless it is given a port, a server goes above
+/// the `addresses_in_use` of its host.
 pub fn place(
-    hosts: &[String],
+    hosts: &[Host],
     shape: Shape,
     first_port: NonZero<u16>,
     addresses_in_use: &[String],
@@ -111,29 +135,30 @@ pub fn place(
     for address in addresses_in_use {
         let host = split(address)?.0;
         let port = port_of(address)?;
-        taken.insert((host, port.get()));
+        taken.insert((host.to_owned(), port.get()));
         let base = bases.entry(host).or_insert(first_port);
         *base = port.saturating_add(1).max(*base);
     }
     let (mut counts, mut s3_ports) = (BTreeMap::<&str, u16>::new(), Vec::new());
-    for given in hosts {
-        let (host, port) = split(given)?;
+    for Host { location, s3_port: port } in hosts {
+        let host = location.host.as_str();
         let base = bases.get(host).unwrap_or(&first_port);
         let count = counts.entry(host).or_default();
-        s3_ports.push((host, port.unwrap_or(base.saturating_add(*count)).get()));
+        s3_ports.push((location, port.unwrap_or(base.saturating_add(*count)).get()));
         *count += 1;
     }
     let gap = counts.into_values().fold(shape.servers() as u16, u16::max);
-    let placement = |(host, s3_port): (_, u16)| {
+    let placement = |(location, s3_port): (&Location, u16)| {
+        let host = &location.host;
         let peer_port = s3_port.checked_add(gap).context("the ports would go past 65535")?;
         for port in [s3_port, peer_port] {
             ensure!(
-                taken.insert((host, port)),
+                taken.insert((host.clone(), port)),
                 "two servers would use {host}:{port}; each needs its own port and the one {gap} \
                  above it"
             );
         }
-        Ok(Placement::new(host, s3_port, peer_port))
+        Ok(Placement::new(location.clone(), s3_port, peer_port))
     };
     s3_ports.into_iter().map(placement).collect()
 }
@@ -160,8 +185,12 @@ fn split(given: &str) -> Result<(&str, Option<NonZero<u16>>)> {
 mod tests {
     use super::*;
 
+    fn parsed(hosts: &str) -> Result<Vec<Host>> {
+        hosts.split(',').map(Host::parse).collect()
+    }
+
     fn placed(hosts: &str) -> Result<Vec<String>> {
-        let hosts: Vec<String> = hosts.split(',').map(String::from).collect();
+        let hosts = parsed(hosts)?;
         let placements = place(&hosts, Shape::new(hosts.len())?, NonZero::new(9000).unwrap(), &[])?;
         Ok(placements
             .iter()
@@ -185,15 +214,18 @@ mod tests {
     fn a_set_that_is_added_keeps_clear_of_ports_in_use() {
         let (shape, port) = (Shape::new(3).unwrap(), NonZero::new(9000).unwrap());
         let taken = ["a:9000", "a:9003"].map(String::from);
-        let placed = place(&["a", "b", "a"].map(String::from), shape, port, &taken).unwrap();
+        let placed = place(&parsed("a,b,a").unwrap(), shape, port, &taken).unwrap();
         assert!(placed.iter().map(Placement::s3_address).eq(["a:9004", "b:9000", "a:9005"]));
-        assert!(place(&["a:9003", "b", "c"].map(String::from), shape, port, &taken).is_err());
+        assert!(place(&parsed("a:9003,b,c").unwrap(), shape, port, &taken).is_err());
     }
 
     #[test]
     fn impossible_placements_are_refused() {
         for hosts in ["a,b", "a,,b", "a:0", "a:x", "a:65535", "::1", "http://a", "a,a:9003,b"] {
             assert!(placed(hosts).is_err(), "{hosts}");
+        }
+        for line in ["a b", "a zone=", "a zone=x/y", "a row=1", "a rack=1 rack=2"] {
+            assert!(Host::parse(line).is_err(), "{line}");
         }
     }
 }

@@ -9,6 +9,7 @@ use shardwright_erasure::Shape;
 use super::configs;
 use super::directory::Directory;
 use super::hosts::{self, DEFAULT_NODES, Hosts, OnHost, Placement};
+use super::layout::Layout;
 use super::overrides::{CreationOptions, Overrides};
 use super::terminal::say;
 use crate::server::config::Config;
@@ -20,10 +21,15 @@ const SERVERS_LISTED: usize = 25;
 pub struct Args {
     #[command(flatten)]
     hosts: Hosts,
-    /// Servers in each set. The hosts are divided into sets in the order given [default: all of
-    /// them if they make a set, else 25]
+    /// Servers in each set. The hosts are divided into sets in the order given, if that is safe
+    /// [default: all of them if they make a set, else 25]
     #[arg(long)]
     nodes: Option<usize>,
+    /// Divide every host, rack and zone evenly among the sets, even if the order given is safe.
+    #[arg(long)]
+    spread: bool,
+    #[command(flatten)]
+    layout: Layout,
     /// Where to write the files.
     #[arg(long)]
     dir: PathBuf,
@@ -49,6 +55,7 @@ pub fn run(args: Args) -> Result<()> {
         hosts.len(),
         shape.servers()
     );
+    let hosts = args.layout.arrange(hosts, shape, &[], args.spread)?;
     let placements = hosts::place(&hosts, shape, args.on_host.port, &[]).context("--hosts")?;
     let mut configs =
         configs::for_cluster(&placements, shape, &args.on_host.data_dir.unwrap_or_default());
@@ -83,7 +90,9 @@ pub fn describe(dir: &Directory, configs: &[Config], placements: &[Placement]) -
 pub fn print_instructions(dir: &Directory, configs: &[Config], placements: &[Placement]) {
     for (Config { id, .. }, at) in configs.iter().zip(placements).take(SERVERS_LISTED) {
         let (s3, peers) = (at.s3_address(), at.peer_address());
-        say!("  server {:<2}  S3 on {s3}, peers on {peers}", id.0);
+        let line =
+            format!("  server {:<2}  S3 on {s3}, peers on {peers}  {}", id.0, at.location.labels());
+        say!("{}", line.trim_end());
     }
     if configs.len() > SERVERS_LISTED {
         say!("  and {} more, as in cluster.json", configs.len() - SERVERS_LISTED);

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde_json::json;
+use shardwright_api::Location;
 use shardwright_client::{ClusterFile, ClusterNode};
 
 use super::directory::Directory;
@@ -38,11 +39,14 @@ impl Directory {
         let id = config.id.0;
         let set = config.set().0;
         let data_dir = self.path().join(&config.data_dir);
+        let Location { zone, rack, .. } = config.location().unwrap_or_default();
         let drives = config.drives.iter().map(|drive| self.path().join(drive)).collect();
         ClusterNode {
             id,
             set,
             endpoint,
+            zone,
+            rack,
             pid,
             config: self.config_path(config.id),
             data_dir,
@@ -102,8 +106,11 @@ impl Directory {
 
 /// Lists the servers in the form of Prometheus's discovery by file.
 pub fn write_targets(dir: &Path, file: &ClusterFile) -> Result<()> {
-    let target = |ClusterNode { id, set, endpoint, .. }: &ClusterNode| {
+    let target = |ClusterNode { id, set, endpoint, zone, rack, .. }: &ClusterNode| {
         let mut labels = json!({ "server": id.to_string(), "set": set.to_string() });
+        for (label, name) in [("zone", zone), ("rack", rack)] {
+            name.iter().for_each(|name| labels[label] = name.as_str().into());
+        }
         if file.https {
             labels["__scheme__"] = "https".into();
         }

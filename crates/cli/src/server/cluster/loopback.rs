@@ -9,6 +9,7 @@ use std::num::NonZero;
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result};
+use shardwright_api::Location;
 use shardwright_core::model::ids::SetId;
 use shardwright_erasure::Shape;
 
@@ -42,8 +43,9 @@ impl Loopback {
                 .ok()
                 .context("--port: the ports would go past 65535")
         };
+        let here = Location { host: "127.0.0.1".into(), ..Location::default() };
         (start..start + nodes)
-            .map(|offset| Ok(Placement::new("127.0.0.1", port(offset)?, port(offset + gap)?)))
+            .map(|offset| Ok(Placement::new(here.clone(), port(offset)?, port(offset + gap)?)))
             .collect()
     }
 }

@@ -10,6 +10,7 @@ mod fit;
 mod hosts;
 mod https;
 mod init;
+mod layout;
 mod listing;
 mod loopback;
 mod overrides;

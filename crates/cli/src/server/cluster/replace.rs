@@ -7,11 +7,13 @@ use std::path::PathBuf;
 use std::slice;
 
 use anyhow::{Context, Result, ensure};
+use shardwright_api::Location;
 use shardwright_core::model::ids::ServerId;
 
 use super::directory::Directory;
-use super::hosts::{self, OnHost, Placement};
+use super::hosts::{self, Host, OnHost, Placement};
 use super::https;
+use super::layout::Layout;
 use super::roster::RosterLock;
 use super::terminal::say;
 use crate::server::config::Config;
@@ -20,7 +22,8 @@ use crate::server::config::Config;
 pub struct Args {
     /// The server whose machine is dead.
     id: u16,
-    /// The new machine, as HOST or HOST:S3_PORT.
+    /// The new machine, as `HOST[:S3_PORT] [zone=NAME] [rack=NAME]`. Without labels, a host that is
+    /// new to the cluster is taken to be in the old machine's zone and rack.
     #[arg(long)]
     host: String,
     /// The directory of `cluster init`.
@@ -28,6 +31,8 @@ pub struct Args {
     dir: PathBuf,
     #[command(flatten)]
     on_host: OnHost,
+    #[command(flatten)]
+    layout: Layout,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -46,13 +51,27 @@ pub fn run(args: Args) -> Result<()> {
     let mut configs = configs.collect::<Result<Vec<_>>>()?;
     let shape = configs[at].identity()?.shape;
 
+    let mut others = configs.iter().map(Config::location).collect::<Result<Vec<_>>>()?;
+    let old = others.remove(at);
+    let mut host = Host::parse(&args.host).context("--host")?;
+    infer_labels(&mut host.location, &old, &others);
+    let members = configs.iter().filter(|config| config.set() == id.set(shape));
+    let mut set = members.map(Config::location).collect::<Result<Vec<_>>>()?;
+    let place = id.place(shape).index();
+    ensure!(set.len() == shape.servers(), "cluster.json does not list all of server {id}'s set");
+    set[place] = host.location.clone();
+    args.layout.check_move(&set, place, &old, &others)?;
+
     let mut taken = Vec::new();
     for (node, config) in nodes.iter().zip(&configs).filter(|(node, _)| node.id != id.0) {
         taken.extend([node.endpoint.clone(), config.address()?.into()]);
     }
-    let placed = hosts::place(slice::from_ref(&args.host), shape, args.on_host.port, &taken);
+    let placed = hosts::place(slice::from_ref(&host), shape, args.on_host.port, &taken);
     let placement = placed.context("--host")?.remove(0);
     for config in &mut configs {
+        if config.set() == id.set(shape) {
+            config.label(&set);
+        }
         let list = match config.set() == id.set(shape) {
             true => config.peers.get_mut(id.place(shape).index()),
             false => config.voters.get_mut(usize::from(id.0)),
@@ -73,6 +92,23 @@ pub fn run(args: Args) -> Result<()> {
     dir.publish(&configs[at], nodes)?;
     print_instructions(&dir, &configs[at], &placement);
     Ok(())
+}
+
+/// Labels a machine that was named without labels: as the cluster knows it already, or else as the
+/// machine that it replaces.
+fn infer_labels(new: &mut Location, old: &Location, others: &[Location]) {
+    if !new.labels().is_empty() {
+        return;
+    }
+    let same_host = others.iter().find(|other| other.host == new.host && new.host != old.host);
+    *new = Location { host: new.host.clone(), ..same_host.unwrap_or(old).clone() };
+    if !new.labels().is_empty() {
+        eprintln!(
+            "note: {} is taken to have {}. If it is elsewhere, run this again with its labels in --host.",
+            new.host,
+            new.labels()
+        );
+    }
 }
 
 fn print_instructions(dir: &Directory, config: &Config, placement: &Placement) {

@@ -40,6 +40,9 @@ pub struct Args {
     /// The sets of servers that a new cluster begins with [default: 1]
     #[arg(long)]
     sets: Option<NonZero<u16>>,
+    /// Label the servers of each set with this many zones in turn: z0, z1 and so on.
+    #[arg(long)]
+    zones: Option<NonZero<usize>>,
     /// Where the data, configuration and logs go. A cluster that is there is resumed.
     #[arg(long, default_value = ClusterFile::DEFAULT_DIR)]
     dir: PathBuf,
@@ -103,6 +106,7 @@ fn create(dir: &Directory, shape: Shape, args: &Args) -> Result<Vec<Config>> {
         machine.fit(config, founders);
         let numbers = 0..args.drives.unwrap_or(0);
         config.drives = numbers.map(|number| configs::loopback_drive(config.id, number)).collect();
+        label_zones(config, args.zones);
         config.monitor_open_on_loopback = true;
         args.overrides.apply(config)?;
     }
@@ -154,6 +158,7 @@ fn resume(dir: &Directory, roster: &Roster, args: &Args) -> Result<Vec<Config>> 
     if let Some(port) = args.port {
         relocate(&mut configs, Loopback { port, ..layout })?;
     }
+    configs.iter_mut().for_each(|config| label_zones(config, args.zones));
     configs.iter_mut().try_for_each(|config| args.overrides.apply(config))?;
     dir.unpublish(&configs[0])?;
     ensure_ports_free(&configs)?;
@@ -161,6 +166,13 @@ fn resume(dir: &Directory, roster: &Roster, args: &Args) -> Result<Vec<Config>> 
         dir.save_all(&configs)?;
     }
     Ok(configs)
+}
+
+fn label_zones(config: &mut Config, zones: Option<NonZero<usize>>) {
+    if let Some(zones) = zones {
+        let labels = (0..config.peers.len()).map(|place| format!("zone=z{}", place % zones));
+        config.peer_labels = labels.collect();
+    }
 }
 
 fn relocate(configs: &mut [Config], layout: Loopback) -> Result<()> {
