@@ -46,3 +46,25 @@ with an old configuration shows a replaced peer at its old place until it hears 
 
 `two_zones_go_on_when_the_leaders_zone_is_cut_off` does that to 25 real servers under recorded load. It checks that the other two zones serve every value, that the
 third serves nothing, and that the whole history is linearizable after the zone is back.
+
+### On separate machines
+
+There were 25 servers in zones of 9, 8 and 8, with a round trip of 2 ms between zones, and 4 clients outside them. Each was a virtual machine of 4 cores, on hosts that had other work.
+Their traffic went through tunnels that used those cores, in packets of up to 60 KB, and links were not held to a rate. `live` measured for 50 s. After 10 s the zone
+with the leader was cut off silently, and 20 s later it was reconnected. Each row is a single run, and all used one cluster. [The raw results](../benchmarks/results/zones.txt) have every class.
+
+| MB/s offered | servers cut off, and from whom | MB/s held meanwhile | put p99 of the run, ms | typical put p99 before, and while cut off | slowest write, ms | all up again after | repaired after |
+|---|---|---|---|---|---|---|---|
+| 133 | 9, from servers and clients | 133 | 1,024 | 74, 121 | **2,097** | 1.9 s | 7.8 s |
+| 247 | 8, from servers and clients | 247 | 561 to 807, by client | 81, 132 | **2,146** | 2.0 s | 8.1 s |
+| 133 | 8, from servers only | 133 | 483 | 62, 85 | 1,507 | 1.8 s | 7.9 s |
+| 247 | 9, from servers only | 248 | 1,204 | 83, 198 | **2,032** | 1.8 s | 8.0 s |
+
+A typical p99 is the median of the clients' figures for single seconds. It and the rate held leave out the first 4 s of the cut. No answer was wrong, and no request failed.
+
+**The aim of no write over 2 s was missed in three runs of four,** by 32 to 146 ms, and every run missed the limits of `live` on the p99. All the slow writes were in those first 4 s; after them the slowest put took 532 ms.
+`status` showed a new leader within 1.0 to 1.8 s. In the first two rows the latencies gather just above 1 s and 2 s, which fits the client: it waits 1 s for a silent server and then tries another, which may be in
+the same zone. That is an inference, since single requests were not traced, and the cause in the last row is not known. A client or load balancer that retries in another zone should need only one timeout; that has not been built or measured.
+
+`live` deletes its segments after 6 s, so those runs left little to repair. In a fifth, the zone of 9 stayed away while 8.2 GB of values of 1 MiB were written at 247 MB/s and kept, with a put p99 of 83 ms.
+The disks then held 5.2 times the data, of which 1.2 was waiting to be pruned. With the load stopped and the zone reconnected, 5.7 GB were repaired in 16 s, and the cluster had settled at 1.95 times after 18 s.
