@@ -116,6 +116,9 @@ impl Overview<'_> {
                 if down == 1 { "it" } else { "them" }
             ),
             true => "settled: nothing to repair or prune".to_owned(),
+            false if running().all(|node| node.repair_bytes + node.reclaim_bytes == 0) => {
+                "settling: the servers are checking whether anything is left to do".to_owned()
+            }
             false => format!("settling: {repair} to repair{left}, {prune} to prune"),
         }
     }

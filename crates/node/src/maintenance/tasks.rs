@@ -65,7 +65,7 @@ pub(crate) async fn fence(context: Arc<Context>, order: Order) {
 }
 
 /// On the leader, removes the sets that are drained, and trims history to its caps.
-pub(crate) async fn tidy(context: Arc<Context>, voter: Arc<Voter>) {
+pub(crate) async fn trim(context: Arc<Context>, voter: Arc<Voter>) {
     let env = &context.env;
     let mut empty = BTreeMap::new();
     loop {

@@ -41,7 +41,7 @@ pub(crate) async fn launch(
     let order = match durable {
         Some(durable) => {
             let voter = Voter::start(context, incarnation, durable, holder.clone());
-            context.env.spawn(tasks::tidy(context.clone(), voter.clone()));
+            context.env.spawn(tasks::trim(context.clone(), voter.clone()));
             context.env.spawn(tasks::hold_history(context.clone(), voter.clone()));
             context.env.spawn(expiry::run(context.clone(), voter.clone()));
             Order::Voter(voter)
