@@ -33,6 +33,8 @@ The window is a few milliseconds, so the simulator aims at it: it pauses a volum
 
 - **Two stores on one directory.** Files are opened by path. When two drives were exchanged under a running server, each store worked on the other's files until the next look at its label. A store adopts
   files that appear, and drops second copies, so it could have removed the only one. Now every call checks that the path still leads to the directory that was opened.
+- **One drive in use twice.** The simulator found the same loss by another way, in 2 of 1,000 seeds. A drive was opened at its new path while its old store still waited for a call that hung. The new store dropped its "second" copies, which were the only
+  ones. A real file system's lock prevents that, unless the drive comes back as another device. Now a label is in use at one path at most.
 - **The fullness of flash cannot be that of its file system.** A disk that is three quarters full of the index, or of other programs' files, would have every write delayed. The measure is shares over shares plus usable free space.
 
 ## What it costs, and what is left

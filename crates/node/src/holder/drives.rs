@@ -263,7 +263,9 @@ async fn use_drive(
     label: Label,
 ) -> Result<(), String> {
     let drive = open(holder, path, disk, label).await.map_err(explain)?;
-    holder.shares.attach(&drive);
+    if !holder.shares.attach(&drive) {
+        return Err("a drive with the same label is in use at another path".into());
+    }
     holder.mounts.set(path, State::InUse);
 
     let store = Store::Drive(drive.clone());

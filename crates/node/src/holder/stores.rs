@@ -86,8 +86,14 @@ impl Stores {
         self.all.read().iter().filter_map(as_drive).collect()
     }
 
-    pub(super) fn attach(&self, drive: &Arc<Drive>) {
-        self.all.write().push(Store::Drive(drive.clone()));
+    /// Puts a drive in use and returns `true`, unless one with the same label is in use. That is the
+    /// same drive at its former path, where its loss has not been noticed yet. Each of its shares
+    /// would seem to have two copies, and dropping one would remove the only file.
+    pub(super) fn attach(&self, drive: &Arc<Drive>) -> bool {
+        let mut all = self.all.write();
+        let is_new = !all.iter().any(|it| matches!(it, Store::Drive(it) if it.id == drive.id));
+        all.extend(is_new.then(|| Store::Drive(drive.clone())));
+        is_new
     }
 
     /// From now on the drive's shares are not held, so they are neither acknowledged nor read.
