@@ -679,3 +679,6 @@ Test: `its_key_vouches_only_for_the_clusters_names_and_not_for_ever`.
 a layout with more than F of a set on one host, rack or zone, and warns above 4. Tests: `init_keeps_a_safe_order_and_spreads_an_unsafe_one` and `init_refuses_an_unsafe_layout_and_says_how_to_mend_it`.
 
 **`status` said "settled: nothing to repair or prune" while 11 servers were down.** It now says "degraded". Test: `status_and_may_stop_say_what_can_be_lost_now`.
+
+**A drive that had moved to another path could be in use at both,** and the server then removed the only file of a share as a second copy. See [drives](drives.md#what-went-wrong-on-the-way).
+Test: `servers_with_drives_pass_and_meet_every_fault_of_drives`.

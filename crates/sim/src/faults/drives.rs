@@ -141,7 +141,12 @@ impl Injector {
                             bay.disk = disk;
                         });
                     }
-                    with_bay(&cluster, other, |bay| bay.is_taken = false);
+                    // While one of the paths hangs, the server cannot notice that its drive has left.
+                    cluster.server(id).disk_failures += 1;
+                    with_bay(&cluster, other, |bay| bay.is_hung = true);
+                    self.linger(8000).await;
+                    with_bay(&cluster, other, |bay| (bay.is_hung, bay.is_taken) = (false, false));
+                    cluster.server(id).disk_failures -= 1;
                 }
             }
             Fault::IsRetired => disk.plant_file(RETIRING, &[]),
