@@ -188,6 +188,9 @@ pub struct Common {
     /// Leave the run's objects behind.
     #[arg(long)]
     pub keep: bool,
+    /// In live video, delete no segment, as if every stream were being recorded.
+    #[arg(long)]
+    pub keep_segments: bool,
     /// Try another server after this much silence [default: 1 in open loop, 10 in closed].
     #[arg(long, value_name = "SECONDS", value_parser = positive_seconds)]
     pub attempt_timeout: Option<Duration>,

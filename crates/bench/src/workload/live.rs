@@ -92,7 +92,9 @@ async fn encode(worker: Rc<Worker>, rendition: Rendition) {
                 read_at(&worker, Class::Poll, &playlist, poll, None);
             }
         }
-        retained.push_back(segment.clone());
+        if !worker.bench.common.keep_segments {
+            retained.push_back(segment.clone());
+        }
         let expired = (retained.len() > RETAINED_SEGMENTS).then(|| retained.pop_front()).flatten();
         let playlist = playlist.clone();
         worker.spawn(async move |worker| {
