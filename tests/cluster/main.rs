@@ -15,6 +15,8 @@ mod commands;
 mod compaction;
 mod damage;
 #[cfg(target_os = "linux")]
+mod drives;
+#[cfg(target_os = "linux")]
 mod exhaustion;
 #[cfg(target_os = "linux")]
 mod failing_disks;

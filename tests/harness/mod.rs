@@ -29,7 +29,7 @@ pub use http::Request;
 pub use load::Load;
 pub use process::{Process, fails, shardwright, succeeds};
 #[cfg(target_os = "linux")]
-pub use shim::{RAFT_LOG, SHARES, Shim};
+pub use shim::{DriveFault, RAFT_LOG, SHARES, Shim};
 pub use site::Site;
 pub use up::Up;
 pub use values::{BUCKET, Value, Values, long_key};

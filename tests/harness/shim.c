@@ -19,10 +19,15 @@
 //                     are zeros from then on. Meanwhile the file $SHIM_LOST says where they are.
 //   $SHIM_HOLD_FREES  removing or shortening a file does not return until the link is gone. Each such
 //                     call first adds the file's path to $SHIM_HELD.
+//   $SHIM_DEAD        reads, writes and syncs fail with EIO.
+//   $SHIM_READ_ONLY   writes and syncs fail with EROFS.
+//   $SHIM_HANG        reads, writes and syncs do not return until the link is gone.
 //
 // With $SHIM_ERRORS, file permissions also apply to the server even if the tests run as root, and the
 // directory $SHIM_DISK can be made to look like a file system of $SHIM_DISK_BYTES. The length of the
 // file $SHIM_OTHER_FILES, if there is one, stands for the space that other programs use there.
+// With $SHIM_DRIVE_SIZES, any directory D is a file system of its own if there is a link D.bytes,
+// whose target is the size.
 
 #define _GNU_SOURCE
 #include <errno.h>
@@ -48,7 +53,7 @@
 #include <unistd.h>
 
 static const char *fail_sync, *no_space, *fail_reads, *lose_write, *lost, *disk, *other_files;
-static const char *hold_frees, *held, *gate, *slow_syncs;
+static const char *hold_frees, *held, *gate, *slow_syncs, *dead, *read_only, *hang, *drive_sizes;
 static off_t disk_bytes;
 static _Thread_local off_t used_bytes;
 
@@ -63,21 +68,6 @@ static int count_file(const char *path, const struct stat *file, int kind) {
     return 0;
 }
 
-static off_t free_bytes(void) {
-    // The walk fails if a file goes while it is under way.
-    do used_bytes = 0;
-    while (ftw(disk, count_file, 4) != 0 && errno == ENOENT);
-    struct stat other;
-    if (stat(other_files, &other) == 0) used_bytes += other.st_size;
-    return used_bytes < disk_bytes ? disk_bytes - used_bytes : 0;
-}
-
-static long describe_disk(struct statfs *answer) {
-    *answer = (struct statfs){.f_bsize = 1, .f_frsize = 1, .f_blocks = disk_bytes};
-    answer->f_bfree = answer->f_bavail = free_bytes();
-    return 0;
-}
-
 // Fills `path`, and returns its length.
 static ssize_t path_of(int fd, char path[PATH_MAX]) {
     char name[32];
@@ -87,11 +77,51 @@ static ssize_t path_of(int fd, char path[PATH_MAX]) {
     return length;
 }
 
+struct space {
+    off_t total_bytes, free_bytes;
+};
+
+static struct space space_in(const char *directory, off_t total_bytes, const char *others) {
+    // The walk fails if a file goes while it is under way.
+    do used_bytes = 0;
+    while (ftw(directory, count_file, 4) != 0 && errno == ENOENT);
+    struct stat other;
+    if (others && stat(others, &other) == 0) used_bytes += other.st_size;
+    return (struct space){total_bytes, used_bytes < total_bytes ? total_bytes - used_bytes : 0};
+}
+
+// The small file system that a file is on. Its size is 0 if there is none.
+static struct space space_of(int fd) {
+    char path[PATH_MAX] = "", link[PATH_MAX + 8], size[32] = "";
+    if (drive_sizes) path_of(fd, path);
+    for (char *slash; (slash = strrchr(path, '/')); *slash = 0) {
+        snprintf(link, sizeof link, "%s.bytes", path);
+        if (readlink(link, size, sizeof size - 1) > 0) return space_in(path, atoll(size), NULL);
+    }
+    return disk ? space_in(disk, disk_bytes, other_files) : (struct space){0};
+}
+
+static long describe_disk(int fd, struct statfs *answer) {
+    char path[PATH_MAX];
+    struct space space = space_of(fd);
+    if (!space.total_bytes) return path_of(fd, path) > 0 && statfs(path, answer) == 0 ? 0 : -errno;
+    *answer = (struct statfs){.f_bsize = 1, .f_frsize = 1, .f_blocks = space.total_bytes};
+    answer->f_bfree = answer->f_bavail = space.free_bytes;
+    return 0;
+}
+
 static int is_armed(const char *link, int fd) {
     char prefix[PATH_MAX], path[PATH_MAX];
     ssize_t length = link ? readlink(link, prefix, sizeof prefix) : -1;
     if (length < 0) return 0;
     return path_of(fd, path) >= length && memcmp(path, prefix, length) == 0;
+}
+
+// Waits while the file's drive hangs. Returns the error that the drive gives, or 0.
+static int drive_error(int fd, int is_change) {
+    while (is_armed(hang, fd)) usleep(10000);
+    if (is_armed(dead, fd)) return EIO;
+    return is_change && is_armed(read_only, fd) ? EROFS : 0;
 }
 
 static void lose_write_and_die(void) {
@@ -116,7 +146,7 @@ static long drop_cache(int fd) {
 }
 
 static long read_or_fail(int fd, const struct iovec *parts, long count, off_t offset) {
-    if (is_armed(fail_reads, fd)) return -EIO;
+    if (drive_error(fd, 0) || is_armed(fail_reads, fd)) return -EIO;
     long got = syscall(SYS_preadv, fd, parts, count, offset, 0L);
     return got < 0 ? -errno : got;
 }
@@ -141,6 +171,7 @@ static void delay_sync(void) {
 static int sync_or_fail(long call, int fd) {
     if (gate && call == SYS_fdatasync) wait_at_gate(fd);
     if (slow_syncs) delay_sync();
+    if ((errno = drive_error(fd, 1))) return -1;
     if (fd == doomed.fd) lose_write_and_die();
     if (is_armed(fail_sync, fd) && unlink(fail_sync) == 0) {
         errno = EIO;
@@ -179,11 +210,16 @@ int ftruncate64(int fd, off64_t length) {
 
 // Returns what the system call would: a count, or a negated error.
 static long write_or_fail(int fd, const struct iovec *parts, long count, off_t offset) {
+    int error = drive_error(fd, 1);
+    if (error) return -error;
     struct stat file;
     off_t end = offset;
     for (long part = 0; part < count; part++) end += parts[part].iov_len;
     off_t growth = fstat(fd, &file) == 0 ? end - file.st_size : 0;
-    if (growth > 0 && (is_armed(no_space, fd) || (disk && growth > free_bytes()))) return -ENOSPC;
+    if (growth > 0) {
+        struct space space = space_of(fd);
+        if (is_armed(no_space, fd) || (space.total_bytes && growth > space.free_bytes)) return -ENOSPC;
+    }
     if (is_armed(lose_write, fd) && unlink(lose_write) == 0) {
         doomed.start = offset;
         doomed.end = end;
@@ -199,7 +235,7 @@ static long answer(int call, long a, long b, long c, long d) {
     case SYS_pread64: return read_or_fail(a, &(struct iovec){(void *)b, c}, 1, d);
     case SYS_preadv2: return read_or_fail(a, (void *)b, c, d);
     case SYS_fadvise64: return d == POSIX_FADV_DONTNEED ? drop_cache(a) : 0;
-    default: return describe_disk((void *)b);
+    default: return describe_disk(a, (void *)b);
     }
 }
 
@@ -238,6 +274,10 @@ __attribute__((constructor)) static void install(void) {
     lost = getenv("SHIM_LOST");
     hold_frees = getenv("SHIM_HOLD_FREES");
     held = getenv("SHIM_HELD");
+    dead = getenv("SHIM_DEAD");
+    read_only = getenv("SHIM_READ_ONLY");
+    hang = getenv("SHIM_HANG");
+    drive_sizes = getenv("SHIM_DRIVE_SIZES");
     disk = getenv("SHIM_DISK");
     other_files = getenv("SHIM_OTHER_FILES");
     if (disk) disk_bytes = atoll(getenv("SHIM_DISK_BYTES"));
@@ -248,7 +288,7 @@ __attribute__((constructor)) static void install(void) {
         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_pread64, 3, 0),
         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_preadv2, 2, 0),
         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_pwritev, 1, 0),
-        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, disk ? SYS_fstatfs : SYS_pwritev, 0, 1),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, disk || drive_sizes ? SYS_fstatfs : SYS_pwritev, 0, 1),
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRAP),
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
     };

@@ -19,6 +19,27 @@ pub struct Shim {
     disk_bytes: Option<usize>,
 }
 
+/// What can go wrong with a whole drive.
+#[derive(Clone, Copy)]
+pub enum DriveFault {
+    Dead,
+    ReadOnly,
+    Hang,
+    Full,
+}
+
+impl DriveFault {
+    /// The shim's variable, and the name of the link that arms the fault.
+    fn names(self) -> (&'static str, &'static str) {
+        match self {
+            DriveFault::Dead => ("SHIM_DEAD", "dead"),
+            DriveFault::ReadOnly => ("SHIM_READ_ONLY", "read-only"),
+            DriveFault::Hang => ("SHIM_HANG", "hang"),
+            DriveFault::Full => ("SHIM_NO_SPACE", "no-space"),
+        }
+    }
+}
+
 /// Syncs wait until this is dropped.
 pub struct Stall {
     _locks: Vec<File>,
@@ -127,6 +148,13 @@ impl Shim {
         ] {
             command.env(variable, self.link(id, fault));
         }
+        if cluster.drive(id, 0).parent().is_some_and(Path::exists) {
+            command.env("SHIM_DRIVE_SIZES", "1");
+            for fault in [DriveFault::Dead, DriveFault::ReadOnly, DriveFault::Hang] {
+                let (variable, name) = fault.names();
+                command.env(variable, self.link(id, name));
+            }
+        }
         if let Some(bytes) = self.disk_bytes.filter(|_| cluster.set_of(id) == 0) {
             command.env("SHIM_OTHER_FILES", self.link(id, "other-files"));
             command.env("SHIM_DISK", cluster.data_dir(id));
@@ -183,6 +211,20 @@ impl Shim {
     /// Whether the server has begun such a removal or truncation.
     pub fn is_holding_a_free(&self, id: usize) -> bool {
         self.link(id, "held").exists()
+    }
+
+    /// Afflicts whichever drive is at a path. A server can have each fault at one path at a time.
+    pub fn break_drive(&self, id: usize, path: &Path, fault: DriveFault) {
+        symlink(path, self.link(id, fault.names().1)).unwrap();
+    }
+
+    pub fn mend_drive(&self, id: usize, fault: DriveFault) {
+        fs::remove_file(self.link(id, fault.names().1)).unwrap();
+    }
+
+    /// Makes the drive at a path look like a file system of this size.
+    pub fn size_drive(path: &Path, bytes: usize) {
+        symlink(bytes.to_string(), path.with_extension("bytes")).unwrap();
     }
 
     fn link(&self, id: usize, fault: &str) -> PathBuf {

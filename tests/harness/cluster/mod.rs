@@ -179,6 +179,11 @@ impl Cluster {
         &self.file.nodes[id].data_dir
     }
 
+    /// Where tests put a server's drives. Nothing is there until `drive add` has been run.
+    pub fn drive(&self, id: usize, number: usize) -> PathBuf {
+        self.site.path(&format!("node-{id}.drives/{number}"))
+    }
+
     /// All that a server has printed, in all its runs.
     pub fn log(&self, id: usize) -> String {
         fs::read_to_string(self.log_path(id)).unwrap()

@@ -1,0 +1,125 @@
+//! A path leads to no drive, to the wrong one, or to an old copy of the right one.
+
+use std::fs;
+use std::path::Path;
+
+use shardwright_client::DriveState::{Failed, Up};
+
+use super::{DRIVES, SERVERS, Scene, VICTIM, formatted, mount, states_of, unmount};
+use crate::harness::{KIB, files};
+
+fn swap(one: &Path, other: &Path) {
+    let [one_away, other_away] = [one, other].map(unmount);
+    mount(&one_away, other);
+    mount(&other_away, one);
+}
+
+#[tokio::test]
+async fn a_servers_drives_may_change_places_while_it_is_stopped_or_running() {
+    let mut scene = Scene::new().await;
+    // With F others down, nothing could be repaired if a swap did cost the shares.
+    scene.cluster.depend_on(&[VICTIM]);
+    scene.cluster.kill(&[VICTIM]);
+    swap(&scene.drive(0), &scene.drive(1));
+    scene.start(&[VICTIM]);
+    scene.up_with(VICTIM, &[Up, Up, Up]).await;
+    scene.archive.check(&scene.cluster.client()).await;
+
+    swap(&scene.drive(1), &scene.drive(2));
+    scene.takes_volumes(1).await;
+    scene.takes_volumes(2).await;
+    scene.up_with(VICTIM, &[Up, Up, Up]).await;
+    scene.check(&[VICTIM]).await;
+}
+
+#[tokio::test]
+async fn another_servers_drive_is_neither_used_nor_changed() {
+    const OTHER: usize = VICTIM + 1;
+    let mut scene = Scene::new().await;
+    let paths = [scene.drive(0), scene.cluster.drive(OTHER, 0)];
+    scene.cluster.kill(&[VICTIM, OTHER]);
+    swap(&paths[0], &paths[1]);
+    let before = paths.each_ref().map(|path| files::contents(path));
+    scene.start(&[VICTIM, OTHER]);
+    scene.up_with(VICTIM, &[Failed, Up, Up]).await;
+    scene.up_with(OTHER, &[Failed, Up, Up]).await;
+    assert!(before == paths.each_ref().map(|path| files::contents(path)), "a drive was changed");
+    scene.depend_on(&[VICTIM, OTHER]).await;
+}
+
+#[tokio::test]
+async fn an_empty_mount_point_stays_empty_and_its_drive_may_come_late() {
+    let mut scene = Scene::new().await;
+    scene.cluster.kill(&[VICTIM]);
+    let away = unmount(&scene.drive(0));
+    scene.start(&[VICTIM]);
+    scene.up_with(VICTIM, &[Failed, Up, Up]).await;
+    scene.takes_volumes(1).await;
+    mount(&away, &scene.drive(0));
+    scene.up_with(VICTIM, &[Up, Up, Up]).await;
+    scene.takes_volumes(0).await;
+    scene.depend_on(&[VICTIM]).await;
+}
+
+#[tokio::test]
+async fn nothing_is_lost_if_all_servers_start_before_any_drive_is_mounted() {
+    let mut scene = Scene::new().await;
+    let all = scene.cluster.all();
+    scene.cluster.kill(&all);
+    let places = all.iter().flat_map(|&id| (0..DRIVES).map(move |number| (id, number)));
+    let drives: Vec<_> = places.map(|(id, number)| scene.cluster.drive(id, number)).collect();
+    let away: Vec<_> = drives.iter().map(|drive| unmount(drive)).collect();
+    scene.start(&all);
+    let has_missed_packs = |status: &shardwright_client::Status| {
+        let node = &status.nodes[VICTIM];
+        states_of(status, VICTIM) == [Failed; 3] && node.lost_packs + node.unreachable_packs > 0
+    };
+    scene.cluster.until(VICTIM, "repair to give up", has_missed_packs).await;
+    let status = scene.cluster.until(VICTIM, "a status", |_| true).await;
+    assert_eq!(status.nodes[VICTIM].lost_packs, 0, "a drive that is not mounted may yet return");
+
+    away.iter().zip(&drives).for_each(|(away, drive)| mount(away, drive));
+    for id in all {
+        scene.up_with(id, &[Up, Up, Up]).await;
+    }
+    scene.depend_on(&[VICTIM]).await;
+}
+
+#[tokio::test]
+async fn an_old_copy_of_a_drive_is_brought_up_to_date_before_its_server_counts_as_up() {
+    let mut scene = Scene::new().await;
+    let (drive, copy) = (scene.drive(0), scene.cluster.site.path("old-drive"));
+    scene.cluster.pause(&[VICTIM]);
+    files::copy(&drive, &copy);
+    scene.cluster.resume(&[VICTIM]);
+    scene.takes_volumes(0).await;
+
+    scene.cluster.kill(&[VICTIM]);
+    fs::remove_dir_all(&drive).unwrap();
+    files::copy(&copy, &drive);
+    scene.start(&[VICTIM]);
+    scene.up_with(VICTIM, &[Up, Up, Up]).await;
+    scene.depend_on(&[VICTIM]).await;
+}
+
+#[tokio::test]
+async fn a_drive_that_returns_damaged_does_not_displace_the_shares_that_replaced_its_own() {
+    // The damage must go unnoticed. Opening a drive verifies only its newest files.
+    let tuning = [("scrub_bytes_per_s", 0), ("segment_bytes", 128 * KIB)];
+    let mut scene = Scene::open(formatted(SERVERS).await, &tuning).await;
+    let away = unmount(&scene.drive(0));
+    scene.up_with(VICTIM, &[Failed, Up, Up]).await;
+    for file in files::under(&away.join("shares")) {
+        let step = 50 * KIB;
+        files::flip(
+            &file,
+            (step as u64..files::len(&file).saturating_sub(step as u64)).step_by(step),
+        );
+    }
+    // Nothing can be repaired a second time.
+    scene.cluster.depend_on(&[VICTIM]);
+    mount(&away, &scene.drive(0));
+    scene.write_until("the drive", |status| states_of(status, VICTIM) == [Up; 3]).await;
+    scene.takes_volumes(0).await;
+    scene.check(&[VICTIM]).await;
+}

@@ -1,0 +1,62 @@
+//! Drives of different sizes, and flash that runs low.
+
+use anyhow::bail;
+use shardwright_client::{DriveStatus, Status};
+
+use super::{DRIVES, SEGMENT_BYTES, SMALL_VOLUMES, Scene, VICTIM, formatted};
+use crate::harness::{BUCKET, DriveFault, MIB, Shim, Value, Values, eventually, long_key};
+
+#[tokio::test]
+async fn drives_of_different_sizes_fill_in_proportion() {
+    const SIZES: [usize; DRIVES] = [128 * MIB, 256 * MIB, 512 * MIB];
+    let cluster = formatted(3).await;
+    for (number, bytes) in SIZES.into_iter().enumerate() {
+        Shim::size_drive(&cluster.drive(VICTIM, number), bytes);
+    }
+    let mut scene = Scene::open(cluster, &[]).await;
+    scene.archive.write_more(&scene.cluster.client(), [SEGMENT_BYTES; 512]).await;
+    scene.archive.merge(scene.load.finish().await);
+    let total = |status: &Status| -> u64 {
+        status.nodes[VICTIM].drives.iter().map(|drive| drive.disk_bytes).sum()
+    };
+    scene.cluster.until(VICTIM, "merging", |status| total(status) > 32 * MIB as u64).await;
+    let status = scene.cluster.settled().await;
+    let fill = |drive: &DriveStatus| drive.disk_bytes as f64 / drive.capacity_bytes as f64;
+    let fills: Vec<_> = status.nodes[VICTIM].drives.iter().map(fill).collect();
+    // Equal parts would fill the smallest drive four times as much as the largest.
+    assert!(fills.iter().all(|one| fills.iter().all(|other| *one < other * 2.)), "{fills:?}");
+    scene.archive.check(&scene.cluster.client()).await;
+}
+
+#[tokio::test]
+async fn low_flash_is_merged_early_and_full_flash_refuses_writes_clearly() {
+    const FLASH_BYTES: usize = 96 * MIB;
+    let cluster = formatted(3).await;
+    for id in cluster.all() {
+        (0..DRIVES).for_each(|number| Shim::size_drive(&cluster.drive(id, number), 1024 * MIB));
+    }
+    // Packs would otherwise wait for an hour. Their shares take 1.5 times the flash.
+    // The long timeout keeps the drives in use while they hang, as if they were merely too slow.
+    let tuning = [SMALL_VOLUMES, ("request_timeout_ms", 120_000)];
+    let (cluster, shim) = Shim::open(cluster, &tuning, Some(FLASH_BYTES)).await;
+    let mut values = Values::write(&cluster.client(), vec![MIB; 3 * FLASH_BYTES / MIB]).await;
+
+    for id in cluster.all() {
+        shim.break_drive(id, cluster.drive(id, 0).parent().unwrap(), DriveFault::Hang);
+    }
+    let refusal = eventually("a refusal", async || {
+        let (key, value) = (long_key(16), Value::fresh(2 * MIB));
+        match cluster.at(0).put(BUCKET, &key, value.bytes()).await {
+            Ok(_) => values.acknowledged(&key, Some(value)),
+            Err(refusal) if refusal.to_string().contains("flash is full") => return Ok(refusal),
+            Err(error) => assert!(error.is_transient(), "{error}"),
+        }
+        bail!("no write has been refused for want of flash")
+    })
+    .await;
+    assert_eq!(refusal.status(), Some(503));
+
+    cluster.all().into_iter().for_each(|id| shim.mend_drive(id, DriveFault::Hang));
+    values.write_more(&cluster.client(), [MIB; 8]).await;
+    values.check(&cluster.client()).await;
+}
