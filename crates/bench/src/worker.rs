@@ -221,7 +221,7 @@ impl Worker {
                 Err(error) => return Err(Failure::Failed(error.to_string())),
             };
             drop(routed);
-            if error == Error::Overloaded {
+            if matches!(error, Error::Overloaded(_)) {
                 self.enter(self.plan.measures(due), |tally| {
                     tally.slow_downs += 1;
                     tally.slow_down_latency.record(sent.elapsed());

@@ -22,8 +22,8 @@ pub enum Error {
     #[error("{0}")]
     Refused(Refusal),
     /// `503 SlowDown`: the server turned the request away before starting on it.
-    #[error("the server is overloaded")]
-    Overloaded,
+    #[error("{0}")]
+    Overloaded(String),
     /// Any other 5xx answer, or none. A write may have happened, or may yet, once per attempt.
     #[error("{0}")]
     Unknown(String),
@@ -67,7 +67,7 @@ impl Error {
 
     /// Whether another attempt, perhaps at another server, could end differently.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Error::NotSent(_) | Error::Overloaded | Error::Unknown(_))
+        matches!(self, Error::NotSent(_) | Error::Overloaded(_) | Error::Unknown(_))
     }
 
     /// Interprets an unsuccessful answer, whose body is S3's XML, the log's JSON or plain text.
@@ -80,7 +80,7 @@ impl Error {
         let plain = || Refusal { message: text.trim().to_owned(), ..Refusal::default() };
         let refusal = Refusal { status, ..parsed.unwrap_or_else(plain) };
         match status {
-            503 if refusal.code == "SlowDown" => Error::Overloaded,
+            503 if refusal.code == "SlowDown" => Error::Overloaded(refusal.to_string()),
             ..500 | 507 => Error::Refused(refusal),
             _ => Error::Unknown(format!("{address}: {refusal}")),
         }

@@ -92,7 +92,9 @@ impl Route for Failover {
                 return Err(unknown_outcome.unwrap_or(error));
             }
             failures += 1;
-            if error == Error::Overloaded || failures % self.servers.len().min(MAX_ROUND) == 0 {
+            if matches!(error, Error::Overloaded(_))
+                || failures % self.servers.len().min(MAX_ROUND) == 0
+            {
                 sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
                 backoff = MAX_BACKOFF.min(backoff * 2);
             }

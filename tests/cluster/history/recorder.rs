@@ -116,7 +116,7 @@ impl Recorder {
         let answer = match (attempt.await, &request) {
             (Ok(answer), _) => answer,
             (Err(Error::Unknown(_)), _) => Answer::Unknown,
-            (Err(Error::NotSent(_) | Error::Overloaded), _) => Answer::Declined,
+            (Err(Error::NotSent(_) | Error::Overloaded(_)), _) => Answer::Declined,
             (Err(error), Request::Put { .. })
                 if error.status() == Some(412) || error.has_code("NoSuchKey") =>
             {

@@ -149,7 +149,7 @@ fn assert_unavailable<T: Debug>(server: usize, outcome: Result<T, Error>) {
         told.contains("(503 ") || told.ends_with("(503)") || told.ends_with("HTTP 503")
     };
     match outcome {
-        Err(Error::Overloaded) => {}
+        Err(Error::Overloaded(_)) => {}
         Err(Error::Unknown(reason)) if is_503(&reason) => {}
         other => panic!("server {server} should say 503, but says {:.200}", format!("{other:?}")),
     }
