@@ -1,5 +1,6 @@
 //! A drive dies, hangs, turns read-only or fills up while its server runs.
 
+use rustix::process::Signal;
 use shardwright_client::DriveState::{Failed, Full, Up};
 
 use super::{SEGMENT_BYTES, Scene, VICTIM, states_of};
@@ -54,6 +55,16 @@ async fn a_server_starts_although_one_drive_hangs_and_another_is_dead() {
     scene.start(&[VICTIM]);
     scene.up_with(VICTIM, &[Failed, Failed, Up]).await;
     scene.depend_on(&[VICTIM]).await;
+}
+
+#[tokio::test]
+async fn a_hung_drive_does_not_keep_its_server_from_stopping() {
+    let mut scene = Scene::new().await;
+    scene.shim.break_drive(VICTIM, &scene.drive(0), DriveFault::Hang);
+    scene.up_with(VICTIM, &[Failed, Up, Up]).await;
+    let ending = scene.cluster.release(&[VICTIM]).remove(0).stop(Signal::TERM).await;
+    assert!(ending.success(), "the server ended with {ending}");
+    scene.check(&[]).await;
 }
 
 #[tokio::test]

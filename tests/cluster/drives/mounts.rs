@@ -3,10 +3,11 @@
 use std::fs;
 use std::path::Path;
 
+use anyhow::ensure;
 use shardwright_client::DriveState::{Failed, Up};
 
 use super::{DRIVES, SERVERS, Scene, VICTIM, formatted, mount, states_of, unmount};
-use crate::harness::{KIB, files};
+use crate::harness::{KIB, eventually, files};
 
 fn swap(one: &Path, other: &Path) {
     let [one_away, other_away] = [one, other].map(unmount);
@@ -25,9 +26,14 @@ async fn a_servers_drives_may_change_places_while_it_is_stopped_or_running() {
     scene.up_with(VICTIM, &[Up, Up, Up]).await;
     scene.archive.check(&scene.cluster.client()).await;
 
+    let openings = || scene.cluster.log(VICTIM).matches("drive_in_use").count();
+    let before = openings();
     swap(&scene.drive(1), &scene.drive(2));
-    scene.takes_volumes(1).await;
-    scene.takes_volumes(2).await;
+    eventually("both drives to be opened again", async || {
+        ensure!(openings() >= before + 2);
+        Ok(())
+    })
+    .await;
     scene.up_with(VICTIM, &[Up, Up, Up]).await;
     scene.check(&[VICTIM]).await;
 }
@@ -119,7 +125,7 @@ async fn a_drive_that_returns_damaged_does_not_displace_the_shares_that_replaced
     // Nothing can be repaired a second time.
     scene.cluster.depend_on(&[VICTIM]);
     mount(&away, &scene.drive(0));
-    scene.write_until("the drive", |status| states_of(status, VICTIM) == [Up; 3]).await;
-    scene.takes_volumes(0).await;
+    scene.up_with(VICTIM, &[Up, Up, Up]).await;
+    scene.load.advance(200).await;
     scene.check(&[VICTIM]).await;
 }

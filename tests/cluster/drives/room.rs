@@ -1,7 +1,7 @@
 //! Drives of different sizes, and flash that runs low.
 
 use anyhow::bail;
-use shardwright_client::{DriveStatus, Status};
+use shardwright_client::{DriveStatus, Error, Status};
 
 use super::{DRIVES, SEGMENT_BYTES, SMALL_VOLUMES, Scene, VICTIM, formatted};
 use crate::harness::{BUCKET, DriveFault, MIB, Shim, Value, Values, eventually, long_key};
@@ -54,7 +54,7 @@ async fn low_flash_is_merged_early_and_full_flash_refuses_writes_clearly() {
         bail!("no write has been refused for want of flash")
     })
     .await;
-    assert_eq!(refusal.status(), Some(503));
+    assert!(matches!(refusal, Error::Overloaded(_)), "{refusal:?} is not a 503 SlowDown");
 
     cluster.all().into_iter().for_each(|id| shim.mend_drive(id, DriveFault::Hang));
     values.write_more(&cluster.client(), [MIB; 8]).await;
