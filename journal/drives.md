@@ -37,6 +37,31 @@ The window is a few milliseconds, so the simulator aims at it: it pauses a volum
   ones. A real file system's lock prevents that, unless the drive comes back as another device. Now a label is in use at one path at most.
 - **The fullness of flash cannot be that of its file system.** A disk that is three quarters full of the index, or of other programs' files, would have every write delayed. The measure is shares over shares plus usable free space.
 
+## Figures
+
+[`benchmarks/drives`](../benchmarks/drives) ran 25 servers with four drives each on one quiet machine of 32 cores, with all files in memory ([raw runs](../benchmarks/results/drives.jsonl)). No real hard drive was used.
+[A preloaded library](../benchmarks/slow-drives.c) gave each drive one queue, in which a read that needs a seek takes 1/150 s, a sync takes the same, and bytes move at 200 MB/s. It has no page cache, and opening a file is free.
+
+| aim | measured | verdict |
+|---|---|---|
+| With every segment kept and merged, `live` holds 80% of its rate on flash alone. | With drives and without, it met its limits at 350 MB/s and missed them at 500. | The drives made no difference that these steps can show. But the steps prove only 70%. |
+| A cold read of a segment takes at most two seeks on average. | 2.11, over 200 segments of 500 kB. 174 took two, 24 took three, and 2 took one. | Missed narrowly. |
+| A lost drive is refilled at 100 MB/s. | 24 to 26 MB/s, for three drives of 200 MB, including the time to notice. With `repair_window_bytes` raised to 128 MiB, 26 to 35. | **Missed by a factor of four.** |
+| 36 drives add under 256 MiB to a server. | 41 MiB when empty, and 230 MiB at the peak after merging 2,000 MiB. This was one run of three servers, on a busy machine, with the drives not slowed. | Met, narrowly. |
+
+Each line below is three single runs of 24 s, with packs merged after 3 s. A cell gives the cores that the servers used, and the p99 of a put.
+
+| `live`, all kept | flash, merging off | flash, merging on | drives, merging on | merged, on flash and on drives |
+|---|---|---|---|---|
+| 200 MB/s | 17.7 cores, 54 ms | 18.9, 76 ms | 19.8, 64 ms | 204 and 213 MB/s |
+| 350 MB/s | 19.1 cores, 80 ms | 21.9, 120 ms | 22.6, 121 ms | 359 and 336 MB/s |
+| 500 MB/s | 22.0 cores, 153 ms | 27.2, 582 ms | 26.9, 253 ms | 331 and 392 MB/s |
+
+So merging every segment added 7% to the CPU at 200 MB/s and 15% at 350. At 500 it added 24% and fell behind, and the limits were missed that are met without it. The drives were never more than 8% busy, so the cores set the rate here.
+
+Repair reads 13.3 bytes for each byte that it yields, in 80 seeks for each MB. So 100 MB/s would need 8,000 seeks a second, over half of what all the set's drives can do. A wider window helped little.
+Reading a volume in larger pieces is the likely remedy, and has not been tried. At 25 MB/s, a drive of 20 TB would take nine days (a projection), during which its server counts as one of the F failures.
+
 ## What it costs, and what is left
 
 - Asking each store makes a lookup of a pack's level take one search for each drive. Loading a table of 2 × 10^7 packs on 36 drives does about 1.4 × 10^9 of them. That is a projection, and has not been timed.
