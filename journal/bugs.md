@@ -688,3 +688,9 @@ Test: `servers_with_drives_pass_and_meet_every_fault_of_drives`.
 **Packs on drives that were only unmounted were reported as gone,** which invites an operator to delete their values. Test: `nothing_is_lost_if_all_servers_start_before_any_drive_is_mounted`.
 
 **The client showed every `SlowDown` as "the server is overloaded",** also when the servers' flash was full. Test: `low_flash_is_merged_early_and_full_flash_refuses_writes_clearly`.
+
+**`format` accepted an empty data directory beside drives full of shares.** Run on every server while their flash was not mounted, it founded a new history, which dropped the old one's volumes as orphans. All 20 objects of the trial were gone once
+the flash was back. It now refuses. `cluster recover` overlooked the drives too, and reported that nothing usable was left on such a server. Test: `shares_on_drives_stop_format_and_count_in_a_recovery`.
+
+**`drive add` accepted a directory inside another drive,** or inside `data_dir` by way of a symbolic link. It also accepted a copy of a listed drive. After a restart the server could then use the stale copy,
+and report the original as failed. Test: `a_new_drive_must_be_separate_from_the_servers_other_disks`.

@@ -68,3 +68,5 @@ Reading a volume in larger pieces is the likely remedy, and has not been tried. 
 - Memory for shares in flight does not grow with the drives: they share the volumes' budget of 144 MiB, and at most eight scrub or copy at once.
 - A drive that is unmounted says nothing of its packs. So while a server has one out of use, `lost` counts every share that it lacks as unreachable, and not as gone. That ends with `drive remove` or `drive add`.
 - Shares are not rebalanced when a drive is added.
+- A server deletes a segment that an operator copies from one of its drives to another while it runs, as a second copy. So moving files by hand on every server lost 10 of 20 objects in a trial. Preferring the newer copy would not be
+  enough, since a file that is still being copied looks damaged, and is deleted too. The runbook forbids it.

@@ -216,6 +216,64 @@ async fn the_files_of_init_work_wherever_they_are_copied() {
 }
 
 #[tokio::test]
+async fn shares_on_drives_stop_format_and_count_in_a_recovery() {
+    let shell = Shell::new().await;
+    let hosts = "localhost,localhost,localhost";
+    shell.succeeds(&format!(
+        "cluster init --dir c --port PORT --hosts {hosts} --drives d --tune merge_after_ms=1s"
+    ));
+    let format = |id| format!("format --shared-file-system --config c/node-{id}.toml");
+    let nodes = [0, 1, 2].map(|id| {
+        shell.succeeds(&format(id));
+        shell.start(&format!("node --config c/node-{id}.toml"))
+    });
+    let cluster = shell.cluster_file();
+    for id in 0..3 {
+        until(async || server(&cluster, id).health().await.is_ok()).await;
+    }
+    fs::write(shell.path("value"), vec![7; 1 << 20]).unwrap();
+    let mut keys = 0..;
+    until(async || {
+        let put = format!("put --cluster c bucket/{} value", keys.next().unwrap());
+        shell.command(&put).status().unwrap();
+        let Ok(status) = server(&cluster, 0).status().await else { return false };
+        status.nodes.iter().all(|node| node.drives.iter().any(|drive| drive.disk_bytes > 0))
+    })
+    .await;
+    for mut node in nodes {
+        assert!(node.stop(Signal::TERM).await.success());
+    }
+
+    for id in [1, 2] {
+        fs::rename(shell.path(&format!("c/node-{id}")), shell.path(&format!("away-{id}"))).unwrap();
+        shell.fails(&format(id), "holds shares");
+    }
+    let preview = shell.command("cluster recover --dir c").stdout(Stdio::piped()).output().unwrap();
+    let said = String::from_utf8_lossy(&preview.stdout);
+    assert!(said.contains("on its 3 disks with shares"), "{preview:?}");
+}
+
+#[tokio::test]
+async fn a_new_drive_must_be_separate_from_the_servers_other_disks() {
+    let shell = Shell::new().await;
+    shell.succeeds("cluster init --dir c --hosts a,b,c");
+    shell.succeeds("format --config c/node-0.toml");
+    let add = |path| format!("drive add {path} --shared-file-system --config c/node-0.toml");
+    std::os::unix::fs::symlink(shell.path("c/node-0"), shell.path("link")).unwrap();
+    shell.fails(&add("link/inner"), "inside data_dir");
+    shell.succeeds(&add("outer"));
+    shell.succeeds(&add("outer"));
+    shell.fails(&add("outer/inner"), "inside the drive");
+    fs::create_dir(shell.path("copy")).unwrap();
+    fs::copy(shell.path("outer/drive"), shell.path("copy/drive")).unwrap();
+    shell.fails(&add("copy"), "is a copy of the drive");
+
+    let remove = "drive remove outer --config c/node-0.toml";
+    shell.succeeds(remove);
+    shell.fails(remove, "is not a drive of server 0");
+}
+
+#[tokio::test]
 async fn up_gains_and_loses_sets_and_remembers_which() {
     let shell = Shell::new().await;
     let (mut up, born) = shell.up_with("--nodes 3 --sets 2 --port PORT").await;

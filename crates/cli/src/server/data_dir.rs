@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use shardwright_env::Disk;
 use shardwright_node::{IndexDir, LsmDir, Stop};
 use shardwright_store::OsDisk;
@@ -45,6 +45,17 @@ pub fn run(args: Args) -> Result<()> {
 /// Makes a server a founding member of its cluster.
 pub(super) fn format(config: &Config) -> Result<()> {
     let DataDir { disk, index } = DataDir::lock(config)?;
+    // A new history uses the same pack ids again. It would drop an old one's shares as orphans, or
+    // serve them in place of its own.
+    for path in &config.drives {
+        ensure!(
+            !drives::has_shares(config, path)?,
+            "cannot format {}: the drive {} holds shares, so this server has run before; mount its \
+             data directory, or start it on the empty one, and it rejoins",
+            config.data_dir.display(),
+            path.display()
+        );
+    }
     // The drives come first, since a data directory can be formatted only once.
     config.drives.iter().try_for_each(|path| drives::label(config, path))?;
     shardwright_node::format(config.identity()?, config.generation, &disk, &*index)

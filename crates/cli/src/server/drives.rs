@@ -12,7 +12,7 @@ use std::{fs, io, thread};
 use anyhow::{Context, Result, ensure};
 use shardwright_env::Disk;
 use shardwright_node::Drives;
-use shardwright_store::{OsDisk, drive};
+use shardwright_store::{OsDisk, ShareStore, drive};
 
 use super::config::Config;
 use crate::files::read_text;
@@ -75,7 +75,6 @@ pub fn run(command: Command) -> Result<()> {
         &command;
     let config = Config::load(&target.config)?;
     let path = std::path::absolute(&target.path)?;
-    let real = |path: &Path| path.canonicalize().unwrap_or_else(|_| path.into());
     let place = config.drives.iter().position(|listed| real(listed) == real(&path));
     let (shown, id) = (path.display(), config.id);
     let listed = || place.with_context(|| format!("{shown} is not a drive of server {id}"));
@@ -84,7 +83,7 @@ pub fn run(command: Command) -> Result<()> {
     match &command {
         Command::Add { mounts, .. } => {
             mounts.check(&config, &path)?;
-            ensure!(!path.starts_with(&config.data_dir), "{shown} is inside data_dir");
+            check_separate(&config, &path)?;
             label(&config, &path)?;
             if place.is_none() {
                 as_written.drives.push(path.clone());
@@ -115,6 +114,31 @@ pub fn run(command: Command) -> Result<()> {
     Ok(())
 }
 
+/// Refuses a directory that is part of one of the server's disks, or a copy of one of its drives.
+fn check_separate(config: &Config, path: &Path) -> Result<()> {
+    let (new, shown) = (real(path), path.display());
+    ensure!(!new.starts_with(real(&config.data_dir)), "{shown} is inside data_dir");
+    let label_at = |path: &Path| fs::read(path.join(drive::LABEL)).ok();
+    let label = label_at(&new);
+    for other in config.drives.iter().map(|it| real(it)).filter(|it| *it != new) {
+        let listed = other.display();
+        // Retiring the outer drive would move shares to the inner, and both would then go.
+        ensure!(!new.starts_with(&other), "{shown} is inside the drive {listed}");
+        // After a restart the server might use the older of the two, and call the other failed.
+        ensure!(
+            label.is_none() || label != label_at(&other),
+            "{shown} is a copy of the drive {listed}, and only one of the two may be listed"
+        );
+    }
+    Ok(())
+}
+
+/// A path with its symbolic links resolved, as far as it exists.
+fn real(path: &Path) -> PathBuf {
+    let resolve = |part: &Path| Some(part.canonicalize().ok()?.join(path.strip_prefix(part).ok()?));
+    path.ancestors().find_map(resolve).unwrap_or_else(|| path.into())
+}
+
 /// Makes an empty directory one of a server's drives. A directory that has just been labelled for
 /// the same server passes too, so that an interrupted command can be repeated.
 pub(super) fn label(config: &Config, path: &Path) -> Result<()> {
@@ -132,6 +156,15 @@ pub(super) fn label(config: &Config, path: &Path) -> Result<()> {
         Ok(drive::write_label(&disk, owner, rand::random())?)
     };
     label().with_context(|| format!("cannot use {} as a drive", path.display()))
+}
+
+/// Whether a stopped server has any shares on the drive at `path`. It changes nothing.
+pub(super) fn has_shares(config: &Config, path: &Path) -> Result<bool> {
+    let owner = config.identity()?.owner();
+    let look = || -> Result<bool> {
+        Ok(path.try_exists()? && ShareStore::has_segments(&OsDisk::open_drive(path)?, owner)?)
+    };
+    look().with_context(|| format!("cannot read the drive {}", path.display()))
 }
 
 fn lock(path: &Path) -> io::Result<OsDisk> {

@@ -27,6 +27,7 @@ use super::terminal::{program, say};
 use crate::files::{read_text, write_private};
 use crate::server::config::Config;
 use crate::server::data_dir::DataDir;
+use crate::server::drives;
 
 const PLAN_FILE: &str = "recovery.json";
 const RUNBOOK: &str = "\"The first set is lost\" in docs/operations.md";
@@ -325,9 +326,13 @@ impl Voter {
             None => Ok(DiskReport::of_empty_disk(identity.owner())),
         };
         // An error says nothing about the bytes, so only the operator can give this disk up.
-        report.map_err(|stop| {
+        let mut report = report.map_err(|stop| {
             anyhow!("cannot read {path}: {}; fix that, or move it away if it is lost", why(stop))
-        })
+        })?;
+        // No plan depends on the drives, so one that cannot be read does not stop a recovery.
+        let on_drive = |path: &PathBuf| drives::has_shares(&self.config, path).unwrap_or(false);
+        report.has_shares = report.has_shares || self.config.drives.iter().any(on_drive);
+        Ok(report)
     }
 
     /// Returns `false` if the plan had been applied here already.
