@@ -725,3 +725,29 @@ Three late fixes were read as well, and no fault of safety was found.
 - **Cut-through** never gives a pack's id other bytes: its buffer only grows, and a spill, a wrong length or a failed attempt gives up the id. A cover is dated from before the first fragment left,
   so a later retraction voids it, and a holder acknowledges only layers that have no gap below them. But an upload holds a batch open from its first byte, so each stalled one lengthens the release in
   every record of its gateway. We did not measure that.
+
+## The audit of live video and drives
+
+The promises were listed afresh by someone who wrote none of the server. The audit gained [five checks and five faults of drives](../tests/blackbox/PROMISES.md), and about
+10 MB/s of large segments. No check was loosened. Seven runs on earlier builds (seeds 3000 to 3006, 1.9 million requests) violated nothing.
+
+These three were made once each at `ea9d4939`, with the data in memory, two at a time on six shared cores of a machine whose load average reached 147.
+None found a lost write or a wrong answer. **The second missed the limit on recovery twice.**
+
+| | first | second | third |
+|---|---|---|---|
+| servers, seed | 25, 3010 | 5, 3011 | 2 × 5, 3012 |
+| options | `--drives 2 --uncached` | `--tune link_mbit=1000` | `--drives 2 --uncached` |
+| kinds of fault | 11, with all five of drives | the 16 that precede the deck | the deck of 17 |
+| checks passed, of 39 | 27 | 31 | 30 |
+| violated | | **`recovers`, `at_the_bound`** | |
+| requests | 114,110 | 527,190 | 224,641 |
+| writes acknowledged | 34,578 | 180,365 | 86,643 |
+| live values read at the end | 7,238 | 18,909 | 11,025 |
+| disk / live | 1.97 | 1.88 | 1.80 |
+| slowest recovery, s | 18.4 | **about 80** | 14.9 |
+
+- **Both violations are slow repair.** A server that had lost `shares/`, and later a wiped one, were still `recovering` after 60 s, with 3.1 and 3.6 GB live. Each was `up` some 20 s later.
+  The second rebuilt 1.08 GB in 70 s. We did not find out whether the paced link or the lack of processors held it back, and did not repeat the run.
+- **`lagging` was exercised by none of the three.** No upload that outlasted lost shares was acknowledged, so `lost_shares` saw only refusals.
+- **Not covered:** the mirror, zones, the rotation of the certificate authority, drives that hang, fill or turn read-only, full flash, `cluster recover`, power cuts and one-way links.
