@@ -751,3 +751,6 @@ None found a lost write or a wrong answer. **The second missed the limit on reco
   The second rebuilt 1.08 GB in 70 s. We did not find out whether the paced link or the lack of processors held it back, and did not repeat the run.
 - **`lagging` was exercised by none of the three.** No upload that outlasted lost shares was acknowledged, so `lost_shares` saw only refusals.
 - **Not covered:** the mirror, zones, the rotation of the certificate authority, drives that hang, fill or turn read-only, full flash, `cluster recover`, power cuts and one-way links.
+
+We then timed that repair by itself, on a nearly idle machine: five servers, `live` at 20 MB/s, and one server wiped of 870 to 880 MB. It was `up` after 17 s with `link_mbit = 1000` and after 8 s without, in single runs,
+and `bd80ce7` took the same. So the paced link allows 50 MB/s, and the lack of processors is the likely cause.
