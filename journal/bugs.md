@@ -694,3 +694,10 @@ the flash was back. It now refuses. `cluster recover` overlooked the drives too,
 
 **`drive add` accepted a directory inside another drive,** or inside `data_dir` by way of a symbolic link. It also accepted a copy of a listed drive. After a restart the server could then use the stale copy,
 and report the original as failed. Test: `a_new_drive_must_be_separate_from_the_servers_other_disks`.
+
+## Seen and not yet fixed
+
+**Behind a paced link and under load, a wiped server can take over 60 s to be repaired.** The black-box checker's seed 3011, on five servers with `link_mbit = 1000`, violated `recovers` and `at_the_bound`
+[in two runs of two](fault-tests.md#the-audit-of-live-video-and-drives). One server rebuilt 1.08 GB at 15 MB/s. No data was lost, but the server counts as one of the F failures for longer. We suspect the
+[link's queues](link-queue.md): while live bytes wait, repair gets only a tenth of each direction, which is 12 MB/s, and it must read three bytes for each that it yields. That has not been confirmed, and nor do we know whether
+the inbound queue made it worse. A remedy to try is a larger part of the link for a server that is `recovering`.

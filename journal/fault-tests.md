@@ -753,4 +753,7 @@ None found a lost write or a wrong answer. **The second missed the limit on reco
 - **Not covered:** the mirror, zones, the rotation of the certificate authority, drives that hang, fill or turn read-only, full flash, `cluster recover`, power cuts and one-way links.
 
 We then timed that repair by itself, on a nearly idle machine: five servers, `live` at 20 MB/s, and one server wiped of 870 to 880 MB. It was `up` after 17 s with `link_mbit = 1000` and after 8 s without, in single runs,
-and `bd80ce7` took the same. So the paced link allows 50 MB/s, and the lack of processors is the likely cause.
+and `bd80ce7` took the same. So a paced link allows 50 MB/s beside a light load, and we blamed the lack of processors.
+
+**That guess was wrong.** Seed 3011 was repeated once, at `d3e62b1a` on a nearly idle machine, and violated the same two checks, with 3.8 GB live. In its 920,125 requests there was again no lost write and no wrong answer.
+The limit stands, and this is [an open bug](bugs.md#seen-and-not-yet-fixed).
