@@ -84,7 +84,27 @@ In this order, they explain why the system is as it is.
 - [Failing real servers under load](fault-tests.md), and [failing their disks](failing-disks-in-tests.md)
 - [Assertions, and invalid messages from peers](assertions.md)
 - [The load generator](load-generator.md), and [one test command](test-command.md)
-- [Every bug, and the test that guards against it](bugs.md)
+- [Earlier bugs, and the tests that guard against them](bugs.md)
+
+## Bugs
+
+Each file says how a bug showed, what caused it, how it was fixed, what that cost, and which test shows it. Those that are still open are in
+the README's [known issues](../README.md#known-issues).
+
+**Lost or altered data**
+
+
+**Backups and disaster recovery**
+
+
+**Wrong answers**
+
+
+**Security, and clients that harm others**
+
+
+**Hangs, and repair that does not end**
+
 
 ## History
 

@@ -8,6 +8,7 @@ mod binary;
 mod cluster;
 pub mod files;
 mod http;
+mod known_issue;
 mod load;
 pub mod mirror;
 pub mod monitoring;
@@ -26,6 +27,7 @@ use tokio::time::{Instant, sleep};
 pub use binary::binary;
 pub use cluster::Cluster;
 pub use http::Request;
+pub use known_issue::expect_failure;
 pub use load::Load;
 pub use process::{Process, fails, shardwright, succeeds};
 #[cfg(target_os = "linux")]
@@ -45,15 +47,21 @@ pub const PATIENCE: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(50);
 
 /// Repeats `attempt` until it succeeds. Its error should say what is still in the way.
-pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> anyhow::Result<T>) -> T {
-    let deadline = Instant::now() + PATIENCE;
+pub async fn eventually<T>(what: &str, attempt: impl AsyncFnMut() -> anyhow::Result<T>) -> T {
+    let outcome = within(PATIENCE, attempt).await;
+    outcome.unwrap_or_else(|error| panic!("gave up waiting for {what}: {error:#}"))
+}
+
+/// Like [`eventually`], but returns the last error once `limit` has passed.
+pub async fn within<T>(
+    limit: Duration,
+    mut attempt: impl AsyncFnMut() -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let deadline = Instant::now() + limit;
     loop {
         match attempt().await {
-            Ok(found) => return found,
-            Err(error) if Instant::now() > deadline => {
-                panic!("gave up waiting for {what}: {error:#}")
-            }
-            Err(_) => sleep(POLL).await,
+            Err(_) if Instant::now() <= deadline => sleep(POLL).await,
+            outcome => return outcome,
         }
     }
 }

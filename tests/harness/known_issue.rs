@@ -1,0 +1,16 @@
+//! Expected failures: tests that show a bug which is still open.
+
+use std::io::Write;
+
+/// Takes the verdict of the one check that shows the bug in `journal/bug-{name}.md`, and reports it
+/// without failing the test. Whatever else goes wrong in the test, such as its set-up, still fails it.
+///
+/// A bug may show only in some runs, so a check that passes is reported too, and is no failure.
+pub fn expect_failure(name: &str, verdict: anyhow::Result<()>) {
+    let report = match verdict {
+        Err(error) => format!("expected failure, journal/bug-{name}.md: {error:#}"),
+        Ok(()) => format!("UNEXPECTED PASS, journal/bug-{name}.md: is it fixed?"),
+    };
+    // Unlike `eprintln!`, this is shown although the test passes.
+    writeln!(std::io::stderr(), "{report}").unwrap();
+}
