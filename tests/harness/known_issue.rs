@@ -6,11 +6,12 @@ use std::io::Write;
 /// without failing the test. Whatever else goes wrong in the test, such as its set-up, still fails it.
 ///
 /// A bug may show only in some runs, so a check that passes is reported too, and is no failure.
+#[allow(dead_code, reason = "there may be no known issue")]
 pub fn expect_failure(name: &str, verdict: anyhow::Result<()>) {
     let report = match verdict {
         Err(error) => format!("expected failure, journal/bug-{name}.md: {error:#}"),
         Ok(()) => format!("UNEXPECTED PASS, journal/bug-{name}.md: is it fixed?"),
     };
     // Unlike `eprintln!`, this is shown although the test passes.
-    writeln!(std::io::stderr(), "{report}").unwrap();
+    std::io::stderr().write_all(format!("{report}\n").as_bytes()).unwrap();
 }

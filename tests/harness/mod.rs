@@ -27,6 +27,7 @@ use tokio::time::{Instant, sleep};
 pub use binary::binary;
 pub use cluster::Cluster;
 pub use http::Request;
+#[allow(unused_imports, reason = "there may be no known issue")]
 pub use known_issue::expect_failure;
 pub use load::Load;
 pub use process::{Process, fails, shardwright, succeeds};
