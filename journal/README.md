@@ -99,6 +99,7 @@ the README's [known issues](../README.md#known-issues).
 
 **Wrong answers**
 
+- [A conditional read of a range got a 416 that no version justified](bug-range-judged-against-another-version.md)
 
 **Security, and clients that harm others**
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use shardwright_client::{Client, Condition, ListOptions, Span};
 
-use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, refusal};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, Request, Value, refusal};
 
 const PACK: usize = 4 * MIB;
 
@@ -50,6 +50,53 @@ async fn check_ranges(client: &Client, value: &Bytes) {
             assert_eq!(part.info, whole.info);
         }
     }
+}
+
+#[tokio::test]
+async fn conditions_and_ranges_are_judged_against_one_version_while_a_key_is_overwritten() {
+    let cluster = Cluster::new(3).await;
+    let (client, key) = (cluster.client(), cluster.credentials());
+    let put = async |len| {
+        client.put(BUCKET, "key", vec![b'x'; len]).await.unwrap();
+        client.head(BUCKET, "key").await.unwrap().unwrap().etag
+    };
+    let (long, short) = (put(9000).await, put(1000).await);
+    let url = format!("http://{}/{BUCKET}/key", cluster.endpoint(1));
+
+    let overwrites = async {
+        loop {
+            for len in [9000, 1000] {
+                client.put(BUCKET, "key", vec![b'x'; len]).await.unwrap();
+            }
+        }
+    };
+    // Each reader goes on until it has met both versions many times.
+    let resume = async |(condition, of_short): (String, (u16, Option<usize>))| {
+        let mut met = [0, 0];
+        while met.iter().any(|&times| times < 50) {
+            let request = Request::get(&url).header("Range: bytes=5000-").header(&condition);
+            let (status, body) = request.signed(&key).send().await;
+            match (status, (status < 300).then_some(body.len())) {
+                (206, Some(4000)) => met[0] += 1,
+                answer if answer == of_short => met[1] += 1,
+                (503, _) => {}
+                answer => panic!("{condition} got {answer:?}"),
+            }
+        }
+    };
+    let readers = [
+        (format!("If-Match: {long}"), (412, None)),
+        (format!("If-Range: {long}"), (200, Some(1000))),
+        (format!("If-None-Match: {short}"), (304, None)),
+    ];
+    tokio::select! {
+        _ = futures::future::join_all(readers.map(resume)) => {}
+        () = overwrites => {}
+    }
+
+    // A condition also takes precedence over a part that this version lacks.
+    let second_part = Request::get(&format!("{url}?partNumber=2"));
+    assert_eq!(second_part.header("If-Match: \"other\"").signed(&key).send().await.0, 412);
 }
 
 #[tokio::test]

@@ -42,7 +42,9 @@ pub use multipart::{
     UploadListing, UploadsRequest, upload_id_text,
 };
 pub use position::Position;
-pub use read::{Bucket, Download, Info, Line, ListRequest, Listing, LogRequest, Name, Op, Span};
+pub use read::{
+    Bucket, Download, Info, Line, ListRequest, Listing, LogRequest, Name, Op, Select, Span,
+};
 pub use status::{
     BucketUsage, DriveState, DriveStatus, IndexSpace, NodeState, NodeStatus, Phase, RoomFor,
     SetStatus, SnapshotProgress, Status,
@@ -110,7 +112,21 @@ pub trait Service: Send + Sync + 'static {
     async fn head(&self, name: &Name) -> Result<Info>;
 
     /// Reads a value, or a range of it.
-    async fn get(&self, client: Client, name: &Name, span: Option<Span>) -> Result<Download>;
+    async fn get(&self, client: Client, name: &Name, span: Option<Span>) -> Result<Download> {
+        let range = |info: &Info| span.map_or(Ok(0..info.size), |span| span.within(info.size));
+        let select = |info: &Info| range(info).unwrap_or_default();
+        let download = self.get_selected(client, name, &select).await?;
+        range(&download.info)?;
+        Ok(download)
+    }
+
+    /// Looks a value up once, and reads the bytes that `select` wants of that version.
+    async fn get_selected(
+        &self,
+        client: Client,
+        name: &Name,
+        select: Select<'_>,
+    ) -> Result<Download>;
 
     /// Begins to watch a key for puts, on behalf of a read that waits for one.
     fn watch(&self, key: &Key) -> Result<Box<dyn KeyWatch>>;

@@ -56,6 +56,10 @@ impl Span {
     }
 }
 
+/// Says which bytes of a version to read: a range within it, which may be empty. It may be asked
+/// about other versions than the one that is returned.
+pub type Select<'a> = &'a (dyn Fn(&Info) -> Range<u64> + Sync);
+
 /// A value that is being read.
 pub struct Download {
     /// The whole value.

@@ -9,8 +9,8 @@ use async_trait::async_trait;
 use shardwright_api::{
     Author, Bucket, BucketConfig, Change, Client, Command, Download, Error, HeldKeyring, Info, Key,
     KeyWatch, Keyring, Line, ListRequest, Listing, LogRequest, LostPage, Meter, Name, ObjectParts,
-    ObjectPartsRequest, PartListing, PartsRequest, Position, Refusal, Result, Secret, Service,
-    Span, Status, TokenRecord, TokenSerial, Upload, UploadListing, UploadsRequest, WriteClass,
+    ObjectPartsRequest, PartListing, PartsRequest, Position, Refusal, Result, Secret, Select,
+    Service, Status, TokenRecord, TokenSerial, Upload, UploadListing, UploadsRequest, WriteClass,
 };
 use shardwright_consensus::unavailable;
 use shardwright_core::model::record::Action;
@@ -123,11 +123,16 @@ impl Service for Node {
         self.serve(async |server| Ok(server.order.ask(name.clone()).await?.info)).await
     }
 
-    async fn get(&self, client: Client, name: &Name, span: Option<Span>) -> Result<Download> {
+    async fn get_selected(
+        &self,
+        client: Client,
+        name: &Name,
+        select: Select<'_>,
+    ) -> Result<Download> {
         let fell_short = &AtomicBool::new(false);
         match self
             .serve(async |server| {
-                server.reader.clone().download(client, name, span, fell_short).await
+                server.reader.clone().download(client, name, select, fell_short).await
             })
             .await
         {

@@ -125,8 +125,6 @@ async fn open(
 ) -> S3Result<Download> {
     let range = header(request, "x-amz-copy-source-range")?.map(parse_range).transpose()?;
     let span = range.map(|(first, last)| Span::From { first, last: Some(last) });
-    let download = service.get(client, source, span).await.map_err(from_service)?;
-
     let of_source = |name: &'static str| {
         Some((name.try_into().ok()?, request.get(format!("{COPY_SOURCE}-{name}"))?.clone()))
     };
@@ -138,7 +136,11 @@ async fn open(
             return Err(s3_error!(InvalidArgument, "{COPY_SOURCE}-{name} must be an HTTP date"));
         }
     }
-    if Read::of(&conditions)?.is_cached(&download.info)? {
+    let mut read = Read::of(&conditions)?;
+    read.span = span;
+    let download = service.get_selected(client, source, &|info| read.select(info)).await;
+    let download = download.map_err(from_service)?;
+    if read.is_cached(&download.info)? {
         return Err(from_service(Refusal::ConditionFailed.into()));
     }
     if range.is_some_and(|(_, last)| last >= download.info.size) {

@@ -10,6 +10,7 @@ use super::scheme::TYPE;
 use super::upload::part_number;
 use crate::checksum::{self, Algorithm};
 use crate::object;
+use crate::object::conditions::Read;
 use crate::object::stored;
 use crate::query::Query;
 use crate::reply::error::from_service;
@@ -33,10 +34,14 @@ pub async fn read(
     for _ in 0..ATTEMPTS {
         let wanted = ObjectPartsRequest { key: key.clone(), after: number - 1, limit: 1 };
         let found = service.object_parts(wanted).await.map_err(from_service)?;
+        // As with a range, a condition takes precedence over a part that does not exist.
+        if Read::of(&request.headers)?.is_cached(&found.info)? {
+            return object::answer(object::without_bytes(found.info), request, query);
+        }
         let narrowed = narrow(request, number, &found)?;
-        let mut reply =
-            object::read(service, client, Name::Key(key.clone()), &narrowed, query).await?;
-        if reply.headers().get(reply::POSITION) == Some(&found.info.position.0.into()) {
+        let download = object::fetch(service, client, &Name::Key(key.clone()), &narrowed).await?;
+        if download.info.position == found.info.position {
+            let mut reply = object::answer(download, &narrowed, query)?;
             describe(&found, request, &mut reply)?;
             return Ok(reply);
         }
@@ -66,7 +71,7 @@ fn describe(
     request: &Parts,
     reply: &mut Reply,
 ) -> S3Result<()> {
-    let Some((range, part)) = parts.first().filter(|_| reply.status().is_success()) else {
+    let Some((range, part)) = parts.first() else {
         return Ok(());
     };
     let headers = reply.headers_mut();

@@ -3,6 +3,7 @@
 //! A write's condition is only parsed here; the state machine evaluates it when it applies the
 //! write. A read's conditions are evaluated here, against the same version that is returned.
 
+use std::ops::Range;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use hyper::HeaderMap;
@@ -103,11 +104,6 @@ impl<'a> Read<'a> {
         })
     }
 
-    pub fn is_conditional(&self) -> bool {
-        self.if_match.or(self.if_none_match).or(self.if_range).is_some()
-            || self.if_modified_since.or(self.if_unmodified_since).is_some()
-    }
-
     /// Whether the client has this version already. Fails if it demanded another.
     pub fn is_cached(&self, info: &Info) -> S3Result<bool> {
         let modified = reply::time(info.modified_ms);
@@ -127,9 +123,18 @@ impl<'a> Read<'a> {
 
     /// The part of this version to send, or `None` for all of it. A date in `If-Range` never
     /// matches, since a key can be written twice within a second.
-    pub fn span_of(&self, info: &Info) -> Option<Span> {
+    pub fn range_of(&self, info: &Info) -> S3Result<Option<Range<u64>>> {
         let same = self.if_range.is_none_or(|tag| parse_tag(tag) == Some(info.attributes.etag));
-        self.span.filter(|_| same)
+        let range = self.span.filter(|_| same).map(|span| span.within(info.size));
+        range.transpose().map_err(|refusal| from_service(refusal.into()))
+    }
+
+    /// The bytes of this version that the answer will carry. A 304 or an error carries none.
+    pub fn select(&self, info: &Info) -> Range<u64> {
+        match (self.is_cached(info), self.range_of(info)) {
+            (Ok(false), Ok(range)) => range.unwrap_or(0..info.size),
+            _ => 0..0,
+        }
     }
 }
 

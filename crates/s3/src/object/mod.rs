@@ -10,7 +10,7 @@ use hyper::header::{self, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, StatusCode};
 use s3s::{S3Result, s3_error};
-use shardwright_api::{Client, Command, Error, Info, Key, Name, Refusal, Service};
+use shardwright_api::{Client, Command, Download, Error, Info, Key, Name, Refusal, Service};
 
 use self::conditions::Read;
 use crate::body::payload::Payload;
@@ -62,34 +62,40 @@ pub async fn read(
     request: &Parts,
     query: &Query<'_>,
 ) -> S3Result<Reply> {
-    let read = Read::of(&request.headers)?;
-    let mut span = read.span;
-    // Check the conditions before fetching any bytes. They often make the bytes unnecessary, and
-    // HTTP gives a failed condition precedence over a bad range.
-    if request.method == Method::HEAD || read.is_conditional() {
-        let info = service.head(&name).await.map_err(from_service)?;
-        if read.is_cached(&info)? {
-            return authenticate(&info, StatusCode::NOT_MODIFIED, request, query);
-        }
-        span = read.span_of(&info);
-        if request.method == Method::HEAD {
-            let range = span.map(|span| span.within(info.size)).transpose();
-            let range = range.map_err(|refusal| from_service(refusal.into()))?;
-            return describe(&info, range, request, query);
-        }
-    }
+    answer(fetch(service, client, &name, request).await?, request, query)
+}
 
-    // The key may have been overwritten since that check, so check the fetched version too.
-    let mut download = service.get(client, &name, span).await.map_err(from_service)?;
-    if span.is_some() && read.span_of(&download.info).is_none() {
-        span = None;
-        download = service.get(client, &name, span).await.map_err(from_service)?;
+/// Looks a name up, once, and begins to fetch whatever bytes the request needs of that version.
+pub async fn fetch(
+    service: &dyn Service,
+    client: Client,
+    name: &Name,
+    request: &Parts,
+) -> S3Result<Download> {
+    let read = Read::of(&request.headers)?;
+    let download = match request.method {
+        Method::HEAD => service.head(name).await.map(without_bytes),
+        _ => service.get_selected(client, name, &|info| read.select(info)).await,
+    };
+    download.map_err(from_service)
+}
+
+/// A download of none of a version's bytes.
+pub fn without_bytes(info: Info) -> Download {
+    Download { info, range: 0..0, body: Box::pin(futures::stream::empty()) }
+}
+
+/// Judges the request's conditions and its range against the version that [`fetch`] found. HTTP
+/// gives a failed condition precedence over a bad range.
+pub fn answer(download: Download, request: &Parts, query: &Query) -> S3Result<Reply> {
+    let (read, info) = (Read::of(&request.headers)?, &download.info);
+    if read.is_cached(info)? {
+        return authenticate(info, StatusCode::NOT_MODIFIED, request, query);
     }
-    if read.is_cached(&download.info)? {
-        return authenticate(&download.info, StatusCode::NOT_MODIFIED, request, query);
+    let mut reply = describe(info, read.range_of(info)?, request, query)?;
+    if request.method != Method::HEAD {
+        *reply.body_mut() = reply::stream(download.body);
     }
-    let mut reply = describe(&download.info, span.and(Some(download.range)), request, query)?;
-    *reply.body_mut() = reply::stream(download.body);
     Ok(reply)
 }
 

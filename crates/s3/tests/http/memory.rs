@@ -206,10 +206,10 @@ impl Service for Memory {
         self.with(|state| Ok(state.find(name)?.0))
     }
 
-    async fn get(&self, _: Client, name: &Name, span: Option<Span>) -> Result<Download> {
+    async fn get_selected(&self, _: Client, name: &Name, select: Select<'_>) -> Result<Download> {
         self.with(|state| {
             let (info, value) = state.find(name)?;
-            let range = span.map_or(Ok(0..info.size), |span| span.within(info.size))?;
+            let range = select(&info);
             let bytes = value.slice(range.start as usize..range.end as usize);
             let pieces = match state.cut_downloads {
                 true => vec![Ok(bytes.slice(..1)), Err(Error::Unavailable("lost".into()))],
