@@ -103,6 +103,8 @@ the README's [known issues](../README.md#known-issues).
 
 **Security, and clients that harm others**
 
+- [One key's downloads took all the memory for reads](bug-read-memory-taken-by-one-key.md)
+- [One key's unread downloads got another key's reads shed](bug-reads-shed-for-another-key.md)
 
 **Hangs, and repair that does not end**
 

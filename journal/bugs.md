@@ -702,6 +702,4 @@ and report the original as failed. Test: `a_new_drive_must_be_separate_from_the_
 [link's queues](link-queue.md): while live bytes wait, repair gets only a tenth of each direction, which is 12 MB/s, and it must read three bytes for each that it yields. That has not been confirmed, and nor do we know whether
 the inbound queue made it worse. A remedy to try is a larger part of the link for a server that is `recovering`.
 
-**`unread_downloads_from_many_urls_get_none_of_their_keys_reads_refused` fails when it is confined to two cores** (2 runs of 6), and failed once on a busy machine. An honest read gets a 503. We have not found which wait runs out.
-
 **`a_full_cluster_recovers_though_its_sparse_packs_are_volumes` failed once, and its message was lost.** We fixed a bug that would explain it, in which `settled` was said too early, but about 300 runs did not reproduce the failure itself.

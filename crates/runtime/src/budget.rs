@@ -28,14 +28,22 @@ impl Budget {
     /// A budget in which waiting clients are served in turn, and any one of them may have all of
     /// it.
     pub fn new(env: Env, total_bytes: u64) -> Budget {
-        Budget { env, total_bytes, semaphore: Semaphore::new(total_bytes, Sharing::Turns) }
+        Budget::shared(env, total_bytes, Sharing::Turns)
     }
 
     /// A budget of which one principal may have about `percent`, so that there is memory left for
     /// the next.
     pub fn with_threshold(env: Env, total_bytes: u64, percent: u64) -> Budget {
-        let semaphore = Semaphore::new(total_bytes, Sharing::Threshold(factor(percent)));
-        Budget { env, total_bytes, semaphore }
+        Budget::shared(env, total_bytes, Sharing::Threshold(factor(percent)))
+    }
+
+    /// The same, but any one presigned URL may have all of its principal's part.
+    pub fn with_principal_threshold(env: Env, total_bytes: u64, percent: u64) -> Budget {
+        Budget::shared(env, total_bytes, Sharing::PrincipalThreshold(factor(percent)))
+    }
+
+    fn shared(env: Env, total_bytes: u64, sharing: Sharing) -> Budget {
+        Budget { env, total_bytes, semaphore: Semaphore::new(total_bytes, sharing) }
     }
 
     /// Reserves memory for the server's own work, which is served in order of arrival.

@@ -3,13 +3,15 @@
 
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
 use shardwright_client::{Config, CredentialKind, Grant, NewCredential, Right, SingleClient};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
-use super::raw::{assert_status, begin, presigned, request, send};
+use super::honest::keep_working;
+use super::raw::{assert_status, begin, check_status, presigned, request, send};
 use super::{allow_many_sockets, store_long_keys, target, target_with_open_files};
 use crate::harness::{BUCKET, Cluster, KIB, MIB, Value};
 
@@ -41,17 +43,14 @@ async fn stall(
 }
 
 /// Does `honest` 40 times, beginning when the attack is under way. One failure fails the test.
-async fn during<T>(attack: impl Future<Output = T>, honest: impl AsyncFn()) {
+async fn during<T>(
+    cluster: &Cluster,
+    attack: impl Future<Output = T>,
+    honest: impl AsyncFn() -> Result<()>,
+) {
     let rounds = async {
         sleep(Duration::from_secs(2)).await;
-        let mut slowest = Duration::ZERO;
-        for _ in 0..40 {
-            let began = Instant::now();
-            honest().await;
-            slowest = slowest.max(began.elapsed());
-            sleep(Duration::from_millis(100)).await;
-        }
-        println!("the slowest honest round took {slowest:?}");
+        keep_working(cluster, 40, Duration::from_millis(100), honest).await;
     };
     tokio::select! {
         _ = attack => unreachable!("the attack never ends"),
@@ -75,12 +74,13 @@ async fn another_key(cluster: &Cluster) -> Config {
     Config { access_key: made.id, secret_key: made.secret.0, ..cluster.credentials() }
 }
 
-async fn put(server: &SingleClient, bytes: usize) {
-    server.put(BUCKET, "honest", Value::fresh(bytes).bytes()).await.unwrap();
+async fn put(server: &SingleClient, bytes: usize) -> Result<()> {
+    server.put(BUCKET, "honest", Value::fresh(bytes).bytes()).await?;
+    Ok(())
 }
 
-async fn put_by_url(cluster: &Cluster, bytes: usize) {
-    assert_status(&send(cluster, &format!("PUT /{BUCKET}/honest"), &"v".repeat(bytes)).await, 200);
+async fn put_by_url(cluster: &Cluster, bytes: usize) -> Result<()> {
+    check_status(&send(cluster, &format!("PUT /{BUCKET}/honest"), &"v".repeat(bytes)).await, 200)
 }
 
 #[tokio::test]
@@ -93,9 +93,10 @@ async fn stalled_uploads_to_two_urls_get_neither_their_key_nor_its_other_urls_re
             stall(&cluster, &heads, 30, 59_000, BRIEFLY)
         )
     };
-    during(attack, async || {
-        put(&server, 500 * KIB).await;
-        put_by_url(&cluster, 500 * KIB).await;
+    during(&cluster, attack, async || {
+        put(&server, 500 * KIB).await?;
+        put_by_url(&cluster, 500 * KIB).await?;
+        Ok(())
     })
     .await;
 }
@@ -107,9 +108,10 @@ async fn a_thousand_stalled_bulk_uploads_to_one_url_do_not_hold_up_other_bulk_wr
         let other =
             SingleClient::single(cluster.endpoint(0), &another_key(&cluster).await).unwrap();
         let heads = uploads(&cluster, 1, stalled_bytes);
-        during(stall(&cluster, &heads, 1000, 20 * KIB, LONG), async || {
-            put(&other, honest_bytes).await;
-            put_by_url(&cluster, honest_bytes).await;
+        during(&cluster, stall(&cluster, &heads, 1000, 20 * KIB, LONG), async || {
+            put(&other, honest_bytes).await?;
+            put_by_url(&cluster, honest_bytes).await?;
+            Ok(())
         })
         .await;
     }
@@ -122,12 +124,13 @@ async fn stalled_parts_to_a_thousand_urls_do_not_hold_up_their_keys_writes_and_c
     let id = begun.split(['<', '>']).skip_while(|text| *text != "UploadId").nth(1).unwrap();
     let line = format!("PUT /{BUCKET}/parts?uploadId={id}&partNumber=1");
     let (heads, server) = (urls(&cluster, 1000, &line, 8 * MIB), cluster.at(0));
-    during(stall(&cluster, &heads, 1000, 20 * KIB, LONG), async || {
-        put(&server, 6_000_000).await;
+    during(&cluster, stall(&cluster, &heads, 1000, 20 * KIB, LONG), async || {
+        put(&server, 6_000_000).await?;
         let copy = request(&cluster, &format!("PUT /{BUCKET}/copy"));
         let copy = copy.header(&format!("x-amz-copy-source: {BUCKET}/honest"));
         let (status, answer) = copy.signed(&cluster.credentials()).send().await;
-        assert!(status == 200 && answer.contains("<CopyObjectResult"), "{answer}");
+        ensure!(status == 200 && answer.contains("<CopyObjectResult"), "{answer}");
+        Ok(())
     })
     .await;
 }
@@ -154,7 +157,8 @@ async fn queued_bulk_uploads_of_two_keys_leave_memory_for_a_third() {
             }
         }
         let server = cluster.at(0);
-        during(std::future::pending::<()>(), async || put(&server, honest_bytes).await).await;
+        during(&cluster, std::future::pending::<()>(), async || put(&server, honest_bytes).await)
+            .await;
     }
 }
 
@@ -165,11 +169,12 @@ async fn segments_that_stall_after_admission_get_nobody_else_refused() {
     let server = cluster.at(0);
     for (url_count, spares_other_urls) in [(2, true), (8, true), (200, false)] {
         let heads = uploads(&cluster, url_count, 4 * MIB);
-        during(stall(&cluster, &heads, 200, 300 * KIB, BRIEFLY), async || {
-            put(&server, 2 * MIB).await;
+        during(&cluster, stall(&cluster, &heads, 200, 300 * KIB, BRIEFLY), async || {
+            put(&server, 2 * MIB).await?;
             if spares_other_urls {
-                put_by_url(&cluster, 2 * MIB).await;
+                put_by_url(&cluster, 2 * MIB).await?;
             }
+            Ok(())
         })
         .await;
     }
@@ -192,7 +197,7 @@ async fn a_token_and_a_key_that_stall_together_get_no_other_key_refused() {
     ];
     let heads = heads.map(|request| request.head(4 * MIB));
     let attack = stall(&cluster, &heads, 200, 300 * KIB, BRIEFLY);
-    during(attack, async || put(&server, 2 * MIB).await).await;
+    during(&cluster, attack, async || put(&server, 2 * MIB).await).await;
 }
 
 #[tokio::test]
@@ -201,16 +206,62 @@ async fn unread_downloads_from_many_urls_get_none_of_their_keys_reads_refused() 
     let writer = cluster.at(1);
     writer.put(BUCKET, "film", Value::fresh(32 * MIB).bytes()).await.unwrap();
     let heads = urls(&cluster, 1000, &format!("GET /{BUCKET}/film?response-content-type="), 0);
-    during(stall(&cluster, &heads, 2000, 0, 3 * BRIEFLY), async || {
+    during(&cluster, stall(&cluster, &heads, 2000, 0, 3 * BRIEFLY), async || {
         // A new value is in no cache, so reading it has to pass admission control.
-        put(&writer, 500 * KIB).await;
+        put(&writer, 500 * KIB).await?;
         let read = || request(&cluster, &format!("GET /{BUCKET}/honest"));
         let reads = (0..8).map(|_| read().signed(&cluster.credentials()).send());
-        for (status, _) in join_all(reads).await {
-            assert_eq!(status, 200);
+        for (status, answer) in join_all(reads).await {
+            ensure!(status == 200, "{answer}");
         }
+        Ok(())
     })
     .await;
+}
+
+/// Leaves 24 downloads of one key unread, while another key makes 20 small reads a second.
+async fn read_beside_unread_downloads(tuning: &[(&str, usize)]) {
+    let mut cluster = Cluster::new(3).await;
+    cluster.client().put(BUCKET, "film", Value::fresh(32 * MIB).bytes()).await.unwrap();
+    cluster.kill(&cluster.all());
+    cluster.tune(&cluster.all(), tuning);
+    cluster.start(&cluster.all());
+    cluster.serving().await;
+
+    let read = |range: String| {
+        request(&cluster, &format!("GET /{BUCKET}/film")).header(&format!("range: bytes={range}"))
+    };
+    let greedy = another_key(&cluster).await;
+    let head = |number: usize| read(format!("{}-", number * 4 * MIB)).signed(&greedy).head(0);
+    let heads: Vec<_> = (0..7).map(head).collect();
+    let read_later = async |number: usize| {
+        sleep(Duration::from_millis(50) * number as u32).await;
+        let range = format!("{}-{}", number * 64 * KIB, number * 64 * KIB + 16_000);
+        read(range).signed(&cluster.credentials()).send().await
+    };
+    let honest = keep_working(&cluster, 1, Duration::ZERO, async || {
+        for (status, answer) in join_all((0..120).map(read_later)).await {
+            ensure!(status == 206, "{answer}");
+        }
+        Ok(())
+    });
+    tokio::select! {
+        () = stall(&cluster, &heads, 24, 0, LONG) => unreachable!("the attack never ends"),
+        () = honest => {}
+    }
+}
+
+/// Slow fetches lower the limit on bytes in flight far below what the greedy key has already.
+#[tokio::test]
+async fn unread_downloads_on_a_slow_link_get_no_other_keys_reads_shed() {
+    read_beside_unread_downloads(&[("link_mbit", 100)]).await;
+}
+
+/// A fetch keeps its memory for longer than another read may wait for some.
+#[tokio::test]
+async fn unread_downloads_on_a_slow_link_leave_memory_for_other_keys() {
+    let tuning = [("link_mbit", 20), ("read_memory_bytes", 16 * MIB), ("queue_delay_ms", 5000)];
+    read_beside_unread_downloads(&tuning).await;
 }
 
 #[tokio::test]
@@ -220,8 +271,9 @@ async fn unread_listings_and_logs_from_many_urls_get_none_of_their_keys_listings
     let listings = urls(&cluster, 250, &format!("GET /{BUCKET}?max-keys=100"), 0);
     let followers = urls(&cluster, 250, "GET /shardwright/log?follow=true&limit=1000", 0);
     let (heads, server) = ([listings, followers].concat(), cluster.at(0));
-    during(stall(&cluster, &heads, 500, 0, 3 * BRIEFLY), async || {
-        try_join_all((0..6).map(|_| server.list_all(BUCKET, "honest"))).await.unwrap();
+    during(&cluster, stall(&cluster, &heads, 500, 0, 3 * BRIEFLY), async || {
+        try_join_all((0..6).map(|_| server.list_all(BUCKET, "honest"))).await?;
+        Ok(())
     })
     .await;
 }
@@ -271,7 +323,7 @@ async fn viewers_with_many_urls_do_not_get_their_keys_encoders_disconnected() {
 #[tokio::test]
 async fn a_key_loses_its_idle_connections_before_one_that_carries_an_upload() {
     let cluster = target_with_open_files(1024).await;
-    put(&cluster.at(0), 1).await;
+    put(&cluster.at(0), 1).await.unwrap();
     let head = signed_head(&cluster, &format!("PUT /{BUCKET}/segment"), 2);
     let mut encoder = begin(cluster.endpoint(0), &[head.as_bytes(), b"v"]).await;
     // A request has one second before its connection can be evicted.

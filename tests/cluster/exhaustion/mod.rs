@@ -3,6 +3,7 @@
 //! Each test attacks server 0. The honest requests are sent once, so one refusal fails the test.
 
 mod fairness;
+mod honest;
 mod raw;
 
 use std::fs;
@@ -17,6 +18,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
+use self::honest::keep_working;
 use self::raw::{assert_status, begin, exchange, presigned, request, send};
 use crate::harness::{BUCKET, Cluster, KIB, MIB, PATIENCE, Value, eventually, files};
 
@@ -209,15 +211,11 @@ async fn upload_slowly(address: &str, head: &str) {
     }
 }
 
-/// The first seconds of an attack look like a burst of real writes, which may be refused. After
-/// that, writes must succeed without a break for longer than the attacker takes to come back.
+/// Writes must succeed from the start of the attack, for longer than the attacker takes to come back.
 async fn writes_go_on_during<T>(cluster: &Cluster, attack: impl Future<Output = T>) {
     let server = cluster.at(0);
-    let honest = eventually("15 s in which no write is refused", async || {
-        for _ in 0..60 {
-            server.put(BUCKET, "honest", Value::fresh(500 * KIB).bytes()).await?;
-            sleep(Duration::from_millis(250)).await;
-        }
+    let honest = keep_working(cluster, 60, Duration::from_millis(250), async || {
+        server.put(BUCKET, "honest", Value::fresh(500 * KIB).bytes()).await?;
         Ok(())
     });
     tokio::select! {
@@ -266,12 +264,10 @@ async fn bursts_of_uploads_that_are_never_sent_get_no_other_write_refused() {
                 sleep(Duration::from_millis(900)).await;
             }
         };
-        let honest = async {
-            for _ in 0..40 {
-                server.put(BUCKET, "honest", Value::fresh(size / 2 + KIB).bytes()).await.unwrap();
-                sleep(Duration::from_millis(100)).await;
-            }
-        };
+        let honest = keep_working(&cluster, 40, Duration::from_millis(100), async || {
+            server.put(BUCKET, "honest", Value::fresh(size / 2 + KIB).bytes()).await?;
+            Ok(())
+        });
         tokio::select! {
             () = attack => unreachable!("the attack never ends"),
             () = honest => {}

@@ -1,6 +1,6 @@
 //! Requests as bytes on a socket, so that a test can send half of one or leave its answer unread.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -42,7 +42,12 @@ pub async fn begin(address: &str, pieces: &[&[u8]]) -> TcpStream {
     socket
 }
 
+pub fn check_status(answer: &str, status: u16) -> Result<()> {
+    ensure!(answer.starts_with(&format!("HTTP/1.1 {status}")), "{answer:.800}");
+    Ok(())
+}
+
 #[track_caller]
 pub fn assert_status(answer: &str, status: u16) {
-    assert!(answer.starts_with(&format!("HTTP/1.1 {status}")), "{answer:.500}");
+    check_status(answer, status).unwrap();
 }

@@ -6,6 +6,7 @@
 
 mod client;
 mod queue;
+mod ranking;
 mod semaphore;
 
 pub use client::{Client, Tier};

@@ -15,6 +15,7 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 
 use super::queue::{Queue, Ticket};
+use super::ranking::{PrincipalId, Ranking};
 use super::{Client, Tier};
 
 /// Once a key's presigned URLs together hold a sixth of the capacity, a URL that holds more than
@@ -30,8 +31,12 @@ pub enum Sharing {
     Turns,
     /// A principal waits while it holds at least this many times the free bytes.
     Threshold(f64),
+    /// Like `Threshold`, but presigned URLs only take turns within their principal's part. It is for
+    /// bytes that stay held until somebody needs them, which a URL could wait for in vain.
+    PrincipalThreshold(f64),
     /// Like `Threshold`, but the last request may exceed the capacity, so a large one need not wait
-    /// for a gap.
+    /// for a gap. The largest principal may thus be over its threshold, as it is after the capacity
+    /// has been lowered. That excess counts against nobody else.
     SoftThreshold(f64),
 }
 
@@ -51,15 +56,12 @@ struct Usage {
     sharing: Sharing,
     capacity_bytes: u64,
     used_bytes: u64,
-    /// The principals that hold any bytes. They are tracked only if there is a threshold.
-    principals: BTreeMap<[u64; 2], Principal>,
-}
-
-#[derive(Default)]
-struct Principal {
-    bytes: u64,
+    /// What each principal holds. This and the rest are tracked only if there is a threshold.
+    held: Ranking,
+    /// What each principal is waiting for, together with what it holds.
+    asked: Ranking,
     /// The bytes of each presigned URL that has any.
-    urls: BTreeMap<u64, u64>,
+    urls: BTreeMap<PrincipalId, BTreeMap<u64, u64>>,
 }
 
 struct Waiter {
@@ -80,7 +82,14 @@ pub struct Permit {
 impl Semaphore {
     /// A semaphore whose bytes are all free.
     pub fn new(capacity_bytes: u64, sharing: Sharing) -> Arc<Semaphore> {
-        let usage = Usage { sharing, capacity_bytes, used_bytes: 0, principals: BTreeMap::new() };
+        let usage = Usage {
+            sharing,
+            capacity_bytes,
+            used_bytes: 0,
+            held: Ranking::default(),
+            asked: Ranking::default(),
+            urls: BTreeMap::new(),
+        };
         let state = Mutex::new(State { queue: Queue::new(), usage });
         Arc::new(Semaphore { used_bytes: AtomicU64::new(0), state })
     }
@@ -107,6 +116,15 @@ impl Semaphore {
         usage.principal_has_room(client, 0, factor) && usage.url_has_room(client, 0)
     }
 
+    /// Whether a client's wait is due to one other principal: without that one there would be room
+    /// for all that is asked, or it asks for more than all the rest together.
+    pub fn is_crowded_out(&self, client: Client) -> bool {
+        let usage = &self.state.lock().usage;
+        let rival_bytes = usage.asked.largest(Some(principal_of(client)));
+        let rest_bytes = usage.asked.total_bytes() - rival_bytes;
+        rival_bytes > 0 && rest_bytes <= rival_bytes.max(usage.capacity_bytes)
+    }
+
     /// Makes a change, and then serves the waiters that there is room for.
     fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
@@ -128,6 +146,7 @@ impl State {
             && usage.fits(waiter.bytes)
         {
             let waiter = queue.serve(ticket).expect("it has just been found");
+            usage.record_waiting(ticket.client, waiter.bytes, 0);
             usage.record(ticket.client, 0, waiter.bytes);
             waiter.granted.send(()).ok();
         }
@@ -147,7 +166,14 @@ impl State {
 
 impl Usage {
     fn free_bytes(&self) -> u64 {
-        self.capacity_bytes.saturating_sub(self.used_bytes)
+        self.capacity_bytes.saturating_sub(self.used_bytes - self.excess_bytes())
+    }
+
+    /// What the largest principal holds beyond the threshold that it would have if it were alone.
+    fn excess_bytes(&self) -> u64 {
+        let Sharing::SoftThreshold(factor) = self.sharing else { return 0 };
+        let threshold_bytes = (self.capacity_bytes as f64 * factor / (factor + 1.0)).ceil() as u64;
+        self.held.largest(None).saturating_sub(threshold_bytes)
     }
 
     fn fits(&self, bytes: u64) -> bool {
@@ -155,19 +181,20 @@ impl Usage {
     }
 
     fn may_go(&self, tier: Tier, client: Client, own_bytes: u64) -> bool {
-        let (Sharing::Threshold(factor) | Sharing::SoftThreshold(factor)) = self.sharing else {
-            return true;
+        let (factor, limits_urls) = match self.sharing {
+            Sharing::Turns => return true,
+            Sharing::PrincipalThreshold(factor) => (factor, false),
+            Sharing::Threshold(factor) | Sharing::SoftThreshold(factor) => (factor, true),
         };
         match tier {
             Tier::Principal => self.principal_has_room(client, own_bytes, factor),
-            Tier::Url => self.url_has_room(client, own_bytes),
+            Tier::Url => !limits_urls || self.url_has_room(client, own_bytes),
             Tier::Credential | Tier::Address => true,
         }
     }
 
     fn principal_has_room(&self, client: Client, own_bytes: u64, factor: f64) -> bool {
-        let bytes =
-            self.principals.get(&principal_of(client)).map_or(0, |principal| principal.bytes);
+        let bytes = self.held.of(principal_of(client));
         ((bytes - own_bytes) as f64) < factor * self.free_bytes() as f64
     }
 
@@ -175,11 +202,11 @@ impl Usage {
         if !client.is_presigned() {
             return true;
         }
-        let Some(principal) = self.principals.get(&principal_of(client)) else { return true };
-        let Some(bytes) = principal.urls.get(&client.branch(Tier::Url)) else { return true };
+        let Some(urls) = self.urls.get(&principal_of(client)) else { return true };
+        let Some(bytes) = urls.get(&client.branch(Tier::Url)) else { return true };
         let part_bytes = self.capacity_bytes / URL_PARTS;
-        principal.bytes < part_bytes
-            || bytes - own_bytes <= part_bytes / principal.urls.len() as u64
+        self.held.of(principal_of(client)) < part_bytes
+            || bytes - own_bytes <= part_bytes / urls.len() as u64
     }
 
     /// Notes that a client has `new_bytes` in place of `old_bytes`.
@@ -192,18 +219,29 @@ impl Usage {
         if matches!(self.sharing, Sharing::Turns) {
             return;
         }
-        let principal = self.principals.entry(principal_of(client)).or_default();
-        let url = client.branch(Tier::Url);
-        if client.is_presigned() && update(principal.urls.entry(url).or_default()) == 0 {
-            principal.urls.remove(&url);
+        let (principal, url) = (principal_of(client), client.branch(Tier::Url));
+        self.held.record(principal, old_bytes, new_bytes);
+        self.asked.record(principal, old_bytes, new_bytes);
+        if client.is_presigned() {
+            let urls = self.urls.entry(principal).or_default();
+            if update(urls.entry(url).or_default()) == 0 {
+                urls.remove(&url);
+            }
+            if urls.is_empty() {
+                self.urls.remove(&principal);
+            }
         }
-        if update(&mut principal.bytes) == 0 {
-            self.principals.remove(&principal_of(client));
+    }
+
+    /// Notes that a client waits for `new_bytes` in place of `old_bytes`.
+    fn record_waiting(&mut self, client: Client, old_bytes: u64, new_bytes: u64) {
+        if !matches!(self.sharing, Sharing::Turns) {
+            self.asked.record(principal_of(client), old_bytes, new_bytes);
         }
     }
 }
 
-fn principal_of(client: Client) -> [u64; 2] {
+fn principal_of(client: Client) -> PrincipalId {
     [client.branch(Tier::Credential), client.branch(Tier::Principal)]
 }
 
@@ -229,7 +267,10 @@ impl Permit {
         }
         let (granted, is_granted) = oneshot::channel();
         let waiter = Waiter { bytes, own_bytes: self.bytes, granted };
-        let ticket = self.semaphore.change(|state| state.queue.push(self.client, waiter));
+        let ticket = self.semaphore.change(|state| {
+            state.usage.record_waiting(self.client, 0, bytes);
+            state.queue.push(self.client, waiter)
+        });
         let mut waiting = Waiting { semaphore: &self.semaphore, ticket: Some(ticket), bytes };
         is_granted.await.expect("only this future removes a waiter that has not been served");
         waiting.ticket = None;
@@ -277,10 +318,9 @@ struct Waiting<'a> {
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
         let Some(ticket) = self.ticket else { return };
-        self.semaphore.change(|state| {
-            if state.queue.cancel(ticket).is_none() {
-                state.usage.record(ticket.client, self.bytes, 0);
-            }
+        self.semaphore.change(|state| match state.queue.cancel(ticket) {
+            Some(_) => state.usage.record_waiting(ticket.client, self.bytes, 0),
+            None => state.usage.record(ticket.client, self.bytes, 0),
         });
     }
 }
@@ -357,6 +397,28 @@ mod tests {
         let _held = hog(&semaphore, &[url("a", 1), url("a", 2)]);
         let _waiting = [1, 2].map(|number| wait(&semaphore, url("a", number), 1));
         assert!(ask(&semaphore, url("a", 3), 10).now_or_never().is_some());
+    }
+
+    #[test]
+    fn a_lowered_capacity_leaves_room_beside_a_principal_that_holds_more_than_all_of_it() {
+        let semaphore = Semaphore::new(900, Sharing::SoftThreshold(2.0));
+        let _held = hog(&semaphore, &[own("a")]);
+        semaphore.set_capacity(90);
+        assert!(hog(&semaphore, &[own("a")]).is_empty());
+        assert_eq!(hog(&semaphore, &[own("b")]).len(), 20);
+    }
+
+    #[test]
+    fn a_wait_is_blamed_on_one_greedy_principal_but_not_on_a_crowd() {
+        let semaphore = Semaphore::new(90, Sharing::SoftThreshold(2.0));
+        let _held = [hog(&semaphore, &[own("a")]), hog(&semaphore, &[own("b")])];
+        let _waiting = [wait(&semaphore, own("a"), 100), wait(&semaphore, own("b"), 100)];
+        assert!(semaphore.is_crowded_out(own("b")) && !semaphore.is_crowded_out(own("a")));
+        let _held_too = hog(&semaphore, &[own("c")]);
+        let third = wait(&semaphore, own("c"), 100);
+        assert!(!semaphore.is_crowded_out(own("b")));
+        drop(third);
+        assert!(semaphore.is_crowded_out(own("b")));
     }
 
     #[test]

@@ -10,8 +10,11 @@
 //! one principal's requests are being shed, only that principal's timeout is cut.
 //!
 //! One principal alone is held to the limit. Others may go beyond it, by half at most between them, so a
-//! principal that fills the limit with requests that stall delays nobody else.
+//! principal that fills the limit with requests that stall delays nobody else. That holds however far
+//! the limit falls below what the principal has already. And a request that queues only because of
+//! one other principal is not shed, since that would refuse the modest client for the greedy one.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +33,8 @@ pub(super) const MIN_BYTES: u64 = 4 << 20;
 const ROUND_TRIPS: u32 = 4;
 /// A principal waits while it holds this many times the capacity that is still free.
 const THRESHOLD: f64 = 2.0;
+/// The link must be able to carry the limit this many times within a request's timeout.
+const BURSTS_IN_TIMEOUT: f64 = 8.0;
 
 pub(crate) struct Limiter {
     context: Arc<Context>,
@@ -71,11 +76,29 @@ impl Limiter {
             return Ok(permit);
         }
         let timeout = self.state.lock().queue_timeout(client, self.context.env.now());
-        if self.context.env.timeout(timeout, permit.place.grow(weight(bytes))).await.is_none() {
+        if self.within(timeout, client, permit.place.grow(weight(bytes))).await.is_none() {
             self.state.lock().note_shed(client, self.context.env.now());
             return Err(Error::Overloaded);
         }
         Ok(permit)
+    }
+
+    /// Awaits a client's admission for `timeout`. If one other principal is to blame for that wait,
+    /// it goes on for as long as a request may take.
+    pub(super) async fn within<T>(
+        &self,
+        timeout: Duration,
+        client: Client,
+        admission: impl Future<Output = T>,
+    ) -> Option<T> {
+        let Context { env, settings, .. } = &*self.context;
+        let mut admission = pin!(admission);
+        match env.timeout(timeout, admission.as_mut()).await {
+            None if self.in_flight.is_crowded_out(client) => {
+                env.timeout(settings.request_timeout().saturating_sub(timeout), admission).await
+            }
+            admitted => admitted,
+        }
     }
 
     /// Admits optional work for another server, if the limit has not been reached.
@@ -95,6 +118,15 @@ impl Limiter {
         let mut permit = self.empty(client);
         permit.place.resize(weight(bytes));
         permit
+    }
+
+    /// Lowers the limit to what the link carries in good time, if its rate is known. A burst is admitted
+    /// before any of it has measured the cluster, and later requests must not time out behind it.
+    pub(crate) fn fit_link(&self) {
+        let Context { peers, settings, .. } = &*self.context;
+        let Some(rate) = peers.outbound.bytes_per_s() else { return };
+        let bytes = rate as f64 * settings.request_timeout().as_secs_f64() / BURSTS_IN_TIMEOUT;
+        self.update(|state| state.limit_bytes = state.limit_bytes.min(MIN_BYTES.max(bytes as u64)));
     }
 
     /// Lowers the limit to its minimum. Quick requests will raise it again.

@@ -177,8 +177,8 @@ impl WriteAdmission {
             WriteClass::Live => self.context.settings.request_timeout(),
             WriteClass::Bulk => BULK_TIMEOUT,
         };
-        let admit = self.context.env.timeout(timeout, self.count_wait(class, bytes, admit));
-        admit.await.ok_or(Error::Overloaded)
+        let admit = self.count_wait(class, bytes, admit);
+        self.queue(class).limiter.within(timeout, client, admit).await.ok_or(Error::Overloaded)
     }
 
     /// Starts the clock for `bytes` that have been admitted, whose permit may have been given back since.

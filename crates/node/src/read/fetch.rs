@@ -137,6 +137,7 @@ impl Reader {
         memory: Reservation,
     ) -> Result<Option<BufferHandle>> {
         let len = range.len();
+        self.limiter.fit_link();
         let _permit = self.limiter.admit(client, len).await?.start();
         self.context.hedges.earn(len as u64);
         let pieces = match source {

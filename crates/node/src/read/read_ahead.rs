@@ -18,6 +18,9 @@ use shardwright_runtime::context::Context;
 
 /// The size of a copy. A connection that has stalled holds two at most, which no budget counts.
 const COPY_BYTES: u64 = 32 << 10;
+/// How much one principal may have of the memory that the others have left. It is above the two
+/// thirds at which eviction begins, so idle buffers never keep a principal at its limit.
+const PRINCIPAL_PERCENT: u64 = 70;
 
 pub(crate) struct ReadAhead {
     /// The budget for all downloads' bytes: those being fetched, those buffered here, and those
@@ -78,7 +81,11 @@ impl AsRef<[u8]> for Pinned {
 impl ReadAhead {
     pub(super) fn new(Context { env, settings, .. }: &Context) -> Arc<ReadAhead> {
         Arc::new(ReadAhead {
-            memory: Budget::new(env.clone(), settings.read_memory_bytes),
+            memory: Budget::with_principal_threshold(
+                env.clone(),
+                settings.read_memory_bytes,
+                PRINCIPAL_PERCENT,
+            ),
             pins: Budget::new(env.clone(), settings.read_memory_bytes / 4),
             copy_bytes: COPY_BYTES.min(settings.pack_bytes / 4) as usize,
             entries: Mutex::default(),
@@ -89,8 +96,8 @@ impl ReadAhead {
         self.copy_bytes
     }
 
-    /// Reserves the memory for a fetch. Clients take turns, which is fair enough because idle
-    /// buffers are evicted.
+    /// Reserves the memory for a fetch. Idle buffers are evicted, but a fetch keeps its memory for
+    /// as long as it takes, so no principal may have all of it.
     pub(super) async fn reserve(&self, client: Client, bytes: u64) -> Result<Reservation> {
         self.make_room(bytes);
         self.memory.reserve_for(client, bytes).await
