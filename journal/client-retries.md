@@ -1,6 +1,6 @@
 # Which writes the client repeats
 
-**What holds now.** Our client repeats a request only where that is safe: reads, appends that have an idempotency key, trims, and
+**What holds now.** Our client repeats a request only where that is safe: reads, appends that have an idempotency key, [trims within the log](bug-repeated-trim.md), and
 anything that was certainly not begun. If a put or a delete may have reached a server, the client reports its outcome as unknown.
 `Retries::repeat_overwrites` makes it repeat those too, as S3 SDKs do.
 

@@ -91,6 +91,14 @@ impl Error {
     }
 }
 
+/// Turns an unknown outcome into a definite one, for a step that only prepares a write.
+pub(crate) fn unsent(error: Error) -> Error {
+    match error {
+        Error::Unknown(why) => Error::NotSent(why),
+        error => error,
+    }
+}
+
 impl fmt::Display for Refusal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Refusal { status, code, message, .. } = self;

@@ -32,9 +32,8 @@ const HEALTHY_FOR: Duration = Duration::from_secs(1);
 /// | reads | yes | they change nothing |
 /// | append | yes | its idempotency key makes a repeat return the first position |
 /// | the steps of a multipart upload | yes | a second completion gets the first one's answer |
-/// | trim | yes | a repeat trims nothing more, though it may add a line to the log |
-/// | draining or keeping a set | yes | a repeat asks for what is so already |
-/// | put, delete | only with [`Retries::repeat_overwrites`] | the first attempt may still be on its way, and land after a later write |
+/// | trim | yes | it never names a position beyond the end of the log, so a repeat trims nothing more |
+/// | put, delete, configuring a bucket, draining or keeping a set | only with [`Retries::repeat_overwrites`] | the first attempt may still be on its way, and land after a later write |
 /// | conditional writes, creating or deleting a bucket | no | a repeat could be refused because the first attempt succeeded |
 ///
 /// The last two kinds get only one attempt. So it goes to a server that has answered in the last

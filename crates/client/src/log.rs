@@ -5,10 +5,12 @@ use hyper::Method;
 use serde::{Deserialize, Serialize};
 
 use crate::answer::Answer;
+use crate::error::unsent;
 use crate::request::{Effect, Request, Route};
-use crate::{Client, Error, Payload, Position, Result, Status};
+use crate::{Client, Error, Payload, Position, Refusal, Result, SingleClient, Status};
 
 const LOG: &str = "/shardwright/log";
+const PAGE_LINES: usize = 1000;
 
 /// One write that took effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,11 +152,26 @@ impl<R: Route> Client<R> {
         Ok(self.route.exchange(&request).await?.bytes)
     }
 
-    /// Forgets the lines and appended values before a position. Objects stay. Returns the trim's
-    /// own position, if the server gives one.
-    pub async fn trim(&self, before: Position) -> Result<Option<Position>> {
-        let request = Request::new(Method::DELETE, LOG).param("before", before);
-        Ok(self.route.exchange(&request.effect(Effect::Idempotent)).await?.position())
+    /// The position of the last write, as of some moment during this call. The key must be allowed
+    /// to read every bucket.
+    pub async fn log_end(&self) -> Result<Position> {
+        // A server that lags gives an earlier position, and only the log is read linearizably.
+        let mut end = self.status().await?.position;
+        loop {
+            let query = LogQuery { from: end + 1, limit: Some(PAGE_LINES), appends_only: false };
+            match self.read_log(query).await {
+                Err(Error::Refused(Refusal { oldest: Some(oldest), .. })) if oldest > end + 1 => {
+                    end = oldest - 1;
+                }
+                lines => {
+                    let lines = lines?;
+                    end = lines.last().map_or(end, |last| last.position);
+                    if lines.len() < PAGE_LINES {
+                        return Ok(end);
+                    }
+                }
+            }
+        }
     }
 
     /// The cluster as one server sees it.
@@ -173,4 +190,32 @@ impl<R: Route> Client<R> {
     pub async fn health(&self) -> Result<()> {
         self.route.exchange(&Request::new(Method::GET, "/shardwright/health")).await.map(drop)
     }
+}
+
+impl Client {
+    /// Forgets the lines and appended values before a position. Objects stay. Returns the trim's
+    /// own position, if the server gives one.
+    ///
+    /// A position beyond the end of the log is first lowered to that end. So an attempt that lands
+    /// late cannot take any write that was made after this call.
+    pub async fn trim(&self, before: Position) -> Result<Option<Position>> {
+        let last = LogQuery { from: before.saturating_sub(1), limit: Some(1), appends_only: false };
+        let before = match self.read_log(last).await {
+            Ok(lines) if lines.is_empty() => before.min(self.log_end().await.map_err(unsent)? + 1),
+            Ok(_) | Err(Error::Refused(Refusal { oldest: Some(_), .. })) => before,
+            Err(error) => return Err(unsent(error)),
+        };
+        Ok(self.route.exchange(&trimming(before).effect(Effect::Idempotent)).await?.position())
+    }
+}
+
+impl SingleClient {
+    /// Like [`Client::trim`], but the server gets the position as it is given.
+    pub async fn trim(&self, before: Position) -> Result<Option<Position>> {
+        Ok(self.route.exchange(&trimming(before)).await?.position())
+    }
+}
+
+fn trimming(before: Position) -> Request {
+    Request::new(Method::DELETE, LOG).param("before", before)
 }

@@ -9,6 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use hyper::Method;
 use serde::Deserialize;
 
+use crate::error::unsent;
 use crate::objects::conditional;
 use crate::payload::OnSent;
 use crate::request::{Effect, Request, Route};
@@ -170,13 +171,4 @@ fn version_of(file: &File) -> Result<(u64, SystemTime)> {
 
 fn unreadable(error: io::Error) -> Error {
     Error::Invalid(format!("cannot read the file: {error}"))
-}
-
-/// Turns an unknown outcome into a definite one. Before the completion, no step can have changed
-/// the key.
-fn unsent(error: Error) -> Error {
-    match error {
-        Error::Unknown(why) => Error::NotSent(why),
-        error => error,
-    }
 }

@@ -18,6 +18,6 @@ impl<R: Route> Client<R> {
 
     async fn change_drain(&self, method: Method, set: u16) -> Result<()> {
         let request = Request::new(method, &format!("/shardwright/sets/{set}/drain"));
-        self.route.exchange(&request.effect(Effect::Idempotent)).await.map(drop)
+        self.route.exchange(&request.effect(Effect::Overwrite)).await.map(drop)
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardwright_client::{Client, Condition, Config, Error, ListOptions, Payload, Retries};
+use shardwright_client::{Client, Condition, Config, Error, ListOptions, Payload, Retries, Status};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -268,4 +268,29 @@ async fn a_key_has_one_server_for_all_clients_and_another_while_that_one_fails()
         }
     };
     tokio::time::timeout(Duration::from_secs(120), returns).await.unwrap();
+}
+
+#[tokio::test]
+async fn no_attempt_at_a_trim_reaches_beyond_the_end_of_the_log() {
+    let lagging = Status { position: 4, ..Status::default() };
+    let servers = Servers::start([
+        answer(200, ""),
+        answer(200, &serde_json::to_string(&lagging).unwrap()),
+        answer(200, r#"{"position": 5, "op": "append"}"#),
+        hang_up(),
+        answer(200, ""),
+    ])
+    .await;
+    servers.client().trim(1_000_000).await.unwrap();
+    let seen = servers.seen.lock();
+    let trims = seen.iter().filter_map(|seen| seen.head.strip_prefix("DELETE ")?.split(' ').next());
+    assert_eq!(Vec::from_iter(trims), ["/shardwright/log?before=6"; 2]);
+}
+
+#[tokio::test]
+async fn neither_a_drain_nor_its_cancellation_is_repeated_if_it_may_have_happened() {
+    let servers = Servers::start([hang_up(), hang_up(), answer(204, "")]).await;
+    assert!(servers.client().drain_set(1).await.unwrap_err().may_have_happened());
+    assert!(servers.client().keep_set(1).await.unwrap_err().may_have_happened());
+    assert_eq!(servers.requests(), 2);
 }

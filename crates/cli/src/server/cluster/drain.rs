@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use super::listing::write_targets;
 use super::roster::RosterLock;
 use super::terminal::say;
-use crate::client::connect::Connect;
+use crate::client::connect::{Connect, write_failed};
 use crate::client::fetch_status::fetch_status;
 use crate::progress::bar;
 
@@ -46,6 +46,7 @@ pub async fn run(Args { set, cancel, no_wait, connect }: Args) -> Result<()> {
         client
             .keep_set(set)
             .await
+            .map_err(write_failed)
             .with_context(|| format!("cannot cancel the drain of set {set}"))?;
         say!("Set {set} takes values again.");
         return Ok(());
@@ -55,7 +56,11 @@ pub async fn run(Args { set, cancel, no_wait, connect }: Args) -> Result<()> {
         let status = fetch_status(&endpoints, &config).await.ok()?;
         status.sets.into_iter().find(|it| it.id == set)
     };
-    client.drain_set(set).await.with_context(|| format!("cannot drain set {set}"))?;
+    client
+        .drain_set(set)
+        .await
+        .map_err(write_failed)
+        .with_context(|| format!("cannot drain set {set}"))?;
     // An earlier drain may have ended while nobody was watching.
     if no_wait && look().await.is_none_or(|it| it.phase != Phase::Removed) {
         say!("Set {set} is draining. Without --no-wait, this command follows it.");
