@@ -93,6 +93,10 @@ the README's [known issues](../README.md#known-issues).
 
 **Lost or altered data**
 
+- [A failed `get` truncated the target of a link](bug-get-through-link.md)
+- [A put whose `If-None-Match` did not parse overwrote the object](bug-unparsed-if-none-match.md)
+- [`put` stored nothing of a file that has no size](bug-put-of-unsized-file.md)
+- [A repeated trim deleted newer appends](bug-repeated-trim.md)
 
 **Backups and disaster recovery**
 
@@ -100,6 +104,8 @@ the README's [known issues](../README.md#known-issues).
 **Wrong answers**
 
 - [A conditional read of a range got a 416 that no version justified](bug-range-judged-against-another-version.md)
+- [Uploads whose keys have a zero byte were left out of listings](bug-uploads-with-zero-bytes.md)
+- [A listing turned a carriage return into a line feed](bug-carriage-return-in-listing.md)
 
 **Security, and clients that harm others**
 

@@ -37,6 +37,7 @@ mod mirror;
 mod monitoring;
 mod multipart;
 mod objects;
+mod odd_requests;
 mod operations;
 mod order;
 mod outages;

@@ -20,6 +20,7 @@ use crate::query::SIGNATURE_PARAMETERS;
 
 use crate::budget::documents::{self, ENTRY_BYTES, PAGE_BYTES, PAGE_ENTRIES, STATUS_BYTES};
 use crate::budget::pool::{Reservation, UNCOUNTED_BYTES};
+use crate::document::with_returns_escaped;
 use crate::limits::Limits;
 use crate::multipart::{self, Verb};
 use crate::object::attributes;
@@ -237,5 +238,11 @@ async fn delegate(
     *request.headers_mut() = headers;
     request.extensions_mut().insert(caller);
     let answered = to.call(request).await;
-    answered.map_err(|error| S3Error::with_source(S3ErrorCode::InternalError, error.into()))
+    let mut reply =
+        answered.map_err(|error| S3Error::with_source(S3ErrorCode::InternalError, error.into()))?;
+    let xml = reply.body().bytes().filter(|_| !is_policy);
+    if let Some(escaped) = xml.and_then(|xml| with_returns_escaped(&xml)) {
+        *reply.body_mut() = escaped.into();
+    }
+    Ok(reply)
 }

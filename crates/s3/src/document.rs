@@ -52,10 +52,18 @@ impl Document {
     pub fn root(self, name: &str) -> Vec<u8> {
         let start = format!("<{name} xmlns=\"{NAMESPACE}\">");
         let end = format!("</{name}>");
-        [start.as_bytes(), &self.0, end.as_bytes()].concat()
+        let root = [start.as_bytes(), &self.0, end.as_bytes()].concat();
+        with_returns_escaped(&root).unwrap_or(root)
     }
 
     pub fn reply(self, root: &str) -> Reply {
         reply::typed(CONTENT_TYPE, [DECLARATION.as_bytes(), &self.root(root)].concat().into())
     }
+}
+
+/// The same XML with each carriage return as a reference, or `None` if it has none. `s3s` writes
+/// them as they are, and a parser would read line feeds.
+pub fn with_returns_escaped(xml: &[u8]) -> Option<Vec<u8>> {
+    let pieces = || xml.split(|&byte| byte == b'\r').collect::<Vec<_>>();
+    xml.contains(&b'\r').then(|| pieces().join(&b"&#13;"[..]))
 }

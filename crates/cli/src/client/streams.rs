@@ -2,14 +2,17 @@
 
 use std::fs::{self, File};
 use std::io::{self, IsTerminal, Read, Write};
-use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use shardwright_client::{Payload, Reader};
 
 use crate::progress::byte_bar;
+
+/// As many as Linux follows.
+const MAX_LINKS: usize = 40;
 
 /// The contents of a file or of standard input, however large.
 pub fn payload(path: Option<&Path>) -> Result<Payload> {
@@ -21,9 +24,16 @@ pub fn file(path: Option<&Path>) -> Result<File> {
     let Some(path) = named(path) else { return Ok(spool(io::stdin())?) };
     let open = || {
         let file = File::open(path)?;
-        if file.metadata()?.is_file() { Ok(file) } else { spool(file) }
+        if has_true_size(&file)? { Ok(file) } else { spool(file) }
     };
     open().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Whether this is a regular file that ends where its size says. Those of `/proc` and `/sys` do not.
+fn has_true_size(file: &File) -> io::Result<bool> {
+    let about = file.metadata()?;
+    let ends_there = || file.read_at(&mut [0; 2], about.len() - 1).is_ok_and(|read| read == 1);
+    Ok(about.is_file() && about.len() > 0 && ends_there())
 }
 
 /// A pipe can be read only once, but a request needs a length and may be sent again.
@@ -39,9 +49,10 @@ pub async fn save(reader: Reader, bytes: u64, path: Option<&Path>) -> Result<()>
     let bar = if is_on_screen { ProgressBar::hidden() } else { byte_bar("Fetching", bytes) };
     let Some(path) = named(path) else { return copy(reader, bar.wrap_write(io::stdout())).await };
     let cannot = || format!("cannot write {}", path.display());
+    let path = &behind_links(path);
     let existing = fs::symlink_metadata(path).ok();
     if existing.as_ref().is_some_and(|existing| !existing.is_file()) {
-        // A device, pipe or link must be written through, not replaced.
+        // A device, a pipe or an open descriptor must be written through, not replaced.
         return copy(reader, bar.wrap_write(File::create(path).with_context(cannot)?)).await;
     }
     let permissions = existing.map_or(fs::Permissions::from_mode(0o666), |file| file.permissions());
@@ -51,6 +62,22 @@ pub async fn save(reader: Reader, bytes: u64, path: Option<&Path>) -> Result<()>
     copy(reader, bar.wrap_write(&mut partial)).await?;
     partial.persist(path).with_context(cannot)?;
     Ok(())
+}
+
+/// The name that a chain of symbolic links leads to, whether or not it exists. A link in `/proc`,
+/// as behind `/dev/stdout`, stands for an open descriptor and not for a name, so it ends the chain.
+fn behind_links(path: &Path) -> PathBuf {
+    let mut path = path.to_owned();
+    for _ in 0..MAX_LINKS {
+        let dir = path.parent().unwrap_or(Path::new("."));
+        match fs::read_link(&path) {
+            Ok(target) if !dir.canonicalize().is_ok_and(|dir| dir.starts_with("/proc")) => {
+                path = dir.join(target);
+            }
+            _ => break,
+        }
+    }
+    path
 }
 
 async fn copy(mut reader: Reader, mut output: impl Write) -> Result<()> {

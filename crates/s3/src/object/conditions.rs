@@ -32,6 +32,10 @@ pub fn of_tags(if_match: Option<&str>, if_none_match: Option<&str>) -> S3Result<
         }
         (None, Some(list)) if tags(list).count() <= MAX_TAGS => {
             let strong = tags(list).map(|tag| tag.trim_start_matches("W/"));
+            // A tag that matches nothing lets the write overwrite, so it must not be a mistake.
+            if !strong.clone().all(|tag| parse_tag(tag).is_some() || is_foreign_tag(tag)) {
+                return Err(s3_error!(InvalidArgument, "If-None-Match takes * or entity tags"));
+            }
             Ok(Condition::Differs(strong.filter_map(parse_tag).collect()))
         }
         _ => Err(s3_error!(
@@ -138,8 +142,14 @@ impl<'a> Read<'a> {
     }
 }
 
-fn tags(list: &str) -> impl Iterator<Item = &str> {
+fn tags(list: &str) -> impl Iterator<Item = &str> + Clone {
     list.split(',').map(str::trim)
+}
+
+/// Whether this could be some other store's tag. `""` and `"*"` are taken for mistakes of quoting.
+fn is_foreign_tag(tag: &str) -> bool {
+    let inner = tag.strip_prefix('"').and_then(|tag| tag.strip_suffix('"'));
+    inner.is_some_and(|inner| !inner.is_empty() && !inner.contains(['"', '*', ' ', '\\']))
 }
 
 /// `None` for a tag that is weak or not one of ours, which matches nothing.

@@ -1,0 +1,11 @@
+# A put whose `If-None-Match` did not parse overwrote the object
+
+**How it showed.** A PUT with `If-None-Match: "*"`, `*, "x"` or an empty value replaced the object that its sender meant to spare.
+
+**Cause.** Tags that did not parse were dropped, and no tag left meant that any value differs.
+
+**Fix.** Such a write gets 400. A quoted tag that could be another store's still matches nothing, as HTTP says.
+
+**Cost.** None.
+
+**Test.** `a_write_whose_if_none_match_does_not_parse_is_refused`.

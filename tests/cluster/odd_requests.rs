@@ -1,0 +1,129 @@
+//! Unusual keys, conditions and files get the right answer, or a refusal that changes nothing.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::process::Command;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
+
+use crate::harness::{BUCKET, Cluster, Request, fails, shardwright, succeeds};
+
+fn request(cluster: &Cluster, method: &str, rest: &str) -> Request {
+    Request::new(method, &format!("http://{}/{BUCKET}{rest}", cluster.endpoint(0)))
+}
+
+async fn ask(cluster: &Cluster, method: &str, rest: &str) -> String {
+    let (status, body) = request(cluster, method, rest).signed(&cluster.credentials()).send().await;
+    assert_eq!(status, 200, "{rest}: {body}");
+    body
+}
+
+/// The text of each element with this name.
+fn texts<'a>(xml: &'a str, name: &str) -> Vec<&'a str> {
+    let after_tags = xml.split(&format!("<{name}>")).skip(1).collect::<Vec<_>>();
+    after_tags.into_iter().map(|rest| rest.split('<').next().unwrap()).collect()
+}
+
+fn client(cluster: &Cluster, arguments: &str) -> Command {
+    let mut command = shardwright(arguments);
+    command.current_dir(cluster.site.dir()).arg("--cluster").arg(cluster.site.dir());
+    command
+}
+
+#[tokio::test]
+async fn a_carriage_return_in_a_key_is_written_so_that_an_xml_parser_keeps_it() {
+    let cluster = Cluster::new(1).await;
+    cluster.client().put(BUCKET, "Icon\r", "").await.unwrap();
+    let begun = ask(&cluster, "POST", "/Icon%0D?uploads").await;
+    assert_eq!(texts(&begun, "Key"), ["Icon&#13;"]);
+    for listing in ["", "?list-type=2", "?versions", "?uploads"] {
+        assert_eq!(texts(&ask(&cluster, "GET", listing).await, "Key"), ["Icon&#13;"], "{listing}");
+    }
+}
+
+#[tokio::test]
+async fn uploads_whose_keys_have_zero_bytes_are_listed_in_order_in_pages_of_any_size() {
+    let cluster = Cluster::new(1).await;
+    let keys = ["a", "a", "a%00", "a%00%00", "a%00b", "a%00b%00", "a%01", "b"];
+    for key in keys.iter().rev() {
+        ask(&cluster, "POST", &format!("/{key}?uploads")).await;
+    }
+    let cases: [(&str, &[&str]); 5] = [
+        ("prefix=", &keys),
+        ("prefix=a%00", &keys[2..6]),
+        ("prefix=a%00b", &keys[4..6]),
+        ("delimiter=%00", &["a", "a", "a%01", "b"]),
+        ("delimiter=b", &["a", "a", "a%00", "a%00%00", "a%01"]),
+    ];
+    for ((filter, expected), limit) in cases.iter().flat_map(|it| [1, 2, 100].map(|n| (it, n))) {
+        let (mut found, mut markers) = (Vec::new(), String::new());
+        loop {
+            let query = format!("?uploads&encoding-type=url&max-uploads={limit}&{filter}{markers}");
+            let page = ask(&cluster, "GET", &query).await;
+            found.extend(texts(&page, "Key").into_iter().map(str::to_owned));
+            let [key] = texts(&page, "NextKeyMarker")[..] else { break };
+            let upload = texts(&page, "NextUploadIdMarker").concat();
+            markers = format!("&key-marker={key}&upload-id-marker={upload}");
+        }
+        assert_eq!(found, *expected, "{filter} in pages of {limit}");
+    }
+    let after_a = ask(&cluster, "GET", "?uploads&encoding-type=url&key-marker=a").await;
+    assert_eq!(texts(&after_a, "Key"), keys[2..]);
+}
+
+#[tokio::test]
+async fn a_write_whose_if_none_match_does_not_parse_is_refused() {
+    let cluster = Cluster::new(1).await;
+    cluster.client().put(BUCKET, "key", "old").await.unwrap();
+    let write = async |method, tags: &str| {
+        let request = request(&cluster, method, "/key").header(&format!("If-None-Match: {tags}"));
+        request.signed(&cluster.credentials()).chunked("").send().await.0
+    };
+    for tags in ["\"*\"", "'*'", "*, \"x\"", "", "\"\"", "W/*", "true"] {
+        assert_eq!([write("PUT", tags).await, write("DELETE", tags).await], [400; 2], "{tags}");
+    }
+    assert_eq!(cluster.client().get(BUCKET, "key").await.unwrap().unwrap().bytes, "old");
+    assert_eq!(write("PUT", "\"another-stores-tag\"").await, 200);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn put_stores_the_contents_of_a_file_whose_size_says_nothing() {
+    let cluster = Cluster::new(1).await;
+    for path in ["/proc/version", "/dev/null"] {
+        succeeds(&mut client(&cluster, &format!("put {BUCKET}/key {path}"))).await;
+        let stored = cluster.client().get(BUCKET, "key").await.unwrap().unwrap();
+        assert_eq!(stored.bytes, fs::read(path).unwrap());
+    }
+}
+
+#[tokio::test]
+async fn a_get_through_a_link_replaces_its_target_only_if_it_succeeds() {
+    let cluster = Cluster::new(1).await;
+    let (target, link) = (cluster.site.path("target"), cluster.site.path("link"));
+    fs::write(&target, "precious").unwrap();
+    symlink("target", &link).unwrap();
+
+    // This server sends half of a value, and then says that it has gone.
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let broken = listener.local_addr().unwrap();
+    tokio::spawn(async move {
+        let mut answer = "HTTP/1.1 200 OK\r\ncontent-length: 8\r\n\r\nhalf";
+        while let Ok((mut client, _)) = listener.accept().await {
+            _ = client.read(&mut [0; 4096]).await;
+            _ = client.write_all(answer.as_bytes()).await;
+            answer = "HTTP/1.1 404 Not Found\r\ncontent-length: 0\r\n\r\n";
+        }
+    });
+    let get = format!("get {BUCKET}/key link");
+    let complaint = fails(&mut client(&cluster, &format!("{get} --endpoints {broken}"))).await;
+    assert!(complaint.contains("changed"), "{complaint}");
+    assert_eq!(fs::read_to_string(&target).unwrap(), "precious");
+
+    cluster.client().put(BUCKET, "key", "new").await.unwrap();
+    succeeds(&mut client(&cluster, &get)).await;
+    assert!(link.is_symlink() && fs::read_to_string(&target).unwrap() == "new");
+    let printed = succeeds(&mut client(&cluster, &format!("get {BUCKET}/key /dev/stdout"))).await;
+    assert_eq!(printed, "new");
+}
