@@ -109,6 +109,7 @@ the README's [known issues](../README.md#known-issues).
 
 **Security, and clients that harm others**
 
+- [Listings queued without bound, in front of the Raft log's writes](bug-abandoned-listings-stall-voters.md)
 - [One key's downloads took all the memory for reads](bug-read-memory-taken-by-one-key.md)
 - [One key's unread downloads got another key's reads shed](bug-reads-shed-for-another-key.md)
 

@@ -15,5 +15,6 @@ pub mod relay;
 pub mod sponsor;
 pub mod subscriber;
 mod superseded;
+mod turns;
 pub mod unavailable;
 pub mod voter;

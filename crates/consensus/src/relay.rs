@@ -155,7 +155,8 @@ impl Relay {
 
     async fn answer(&self, queries: Vec<AnyQuery>) -> Option<Vec<Bytes>> {
         let reach = reach(&queries);
-        let reach = if queries.len() > INLINE_ROWS { reach.max(Reach::Page) } else { reach };
+        let is_inline = reach == Reach::Row && queries.len() <= INLINE_ROWS;
+        let bucket = queries.iter().find_map(AnyQuery::listed_bucket).map(str::to_owned);
         let state = match Flaw::RelayStale.is_planted() {
             true => self.voter.state(),
             false => self.voter.current().await,
@@ -173,7 +174,10 @@ impl Relay {
             }
             Ok(answers)
         };
-        self.voter.query(reach, state, answer).await.ok()
+        match is_inline {
+            true => self.voter.look_up(state, answer).await.ok(),
+            false => self.voter.query(reach, bucket.as_deref(), state, answer).await.ok(),
+        }
     }
 
     async fn follow(&self, asker: ServerId, follow: Follow) -> Option<FollowReply> {

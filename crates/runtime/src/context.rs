@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use shardwright_api::fair::Sharing;
 use shardwright_api::{Location, Meter, NodeStatus};
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::lineage::Lineage;
@@ -19,7 +20,10 @@ use crate::space::RoomWaits;
 use crate::startup_status::StartupStatus;
 use crate::stop::Stop;
 use crate::surroundings::{Drives, IndexDir, Surroundings};
+use crate::threads::Threads;
 use crate::watch::Watch;
+
+const COMPUTING_THREADS: u64 = 32;
 
 /// One server's identity, settings, environment and shared services. Nearly every task holds it.
 pub struct Context {
@@ -29,6 +33,8 @@ pub struct Context {
     pub settings: Settings,
     /// Time, tasks and randomness.
     pub env: Env,
+    /// The threads for long computations that clients can cause, such as coding a volume.
+    pub computations: Threads,
     /// The data directory.
     pub disk: Arc<dyn Disk>,
     /// Where a voter keeps its index.
@@ -77,6 +83,7 @@ impl Context {
         Context {
             identity,
             settings,
+            computations: Threads::new(&env, COMPUTING_THREADS, Sharing::Turns),
             env,
             disk,
             index_dir: index,

@@ -23,4 +23,5 @@ pub mod space;
 pub mod startup_status;
 pub mod stop;
 pub mod surroundings;
+pub mod threads;
 pub mod watch;

@@ -40,6 +40,9 @@ const _: () = assert!(MAX_STRAY_BYTES <= UNCOUNTED_BYTES as u64);
 const MAX_CONFIG_BYTES: u64 = 1 << 20;
 /// The largest request to create a key or a token.
 const MAX_CREDENTIAL_BYTES: u64 = 16 << 10;
+/// A shorter listing reserves as much as one of this length. It may pass as many deleted keys, and its
+/// reservation is what makes clients take turns.
+const LEAST_PAGE_ENTRIES: usize = 128;
 
 pub struct Dispatcher {
     service: Arc<dyn Service>,
@@ -193,7 +196,7 @@ fn work_bytes(operation: &Operation, request: &Request) -> usize {
     let has = |name| request.query.has(name);
     let page_bytes = |limit| {
         let entries = request.query.parsed(limit).ok().flatten();
-        entries.unwrap_or(PAGE_ENTRIES).min(PAGE_ENTRIES) * ENTRY_BYTES
+        entries.unwrap_or(PAGE_ENTRIES).clamp(LEAST_PAGE_ENTRIES, PAGE_ENTRIES) * ENTRY_BYTES
     };
     match operation {
         Operation::Xml if has("delete") => PAGE_BYTES,

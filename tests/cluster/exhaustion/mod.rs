@@ -4,6 +4,7 @@
 
 mod fairness;
 mod honest;
+mod listings;
 mod raw;
 
 use std::fs;

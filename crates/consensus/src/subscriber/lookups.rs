@@ -55,6 +55,7 @@ impl Subscriber {
     /// because the batch or the reply was too large, queues again.
     async fn ask_together(&self, mut lookups: Vec<(AnyQuery, oneshot::Sender<Bytes>)>) {
         let mut timeout = self.uplink.timeout();
+        lookups.retain(|(_, caller)| !caller.is_closed());
         lookups.truncate(MAX_LOOKUPS);
         while !lookups.is_empty() {
             let request =

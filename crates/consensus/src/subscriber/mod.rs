@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use shardwright_api::fair::{Semaphore, Sharing};
 use shardwright_api::{Error, Refusal, Result};
 use shardwright_core::model::catalog::Catalog;
 use shardwright_core::model::effect::Effect;
@@ -24,7 +25,7 @@ use shardwright_core::policy::room::Room;
 use shardwright_core::state::query::{AnyQuery, Query, Reach};
 use shardwright_env::Lane;
 use shardwright_runtime::context::Context;
-use shardwright_runtime::errors::invalid_peer_reply;
+use shardwright_runtime::errors::{invalid_peer_reply, stopping};
 use shardwright_runtime::rpc::message::{RelayReply, RelayRequest};
 use shardwright_runtime::stop::Stop;
 use shardwright_runtime::watch::Watch;
@@ -34,9 +35,12 @@ use self::feed::Feed;
 use self::lookups::Waiting;
 use self::uplink::Uplink;
 use crate::pack_table::PackTableObserver;
+use crate::turns;
 
 /// How long a query for a page of rows may take before it is sent again.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How many listings may be at the relay at once, and how many other queries for pages.
+const PAGES_IN_FLIGHT: u64 = 64;
 
 /// A server's connection to the replicated state through a relay. Its methods are those of
 /// [`Order`](crate::order::Order).
@@ -48,6 +52,9 @@ pub struct Subscriber {
     /// The callers that are waiting for a linearizable set view.
     urgent: Waiting<oneshot::Sender<SetView>>,
     lookups: Waiting<(AnyQuery, oneshot::Sender<Bytes>)>,
+    listings: Arc<Semaphore>,
+    pages: Arc<Semaphore>,
+    upkeep: Arc<Semaphore>,
 }
 
 impl Subscriber {
@@ -67,6 +74,9 @@ impl Subscriber {
             sizes: Mutex::new(feed.sizes.clone()),
             urgent: Waiting::default(),
             lookups: Waiting::default(),
+            listings: Semaphore::new(PAGES_IN_FLIGHT, turns::BY_BUCKET),
+            pages: Semaphore::new(PAGES_IN_FLIGHT, Sharing::Turns),
+            upkeep: Semaphore::new(PAGES_IN_FLIGHT, Sharing::Turns),
         };
         Ok((Arc::new(subscriber), feed))
     }
@@ -106,15 +116,31 @@ impl Subscriber {
     pub(crate) async fn ask<Q: Query>(&self, query: Q) -> Result<Q::Found> {
         let answer = match Q::REACH {
             Reach::Row => self.look_up(query.into()).await,
-            Reach::Page => self.ask_alone(query.into()).await?,
+            Reach::Page => self.ask_alone(&self.pages, query.into()).await?,
+            Reach::Listing => self.ask_alone(&self.listings, query.into()).await?,
+            Reach::Upkeep => self.ask_alone(&self.upkeep, query.into()).await?,
         };
         let answer = postcard::from_bytes::<Result<Q::Found, Refusal>>(&answer);
         Ok(answer.map_err(|_| invalid_peer_reply())??)
     }
 
-    async fn ask_alone(&self, query: AnyQuery) -> Result<Bytes> {
-        match self.uplink.send(Lane::Background, RelayRequest::Ask(vec![query]), PAGE_TIMEOUT).await
-        {
+    /// A query that has been sent cannot be called back. So it keeps its turn until the relay has
+    /// answered, even if its caller has given up, or clients that hang up could send any number.
+    async fn ask_alone(&self, in_flight: &Arc<Semaphore>, query: AnyQuery) -> Result<Bytes> {
+        let mut turn = in_flight.permit(turns::of_bucket(query.listed_bucket()));
+        turn.grow(1).await;
+        let (uplink, (caller, reply)) = (self.uplink.clone(), oneshot::channel());
+        self.context.env.spawn(async move {
+            let (_turn, mut timeout) = (turn, PAGE_TIMEOUT);
+            while !caller.is_closed() {
+                let request = RelayRequest::Ask(vec![query.clone()]);
+                if let Some(reply) = uplink.try_once(Lane::Background, request, &mut timeout).await
+                {
+                    return drop(caller.send(reply));
+                }
+            }
+        });
+        match reply.await.map_err(|_| stopping())? {
             RelayReply::Ask(mut answers) => answers.pop().ok_or(Error::Overloaded),
             _ => Err(invalid_peer_reply()),
         }

@@ -44,7 +44,8 @@ use shardwright_core::model::record::Record;
 use shardwright_core::model::rows::Value;
 use shardwright_core::policy::room::Room;
 use shardwright_core::recovery::restart;
-use shardwright_core::state::query::{Query, Reach};
+use shardwright_core::state::abandon::Interest;
+use shardwright_core::state::query::{AnyQuery, Query, Reach};
 use shardwright_core::state::read::State;
 use shardwright_core::voting::disk_budget::may_use_last_room;
 use shardwright_runtime::context::Context;
@@ -65,6 +66,7 @@ pub use self::storage::VoterStorage;
 use self::watches::Watches;
 pub use self::wire::record_bytes;
 use crate::pack_table::PackTableObserver;
+use crate::turns::{self, QueryThreads};
 
 /// A proposal is sent again after this long, in case it was lost. The delay doubles up to the next
 /// constant.
@@ -77,6 +79,7 @@ pub struct Voter {
     reads: Arc<Reads>,
     watches: Arc<Watches>,
     snapshot_source: Arc<SnapshotSource>,
+    threads: QueryThreads,
 }
 
 impl Voter {
@@ -106,7 +109,8 @@ impl Voter {
         context.env.spawn(lookahead.run());
         context.env.spawn(reads.clone().run());
         context.env.spawn(watches.clone().run());
-        Arc::new(Voter { shared, reads, watches, snapshot_source })
+        let threads = QueryThreads::new(&context.env);
+        Arc::new(Voter { shared, reads, watches, snapshot_source, threads })
     }
 
     /// What this server has applied. It may be stale; see [`Voter::current`].
@@ -135,7 +139,12 @@ impl Voter {
     /// Answers a query linearizably.
     pub async fn ask<Q: Query>(&self, query: Q) -> Result<Q::Found, Error> {
         let state = self.state_for(Q::REACH).await;
-        Ok(self.query(Q::REACH, state, move |state| query.answer(state)).await??)
+        if Q::REACH == Reach::Row {
+            return Ok(self.look_up(state, move |state| query.answer(state)).await??);
+        }
+        let sent: Option<AnyQuery> = (Q::REACH == Reach::Listing).then(|| query.clone().into());
+        let bucket = sent.as_ref().and_then(AnyQuery::listed_bucket);
+        Ok(self.query(Q::REACH, bucket, state, move |state| query.answer(state)).await??)
     }
 
     /// A value as this server has applied it, which may be stale, and the Raft index of that state.
@@ -153,7 +162,7 @@ impl Voter {
             return Ok(None);
         }
         let name = name.clone();
-        Ok(Some(self.query(Reach::Row, state, move |state| state.value(&name)).await??))
+        Ok(Some(self.look_up(state, move |state| state.value(&name)).await??))
     }
 
     async fn state_for(&self, reach: Reach) -> State {
@@ -161,26 +170,40 @@ impl Voter {
         if is_hasty { self.state() } else { self.current().await }
     }
 
-    /// Runs a query on a state. A query for one row is tried on the cache first, since that is not
-    /// worth a blocking thread.
-    pub async fn query<T: Send + 'static>(
+    /// Runs a query for a few rows. It is tried on the cache first, since that is not worth a blocking
+    /// thread.
+    pub(crate) async fn look_up<T: Send + 'static>(
         &self,
-        reach: Reach,
         state: State,
         query: impl Fn(&State) -> index::Result<T> + Send + 'static,
     ) -> Result<T, Error> {
-        match (reach == Reach::Row).then(|| query(&state.cached())) {
-            None | Some(Err(IndexError::Uncached)) => self.read(move || query(&state)).await,
-            Some(found) => found.map_err(|error| self.fail(error)),
+        match query(&state.cached()) {
+            Err(IndexError::Uncached) => self.query(Reach::Row, None, state, query).await,
+            found => found.map_err(|error| self.fail(error)),
         }
     }
 
-    /// Reads the index, on a thread that may wait for the disk. A failure stops the server.
+    /// Runs a query on a blocking thread, in its [turn](turns). Dropping the future ends the query.
+    pub(crate) async fn query<T: Send + 'static>(
+        &self,
+        reach: Reach,
+        listed_bucket: Option<&str>,
+        state: State,
+        query: impl Fn(&State) -> index::Result<T> + Send + 'static,
+    ) -> Result<T, Error> {
+        let interest = Interest::default();
+        let (state, turn) = (state.while_wanted(&interest), turns::of_bucket(listed_bucket));
+        let found = self.threads.of(reach).run_for(turn, move || query(&state)).await;
+        found.map_err(|error| self.fail(error))
+    }
+
+    /// Reads the index for the cluster's own work, on a thread that may wait for the disk. A failure
+    /// stops the server.
     pub async fn read<T: Send + 'static>(
         &self,
         read: impl FnOnce() -> index::Result<T> + Send + 'static,
     ) -> Result<T, Error> {
-        self.shared.context.env.blocking(read).await.map_err(|error| self.fail(error))
+        self.threads.of(Reach::Upkeep).run(read).await.map_err(|error| self.fail(error))
     }
 
     fn fail(&self, error: IndexError) -> Error {

@@ -60,6 +60,16 @@ pub trait View: Send + Sync {
 
     /// The rows with `from <= key < to`, in order.
     fn scan(&self, from: &[u8], to: &[u8]) -> Box<dyn Iterator<Item = Result<Row>> + '_>;
+
+    /// Like [`View::scan`], but with a `None` for each deleted row that it passes, so that the caller can
+    /// give up among them. Their number differs from voter to voter.
+    fn scan_with_gaps(
+        &self,
+        from: &[u8],
+        to: &[u8],
+    ) -> Box<dyn Iterator<Item = Result<Option<Row>>> + '_> {
+        Box::new(self.scan(from, to).map(|row| row.map(Some)))
+    }
 }
 
 /// The index. One task calls `write`, `seal` and [`Staged::install`], a second calls `flush`, and a

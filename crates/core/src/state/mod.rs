@@ -4,10 +4,12 @@
 //! each round. [`read`] looks things up in such a state, and [`query`] wraps those lookups as
 //! values that a subscriber can send to a voter.
 //!
-//! The other modules serve one task each: [`audit`] describes administrative changes, [`lookahead`]
+//! The other modules serve one task each: [`abandon`] ends a query that nobody waits for,
+//! [`audit`] describes administrative changes, [`lookahead`]
 //! warms the index's caches before a record is applied, and [`lost_values`] finds the values that
 //! were in lost packs.
 
+pub mod abandon;
 pub mod audit;
 mod listing;
 mod live_values;

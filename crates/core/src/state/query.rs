@@ -20,7 +20,7 @@ use crate::state::lost_values::Suspects;
 use crate::state::read::{Answer, State};
 
 /// A lookup in the replicated state.
-pub trait Query: Into<AnyQuery> + Send + 'static {
+pub trait Query: Clone + Into<AnyQuery> + Send + 'static {
     /// The type of its result.
     type Found: Serialize + DeserializeOwned + Send + 'static;
     /// How much of the index it reads.
@@ -34,8 +34,12 @@ pub trait Query: Into<AnyQuery> + Send + 'static {
 pub enum Reach {
     /// A row or two.
     Row,
-    /// A bounded number of rows.
+    /// A bounded number of rows, for a client.
     Page,
+    /// A page of a bucket's keys, between which any number of deleted ones may lie.
+    Listing,
+    /// A bounded number of rows, for the cluster's own work or its operator.
+    Upkeep,
 }
 
 /// The live values in some packs of a set, given their tables of contents.
@@ -82,6 +86,18 @@ pub struct AllUsage;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TokensAfter(pub TokenSerial);
 
+impl AnyQuery {
+    /// The bucket, if this is a listing.
+    pub fn listed_bucket(&self) -> Option<&str> {
+        match self {
+            AnyQuery::ListRequest(keys) | AnyQuery::UploadsRequest(UploadsRequest { keys, .. }) => {
+                Some(&keys.bucket)
+            }
+            _ => None,
+        }
+    }
+}
+
 macro_rules! queries {
     ($($query:ident -> $found:ty, $reach:ident: $answer:expr;)*) => {
         /// Any query, in the form in which it is sent.
@@ -123,16 +139,16 @@ macro_rules! queries {
 
 queries! {
     Name -> Value, Row: State::value;
-    ListRequest -> Listing, Page: State::list;
+    ListRequest -> Listing, Listing: State::list;
     LogRequest -> Vec<Line>, Page: |state, request| state.log(*request);
-    InPlace -> Vec<bool>, Page: |state, asked| state.in_place(&asked.0).map(Ok);
-    LiveExtentsIn -> Vec<LiveExtents>, Page: |state, asked| state.live_extents_in(asked.set, &asked.tables).map(Ok);
-    SearchFor -> (Vec<LiveExtent>, Option<Vec<u8>>), Page: |state, asked| state.search(&asked.packs, &asked.from).map(Ok);
-    UploadsRequest -> UploadListing, Page: State::uploads;
+    InPlace -> Vec<bool>, Upkeep: |state, asked| state.in_place(&asked.0).map(Ok);
+    LiveExtentsIn -> Vec<LiveExtents>, Upkeep: |state, asked| state.live_extents_in(asked.set, &asked.tables).map(Ok);
+    SearchFor -> (Vec<LiveExtent>, Option<Vec<u8>>), Upkeep: |state, asked| state.search(&asked.packs, &asked.from).map(Ok);
+    UploadsRequest -> UploadListing, Listing: State::uploads;
     PartsRequest -> PartListing, Page: State::parts;
     ObjectPartsRequest -> ObjectParts, Page: State::object_parts;
     PartValues -> Vec<Value>, Page: |state, asked| state.part_values(asked.upload, &asked.numbers);
-    ValuesIn -> Suspects, Page: |state, asked| state.values_in(&asked.packs, &asked.from).map(Ok);
-    AllUsage -> Vec<BucketUsage>, Page: |state, _| state.usage().map(Ok);
-    TokensAfter -> Vec<(TokenSerial, TokenRecord)>, Page: |state, asked| state.tokens_after(asked.0).map(Ok);
+    ValuesIn -> Suspects, Upkeep: |state, asked| state.values_in(&asked.packs, &asked.from).map(Ok);
+    AllUsage -> Vec<BucketUsage>, Upkeep: |state, _| state.usage().map(Ok);
+    TokensAfter -> Vec<(TokenSerial, TokenRecord)>, Upkeep: |state, asked| state.tokens_after(asked.0).map(Ok);
 }

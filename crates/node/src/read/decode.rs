@@ -97,7 +97,7 @@ impl Reader {
                 is_right.then(|| (contradicted(&gathered, &bytes), Bytes::from(bytes)))
             })
         };
-        let (rows, bytes) = env.blocking(search).await?;
+        let (rows, bytes) = self.context.computations.run(search).await?;
         self.report_miscoded(&extent, rows);
         Some(bytes)
     }

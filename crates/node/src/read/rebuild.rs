@@ -131,7 +131,7 @@ impl Reader {
         len: u32,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        if self.is_large(len) { self.context.env.blocking(work).await } else { work() }
+        if self.is_large(len) { self.context.computations.run(work).await } else { work() }
     }
 
     fn is_large(&self, len: u32) -> bool {

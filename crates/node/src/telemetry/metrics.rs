@@ -50,7 +50,7 @@ pub(crate) async fn of_buckets(context: &Context, server: Option<&Server>) -> Ve
         snapshot.gauges("bucket_bytes", "The sum of their sizes.", ["bucket"], bytes);
         snapshot.0
     };
-    context.env.blocking(build).await
+    context.computations.run(build).await
 }
 
 struct Snapshot(Vec<MetricFamily>);

@@ -206,7 +206,7 @@ impl Gateway {
                     "a cover passes the voters' rule, in the state that it was made in"
                 );
                 let whole = bytes.clone();
-                let checksum = context.env.blocking(move || checksum(&whole)).await;
+                let checksum = context.computations.run(move || checksum(&whole)).await;
                 return Ok(NewPack { len: bytes.len() as u32, checksum, cover, is_volume: false });
             }
         }
@@ -234,7 +234,7 @@ impl Gateway {
             };
             sends.into_iter().map(seal).collect()
         };
-        self.context.env.blocking(code).await
+        self.context.computations.run(code).await
     }
 
     /// Sends a server its layers. Returns its place, and the level that it says it has on disk.

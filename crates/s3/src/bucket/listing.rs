@@ -6,7 +6,7 @@ use base64_simd::URL_SAFE_NO_PAD as TOKEN;
 use percent_encoding::utf8_percent_encode;
 use s3s::dto::*;
 use s3s::{S3Result, s3_error};
-use shardwright_api::{ListRequest, Listing, Service};
+use shardwright_api::{Error, Key, ListRequest, Listing, Name, Refusal, Service};
 
 use crate::bucket::owner::owner;
 use crate::query::ESCAPED_IN_PATH;
@@ -102,10 +102,12 @@ pub async fn versions(
     })
 }
 
-/// Succeeds if the bucket exists now.
+/// Succeeds if the bucket exists now. It asks for a key that cannot exist, and so passes no others.
 pub async fn check_bucket(service: &dyn Service, bucket: String) -> S3Result<()> {
-    let request = ListRequest { bucket, limit: 1, ..Default::default() };
-    service.list(&request).await.map(drop).map_err(from_service)
+    match service.head(&Name::Key(Key { bucket, key: String::new() })).await {
+        Ok(_) | Err(Error::Refused(Refusal::NoSuchKey)) => Ok(()),
+        Err(error) => Err(from_service(error)),
+    }
 }
 
 fn request(

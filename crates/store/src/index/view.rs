@@ -60,6 +60,14 @@ impl View for LsmView {
     }
 
     fn scan(&self, from: &[u8], to: &[u8]) -> Box<dyn Iterator<Item = Result<Row>> + '_> {
+        Box::new(self.scan_with_gaps(from, to).filter_map(Result::transpose))
+    }
+
+    fn scan_with_gaps(
+        &self,
+        from: &[u8],
+        to: &[u8],
+    ) -> Box<dyn Iterator<Item = Result<Option<Row>>> + '_> {
         let (from, to) = (Bytes::copy_from_slice(from), Bytes::copy_from_slice(to));
         let in_memory = self.memtables().map(|(table, version)| table.scan(&from, version));
         let tables = self.tree.runs().map(|run| run.overlapping(&from, &to));
@@ -67,9 +75,9 @@ impl View for LsmView {
         let on_disk = tables.map(|tables| run::scan(tables, from.clone(), CachePolicy::Cached));
         let mut merge = Merge::new(in_memory.chain(on_disk));
         let entries = iter::from_fn(move || merge.next_if(|key| key < &to[..]).transpose());
-        Box::new(entries.filter_map(|entry| match entry {
-            Ok((key, value)) => value.map(|value| Ok((key, value))),
-            Err(error) => Some(Err(error.into())),
+        Box::new(entries.map(|entry| match entry {
+            Ok((key, value)) => Ok(value.map(|value| (key, value))),
+            Err(error) => Err(error.into()),
         }))
     }
 }
