@@ -10,6 +10,7 @@ import tempfile
 import time
 from pathlib import Path
 
+import drills
 import faults
 import fan_out
 import readback
@@ -19,7 +20,6 @@ from cluster import Cluster
 from recorder import Target, note
 from report import report
 
-UNCACHED = {"cache_bytes": 0, "recent_bytes": 0}
 WINDOW_NOTES = [f"{kind}-{edge}" for kind in ("no-majority", "minority-down", "set-down") for edge in ("begin", "end")]
 
 
@@ -103,7 +103,7 @@ def run(options):
         raise SystemExit(f"{options.record} already exists")
     with tempfile.TemporaryDirectory(prefix="shardwright-blackbox-", dir=options.data) as data:
         logs = Path(f"{options.record}-logs")
-        settings = {**upkeep.TUNING, **(UNCACHED if options.uncached else {}), **dict(s.split("=") for s in options.tune)}
+        settings = {**upkeep.TUNING, **(drills.UNCACHED if options.uncached else {}), **dict(s.split("=") for s in options.tune)}
         tuning = [f"{key}={setting}" for key, setting in settings.items()]
         directory = Path(data).resolve() / "cluster"
         cluster = Cluster(options.binary, directory, logs, options.sets, options.nodes, options.port, tuning, options.drives)
@@ -130,11 +130,16 @@ def run(options):
     return report(options.record)
 
 
+def drill(options):
+    """As root, stage each drill on a small cluster of its own, and check its record."""
+    return drills.run(options)
+
+
 def parser():
     top = argparse.ArgumentParser(prog="python3 tests/blackbox", description=__doc__)
     commands = top.add_subparsers(required=True)
     sub = {}
-    for command in (run, record, finish, probe, spread, reread, ask, mark, check):
+    for command in (run, drill, record, finish, probe, spread, reread, ask, mark, check):
         sub[command] = commands.add_parser(command.__name__, help=command.__doc__, description=command.__doc__)
         sub[command].add_argument("record", type=Path, help="the record's directory")
         sub[command].set_defaults(command=command)
@@ -156,12 +161,17 @@ def parser():
     sub[probe].add_argument("--everything", action="store_true", help="every live value; only once the load has ended")
     sub[spread].add_argument("--seconds", type=float, default=15, help="let the next fault fall within them")
     sub[mark].add_argument("what", choices=WINDOW_NOTES)
-    sub[run].add_argument("--binary", default=Path(__file__).resolve().parents[2] / "target/release/shardwright")
+    for command in (run, drill):
+        sub[command].add_argument("--binary", default=Path(__file__).resolve().parents[2] / "target/release/shardwright")
+        sub[command].add_argument("--data", help="where to put the servers' directories, which are removed afterwards")
+    sub[drill].add_argument("--drills", nargs="+", choices=drills.NAMES, default=drills.NAMES, metavar="NAME")
+    sub[drill].add_argument("--jobs", type=int, default=2, help="drills at once; each needs about a core")
+    sub[drill].add_argument("--nodes", type=int, help="in each set, instead of each drill's own 3 or 5")
+    sub[drill].add_argument("--seed", type=int, default=1)
     sub[run].add_argument("--sets", type=int, default=1, help="each fault strikes all of them at once")
     sub[run].add_argument("--nodes", type=int, default=25, help="in each set")
     sub[run].add_argument("--drives", type=int, default=0, help="for each server; their faults need at least 2")
     sub[run].add_argument("--port", type=int, default=21000, help="the first of some hundreds; the tests use 12000 to 18499")
-    sub[run].add_argument("--data", help="where to put the servers' directories, which are removed afterwards")
     sub[run].add_argument("--faults", nargs="+", choices=faults.NAMES, default=faults.NAMES)
     sub[run].add_argument("--whole-deck", action="store_true", help="when the time is up, deal the rest of the deck")
     sub[run].add_argument("--openings", type=int, default=1, help="how often to deal the faults that precede the deck")

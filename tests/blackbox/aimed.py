@@ -13,6 +13,8 @@ from values import MIN_BYTES
 
 PATIENCE_S = 5
 """A server looks for its files for this long before it asks to rejoin."""
+UNREADABLE_FILES = 16
+"""With so many at once, the runbook says that a server stops."""
 SMALL_WRITERS = 48
 SMALL_KEYS = 500
 
@@ -81,17 +83,18 @@ class Aimed:
         lasting = [e for e in readback.live_entries(reader.log(reader.meta["first"])) if e.get("size", 0) > 50_000]
         before = self.counts("damaged_shares_total", self.everyone)
         with self.window("no-shares"):
-            self.may_stop_for_shares = True
             self.do("forbid_shares", self.everyone)
             reader.deadline = time.monotonic() + 4
             reader.values(self.random.sample(lasting, min(400, len(lasting))))
             time.sleep(3)
+            overwhelmed = [s for s in self.everyone if self.cluster.count_segments(s) >= UNREADABLE_FILES]
+            self.harms.update(dict.fromkeys(overwhelmed, "unreadable files"))
             failed_reads = self.rise("damaged_shares_total", before)
             stopped = sum(not self.cluster.running(server) for server in self.everyone)
             note(self.directory, "forbidden", failed_reads=failed_reads, stopped=stopped)
             self.do("permit_shares", self.everyone)
         self.expect_service()
-        self.may_stop_for_shares = False
+        self.harms = {server: harm for server, harm in self.harms.items() if harm != "unreadable files"}
 
     def find_a_lost_disk(self):
         """F+1 voters start on empty disks. One of them gets its own back, which leaves F lost.

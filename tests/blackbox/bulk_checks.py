@@ -4,10 +4,13 @@ import collections
 
 from history import refused
 from recorder import succeeded
+from restarts import SERVICE_S
 from values import digest, written_by
 
 READ_MEMORY_BYTES = 128 << 20
 WRITE_MEMORY_BYTES = 96 << 20
+OUTAGES = ["no-majority", "set-down", "no-shares", "no-drives"]
+NOTICED_NS = 60 * 10**9
 
 
 def slow_downloads(history, finding):
@@ -22,8 +25,25 @@ def slow_downloads(history, finding):
         announced = wanted and read["length"] == len(wanted) and read.get("etag") == write["digest"]
         right = announced and read.get("got_digest", read.get("cut_digest")) == digest(wanted[:size])
         finding.expect(kind, right, "these are not the first bytes of the value that it announced", read)
+        if kind == "cut short" and any(note["note"] == "upkeep" for note in history.notes):
+            finding.expect("causes of cuts", _has_cause(history, read), "its value lived, and its server ran", read)
         crowds[read["phase"]] += len(wanted)
     finding.evidence["crowds of over twice the memory"] = sum(size > 2 * READ_MEMORY_BYTES for size in crowds.values())
+
+
+def _has_cause(history, read):
+    """Only `run` knows the faults. One counts from 20 s before the download, since service may take so long to return."""
+    successor = history.authors.get(history.next_change(read["key"], read["position"]))
+    if successor and successor["begin"] < read["closed"]:
+        return True
+    since, until = read["begin"] - SERVICE_S * 10**9, read["closed"]
+    for note in history.notes:
+        if note["note"] == "signal" and since < note["at"] < until and (note["beyond"] or read["endpoint"] in note["endpoints"]):
+            return True
+        # An exit is noted only when the checker comes round to it.
+        if note["note"] in ("exit", "drained") and note.get("endpoint") == read["endpoint"] and 0 < note["at"] - read["begin"] < NOTICED_NS:
+            return True
+    return any(begin < until and since < end for kind in OUTAGES for begin, end in history.windows(kind))
 
 
 def slow_uploads(history, finding):

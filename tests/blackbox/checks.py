@@ -4,6 +4,7 @@ import collections
 
 import aimed_checks
 import bulk_checks
+import drill_checks
 import drive_checks
 import feature_checks
 import linearize
@@ -13,6 +14,7 @@ import upkeep_checks
 from finding import Finding
 from history import UNORDERED, refused
 from recorder import succeeded, undecided
+from restarts import SERVICE_S
 from values import digest, written_by
 
 DISK_LIMIT = 2.5
@@ -65,11 +67,13 @@ def unaltered(history, finding):
 
 
 def survives(history, finding):
-    """Within the limit of failures a refusal may delay a probe, but not to its deadline."""
-    finding.needs("reads with servers down", "windows with writes acknowledged")
-    last_attempts = {}
+    """Within the limit of failures, refusals end within 20 s of a probe's start, and on each server once it has taken a write."""
+    finding.needs("reads with servers down", "windows with writes acknowledged", "answers with F down and service resumed")
+    last_attempts, beginnings = {}, {}
     for read in history.requests:
         if read["phase"].startswith("probe"):
+            if read["begin"] > beginnings.setdefault(read["phase"], read["begin"]) + SERVICE_S * 10**9:
+                finding.expect("late attempts of probes", not _is_unavailable(read), f"refused after {SERVICE_S} s", read)
             last_attempts[read["phase"], read["op"], read.get("key") or read.get("at") or read.get("from")] = read
     for read in last_attempts.values():
         if read["op"] == "put":
@@ -80,6 +84,18 @@ def survives(history, finding):
         served = any(begin < w["begin"] and w["end"] < end and succeeded(w) for w in history.writes)
         window = {"begin": begin, "end": end}
         finding.expect("windows with writes acknowledged", served, "a majority was up but took no write", window)
+    for begin, end in history.windows("steady"):
+        requests, resumed = [r for r in history.requests if begin < r["begin"] and r["end"] < end and r["status"]], {}
+        for write in (r for r in requests if r["op"] == "put" and succeeded(r)):
+            resumed.setdefault(write["endpoint"], write["end"])
+        for request in (r for r in requests if r["begin"] > resumed.get(r["endpoint"], end)):
+            reason = "refused with at most F down"
+            finding.expect("answers with F down and service resumed", not _is_unavailable(request), reason, request)
+
+
+def _is_unavailable(request):
+    """To shed load is something else."""
+    return (request["status"] or 0) >= 500 and not refused(request)
 
 
 def _expect_placed(history, finding, kind, request):
@@ -195,22 +211,27 @@ def disk(history, finding):
 
 
 def recovers(history, finding):
-    """Only `run` can tell: it knows which servers it stopped and which stopped by themselves."""
+    """Only `run` can tell: it knows which servers it stopped and which stopped by themselves.
+
+    Each harm that the checker did excuses one orderly exit. A panic or a signal is never excused.
+    """
     finding.needs("servers back in service")
     for note in history.notes:
         if note["note"] == "recovery":
             finding.expect("servers back in service", note["recovered"], "not back in service in time", note)
         elif note["note"] == "exit":
-            has_cause = note["rotten"] or note.get("unreadable")
-            finding.expect("servers that stopped unasked", has_cause, "it stopped with a sound disk", note)
+            is_orderly = note["status"] in (0, 1) and not any("panicked" in line for line in note["said"])
+            reason = "it crashed" if note["harm"] else "nothing was done to it since it last stopped"
+            finding.expect("servers that stopped unasked", note["harm"] and is_orderly, reason, note)
 
 
 CHECKS = [
     durable, unaltered, survives, linearizable, conditions, one_order, refusals, at_most_once, no_false_404,
     needs_majority, disk, recovers, *feature_checks.CHECKS, *bulk_checks.CHECKS, *aimed_checks.CHECKS,
     *restart_checks.CHECKS, *upkeep_checks.CHECKS, *live_checks.CHECKS, *drive_checks.CHECKS,
+    *drill_checks.CHECKS,
 ]  # fmt: skip
-NEED_NO_LOG = (survives, needs_majority, recovers, restart_checks.comes_back, restart_checks.hidden_logs)
+NEED_NO_LOG = (survives, needs_majority, recovers, restart_checks.comes_back, restart_checks.hidden_logs, drill_checks.advice)
 
 
 def check(history):

@@ -34,7 +34,7 @@ def authorization(access_key, secret_key, method, path, query, headers):
     names = sorted(headers)
     canonical = [method, path, query, *(f"{name}:{headers[name]}" for name in names), ""]
     canonical += [";".join(names), headers["x-amz-content-sha256"]]
-    digest = hashlib.sha256("\n".join(canonical).encode()).hexdigest()
+    digest = hashlib.sha256("\n".join(canonical).encode("latin-1")).hexdigest()
     secret = ("AWS4" + secret_key).encode()
     for part in [*scope, "\n".join(["AWS4-HMAC-SHA256", stamp, "/".join(scope), digest])]:
         secret = hmac.digest(secret, part.encode(), "sha256")

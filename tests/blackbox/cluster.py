@@ -43,14 +43,16 @@ class Cluster:
     def __init__(self, binary, directory, logs, sets, size, port, tuning, drives=0):
         self.binary, self.directory, self.logs = binary, Path(directory), Path(logs)
         self.sets, self.size, self.next_port, self.tuning = sets, size, port, tuning
-        self.drives = drives
+        self.drives, self.first_port = drives, port
+        self.witness = lambda servers, number: None
+        """Is told of each signal, just before it is sent."""
         self.children, self.pids, self.processes, self.nodes, self.newest = [], {}, {}, {}, -1
 
     def start(self, *options):
         """By `cluster init`, as on real machines: only then can one be replaced, and its exit status be seen."""
         self._lay_out("init", self.sets, "--nodes", self.size, *options)
         source = Path(__file__).with_name("ailments.c")
-        subprocess.run(["cc", "-shared", "-fPIC", "-O", "-o", self.logs / "ailments.so", source], check=True)
+        subprocess.run(["cc", "-shared", "-fPIC", "-O", "-o", self.logs / "ailments.so", source, "-ldl"], check=True)
         cluster = json.loads((self.directory / "cluster.json").read_text())
         self.target = Target([], cluster["access_key"], cluster["secret_key"], [])
         self._bear(self._read_nodes())
@@ -61,9 +63,12 @@ class Cluster:
                 raise SystemExit(f"the cluster did not start; see {self.logs}")
             time.sleep(0.2)
 
-    def add_set(self):
+    def lay_out_a_set(self):
         self._lay_out("add-set", 1)
-        servers = self._read_nodes()
+        return self._read_nodes()
+
+    def add_set(self):
+        servers = self.lay_out_a_set()
         self._bear(servers)
         self.retarget()
         return servers
@@ -127,7 +132,7 @@ class Cluster:
 
     def _bear(self, servers):
         command = ["format", *["--shared-file-system"] * bool(self.drives), "--config"]
-        formats = [self._spawn("cluster", *command, self.nodes[server]["config"]) for server in servers]
+        formats = [self.spawn("cluster", *command, self.nodes[server]["config"]) for server in servers]
         if any([child.wait() for child in formats]):
             raise SystemExit(f"format failed; see {self.logs}")
         for server in servers:
@@ -160,10 +165,10 @@ class Cluster:
         return config
 
     def command(self, *arguments):
-        if self._spawn("cluster", *arguments).wait():
+        if self.spawn("cluster", *arguments).wait():
             raise SystemExit(f"{arguments[:2]} failed; see {self.logs}")
 
-    def _spawn(self, log_name, *arguments, env=None):
+    def spawn(self, log_name, *arguments, env=None):
         self.logs.mkdir(parents=True, exist_ok=True)
         with open(self.logs / f"{log_name}.log", "ab") as log:
             command = [*OBEYING_MODES, self.binary, *map(str, arguments)]
@@ -183,6 +188,7 @@ class Cluster:
 
     def _signal(self, servers, number, awaited_states):
         pids = [self.pids[server] for server in servers if self.running(server)]
+        self.witness(servers, number)
         for pid in pids:
             os.kill(pid, number)
         while awaited_states and any(_state(pid) not in awaited_states for pid in pids):
@@ -207,9 +213,18 @@ class Cluster:
 
     def restart(self, servers):
         for server in servers:
-            env = {**os.environ, "LD_PRELOAD": str(self.logs.resolve() / "ailments.so"), "AILMENTS": str(self._ailment(server, ""))}
-            self.processes[server] = self._spawn(f"node-{server}", "node", "--config", self._confine(server), env=env)
+            env = self.environment(server)
+            self.processes[server] = self.spawn(f"node-{server}", "node", "--config", self._confine(server), env=env)
             self.pids[server] = self.processes[server].pid
+
+    def environment(self, server):
+        return {**os.environ, "LD_PRELOAD": str(self.logs.resolve() / "ailments.so"), "AILMENTS": str(self._ailment(server, ""))}
+
+    def peer_port(self, server):
+        return re.search(r'peer_listen = ".*:(\d+)"', Path(self.nodes[server]["config"]).read_text())[1]
+
+    def is_stopped(self, server):
+        return server not in self.pids or _state(self.pids[server]) in "TZ"
 
     def _ailment(self, server, name):
         return self.directory / f"ailment-{server}-{name}"
@@ -218,7 +233,7 @@ class Cluster:
         """No new connection can be made between the two groups, so this is for servers that are about to start."""
         for callers, called in ((servers, others), (others, servers)):
             for server in called:
-                port = re.search(r'peer_listen = ".*:(\d+)"', Path(self.nodes[server]["config"]).read_text())[1]
+                port = self.peer_port(server)
                 for caller in callers:
                     self._ailment(caller, f"cut-{port}").touch()
 
@@ -227,7 +242,7 @@ class Cluster:
             self._ailment(server, "slow").touch()
 
     def cure(self):
-        """Ends every cut and every slowness. Returns how often the servers met them."""
+        """Ends every ailment. Returns how often the servers met them."""
         count = 0
         for path in list(self.directory.glob("ailment-*")):
             count += path.stat().st_size
@@ -292,10 +307,11 @@ class Cluster:
                 path.unlink()
         return len(hints)
 
-    def blames_its_shares(self, server):
-        """Whether its last words are those that the runbook gives for a stop over unreadable files."""
-        last_lines = (self.logs / f"node-{server}.log").read_text(errors="replace").splitlines()[-3:]
-        return any("files under shares/ are missing or cannot be read" in line for line in last_lines)
+    def last_words(self, server):
+        return (self.logs / f"node-{server}.log").read_text(errors="replace").splitlines()[-3:]
+
+    def count_segments(self, server):
+        return len(list(Path(self.nodes[server]["data_dir"], "shares").rglob("*.segment")))
 
     def monitor_token(self):
         return (self.directory / "monitor-token").read_text().strip()

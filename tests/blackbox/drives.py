@@ -31,16 +31,16 @@ def _bytes(drives):
     return sum(size for _, drive in drives for path, (size, _) in _files(Path(drive, "shares")).items())
 
 
-def _unmount(drive):
+def unmount(drive):
     """Leaves an empty mount point, and returns where the contents went."""
     os.rename(drive, f"{drive}.unmounted")
     os.mkdir(drive)
     return f"{drive}.unmounted"
 
 
-def _destroy(drive):
+def destroy(drive):
     """The files are emptied first, or a server that has them open could go on reading them."""
-    contents = _unmount(drive)
+    contents = unmount(drive)
     for path in _files(contents):
         with contextlib.suppress(FileNotFoundError):
             os.truncate(path, 0)
@@ -86,7 +86,8 @@ class Drives:
         """Every drive of every server vanishes, and F servers start without theirs. None is damaged, so nothing may be lost."""
         drives = self.all_drives_of(self.everyone)
         self.note_drives("unmounted", drives)
-        contents = {drive: _unmount(drive) for _, drive in drives}
+        note(self.directory, "no-drives-begin")
+        contents = {drive: unmount(drive) for _, drive in drives}
         self.await_state(drives, "failed")
         restarted = self.pick(self.tolerated)
         self.do("kill", restarted)
@@ -97,6 +98,7 @@ class Drives:
             shutil.rmtree(drive)
             os.rename(unmounted, drive)
         self.await_state(drives, "up")
+        note(self.directory, "no-drives-end")
         self.await_recovery(self.everyone)
         self.rely_on_drives([])
 
@@ -136,7 +138,7 @@ class Drives:
         self.do("restart", crashed)
         retired = self.await_state(drives, "retired")
         for _, drive in retired:
-            _destroy(drive)
+            destroy(drive)
         self.rely_on_drives([])
         for server, drive in retired:
             self.cluster.add_drive(server, drive)
@@ -162,7 +164,7 @@ class Drives:
         self.note_drives("lost", drives)
         self.unrepaired.update(server for server, _ in drives)
         for _, drive in drives:
-            _destroy(drive)
+            destroy(drive)
 
     def replace_drives(self, drives):
         """As the runbook says, once `status` shows them as failed."""
@@ -180,15 +182,18 @@ class Drives:
             time.sleep(0.3)
             self.revive()
             for server in {server for (server, _), state in states.items() if state != wanted}:
-                status = self.target.status(self.endpoint(server)) or {"nodes": []}
-                own = next((node for node in status["nodes"] if node["id"] == server), {})
-                for facts in own.get("drives", []):
-                    if states.get((server, facts["path"]), wanted) != wanted:
-                        states[server, facts["path"]] = facts["state"]
+                for path, state in self.drive_states(server).items():
+                    if states.get((server, path), wanted) != wanted:
+                        states[server, path] = state
         for (server, drive), state in states.items():
             facts = {"server": server, "drive": drive, "took_s": time.monotonic() - began}
             note(self.directory, "drive-state", wanted=wanted, state=state, **facts)
         return [drive for drive, state in states.items() if state == wanted]
+
+    def drive_states(self, server):
+        status = self.target.status(self.endpoint(server)) or {"nodes": []}
+        own = next((node for node in status["nodes"] if node["id"] == server), {})
+        return {facts["path"]: facts["state"] for facts in own.get("drives", [])}
 
     def rely_on_drives(self, servers):
         others = self.pick(self.tolerated, sparing=servers)

@@ -8,12 +8,16 @@ With several sets, a count of victims is per set, and every set is struck at onc
 import contextlib
 import os
 import random
+import signal
+import threading
 import time
 
+import background
 import drives
 import fan_out
 import readback
 from aimed import Aimed
+from cluster import exit_status
 from operations import Operations
 from recorder import note
 from restarts import Restarts
@@ -39,7 +43,9 @@ class Faults(Operations, Aimed, Restarts, Upkeep, drives.Drives):
         self.tolerated = len(self.voters) // 2
         self.unrepaired, self.rotten = set(), set()
         self.away = []
-        self.may_stop_for_shares = False
+        self.harms = {}
+        """What was done to a server that lets it stop by itself, once."""
+        cluster.witness = self.note_signal
         self.began = time.monotonic()
 
     def inject(self, seconds, names, whole_deck, openings):
@@ -241,6 +247,7 @@ class Faults(Operations, Aimed, Restarts, Upkeep, drives.Drives):
         self.rotten.update(victims)
         for server in victims:
             places = self.cluster.corrupt(server, self.random, self.random.choice([2, 10, 100]))
+            self.harms[server] = "rot"
             note(self.directory, "corrupt", server=server, places=places)
         self.do("restart", victims)
         time.sleep(2)
@@ -282,6 +289,8 @@ class Faults(Operations, Aimed, Restarts, Upkeep, drives.Drives):
         self.unrepaired.update(servers)
         for server in servers:
             getattr(self.cluster, action)(server)
+            if action == "wipe":
+                self.harms.pop(server, None)
         self.do("restart", [*servers, *along_with])
 
     @contextlib.contextmanager
@@ -300,7 +309,7 @@ class Faults(Operations, Aimed, Restarts, Upkeep, drives.Drives):
     def serve_without(self, victims):
         if not victims:
             return
-        with self.window("minority-down"):
+        with self.window("minority-down"), self.window("steady"):
             time.sleep(7)
             survivors = [self.endpoint(s) for s in self.everyone if s not in victims]
             readback.probe(self.target, self.directory, survivors)
@@ -308,12 +317,31 @@ class Faults(Operations, Aimed, Restarts, Upkeep, drives.Drives):
     def asking(self, servers):
         return readback.asking(self.target, self.directory, list(map(self.endpoint, servers)))
 
-    def note_exits(self):
-        for server in [s for s in self.cluster.pids if not self.cluster.running(s)]:
+    def note_exits(self, servers=None):
+        for server in [s for s in servers or list(self.cluster.pids) if not self.cluster.running(s)]:
             print(f"{'':8}  server {server} stopped unasked", flush=True)
-            unreadable = self.may_stop_for_shares and self.cluster.blames_its_shares(server)
-            note(self.directory, "exit", server=server, rotten=server in self.rotten, unreadable=unreadable)
+            facts = {"status": exit_status(self.cluster.processes[server], time.monotonic() + 5), "said": self.cluster.last_words(server)}
+            note(self.directory, "exit", server=server, endpoint=self.endpoint(server), harm=self.harms.pop(server, None), **facts)
             self.cluster.kill([server])
+
+    def note_signal(self, servers, number):
+        """Whose clients may be cut off now, and whether some set then has more than F servers that are stopped or damaged."""
+        if number != signal.SIGCONT:
+            faulty = {*servers, *self.unrepaired, *self.rotten, *filter(self.cluster.is_stopped, self.everyone)}
+            beyond = any(len(faulty.intersection(members)) > self.tolerated for members in self.sets)
+            note(self.directory, "signal", endpoints=list(map(self.endpoint, servers)), beyond=beyond)
+
+    def supervising(self):
+        """For the length of the block, starts each server again that exits, as systemd would."""
+        stop = threading.Event()
+
+        def supervise():
+            while not stop.wait(0.2):
+                for server in [s for s in list(self.harms) if s in self.cluster.pids and not self.cluster.running(s)]:
+                    self.note_exits([server])
+                    self.do("restart", [server])
+
+        return background.running([supervise], stop)
 
     def revive(self):
         self.note_exits()

@@ -11,6 +11,7 @@ import heapq
 import itertools
 import math
 
+import conditional_model
 from history import UNORDERED, refused
 from recorder import succeeded
 
@@ -42,6 +43,8 @@ def observes(request):
     """Whether the answer says anything about the state."""
     if request["op"] in UNORDERED or (request.get("aborted") and request.get("error") == "NoSuchUpload"):
         return False
+    if request["op"] == "get_if" and request["status"] in (304, 416):
+        return True
     if refused(request):
         return request["status"] in (404, 412) or (request["op"], request["status"]) == ("value_at", 410)
     return succeeded(request)
@@ -97,6 +100,8 @@ def _demands(history, request):
     op, status, key = request["op"], request["status"], request.get("key")
     if request.get("error") == "NoSuchBucket":
         return None
+    if op == "get_if":
+        return [(key, lambda version: conditional_model.fits(history, request, version))]
     if op in ("get", "head"):
         return [(key, lambda version: version == request.get("position"))]
     if op == "put" and status == 404 and "source" in request:

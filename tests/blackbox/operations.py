@@ -127,7 +127,7 @@ class Operations:
         deadline = time.monotonic() + EXIT_S
         for server in servers:
             status = exit_status(self.cluster.processes[server], deadline)
-            note(self.directory, kind, server=server, status=status)
+            note(self.directory, kind, server=server, endpoint=self.endpoint(server), status=status)
         self.cluster.kill(servers)
 
     def tell_clients(self):

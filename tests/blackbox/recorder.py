@@ -110,11 +110,11 @@ class Recorder:
         self.values_named += 1
         return f"{self.name}-{self.values_named}"
 
-    def put(self, endpoint, key, size, if_match=None, if_absent=False, wrong_md5=False, facts=None):
+    def put(self, endpoint, key, size, if_match=None, if_absent=False, wrong_md5=False, facts=None, headers=()):
         name = self.new_value()
         body = value(name, size)
         line = {"op": "put", "key": key, "value": name, "size": size, "digest": digest(body), **(facts or {})}
-        headers = {}
+        headers = dict(headers)
         if if_match:
             line["if_match"], headers["if-match"] = if_match, f'"{if_match}"'
         if if_absent:
@@ -189,6 +189,7 @@ def header_facts(method, headers):
     if "etag" in headers:
         facts["etag"] = headers["etag"].strip('"')
     if method == "HEAD":
+        facts["modified"] = headers.get("last-modified")
         facts["got_size"] = int(headers["content-length"])
     return facts
 

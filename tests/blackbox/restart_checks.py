@@ -17,8 +17,11 @@ def comes_back(history, finding):
 
 
 def lost_shares(history, finding):
-    """An upload may be refused. One that was cut off before the last loss proves nothing."""
-    finding.needs("uploads that outlasted the losses")
+    """An upload may be refused, but not when it is sent again as slowly. One that was cut off before the last loss proves nothing."""
+    finding.needs("uploads that outlasted the losses", "uploads sent again")
+    again = {key for note in history.notes if note["note"] == "sent-again" for key in note["keys"]}
+    for write in (w for w in history.writes if w.get("key") in again and w.get("error") != "SlowDown"):
+        finding.expect("uploads sent again", succeeded(write), "it was refused with every server up", write)
     last_reads = {r["key"]: r for r in history.requests if r["phase"] == "trickled" and r["op"] == "get"}
     for note in (note for note in history.notes if note["note"] == "shares-lost"):
         for write in (w for w in history.writes if w.get("key") in note["keys"]):

@@ -1,6 +1,7 @@
 """Faults of servers that still do a part of their job, and of files that go missing under a running cluster."""
 
 import contextlib
+import random
 import threading
 import time
 from functools import partial
@@ -18,6 +19,8 @@ AWAY_S = 5.25
 """A little longer than the documented wait for a silent voter."""
 UPLOAD_BYTES, FIRST_BYTES = 6 << 20, 5 << 20
 UPLOADS = 3
+AGAIN_S = 10
+"""Longer than a request may wait."""
 
 
 class TricklingClient(Client):
@@ -140,9 +143,13 @@ class Restarts:
             for key in keys:
                 reader.insist(recorder.get, key)
         self.expect_service()
+        again = [f"{key}-again" for key in keys]
+        with self.trickling(again, gateways, random):
+            time.sleep(AGAIN_S)
+        note(self.directory, "sent-again", keys=again)
 
     @contextlib.contextmanager
-    def trickling(self, keys, gateways):
+    def trickling(self, keys, gateways, chance=None):
         finish = threading.Event()
         reader = readback.Reader(self.target, self.directory, "trickled", [], 0)
 
@@ -151,7 +158,7 @@ class Restarts:
                 recorder.client = TricklingClient(recorder.client.keys, finish)
                 recorder.put(self.endpoint(gateway), key, UPLOAD_BYTES)
 
-        with background.running([partial(upload, key, self.random.choice(gateways)) for key in keys], finish):
+        with background.running([partial(upload, key, (chance or self.random).choice(gateways)) for key in keys], finish):
             yield
 
     def hide_the_logs(self):

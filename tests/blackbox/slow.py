@@ -61,6 +61,7 @@ def download(recorder, endpoint, key, byte_range):
         if response.status < 300:
             line.update(header_facts("GET", {k.lower(): v for k, v in response.getheaders()}), length=response.length)
             body = _read_slowly(response)
+            line["closed"] = time.monotonic_ns()
             whole = len(body) == line["length"]
             line.update(parse_value(body) if whole else {"cut_size": len(body), "cut_digest": digest(body)})
     return recorder.keep(line)

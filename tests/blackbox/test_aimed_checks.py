@@ -21,7 +21,7 @@ class AimedStory(Story):
             self.note("struck", fault=fault)
         self.note("monitoring", allowed=True, status=200)
         self.note("monitoring", allowed=False, status=401)
-        self.note("exit", rotten=False, unreadable=True)
+        self.note("exit", harm="unreadable files", status=1, said=[])
         super().finish()
 
     def replace_entry(self, name):
@@ -40,7 +40,7 @@ DOCTORINGS = {
     "unanswered_write_twice": ("small_writes", lambda s: s.log_again("unanswered")),
     "open_metrics": ("monitoring", lambda s: s.note("monitoring", allowed=False, status=200)),
     "token_refused": ("monitoring", lambda s: s.note("monitoring", allowed=True, status=401)),
-    "stop_for_another_reason": ("recovers", lambda s: s.note("exit", rotten=False, unreadable=False)),
+    "stop_for_another_reason": ("recovers", lambda s: s.note("exit", harm=None, status=1, said=[])),
 }
 
 

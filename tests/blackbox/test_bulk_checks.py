@@ -11,6 +11,7 @@ from values import MAX_BYTES, PART_BYTES, digest, value
 
 class BulkStory(Story):
     def finish(self):
+        self.now += 30 * 10**9
         self.write("slow", "put", key="s", stalled=True)
         self.write("abandoned", "put", key="t", stalled=True, abandoned=True, status=None, logged=False)
         self.write("tidy", "delete", key="t")
@@ -21,6 +22,9 @@ class BulkStory(Story):
         five_bytes = {"got_digest": digest(value("slow", SIZE)[5:10]), "got_size": 5}
         self.read("part", "get", "slow", range=[5, 9], status=206, **five_bytes)
         announced = {"key": "s", "position": self["slow"]["position"], "etag": self["slow"]["digest"], "stalled": True}
+        announced["closed"] = self.now + 50
+        self.note("upkeep", term=0)
+        self.note("signal", endpoints=["one"], beyond=False)
         self.add("cut", "get", **announced, length=SIZE, cut_size=60, cut_digest=digest(value("slow", SIZE)[:60]))
         part = {"range": [10, 49], "status": 206, "length": 40, "cut_size": 5}
         self.add("cut range", "get", **announced, **part, cut_digest=digest(value("slow", SIZE)[10:15]))
@@ -42,6 +46,8 @@ DOCTORINGS = {
     "wrong_bytes": ("slow_downloads", lambda s: s["whole"].update(got_digest="0" * 32)),
     "mixed_bytes_before_a_cut": ("slow_downloads", lambda s: s["cut"].update(cut_digest=MIXED)),
     "cut_that_looks_whole": ("slow_downloads", lambda s: s["cut"].update(length=60)),
+    "cut_without_a_cause": ("slow_downloads", lambda s: s["cut"].update(endpoint="two")),
+    "cut_before_the_fault": ("slow_downloads", lambda s: s["cut"].update(closed=0)),
     "shifted_range_before_a_cut": ("slow_downloads", lambda s: s["cut range"].update(range=[11, 50])),
     "stale_value_before_a_cut": ("linearizable", lambda s: s["cut"].update(key="a", position=2)),
     "abandoned_upload_stored": ("slow_uploads", lambda s: s.log_again("abandoned")),

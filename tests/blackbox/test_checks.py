@@ -6,6 +6,7 @@ import unittest
 import aimed_checks
 import bulk_checks
 import checks
+import drill_checks
 import drive_checks
 import feature_checks
 import live_checks
@@ -18,7 +19,7 @@ from values import digest, value
 
 SIZE = 100
 EXPIRY = {"prefix": "brief/", "seconds": 4}
-PARTS = (feature_checks, bulk_checks, aimed_checks, restart_checks, upkeep_checks, live_checks, drive_checks)
+PARTS = (feature_checks, bulk_checks, aimed_checks, restart_checks, upkeep_checks, live_checks, drive_checks, drill_checks)
 FEATURES = [check.__name__ for part in PARTS for check in part.CHECKS]
 
 
@@ -55,6 +56,8 @@ class Story:
 
     def finish(self):
         self.note("recovery", recovered=True)
+        self.note("exit", harm="rot", status=1, said=["the index is damaged"])
+        self.notes += [{"note": "steady-begin", "at": self["a1"]["begin"] - 1}, {"note": "steady-end", "at": self["absent"]["end"] + 1}]
         self.note("disk", settled=True, down=0, disk_bytes=800)
         self.read("final a", "get", "a2", phase="final")
         self.read("final d", "get", "doubtful", phase="final", position=6)
@@ -176,7 +179,17 @@ DOCTORINGS = {
     "lost_disks_not_admitted": ("needs_majority", lambda s: s.note("beyond-repair", healthy=False, status={})),
     "never_settled": ("disk", lambda s: s.notes[-1].update(settled=False)),
     "never_recovered": ("recovers", lambda s: s.note("recovery", recovered=False)),
-    "crash": ("recovers", lambda s: s.note("exit", rotten=False)),
+    "crash": ("recovers", lambda s: s.note("exit", harm=None, status=1, said=[])),
+    "panic_on_a_rotten_disk": ("recovers", lambda s: s.note("exit", harm="rot", status=1, said=["thread 'main' panicked"])),
+    "abort_on_a_rotten_disk": ("recovers", lambda s: s.note("exit", harm="rot", status=-6, said=[])),
+    "refusal_after_service_resumed": ("survives", lambda s: s["head"].update(status=503)),
+    "probe_refused_for_too_long": (
+        "survives",
+        lambda s: [
+            s.add("late", "get", key="a", status=503, phase="probe-1", begin=21 * 10**9),
+            s.read("at last", "get", "a2", phase="probe-1", begin=22 * 10**9),
+        ],
+    ),
 }
 
 

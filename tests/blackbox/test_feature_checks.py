@@ -157,6 +157,8 @@ class FeatureChecks(unittest.TestCase):
             del verdicts[promise]
         for promise in ("large_segments", "waiting_reads", "tokens", "usage", "drives"):
             del verdicts[promise]
+        for promise in ("read_conditions", "advice", "mirror", "recovery", "drills"):
+            del verdicts[promise]
         self.assertEqual(verdicts, dict.fromkeys(verdicts, PASSED))
 
     def test_each_doctoring_is_caught(self):

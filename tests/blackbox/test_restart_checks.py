@@ -18,6 +18,8 @@ class RestartStory(Story):
         self.write("refused", "put", key="refused", status=503, logged=False)
         self.read("get kept", "get", "kept", phase="trickled")
         self.add("get refused", "get", key="refused", status=404, phase="trickled")
+        self.write("sent again", "put", key="refused-again")
+        self.note("sent-again", keys=["refused-again"])
         self.note("logs-hidden", before=[1, 2], after=[1, 2])
         super().finish()
 
@@ -28,6 +30,7 @@ DOCTORINGS = {
     "unreadable": ("lost_shares", lambda s: s.add("again", "get", key="kept", status=503, phase="trickled")),
     "absent": ("lost_shares", lambda s: s.add("again", "get", key="kept", status=404, phase="trickled")),
     "refused_and_stuck": ("lost_shares", lambda s: s["get refused"].update(status=503)),
+    "always_refused": ("lost_shares", lambda s: s["sent again"].update(status=503)),
     "needless_rejoin": ("hidden_logs", lambda s: s.note("logs-hidden", before=[1], after=[2])),
     "never_back": ("hidden_logs", lambda s: s.note("logs-hidden", before=[1], after=[None])),
 }

@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import NamedTuple
 
+import conditional
 import features
 import live
 import slow
@@ -218,7 +219,12 @@ def _process(target, directory, load, number, stop, fill_s):
             worker = Worker(recorder, target.endpoints, gossip, load, f"{number}-{thread}")
             live.ROLES[thread](worker, patient).run(stop)
 
+    def read_conditionally(thread):
+        with open_recorder("load", 5) as recorder:
+            conditional.ROLES[thread](Worker(recorder, target.endpoints, gossip, load, f"{number}-{thread}")).run(stop)
+
     others = [(use_features, len(features.ROLES)), *[(be_slow, 1)] * len(slow.ROLES), (go_live, len(live.ROLES))]
+    others.append((read_conditionally, len(conditional.ROLES)))
     job, threads = (work, load.threads) if number < load.processes else others[number - load.processes]
     with ThreadPoolExecutor(threads) as pool:
         jobs = [pool.submit(job, thread) for thread in range(threads)]
@@ -229,14 +235,15 @@ def _process(target, directory, load, number, stop, fill_s):
 
 
 class Running:
-    """The load, for the length of a `with` block."""
+    """The load, for the length of a `with` block. A `light` one leaves out `features`, `slow` and `live`."""
 
-    def __init__(self, target, directory, load, fill_s=30):
+    def __init__(self, target, directory, load, fill_s=30, light=False):
+        last = load.processes + 2 + len(slow.ROLES)  # After the workers come `features`, `slow`, `live` and `conditional`.
         context = multiprocessing.get_context("fork")
         self.stop = context.Event()
         self.processes = [
             context.Process(target=_process, args=(target, directory, load, number, self.stop, fill_s), daemon=True)
-            for number in range(load.processes + 2 + len(slow.ROLES))  # The last are for `features`, `slow` and `live`.
+            for number in [*range(load.processes if light else last), last]
         ]
 
     def __enter__(self):

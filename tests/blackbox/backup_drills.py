@@ -1,0 +1,181 @@
+"""Drills of the mirror and of `cluster recover`.
+
+A recovery breaks the log, so what follows one is kept in notes and not among the requests.
+"""
+
+import contextlib
+import json
+import shutil
+import time
+from functools import partial
+from pathlib import Path
+
+import readback
+from client import Client
+from drill import READ_S, plan, wait_for
+from recorder import Recorder, note, read_meta, succeeded
+from sandbox import Sandbox
+from values import MIN_BYTES, digest, value
+
+CATCH_UP_S = 60
+"""After a crash the mirror stands still for 30 s."""
+
+
+class Mirror:
+    def __init__(self, drill):
+        self.drill, home = drill, drill.cluster.directory.parent
+        self.bucket, self.state = read_meta(drill.directory)["bucket"], home / "mirror"
+        self.copy = Sandbox(drill.cluster.binary, home / "copy", drill.cluster.logs / "copy", 1, 1, 30000, [])
+        drill.cleanups.callback(self.copy.stop)
+        self.copy.start()
+        self.words = ["mirror", self.bucket, "--to-cluster", self.copy.directory, "--state", self.state]
+
+    def start(self):
+        return self.drill.cluster.spawn("mirror", *self.words, "--cluster", self.drill.cluster.directory)
+
+    def once(self, seconds=CATCH_UP_S):
+        return self.drill.command(*self.words, "--once", "--cluster", self.drill.cluster.directory, seconds=seconds).returncode
+
+    def complete(self):
+        with contextlib.suppress(FileNotFoundError):
+            return json.loads((self.state / "progress.json").read_text()).get("complete")
+
+    def contents(self):
+        """Each key's ETag."""
+        objects = []
+        with Recorder(self.copy.target, self.copy.directory, self.bucket, "copy", READ_S) as recorder:
+            while succeeded(page := recorder.list(self.copy.target.endpoints[0], "", objects[-1][0] if objects else "")):
+                objects += page["objects"]
+                if not page["truncated"]:
+                    return {key: etag for key, etag, _ in objects}
+        raise RuntimeError(f"the copy cannot be listed: {page}")
+
+    def compare(self):
+        if complete := self.complete():
+            note(self.drill.directory, "mirrored", complete=complete, copy=self.contents())
+
+    def expect_no_change(self, after):
+        before = self.contents()
+        self.once(seconds=15)
+        now = self.contents()
+        changed = sorted(key for key in before if now.get(key) != before[key])
+        note(self.drill.directory, "mirror-misled", after=after, held=len(before), changed=changed[:20])
+
+
+def _call(drill, servers, method, path, seconds=READ_S, **request):
+    """Outside the record. It is repeated until it is decided, or the time is up."""
+    client, deadline = Client(drill.target.access_key, drill.target.secret_key, seconds), time.monotonic() + seconds
+    with contextlib.closing(client):
+        while True:
+            answer = client.request(drill.endpoint(drill.random.choice(servers)), method, path, **request)
+            if (answer.status or 500) < 500 or time.monotonic() > deadline:
+                return answer
+            time.sleep(0.1)
+
+
+@plan(nodes=3)
+def mirror_under_faults(drill):
+    """The source's leader, the destination and the mirror are struck in turn. One object has a header that is not ASCII."""
+    mirror = Mirror(drill)
+    process = mirror.start()
+    drill.felt("mirrors that began", bool(wait_for(mirror.complete, READ_S)))
+    for strike in (drill.kill_leader, partial(mirror.copy.pause, [0]), process.kill):
+        mirror.compare()
+        strike()
+        time.sleep(2)
+        mirror.copy.resume([0])
+        time.sleep(2)
+    mirror.compare()
+    with drill.reader("stored").open() as recorder:
+        named = recorder.put(drill.endpoint(0), "keep/named", 1000, headers={"content-disposition": "caf\xe9"})
+    drill.felt("objects with such a header", succeeded(named))
+
+    def catch_up():
+        note(drill.directory, "mirrored", at_rest=True, status=mirror.once(), copy=mirror.contents())
+
+    return catch_up
+
+
+@plan(nodes=3)
+def mirror_a_new_source(drill):
+    """The source is lost and created again at its addresses, with an empty bucket and a trimmed log. The copy must stay."""
+    mirror = Mirror(drill)
+    drill.store(20, 10_000)
+
+    def lose_the_source():
+        drill.felt("mirrors that caught up", mirror.once() == 0)
+        old = drill.cluster
+        old.stop()
+        shutil.rmtree(old.directory)
+        new = drill.cluster = Sandbox(old.binary, old.directory, old.logs, old.sets, old.size, old.first_port, old.tuning)
+        drill.cleanups.callback(new.stop)
+        new.start()
+        drill.target = new.target
+        _call(drill, drill.everyone, "PUT", f"/{mirror.bucket}")
+        batch = b"<Delete>%s</Delete>" % (b"<Object><Key>other</Key></Object>" * 1000)
+        for _ in range(mirror.complete() // 1000 + 2):
+            _call(drill, drill.everyone, "POST", f"/{mirror.bucket}", query={"delete": ""}, body=batch)
+        trimmed = _call(drill, drill.everyone, "DELETE", "/shardwright/log", query={"before": 10**9})
+        drill.felt("logs trimmed", trimmed.status in (200, 204))
+        mirror.expect_no_change("a new source")
+
+    return lose_the_source
+
+
+@plan(nodes=3, sets=2, options=("--dedicated-voters",))
+def recover_from_one_voter(drill):
+    """The survivor has a write that never committed, and lacks some that did. The mirror has those, and its state is far behind."""
+    mirror = Mirror(drill)
+    process = mirror.start()
+    wait_for(mirror.complete, READ_S)
+    process.terminate()
+    process.wait()
+    shutil.copytree(mirror.state, f"{mirror.state}-early")
+    doubtful, overwritten = (write["key"] for write in drill.store(2, 300_000))
+    drill.store(1200, 100)
+    return partial(_recover, drill, mirror, doubtful, overwritten)
+
+
+def _is_stored(drill, body):
+    for server in drill.sets[1]:
+        for path in Path(drill.cluster.nodes[server]["data_dir"], "shares").rglob("*.segment"):
+            with contextlib.suppress(FileNotFoundError):
+                if body[:MIN_BYTES] in path.read_bytes():
+                    return True
+    return False
+
+
+def _recover(drill, mirror, doubtful, overwritten):
+    reader = drill.reader("before")
+    wanted = {e["key"]: [e["etag"]] for e in readback.live_entries(reader.log(reader.meta["first"])) if "key" in e}
+    survivor = drill.await_leader()
+    lost, body = [s for s in drill.voters if s != survivor], value("doubtful", 1_400_000)
+    wanted[doubtful].append(digest(body))
+    _call(drill, [survivor], "PUT", f"/{mirror.bucket}/warm", body=value("warm", len(body)))
+    drill.do("pause", lost)
+    _call(drill, [survivor], "PUT", f"/{mirror.bucket}/{doubtful}", seconds=1, body=body)
+    drill.do("kill", drill.voters)
+    drill.felt("writes that never committed", _is_stored(drill, body))
+    drill.do("restart", lost)
+    drill.felt("writes that the survivor lacks", _call(drill, lost, "PUT", f"/{mirror.bucket}/{overwritten}", body=b"new").status == 200)
+    drill.felt("mirrors that caught up", mirror.once() == 0)
+    wait_for(lambda: time.sleep(1) or not _is_stored(drill, body), CATCH_UP_S)
+    drill.do("kill", lost)
+    for server in lost:
+        drill.cluster.wipe(server)
+    drill.felt("recoveries", drill.command("cluster", "recover", "--dir", drill.cluster.directory, "--yes").returncode == 0)
+    drill.do("restart", drill.voters)
+    drill.harms.update(dict.fromkeys(drill.sets[1], "a recovery"))
+    with drill.supervising():
+        wait_for(lambda: all(map(drill.target.healthy, drill.target.endpoints)), CATCH_UP_S)
+        deadline = time.monotonic() + READ_S
+        for key in sorted(wanted, key=lambda key: key in (doubtful, overwritten)):
+            answer = _call(drill, drill.everyone, "GET", f"/{mirror.bucket}/{key}", max(3, min(10, deadline - time.monotonic())))
+            listed = answer.status != 200 and key in drill.ask("lost").stdout
+            facts = {"status": answer.status, "got": digest(answer.body), "listed": listed, "freed": key == overwritten}
+            note(drill.directory, "recovered", key=key, wanted=wanted[key], **facts)
+            if answer.status != 200 and key not in (doubtful, overwritten):
+                break
+        shutil.rmtree(mirror.state)
+        shutil.move(f"{mirror.state}-early", mirror.state)
+        mirror.expect_no_change("a recovery")
