@@ -97,6 +97,8 @@ the README's [known issues](../README.md#known-issues).
 - [A put whose `If-None-Match` did not parse overwrote the object](bug-unparsed-if-none-match.md)
 - [`put` stored nothing of a file that has no size](bug-put-of-unsized-file.md)
 - [A repeated trim deleted newer appends](bug-repeated-trim.md)
+- [Behind a balancer, one paused server undid later writes](bug-balancer-repeats-write.md)
+- [One wrong clock deleted objects that were seconds old](bug-wrong-clock-expires-early.md)
 
 **Backups and disaster recovery**
 
@@ -106,6 +108,9 @@ the README's [known issues](../README.md#known-issues).
 - [A conditional read of a range got a 416 that no version justified](bug-range-judged-against-another-version.md)
 - [Uploads whose keys have a zero byte were left out of listings](bug-uploads-with-zero-bytes.md)
 - [A listing turned a carriage return into a line feed](bug-carriage-return-in-listing.md)
+- [A slow clock made an overwrite "not modified"](bug-overwrite-not-modified.md)
+- [One wrong clock ended tokens early, or kept them alive](bug-wrong-clock-ends-tokens.md)
+- [Behind a balancer, an older playlist could replace a newer one](bug-balancer-reorders-playlists.md)
 
 **Security, and clients that harm others**
 

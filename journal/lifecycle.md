@@ -1,6 +1,6 @@
 # Expiry, open buckets and encoders
 
-**What holds now.** The leader decides by its own clock that objects have expired, and proposes a record. Every voter checks the
+**What holds now.** The leader decides by [a majority's clocks](bug-wrong-clock-expires-early.md) that objects have expired, and proposes a record. Every voter checks the
 rule and the object's position again before it deletes. A rule whose ID starts with `seconds:` gives the age in seconds. A write
 that is made with a token completes even if its client hangs up. The schedule in the leader's memory is gone: it is now
 [kept in the index](expiry-schedule.md).
@@ -18,8 +18,8 @@ another had just missed. The leader therefore proposes a record with its clock's
 that each key held. Applying it checks the rule and the position again. So the record may come twice or an hour late,
 and what is left to trust is the time alone.
 
-That trust is real: a leader whose clock is a year ahead deletes everything that any rule covers. Taking the median of the
-voters' clocks would narrow this, but not cure a gateway that stamps its writes too early. It has not been built.
+That trust is real: a leader whose clock is a year ahead deletes everything that any rule covers. Both that time and
+the dates of writes have [since come from a majority](bug-wrong-clock-expires-early.md).
 
 ## Finding what has expired
 

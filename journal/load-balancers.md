@@ -54,7 +54,6 @@ no segment. Without the bounds, both programs sent all 200 requests of a crowd t
 ## Not solved
 
 - The free nginx cannot notice a frozen server from reads, because they may rightly wait for five minutes, and a client that gives up is not counted as a failure.
-- When a playlist's server fails or returns, two versions can be on their way through different servers, and the older may land last.
 
 ## A hang-up that HAProxy takes for an abort
 

@@ -51,7 +51,7 @@ ranges. Projected to 975 subscribers and 25 voters, ten revocations a second wou
   unless it joins two ranges. If streams come to be revoked many times a second, send the catalog's parts separately.
 - **A voter's disk now holds a key that can forge tokens,** where it held only their hashes. It already held the secret keys. The signing key is discarded when
   the last token is revoked, so the remedy for a leak is the same as before: revoke everything.
-- **Expiry rests on clocks.** Each server judges by its own. Expired rows are removed 16 at a time as tokens are issued, by the issuing gateway's clock, so no background
+- **Expiry rested on single clocks,** until [that was fixed](bug-wrong-clock-ends-tokens.md). Each server judges by its own. Expired rows are removed 16 at a time as tokens are issued, by the issuing gateway's clock, so no background
   task is needed. A gateway whose clock is fast removes rows early. Those tokens leave the listing, and stop working if they lay between two revoked ranges. They can still be revoked.
 - **A recovery must revoke the lost history's tokens,** since they are properly signed but have no rows. Serial numbers skip ahead like positions, and the skipped range is revoked.
 

@@ -11,6 +11,8 @@ mod bad_input;
 mod bounds;
 mod buckets;
 mod catching_up;
+#[cfg(target_os = "linux")]
+mod clocks;
 mod commands;
 mod compaction;
 mod damage;
@@ -42,6 +44,7 @@ mod operations;
 mod order;
 mod outages;
 mod recovery;
+mod repeats;
 #[cfg(target_os = "linux")]
 mod scarce_room;
 mod security;

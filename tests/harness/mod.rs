@@ -5,6 +5,8 @@
 //! failed, the end of each server's log is printed first.
 
 mod binary;
+#[cfg(target_os = "linux")]
+mod clock;
 mod cluster;
 pub mod files;
 mod http;
@@ -25,6 +27,8 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 pub use binary::binary;
+#[cfg(target_os = "linux")]
+pub use clock::Clocks;
 pub use cluster::Cluster;
 pub use http::Request;
 #[allow(unused_imports, reason = "there may be no known issue")]

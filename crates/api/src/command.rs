@@ -107,9 +107,43 @@ pub enum Command {
     Trim { before: Position },
     /// A step of a multipart upload to a key. Only the one that completes it takes a position.
     Multipart { key: Key, step: Box<Step> },
+    /// A put, a delete or a part of which a load balancer may have sent several copies. The first
+    /// to be ordered is carried out, and the others get its result.
+    Once { id: WriteId, command: Box<Command> },
+}
+
+/// What the copies of one write have in common.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteId {
+    /// The token that it was made with.
+    pub token: TokenSerial,
+    /// When the balancer first sent it, by the balancer's clock. This is compared only with the
+    /// times of the same token's other writes.
+    pub sent_ms: u64,
+    /// A hash of the token, the request's method and target, and the balancer's id for it.
+    pub digest: [u8; 16],
+    /// For a playlist, a hash of the token, the key and the balancer's name. Such a write is refused
+    /// once one of the same series that was sent later has taken effect.
+    pub series: Option<[u8; 16]>,
 }
 
 impl Command {
+    /// The same command, to be carried out only once if it has an id.
+    pub fn once(self, id: Option<WriteId>) -> Command {
+        match id {
+            Some(id) => Command::Once { id, command: Box::new(self) },
+            None => self,
+        }
+    }
+
+    /// The command without its id, if it has one.
+    pub fn plain(&self) -> &Command {
+        match self {
+            Command::Once { command, .. } => command,
+            command => command,
+        }
+    }
+
     /// Whether the command may grow the index, and so is refused when the voters lack disk space.
     /// Completing an upload only replaces the upload's row with an object's.
     pub fn adds_rows(&self) -> bool {
@@ -120,6 +154,7 @@ impl Command {
                 Step::Begin { .. } | Step::Part { .. } => true,
                 Step::Complete { .. } | Step::Abort { .. } => false,
             },
+            Command::Once { command, .. } => command.adds_rows(),
         }
     }
 }

@@ -106,4 +106,8 @@ pub enum Refusal {
     CredentialExists,
     #[error("the buckets that this key is limited to may have 128 KiB of configuration together")]
     TooMuchConfigForKey,
+    #[error("the write is older than the ids that are kept, so a copy of it may have taken effect")]
+    TooLate,
+    #[error("a version of this playlist that was sent later has been stored already")]
+    Overtaken,
 }

@@ -16,6 +16,7 @@ mod multipart;
 mod position;
 mod read;
 mod status;
+mod time;
 mod token;
 mod traffic;
 
@@ -29,7 +30,7 @@ pub use access::{
     Author, Credential, CredentialKind, Grant, HeldKeyring, IssuedCredential, Keyring,
     ListedCredential, MAX_KEYS, NewCredential, Right, Secret, WriteClass,
 };
-pub use command::{Attributes, Change, Command, Condition, Etag, ExpectedFields, Key};
+pub use command::{Attributes, Change, Command, Condition, Etag, ExpectedFields, Key, WriteId};
 pub use config::{
     BucketConfig, BucketSetting, CorsRule, LifecycleRule, Lifetime, Policy, PrefixPattern,
 };
@@ -49,6 +50,7 @@ pub use status::{
     BucketUsage, DriveState, DriveStatus, IndexSpace, NodeState, NodeStatus, Phase, RoomFor,
     SetStatus, SnapshotProgress, Status,
 };
+pub use time::Time;
 pub use token::{
     MAX_TOKENS, RevokedTokens, TOKENS_PER_PAGE, Terms, TokenRecord, TokenSerial, token_id,
     token_serial,
@@ -164,6 +166,9 @@ pub trait Service: Send + Sync + 'static {
 
     /// The status of the whole cluster, gathered from one server of each set. It needs no majority.
     async fn cluster_status(&self) -> Status;
+
+    /// The time of day, by a majority of this server's set. Use it instead of the machine's clock.
+    fn time(&self) -> Time;
 
     /// Where the front end counts its requests, for the status.
     fn meter(&self) -> &Meter;

@@ -27,7 +27,7 @@ pub struct Info {
     pub position: Position,
     /// Its length in bytes.
     pub size: u64,
-    /// When it was written, by its gateway's clock, in milliseconds since 1970.
+    /// When it was written, by a majority of the voters' clocks, in milliseconds since 1970.
     pub modified_ms: u64,
     /// What its writer sent with it.
     pub attributes: Attributes,

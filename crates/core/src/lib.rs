@@ -19,13 +19,15 @@
 //! | [`state`] | The replicated state machine: applying a record, and querying the result. |
 //!
 //! Each of these imports only from those above it in the table. All may use [`dense`], a compact
-//! sorted map, and [`flaws`], the bugs that the simulator plants to test itself.
+//! sorted map, and [`flaws`], the bugs that the simulator plants to test itself. Beside them,
+//! [`clocks`] tells the time although some servers' clocks are wrong.
 //!
 //! Throughout, a *set* has N = 2F+1 servers and tolerates F failures, and K = F+1. The examples use
 //! the default size: N = 25, F = 12 and K = 13.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+pub mod clocks;
 pub mod dense;
 pub mod flaws;
 pub mod maintenance;

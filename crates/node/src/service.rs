@@ -10,7 +10,8 @@ use shardwright_api::{
     Author, Bucket, BucketConfig, Change, Client, Command, Download, Error, HeldKeyring, Info, Key,
     KeyWatch, Keyring, Line, ListRequest, Listing, LogRequest, LostPage, Meter, Name, ObjectParts,
     ObjectPartsRequest, PartListing, PartsRequest, Position, Refusal, Result, Secret, Select,
-    Service, Status, TokenRecord, TokenSerial, Upload, UploadListing, UploadsRequest, WriteClass,
+    Service, Status, Time, TokenRecord, TokenSerial, Upload, UploadListing, UploadsRequest,
+    WriteClass,
 };
 use shardwright_consensus::unavailable;
 use shardwright_core::model::record::Action;
@@ -193,6 +194,10 @@ impl Service for Node {
             Some(server) => survey::survey(&server).await,
             None => self.status(),
         }
+    }
+
+    fn time(&self) -> Time {
+        self.context.peers.time()
     }
 
     fn meter(&self) -> &Meter {

@@ -4,7 +4,7 @@
 //! whole source was read, and had not been overwritten or deleted by then.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -199,13 +199,13 @@ async fn transfer(
             }
         }
     };
-    Ok((position.map_err(from_service)?, describe(&verified)))
+    Ok((position.map_err(from_service)?, describe(&verified, service.time().latest_ms)))
 }
 
-fn describe(verified: &Verified) -> Document {
+fn describe(verified: &Verified, now_ms: u64) -> Document {
     Document::default()
         .text("ETag", format!("\"{}\"", verified.etag))
-        .time("LastModified", SystemTime::now())
+        .time("LastModified", reply::time(now_ms))
         .checksums(&verified.checksums)
 }
 

@@ -112,7 +112,9 @@ impl Dispatcher {
         match operation {
             Operation::Put(key) => object::put(service, key, &head.headers, payload).await,
             Operation::Read(name) => object::read(service, client, name, head, query).await,
-            Operation::Delete(key) => object::delete(service, key, &head.headers).await,
+            Operation::Delete(key) => {
+                object::delete(service, key, &head.headers, payload.write_id).await
+            }
             Operation::Attributes(key) => {
                 Box::pin(attributes::get(service, key, &head.headers)).await
             }

@@ -48,6 +48,7 @@ mod suspension;
 mod version;
 mod virtual_hosts;
 mod waiting;
+mod write_id;
 mod xml;
 
 use std::io;

@@ -144,7 +144,7 @@ impl Reader {
             if timeout(RECHECK_PERIOD, self.service.reached(self.from)).await.is_ok() {
                 return Ok(true);
             }
-            self.caller.check_in(&self.service.keyring().keyring)?;
+            self.caller.check_in(&self.service.keyring().keyring, self.service.time())?;
         }
         Ok(false)
     }

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::{self, BoxFuture};
 use hyper::Method;
 use hyper::body::{Body, Incoming};
-use hyper::header::{AUTHORIZATION, CONNECTION, HeaderValue, X_CONTENT_TYPE_OPTIONS};
+use hyper::header::{AUTHORIZATION, CONNECTION, DATE, HeaderValue, X_CONTENT_TYPE_OPTIONS};
 use hyper::http::request::Parts;
 use s3s::{S3Result, s3_error};
 use serde_json::json;
@@ -41,7 +41,7 @@ use crate::request::Request;
 use crate::supported::Operation;
 use crate::suspension::{self, WaitingRead};
 use crate::waiting::{self, Wait};
-use crate::{hoisted, query, virtual_hosts};
+use crate::{hoisted, query, virtual_hosts, write_id};
 
 pub struct Router {
     service: Arc<dyn Service>,
@@ -207,6 +207,8 @@ impl Router {
             reply
         });
         config::annotate(&*self.service, &head, &mut reply);
+        // Caches judge an answer's age by this, and clients send it back in conditions.
+        reply.headers_mut().insert(DATE, reply::date(self.service.time().earliest_ms));
         // A browser that guessed the type could run an upload as a script or a style sheet.
         reply.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
         counted.answered(&reply, raw_body.sent_bytes());
@@ -265,6 +267,7 @@ impl Router {
         self.watch_for_revocation(raw_body, &caller);
         let mut payload = Payload::new(&head.headers, raw_body, claim, self.limits.value_bytes)?;
         payload.class = caller.class();
+        payload.write_id = write_id::of(request, &caller)?;
         self.dispatcher.perform(operation, request, caller, &mut payload).await
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use rustix::process::Signal;
@@ -17,6 +17,7 @@ const SEGMENTS: usize = 40;
 
 with_each_program!(
     ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies,
+    a_server_that_wakes_from_a_pause_undoes_no_later_write,
     signed_requests_pass_unchanged_over_https,
     a_stranger_cannot_make_the_servers_look_dead,
 );
@@ -91,6 +92,46 @@ async fn ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies(p
         Ok(())
     })
     .await;
+}
+
+/// The balancer sends a write elsewhere after 20 s. The first copy waits in the paused server's socket.
+async fn a_server_that_wakes_from_a_pause_undoes_no_later_write(program: Program) {
+    let up = Up::new(1, "--trusted-proxies 127.0.0.1").await;
+    let balancer = Balancer::start(program, &up.site, 3, "").await;
+    let token = format!(
+        "Authorization: Bearer {}",
+        up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await
+    );
+    let client_of = |id: usize| Client::new(&[&up.file.nodes[id].endpoint], &up.founding_key());
+    let leader = usize::from(client_of(0).unwrap().status().await.unwrap().leader.unwrap());
+    let (client, paused) = (client_of(leader).unwrap(), (leader + 1) % 3);
+
+    up.signal(&[paused], Signal::STOP);
+    let write_twice = async |number: usize| {
+        let request = Request::new(
+            ["PUT", "DELETE"][number % 2],
+            &balancer.url(&format!("/{BUCKET}/live/{number}")),
+        );
+        let began = Instant::now();
+        let (status, answer) =
+            request.header(&token).chunked(["first", ""][number % 2]).send().await;
+        assert_eq!(status / 100, 2, "{answer}");
+        client.put(BUCKET, &format!("live/{number}"), "second").await.unwrap();
+        began.elapsed()
+    };
+    let waits = futures::future::join_all((0..60).map(write_twice)).await;
+    assert!(waits.iter().any(|wait| wait.as_secs() >= 15), "no write went to the paused server");
+    up.signal(&[paused], Signal::CONT);
+
+    // Nothing shows when a copy has been ignored, but it is ahead of these writes at that server.
+    let woken = client_of(paused).unwrap();
+    for _ in 0..20 {
+        eventually("a write", async || Ok(woken.put(BUCKET, "other", "value").await?)).await;
+    }
+    for key in (0..60).map(|number| format!("live/{number}")) {
+        let value = client.get(BUCKET, &key).await.unwrap().map(|object| object.bytes);
+        assert_eq!(value.as_deref(), Some(&b"second"[..]), "key {key}");
+    }
 }
 
 async fn signed_requests_pass_unchanged_over_https(program: Program) {

@@ -78,6 +78,12 @@ async fn converse(id: usize, stream: TcpStream, record: Arc<Mutex<Record>>) -> O
 }
 
 impl Record {
+    fn write_ids_of(&self, path: &str) -> Vec<String> {
+        let heads = self.requests.iter().filter(|(_, head)| head.split(' ').nth(1) == Some(path));
+        let lines = heads.flat_map(|(_, head)| head.lines());
+        lines.filter(|line| line.starts_with("shardwright-write-id:")).map(Into::into).collect()
+    }
+
     fn servers_of(&self, path: &str) -> Vec<usize> {
         let is_for_path = |head: &str| head.split(' ').nth(1) == Some(path);
         self.requests.iter().filter(|(_, head)| is_for_path(head)).map(|(id, _)| *id).collect()
@@ -168,7 +174,9 @@ async fn only_reads_and_encoders_writes_are_sent_twice(program: Program) {
         ("PUT", &[], 1),
         ("PUT", &[TOKEN, "If-None-Match: *"], 1),
         ("PUT", &[TOKEN, "If-Match: \"etag\""], 1),
+        ("PUT", &[TOKEN, "x-amz-copy-source: b/k"], 1),
         ("PUT", &[TOKEN], 2),
+        ("PUT", &[TOKEN, "Shardwright-Write-Id: 1 forged 1"], 2),
         ("PUT", &["Authorization: Basic OnRva2Vu"], 2),
         ("DELETE", &[TOKEN], 2),
         ("GET", &[], 2),
@@ -183,6 +191,10 @@ async fn only_reads_and_encoders_writes_are_sent_twice(program: Program) {
         let case = format!("{method} with {headers:?} got {status}");
         assert_eq!(stage.servers_of(&path).len(), attempts, "{case}");
         assert!(if attempts == 2 { status == 200 } else { status >= 500 }, "{case}");
+        if attempts == 2 && method != "GET" {
+            let ids = stage.record.lock().unwrap().write_ids_of(&path);
+            assert!(ids.len() == 2 && ids[0] == ids[1] && !ids[0].contains("forged"), "{ids:?}");
+        }
         // nginx leaves out a server that has failed. Let all be back before the next one fails.
         let mut answering = BTreeSet::new();
         eventually("all servers", async || {

@@ -55,6 +55,8 @@ pub(super) enum Event {
 /// A record that is not in the log yet.
 pub(super) struct Proposal {
     pub(super) data: Bytes,
+    /// How much of that comes before a batch's date, and so is the same in every copy.
+    pub(super) undated_bytes: usize,
     /// The server that waits for it to commit.
     pub(super) waiter: Option<ServerId>,
     /// The number of writes in it.

@@ -327,8 +327,14 @@ impl Voter {
         // Nobody waits for watermarks to commit, and they are most of an idle cluster's records.
         let waiter = (!matches!(record, Record::Watermarks(..))).then_some(proposer);
         let writes = if let Record::Batch(batch) = &record { batch.writes.len() } else { 0 };
+        let mut data = record.encode();
+        let undated_bytes = data.len();
+        if let Record::Batch(_) = record {
+            data = Record::date(data, self.shared.context.peers.time_for_log());
+        }
         self.shared.offer(Event::Propose(Proposal {
-            data: Bytes::from(record.encode()),
+            data: Bytes::from(data),
+            undated_bytes,
             waiter,
             writes,
         }));

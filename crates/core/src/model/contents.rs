@@ -60,9 +60,12 @@ impl Action {
     /// The name of the value that it writes, if that is known before it is ordered.
     fn value_name(&self) -> Option<Name> {
         match self {
-            Action::Client(Command::Put { key, .. }) => Some(Name::Key(key.clone())),
-            Action::Client(Command::Multipart { step, .. }) => match **step {
-                Step::Part { upload, number, .. } => Some(Name::Part { upload, number }),
+            Action::Client(command) => match command.plain() {
+                Command::Put { key, .. } => Some(Name::Key(key.clone())),
+                Command::Multipart { step, .. } => match **step {
+                    Step::Part { upload, number, .. } => Some(Name::Part { upload, number }),
+                    _ => None,
+                },
                 _ => None,
             },
             Action::Move { name, .. } => Some(name.clone()),

@@ -4,6 +4,7 @@
 //! written to the index only at a checkpoint.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -11,7 +12,7 @@ use shardwright_api::{Phase, Position, TokenSerial, UploadId};
 use shardwright_erasure::Shape;
 
 use crate::model::catalog::Catalog;
-use crate::model::ids::{Generation, Incarnation, ServerId, SetId};
+use crate::model::ids::{COUNTER_LIMIT, Generation, Incarnation, ServerId, SetId};
 use crate::model::index::{IndexError, Result};
 use crate::model::lineage::Lineage;
 use crate::model::membership::{Membership, RaftId, raft_id};
@@ -19,7 +20,9 @@ use crate::model::retained::Retained;
 use crate::model::rows;
 use crate::model::set::{Member, Set, SetView, Size};
 
-const VERSION: u8 = 6;
+/// The version of the row without [`Additions`], which is still written while they are all unused.
+const PLAIN_VERSION: u8 = 6;
+const VERSION: u8 = 7;
 
 /// All the replicated state that does not grow with the data.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +55,33 @@ pub struct ClusterMeta {
     pub changed_at: u64,
     /// Counters for the tokens in the index.
     pub tokens: Tokens,
+    /// What version 7 of the row has after all the above.
+    #[serde(skip)]
+    pub additions: Additions,
+}
+
+/// The state that version 6 of the row lacks. It starts at its default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Additions {
+    /// The latest time that a majority of the voters' clocks is known to have passed. No later write
+    /// is dated before it.
+    pub passed_ms: u64,
+    /// The number of deleted keys whose dates are remembered, because they had not passed yet.
+    pub tombstones: u64,
+    /// None of those dates is before this one.
+    pub tombstones_from_ms: u64,
+    /// The numbers of the writes whose ids are remembered.
+    pub write_ids: Range<u64>,
+    /// The latest time at which a write whose id has been forgotten was sent, with any token.
+    pub forgotten_ms: u64,
+}
+
+impl Additions {
+    /// Whether records could have led to these counters.
+    pub(crate) fn is_valid(&self) -> bool {
+        let Range { start, end } = self.write_ids;
+        start <= end && end < COUNTER_LIMIT && self.tombstones < COUNTER_LIMIT
+    }
 }
 
 /// Counters for the tokens in the index.
@@ -82,6 +112,7 @@ impl ClusterMeta {
             changed_at: 0,
             last_upload: 0,
             tokens: Tokens::default(),
+            additions: Additions::default(),
             catalog: Arc::new(Catalog { phases, ..Catalog::default() }),
             sets: [(SetId::FIRST, Arc::new(Set::founded(shape)))].into(),
             retained: Retained {
@@ -100,13 +131,19 @@ impl ClusterMeta {
 
     /// The value of its row in the index, which starts with the format's version.
     pub fn encode(&self) -> Vec<u8> {
-        rows::encode(&(VERSION, self))
+        match self.additions == Additions::default() {
+            true => rows::encode(&(PLAIN_VERSION, self)),
+            false => rows::encode(&(VERSION, self, &self.additions)),
+        }
     }
 
     /// The reverse of [`ClusterMeta::encode`].
     pub fn decode(bytes: &[u8]) -> Result<ClusterMeta> {
         match bytes {
-            [VERSION, rest @ ..] => rows::decode(rest),
+            [PLAIN_VERSION, rest @ ..] => rows::decode(rest),
+            [VERSION, rest @ ..] => {
+                rows::decode(rest).map(|(meta, additions)| ClusterMeta { additions, ..meta })
+            }
             [found, ..] => Err(IndexError::Unsupported(format!("version {found}, not {VERSION}"))),
             [] => Err(IndexError::Invalid("the cluster metadata is empty".into())),
         }

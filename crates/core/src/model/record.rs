@@ -4,7 +4,7 @@
 //! sent. Every kind must be harmless then. This is a stored format: add variants at the end.
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Author, Change, Command, Name};
+use shardwright_api::{Author, Change, Command, Name, Time};
 use shardwright_erasure::Level;
 
 use crate::model::ids::{BatchId, Incarnation, PackId, Place, ServerId, SessionId, SetId};
@@ -87,8 +87,12 @@ pub struct Batch {
     pub set: SetId,
     /// The earlier batches whose outcomes the gateway no longer needs.
     pub release: Release,
-    /// The gateway's wall clock, in milliseconds since 1970.
+    /// When the gateway proposed it, in milliseconds since 1970.
     pub time_ms: u64,
+    /// When the leader put it in the log, which is what dates its writes. In the Raft entry it
+    /// follows the record. Entries of earlier builds have none, and are dated by `time_ms`.
+    #[serde(skip)]
+    pub ordered: Option<Time>,
     /// The packs that hold the values, by number.
     pub packs: Vec<NewPack>,
     /// The writes, in order.
@@ -217,7 +221,7 @@ pub struct Rejoin {
 pub struct Expiry {
     /// A random number, by which the proposer sees that this has been applied.
     pub nonce: u64,
-    /// The proposer's wall clock, in milliseconds since 1970.
+    /// A time that a majority of the voters' clocks had passed, in milliseconds since 1970.
     pub time_ms: u64,
     /// The rule that they were found by.
     pub rule: ExpiryRule,
@@ -273,7 +277,16 @@ impl Record {
 
     /// The bytes of its Raft entry.
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![VERSION]).expect("a record serializes")
+        let bytes = postcard::to_extend(self, vec![VERSION]).expect("a record serializes");
+        match self {
+            Record::Batch(Batch { ordered: Some(time), .. }) => Record::date(bytes, *time),
+            _ => bytes,
+        }
+    }
+
+    /// Adds the time at which it is ordered to the bytes of a batch that has none.
+    pub fn date(bytes: Vec<u8>, time: Time) -> Vec<u8> {
+        postcard::to_extend(&time, bytes).expect("a time serializes")
     }
 
     /// The nonce in a Raft entry, if it holds a [`Record::Lead`]. Entries too long for that are not
@@ -288,9 +301,10 @@ impl Record {
 
     /// The record in a Raft entry, unless it is malformed or has another version.
     pub fn decode(bytes: &[u8]) -> Option<Record> {
-        match bytes {
-            [VERSION, rest @ ..] => postcard::from_bytes(rest).ok(),
-            _ => None,
+        let (mut record, rest) = postcard::take_from_bytes(bytes.strip_prefix(&[VERSION])?).ok()?;
+        if let (Record::Batch(batch), [_, ..]) = (&mut record, rest) {
+            batch.ordered = Some(postcard::from_bytes(rest).ok()?);
         }
+        Some(record)
     }
 }

@@ -4,14 +4,20 @@
 //! |---|---|
 //! | `a` position | an appended [`Value`] |
 //! | `c` bucket | its [`Usage`], if it has any objects |
+//! | `d` the key of an object's row | a tombstone: the date of a deleted object, until that has passed |
 //! | `e` rule, first key | when to scan a run of keys for [expiry](crate::maintenance::expiry) |
 //! | `f` rule, that time, first key | nothing: the same runs, by time |
+//! | `g` that date, the key of the object's row | nothing: the tombstones, by date |
 //! | `h` last position | the [`Op`](shardwright_api::Op)s of one batch: history |
 //! | `i` idempotency key | the position and tag of its append, or of a completed upload |
 //! | `j` position | that idempotency key again, so that the oldest can be found |
+//! | `k` token | when the latest of its writes whose ids are forgotten was sent |
+//! | `l` series | when the latest stored version of a playlist was sent |
 //! | `m` upload, number | a part's [`Value`], from its upload until its object's death |
 //! | `o` bucket, 0, key | an object's [`Value`] |
 //! | `p` set, pack | a live [`Pack`], and what it leaves [`Unlisted`]: the pack table |
+//! | `q` number | a [`WriteId`], and when it was ordered, so that the oldest can be found |
+//! | `r` digest | the result of the write with that id |
 //! | `s` number | a [`PartGc`] task |
 //! | `t` serial number | a [`TokenRecord`](shardwright_api::TokenRecord) |
 //! | `u` bucket, 0, key, 0, upload | a [`Pending`](shardwright_api::Pending) upload |
@@ -24,7 +30,7 @@ use std::ops::Range;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Info, Key, Layout, Name, Position, TokenSerial, UploadId};
+use shardwright_api::{Info, Key, Layout, Name, Position, TokenSerial, UploadId, WriteId};
 use shardwright_erasure::{Level, Shape};
 
 use crate::model::ids::{PackId, Serial, ServerId, SetId};
@@ -101,7 +107,7 @@ pub struct Pack {
     /// Bytes of values in the pack when it was written, live or since deleted. The rest of `len`,
     /// at the pack's end, is its table of contents.
     pub value_bytes: u32,
-    /// When it was proposed, by its gateway's clock, in seconds since 1970.
+    /// When it was ordered, in seconds since 1970.
     pub born_s: u32,
     /// Whether it is large enough never to be merged.
     pub is_volume: bool,
@@ -245,6 +251,36 @@ pub(crate) fn after_parts(upload: UploadId) -> Vec<u8> {
 
 pub(crate) fn number_in(key: &[u8]) -> Result<u16> {
     Ok(u16::from_be_bytes(tail(key)?))
+}
+
+pub(crate) fn tombstone(object: &[u8]) -> Vec<u8> {
+    [b"d", object].concat()
+}
+
+pub(crate) fn tombstone_by_date(date_ms: u64, object: &[u8]) -> Vec<u8> {
+    [b"g", &date_ms.to_be_bytes()[..], object].concat()
+}
+
+/// The reverse of [`tombstone_by_date`].
+pub(crate) fn tombstone_in(key: &[u8]) -> Result<(u64, &[u8])> {
+    let ([_, date @ ..], object) = key.split_first_chunk::<9>().ok_or_else(too_short)?;
+    Ok((u64::from_be_bytes(*date), object))
+}
+
+pub(crate) fn write_result(id: &WriteId) -> Vec<u8> {
+    [b"r", &id.digest[..]].concat()
+}
+
+pub(crate) fn write_id(number: u64) -> Vec<u8> {
+    [b"q", &number.to_be_bytes()[..]].concat()
+}
+
+pub(crate) fn series(series: [u8; 16]) -> Vec<u8> {
+    [b"l", &series[..]].concat()
+}
+
+pub(crate) fn forgotten_writes(token: TokenSerial) -> Vec<u8> {
+    [b"k", &token.to_be_bytes()[..]].concat()
 }
 
 pub(crate) fn part_gc(number: u64) -> Vec<u8> {

@@ -1,7 +1,7 @@
 //! Checks the form of rows that come from another server, before they enter the index.
 
 use serde::de::DeserializeOwned;
-use shardwright_api::{Etag, Op, Pending, Position, TokenRecord, UploadId};
+use shardwright_api::{Etag, Op, Pending, Position, Refusal, TokenRecord, UploadId, WriteId};
 
 use crate::model::ids::SetId;
 use crate::model::rows::{self, Pack, PartGc, Unlisted, Usage, Value};
@@ -19,10 +19,13 @@ pub(crate) fn is_well_formed(key: &[u8], row: &[u8]) -> bool {
     match table {
         b'a' => is_number && exactly::<Value>(row).is_some(),
         b'c' => exactly::<Usage>(row).is_some(),
+        b'd' | b'l' => exactly::<u64>(row).is_some(),
         b'e' | b'f' => schedule::is_well_formed(key, row),
+        b'g' => name.len() > size_of::<u64>() && row.is_empty(),
         b'h' => is_number && exactly::<Vec<Op>>(row).is_some(),
         b'i' => exactly::<(Position, Etag)>(row).is_some(),
         b'j' => is_number && exactly::<String>(row).is_some(),
+        b'k' => is_number && exactly::<u64>(row).is_some(),
         b'm' => {
             name.len() == size_of::<UploadId>() + size_of::<u16>()
                 && exactly::<Value>(row).is_some()
@@ -34,6 +37,8 @@ pub(crate) fn is_well_formed(key: &[u8], row: &[u8]) -> bool {
             let adds_up = |pack: Pack| [pack.live_bytes, pack.value_bytes, pack.len].is_sorted();
             is_named && exactly::<(Pack, Unlisted)>(row).is_some_and(|(pack, _)| adds_up(pack))
         }
+        b'q' => is_number && exactly::<(WriteId, u64)>(row).is_some(),
+        b'r' => exactly::<(Result<Position, Refusal>, Option<Etag>)>(row).is_some(),
         b's' => is_number && exactly::<PartGc>(row).is_some(),
         b't' => is_number && exactly::<TokenRecord>(row).is_some(),
         b'x' => name.len() == 2 * size_of::<u64>() && row.is_empty(),

@@ -45,12 +45,15 @@ impl Record {
 
 fn lookup(action: &Action) -> Option<Lookup> {
     match action {
-        Action::Client(
-            Command::Put { key, .. } | Command::Delete { key, .. } | Command::Multipart { key, .. },
-        ) => Some(Lookup::Value(rows::object(key))),
-        Action::Client(Command::Append { idempotency_key: Some(key), .. }) => {
-            Some(Lookup::Other(rows::idempotency(key)))
-        }
+        Action::Client(command) => match command.plain() {
+            Command::Put { key, .. }
+            | Command::Delete { key, .. }
+            | Command::Multipart { key, .. } => Some(Lookup::Value(rows::object(key))),
+            Command::Append { idempotency_key: Some(key), .. } => {
+                Some(Lookup::Other(rows::idempotency(key)))
+            }
+            _ => None,
+        },
         Action::Move { name, .. } => Some(Lookup::Value(rows::value(name))),
         _ => None,
     }

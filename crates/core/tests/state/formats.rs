@@ -3,18 +3,21 @@
 use bytes::Bytes;
 use shardwright_api::{
     BucketConfig, BucketSetting, Command, CorsRule, LifecycleRule, Lifetime, Policy, Position,
-    PrefixPattern,
+    PrefixPattern, Time,
 };
 use shardwright_core::model::ids::{
     BatchId, Incarnation, Owner, PackId, Serial, ServerId, SessionId, SetId,
 };
-use shardwright_core::model::record::{Expiry, Record, Rejoin, ScannedRange, Unschedule};
+use shardwright_core::model::meta::ClusterMeta;
+use shardwright_core::model::record::{Batch, Expiry, Record, Rejoin, ScannedRange, Unschedule};
 use shardwright_core::model::retained::Caps;
 use shardwright_core::model::schedule::ExpiryRule;
 use shardwright_core::model::seal::{BLOCK_BYTES, Label, Sealed, checksum};
 use shardwright_core::model::session::Release;
 use shardwright_core::model::watermarks::Watermarks;
+use shardwright_core::recovery::snapshot::is_valid_row;
 
+use crate::repeats::once;
 use crate::story::{Story, append, delete, put};
 use crate::uploads::{begin, complete, part};
 
@@ -66,6 +69,25 @@ fn records_and_rows_are_encoded_as_they_always_were() {
         [(log.len(), checksum(&log)), (index.len(), checksum(&index))],
         [(309, 4079767351), (711, 1606921408)]
     );
+}
+
+#[test]
+fn dated_batches_and_what_they_store_are_encoded_as_they_always_were() {
+    let mut story = Story::new();
+    let writes = [once(put("k"), 1, 2), once(delete("k"), 1, 3)];
+    let ordered = Some(Time { earliest_ms: 4, latest_ms: 5 });
+    let record = Record::Batch(Batch { ordered, ..story.batch(1, writes) });
+    let log = record.encode();
+    story.apply(record);
+    let rows = story.state.all_rows().unwrap();
+    assert!(rows.iter().all(|(key, row)| is_valid_row(key, Some(row))));
+    let index: Vec<u8> = rows.into_iter().flat_map(|(key, value)| [key, value].concat()).collect();
+    assert_eq!(
+        [(log.len(), checksum(&log)), (index.len(), checksum(&index))],
+        [(128, 2000679820), (369, 1889695543)]
+    );
+    let meta = &*story.state.meta;
+    assert_eq!(ClusterMeta::decode(&meta.encode()).unwrap(), *meta);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod bounds;
 mod contents;
+mod dates;
 mod formats;
 #[path = "../common/index.rs"]
 mod index;
@@ -10,6 +11,7 @@ mod lifecycle;
 mod planner;
 mod queries;
 mod records;
+mod repeats;
 mod schedule;
 mod sets;
 mod story;

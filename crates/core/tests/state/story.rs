@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use shardwright_api::{Attributes, Command, Condition, Etag, Key, Name, Position, Refusal, Step};
+use shardwright_api::{
+    Attributes, Command, Condition, Etag, Key, Name, Position, Refusal, Step, Time,
+};
 use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{BatchId, PackId, ServerId, SessionId, SetId};
 use shardwright_core::model::record::{Action, Batch, Cover, NewPack, Record, Slice, Write};
@@ -63,7 +65,7 @@ impl Story {
     pub fn batch(&mut self, level: Level, commands: impl IntoIterator<Item = Command>) -> Batch {
         let mut len = 0;
         let mut write = |command: Command| {
-            let has_value = matches!(command, Command::Put { .. } | Command::Append { .. })
+            let has_value = matches!(command.plain(), Command::Put { .. } | Command::Append { .. })
                 || matches!(&command, Command::Multipart { step, .. } if matches!(**step, Step::Part { .. }));
             let slice = Slice { number: 0, offset: len, len: VALUE_BYTES, checksum: 0 };
             len += VALUE_BYTES * u32::from(has_value);
@@ -82,6 +84,7 @@ impl Story {
             set: self.set,
             release: Release::default(),
             time_ms: 9,
+            ordered: None,
             packs: pack.into_iter().collect(),
             writes,
         }
@@ -112,6 +115,18 @@ impl Story {
         let batch = self.batch(1, commands);
         let Some(Outcome::Applied(results)) = self.outcome(&batch) else { panic!("not applied") };
         results.to_vec()
+    }
+
+    /// Applies one write that the leader has ordered at this time.
+    pub fn write_dated(&mut self, time: Time, command: Command) -> Result<Position, Refusal> {
+        let batch = Batch { ordered: Some(time), ..self.batch(1, [command]) };
+        let Some(Outcome::Applied(results)) = self.outcome(&batch) else { panic!("not applied") };
+        results[0]
+    }
+
+    /// How many rows the tables with these letters have.
+    pub fn rows_in(&self, tables: &[u8]) -> usize {
+        self.state.all_rows().unwrap().iter().filter(|(key, _)| tables.contains(&key[0])).count()
     }
 
     pub fn set_view(&self) -> SetView {

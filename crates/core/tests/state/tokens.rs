@@ -22,7 +22,7 @@ fn new_token(created_ms: u64, expires_ms: Option<u64>) -> Change {
     Change::IssueToken { token, signing_key: Secret(format!("key {created_ms}")) }
 }
 
-fn issue(story: &mut Story, created_ms: u64, expires_ms: Option<u64>) -> u64 {
+pub fn issue(story: &mut Story, created_ms: u64, expires_ms: Option<u64>) -> u64 {
     change(story, new_token(created_ms, expires_ms)).unwrap();
     story.state.meta.tokens.last_serial
 }

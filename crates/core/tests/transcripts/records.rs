@@ -32,7 +32,15 @@ pub fn batch_id(sequence: u64) -> BatchId {
 
 pub fn batch(sequence: u64, time_ms: u64, packs: Vec<NewPack>, writes: Vec<Write>) -> Batch {
     let release = Release::default();
-    Batch { id: batch_id(sequence), set: SetId::FIRST, release, time_ms, packs, writes }
+    Batch {
+        id: batch_id(sequence),
+        set: SetId::FIRST,
+        release,
+        time_ms,
+        ordered: None,
+        packs,
+        writes,
+    }
 }
 
 pub fn key(name: &str) -> Key {

@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use shardwright_api::{
     Attributes, Author, BucketSetting, Change, Command, Condition, Credential, Grant, Key, Layout,
     LifecycleRule, Lifetime, ListRequest, LogRequest, Name, ObjectPartsRequest, PartsRequest,
-    Position, Right, Secret, Step, Terms, TokenRecord, UploadsRequest,
+    Position, Right, Secret, Step, Terms, Time, TokenRecord, UploadsRequest,
 };
 use shardwright_core::model::ids::{BatchId, Owner, PackId, Place, ServerId, SessionId, SetId};
 use shardwright_core::model::index::Index;
@@ -114,6 +114,7 @@ fn any_key_change(random: &mut StdRng) -> Change {
 }
 
 fn any_batch(random: &mut StdRng, meta: &ClusterMeta, set: SetId, session: SessionId) -> Batch {
+    let ordered = random.random::<bool>().then(|| Time::exactly(random.random()));
     let mut write = |number| {
         let slice =
             Slice { number: 0, offset: number * VALUE_BYTES, len: VALUE_BYTES, checksum: 0 };
@@ -150,6 +151,7 @@ fn any_batch(random: &mut StdRng, meta: &ClusterMeta, set: SetId, session: Sessi
         set,
         release: Release { below: meta.applied, except: vec![meta.applied - 1] },
         time_ms: 0,
+        ordered,
         packs: vec![NewPack { len: 3 * VALUE_BYTES, checksum: 0, cover, is_volume: false }],
         writes: vec![write(0), write(1), write(2)],
     }

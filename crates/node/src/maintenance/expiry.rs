@@ -1,5 +1,7 @@
 //! The leader's search for expired objects. It only proposes: the state machine decides.
 //!
+//! It goes by a time that a majority of the voters' clocks has passed, never by its own alone.
+//!
 //! One bounded record is in flight at a time. So however much has expired, a client's write waits
 //! behind one such record at most.
 
@@ -18,6 +20,8 @@ use shardwright_core::policy::room::Room;
 use shardwright_runtime::context::Context;
 
 const INTERVAL: Duration = Duration::from_millis(250);
+/// The time that has passed may seem to go back by this much, because pings are late.
+const SET_BACK_MS: u64 = 5000;
 /// While the voters are down to their reserve, each entry of the expiry schedule covers this many
 /// times more keys. Otherwise the schedule for a new rule on a large bucket could fill the reserve.
 const RESERVE_RUN_FACTOR: usize = 256;
@@ -42,16 +46,16 @@ async fn lead(context: &Context, voter: &Voter) -> Result<()> {
     loop {
         env.tick(INTERVAL).await;
         let mut is_current = false;
-        while pending.is_due(voter, env.wall_ms()) {
+        while let Some(now_ms) = context.peers.passed_ms().and_then(|ms| pending.due_at(voter, ms))
+        {
             // Catch up first. Keys that a stale state lacks would be taken for newer ones, and
             // expire late.
             if !std::mem::replace(&mut is_current, true) {
                 voter.current().await;
             }
-            let now_ms = env.wall_ms();
             let due = pending.searches.extract_if(.., |_, search| search.is_due(now_ms));
             for (rule, search) in Vec::from_iter(due) {
-                pending.searches.insert(rule, expire_some(context, voter, search).await?);
+                pending.searches.insert(rule, expire_some(context, voter, search, now_ms).await?);
             }
             if let Some(leftovers) = pending.leftovers.take() {
                 pending.leftovers = unschedule_some(context, voter, leftovers).await?;
@@ -60,10 +64,14 @@ async fn lead(context: &Context, voter: &Voter) -> Result<()> {
     }
 }
 
-async fn expire_some(context: &Context, voter: &Voter, mut search: Search) -> Result<Search> {
+async fn expire_some(
+    context: &Context,
+    voter: &Voter,
+    mut search: Search,
+    now_ms: u64,
+) -> Result<Search> {
     let factor = if voter.disk_budget().room() >= Room::Reserve { RESERVE_RUN_FACTOR } else { 1 };
     let run_keys = context.settings.expiry_run_keys as usize * factor;
-    let now_ms = context.env.wall_ms();
     let nonce = context.env.random();
     let state = voter.state();
     let read_before = search.read_rows();
@@ -109,15 +117,18 @@ struct Searches {
 }
 
 impl Searches {
-    fn is_due(&mut self, voter: &Voter, now_ms: u64) -> bool {
-        // If the clock has been set back, start afresh, or the searches would be postponed for too
+    /// The time to search at, if a search is due now that `passed_ms` has passed.
+    fn due_at(&mut self, voter: &Voter, passed_ms: u64) -> Option<u64> {
+        // If the clocks have been set back, start afresh, or the searches would be postponed for too
         // long.
-        if now_ms < self.last_ms {
+        if passed_ms.saturating_add(SET_BACK_MS) < self.last_ms {
             *self = Searches::default();
         }
+        let now_ms = passed_ms.max(self.last_ms);
         self.last_ms = now_ms;
         self.follow(voter.state().meta.catalog.clone());
-        self.leftovers.is_some() || self.searches.values().any(|search| search.is_due(now_ms))
+        let is_due = self.searches.values().any(|search| search.is_due(now_ms));
+        (is_due || self.leftovers.is_some()).then_some(now_ms)
     }
 
     /// Adopts a new catalog. A rule that looks unchanged may have been removed and restored while a

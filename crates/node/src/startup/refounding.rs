@@ -159,7 +159,7 @@ fn replay(identity: Identity, disk: &dyn Disk, index: &dyn IndexDir) -> Result<R
             payload = Payload::Record(Record::decode(bytes).ok_or(Stop::Fatal(unknown))?);
         }
         if let Payload::Record(Record::Batch(batch)) = &payload {
-            written_ms = Some(batch.time_ms);
+            written_ms = Some(batch.ordered.map_or(batch.time_ms, |time| time.latest_ms));
         }
         if continues {
             machine.apply(entry.index, entry.term, payload)?;

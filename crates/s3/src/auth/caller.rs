@@ -1,11 +1,11 @@
 //! Authentication: whether a request comes with an access key, a token, or no credential.
 
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use s3s::{S3Error, S3Request, S3Result, s3_error};
 use shardwright_api::{
-    Author, Credential, Grant, HeldKeyring, Keyring, Right, Secret, Service, WriteClass,
+    Author, Credential, Grant, HeldKeyring, Keyring, Right, Secret, Service, Time, WriteClass,
 };
 
 use crate::auth::sigv4::{Claim, Signature, Verifier};
@@ -81,13 +81,13 @@ impl Caller {
     }
 
     /// Fails if the credential has expired, or if this keyring shows that it has been revoked.
-    pub fn check_in(&self, keyring: &Keyring) -> S3Result<()> {
+    pub fn check_in(&self, keyring: &Keyring, now: Time) -> S3Result<()> {
         let stands = match self {
             Caller::Anonymous => true,
             Caller::FoundingKey(founder) => !keyring.retired.contains(&founder.id),
             Caller::Key(key) => keyring.holds(&key.id, key.created_ms),
             Caller::Token(token) => {
-                if token.terms.expires_ms.is_some_and(|expires_ms| expires_ms <= now_ms()) {
+                if token.terms.expires_ms.is_some_and(|expires_ms| expires_ms <= now.earliest_ms) {
                     return Err(s3_error!(AccessDenied, "the token has expired"));
                 }
                 !keyring.revoked_tokens.contains(token.serial)
@@ -100,14 +100,15 @@ impl Caller {
     /// the last 4 s, and otherwise does a linearizable read.
     pub async fn confirm(&self, service: &dyn Service) -> S3Result<()> {
         match service.keyring() {
-            HeldKeyring { keyring, is_recent: true } => self.check_in(&keyring),
+            HeldKeyring { keyring, is_recent: true } => self.check_in(&keyring, service.time()),
             _ => self.confirm_now(service).await,
         }
     }
 
     /// Like [`Caller::confirm`], but always does the linearizable read, which costs a round trip.
     pub async fn confirm_now(&self, service: &dyn Service) -> S3Result<()> {
-        self.check_in(&*service.current_keyring().await.map_err(from_service)?)
+        let keyring = service.current_keyring().await.map_err(from_service)?;
+        self.check_in(&keyring, service.time())
     }
 }
 
@@ -160,7 +161,8 @@ impl Authenticator {
         };
         let (credential, held) = self.find(service, signature.access_key).await?;
         let key = self.verifier.key(&signature, &credential.secret, held.keyring.revision);
-        let claim = self.verifier.verify(&signature, key, request, raw_body).await?;
+        let claim =
+            self.verifier.verify(&signature, key, service.time(), request, raw_body).await?;
         let caller = match Arc::ptr_eq(&credential, &self.founder) {
             true => Caller::FoundingKey(credential),
             false => Caller::Key(credential),
@@ -200,13 +202,8 @@ async fn find_bearer(service: &dyn Service, text: &str) -> S3Result<(Caller, boo
         held = HeldKeyring { keyring, is_recent: true };
     }
     let caller = Caller::Token(Arc::new(token.ok_or_else(unknown)?));
-    caller.check_in(&held.keyring)?;
+    caller.check_in(&held.keyring, service.time())?;
     Ok((caller, held.is_recent))
-}
-
-/// This machine's clock, in milliseconds since 1970.
-pub fn now_ms() -> u64 {
-    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 fn unknown() -> S3Error {

@@ -13,7 +13,6 @@ use shardwright_api::{
     token_serial,
 };
 
-use crate::auth::caller::now_ms;
 use crate::auth::token;
 use crate::query::Query;
 use crate::reply::error::from_service;
@@ -87,7 +86,8 @@ async fn issue_key(
     }
     let IssuedCredential { id, secret } = issued.clone();
     let issuer = Some(author.id().to_owned());
-    let key = Credential { id, label, created_ms: now_ms(), issuer, grant, class, secret };
+    let created_ms = service.time().latest_ms;
+    let key = Credential { id, label, created_ms, issuer, grant, class, secret };
     service.change(author, Change::Issue(Arc::new(key))).await?;
     Ok(issued)
 }
@@ -97,7 +97,7 @@ async fn issue_token(
     author: Author,
     NewCredential { label, grant, class, expires_in_s, .. }: NewCredential,
 ) -> shardwright_api::Result<IssuedCredential> {
-    let created_ms = now_ms();
+    let created_ms = service.time().latest_ms;
     let expires_ms = expires_in_s.map(|seconds| created_ms + 1000 * u64::from(seconds));
     let terms = Terms { grant, class, expires_ms };
     let record =

@@ -15,7 +15,7 @@ use parking_lot::RwLock;
 use percent_encoding::utf8_percent_encode as escape;
 use s3s::{S3Error, S3Result, s3_error};
 use sha2::{Digest, Sha256};
-use shardwright_api::Secret;
+use shardwright_api::{Secret, Time};
 use subtle::ConstantTimeEq;
 use time::format_description::BorrowedFormatItem;
 use time::format_description::well_known::Rfc2822;
@@ -26,6 +26,7 @@ use crate::head::header;
 use crate::hoisted;
 use crate::query::{ESCAPED, ESCAPED_IN_PATH, Query};
 use crate::raw_body::RawBody;
+use crate::reply;
 use crate::request::Request;
 use crate::virtual_hosts::as_sent;
 
@@ -86,11 +87,12 @@ impl Verifier {
         &self,
         signature: &Signature<'_>,
         key: SigningKey,
+        now: Time,
         request: &Request<'_>,
         raw_body: &mut RawBody,
     ) -> S3Result<Claim> {
         let Request { head, query, .. } = request;
-        signature.check_time(OffsetDateTime::now_utc())?;
+        signature.check_time(now)?;
         signature.check_coverage(head)?;
         let check = |payload: &str| signature.covers(&key, request, payload);
 
@@ -199,14 +201,20 @@ impl<'a> Signature<'a> {
         })
     }
 
-    fn check_time(&self, now: OffsetDateTime) -> S3Result<()> {
+    fn check_time(&self, now: Time) -> S3Result<()> {
         let signed = PrimitiveDateTime::parse(&self.time, TIME_FORMAT)
             .map_err(|_| malformed("x-amz-date must look like 20270131T235959Z"))?;
         let day = self.scope.split('/').next();
         if day != self.time.get(..8) || !self.scope.ends_with("/s3/aws4_request") {
             return Err(malformed("the scope must be DAY/REGION/s3/aws4_request"));
         }
-        let age = now - signed.assume_utc();
+        // While the time is in doubt, the signature gets the benefit.
+        let signed = signed.assume_utc();
+        let [earliest, latest] = [now.earliest_ms, now.latest_ms].map(|ms| {
+            OffsetDateTime::from(reply::time(ms)) + Duration::milliseconds((ms % 1000) as i64)
+        });
+        let now = signed.max(earliest).min(latest);
+        let age = now - signed;
         match self.lifetime {
             Some(lifetime) if lifetime > MAX_LIFETIME => {
                 Err(s3_error!(AccessDenied, "a URL lasts 7 days at most"))
@@ -214,7 +222,7 @@ impl<'a> Signature<'a> {
             Some(lifetime) if age > lifetime => Err(s3_error!(AccessDenied, "the URL has expired")),
             Some(_) if age >= -MAX_SKEW => Ok(()),
             None if age.abs() <= MAX_SKEW => Ok(()),
-            _ => Err(s3_error!(RequestTimeTooSkewed, "the server's clock says {now}")),
+            _ => Err(s3_error!(RequestTimeTooSkewed, "the cluster's clocks say {now}")),
         }
     }
 

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use hyper::{HeaderMap, StatusCode};
 use s3s::{S3Result, s3_error};
 use sha2::{Digest, Sha256};
-use shardwright_api::{Service, Upload, WriteClass};
+use shardwright_api::{Service, Upload, WriteClass, WriteId};
 use tokio::time::{Instant, sleep};
 
 use crate::auth::sigv4::Claim;
@@ -40,6 +40,8 @@ pub struct Payload<'a> {
     pub checksums: Checksums,
     /// The class of the write that stores it. If this is `None`, the value's size decides.
     pub class: Option<WriteClass>,
+    /// The id that a load balancer has given to the write.
+    pub write_id: Option<WriteId>,
     declared_bytes: Option<u64>,
     received_bytes: u64,
     limit_bytes: u64,
@@ -72,6 +74,7 @@ impl<'a> Payload<'a> {
             signed_hash,
             checksums: Checksums::expected_by(headers)?,
             class: None,
+            write_id: None,
             declared_bytes,
             received_bytes: 0,
             limit_bytes,

@@ -37,7 +37,7 @@ pub fn annotate(service: &dyn Service, request: &Parts, reply: &mut Reply) {
         && shows_object(request)
         && let Ok(key) = query::decode(key)
     {
-        lifecycle::announce(&config, &key, reply.headers_mut());
+        lifecycle::announce(&config, &key, service.time().latest_ms, reply.headers_mut());
     }
 }
 

@@ -5,7 +5,7 @@
 //! back. A store that does not know the convention only keeps objects longer.
 
 use std::collections::BTreeSet;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use hyper::HeaderMap;
 use hyper::header::LAST_MODIFIED;
@@ -28,13 +28,13 @@ const MAX_ID_BYTES: usize = 255;
 
 /// Adds `x-amz-expiration` to an answer about an object that will expire. An answer without
 /// `Last-Modified` is to the PUT itself, so the object's age counts from now.
-pub fn announce(config: &BucketConfig, key: &str, answer: &mut HeaderMap) {
+pub fn announce(config: &BucketConfig, key: &str, now_ms: u64, answer: &mut HeaderMap) {
     if config.rules_for(key).next().is_none() {
         return;
     }
     let modified = answer.get(LAST_MODIFIED).and_then(|date| date.to_str().ok());
     let modified = modified.and_then(date::parse);
-    let since_1970 = modified.unwrap_or_else(SystemTime::now).duration_since(UNIX_EPOCH);
+    let since_1970 = modified.unwrap_or(reply::time(now_ms)).duration_since(UNIX_EPOCH);
     let modified_ms = since_1970.unwrap_or_default().as_millis() as u64;
     if let Some((end_ms, rule)) = config.expiry(key, modified_ms) {
         let date = date::format(reply::time(end_ms));

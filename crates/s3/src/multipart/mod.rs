@@ -111,7 +111,7 @@ pub async fn put_part(
     // A part belongs to a large object, so it is a bulk write however small it is.
     payload.class.get_or_insert(WriteClass::Bulk);
     let (upload, verified) = payload.upload(service).await?;
-    upload.finish(slot.fill(&verified)).await.map_err(from_service)?;
+    upload.finish(slot.fill(&verified).once(payload.write_id)).await.map_err(from_service)?;
 
     let mut reply = reply::empty(StatusCode::OK);
     reply.headers_mut().insert(ETAG, reply::quoted(verified.etag));

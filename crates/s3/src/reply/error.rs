@@ -66,7 +66,8 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         Refusal::TooManyBuckets => standard(S3ErrorCode::TooManyBuckets),
         Refusal::Revoked => standard(S3ErrorCode::InvalidAccessKeyId),
         Refusal::NoSuchUpload => standard(S3ErrorCode::NoSuchUpload),
-        Refusal::PartsChanged => standard(S3ErrorCode::OperationAborted),
+        Refusal::PartsChanged | Refusal::Overtaken => standard(S3ErrorCode::OperationAborted),
+        Refusal::TooLate => standard(S3ErrorCode::ServiceUnavailable),
     };
     error.set_source(Box::new(refusal));
     error

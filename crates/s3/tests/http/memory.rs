@@ -61,6 +61,7 @@ impl State {
         let size = value.len() as u64;
         let stored = |attributes| (Info { position, size, modified_ms: NOW_MS, attributes }, value);
         let op = match command {
+            Command::Once { .. } => unreachable!("no test here sends a write's id"),
             Command::CreateBucket { bucket, is_public } if self.buckets.contains_key(&bucket) => {
                 let was_public = self.configs.get(&bucket).is_some_and(|config| config.is_public);
                 return Err(match was_public == is_public {
@@ -279,6 +280,10 @@ impl Service for Memory {
 
     fn status(&self) -> Status {
         Status { leader: Some(3), position: self.position.borrow().0, ..Default::default() }
+    }
+
+    fn time(&self) -> shardwright_api::Time {
+        shardwright_api::Time::exactly(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64)
     }
 
     fn meter(&self) -> &shardwright_api::Meter {

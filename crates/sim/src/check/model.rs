@@ -172,6 +172,7 @@ impl<'a> Model<'a> {
             }
             Command::Trim { before } => Verdict::Takes(Op::Trim { before }),
             Command::Multipart { .. } => unreachable!("an upload is recorded as its put"),
+            Command::Once { .. } => unreachable!("no simulated client is behind a balancer"),
         }
     }
 

@@ -146,11 +146,16 @@ fn a_cluster_stays_settled_while_keys_from_a_fast_clock_wait_to_expire() {
     run_on_sets(2, 3, settings, |cluster| async move {
         check::recovers(&cluster).await;
         let gateway = 3;
-        cluster.server(gateway).timing.lock().wall_origin_ms += 3_600_000;
+        // One fast clock would be outvoted.
+        let clocks = || cluster.ids().map(|id| cluster.server(id).timing.clone());
+        clocks().for_each(|timing| timing.lock().wall_origin_ms += 3_600_000);
+        cluster.sleep(Duration::from_secs(3)).await;
         let mut client = Client::new(&cluster);
         for number in 0..KEYS {
             client.retry(gateway, || put(&cluster, &format!("{PREFIX}/{number}"))).await;
         }
+        clocks().for_each(|timing| timing.lock().wall_origin_ms -= 3_600_000);
+        cluster.sleep(Duration::from_secs(3)).await;
         make_rule(cluster.clone()).await;
         cluster.sleep(Duration::from_secs(30)).await;
 

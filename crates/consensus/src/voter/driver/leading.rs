@@ -104,7 +104,8 @@ impl Leading {
             tracing::debug!("dropped a proposal, since too much is uncommitted");
             return;
         }
-        if self.held_back.as_mut().is_some_and(|held| !held.insert(proposal.data.clone())) {
+        let undated = || proposal.data.slice(..proposal.undated_bytes);
+        if self.held_back.as_mut().is_some_and(|held| !held.insert(undated())) {
             tracing::debug!("dropped a proposal, since a copy of it is waiting for room");
             return;
         }

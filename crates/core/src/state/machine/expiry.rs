@@ -27,7 +27,7 @@ impl Machine {
     }
 
     /// Deletes each key only if it still holds the same write, and a current rule says that it has
-    /// expired by `time_ms`. Only that time is taken on trust.
+    /// expired by `time_ms`. The leader had that time from a majority of the voters.
     fn delete_expired(
         &mut self,
         rule: ExpiryRule,
@@ -50,6 +50,10 @@ impl Machine {
                     if info.position == Position(number) && is_over(&key, info.modified_ms) {
                         self.free_object(&bucket, &row, &Condition::Always)?
                             .expect("there is no condition");
+                        // A rule with a date can delete an object whose own date lies ahead.
+                        if info.modified_ms > time_ms {
+                            self.leave_tombstone(&row, info.modified_ms);
+                        }
                         self.buffer.remove(row);
                         self.meta.position += 1;
                         ops.push(Op::Delete { key });

@@ -13,8 +13,10 @@
 mod administration;
 mod buckets;
 mod buffer;
+mod dates;
 mod disaster;
 mod expiry;
+mod repeats;
 mod sessions;
 mod sets;
 mod tokens;
@@ -66,6 +68,8 @@ pub struct Machine {
     packs: PackChanges,
     /// How many extents the entry that is being applied has freed so far.
     freed_extents: usize,
+    /// Whether that entry is a batch that has the leader's time. See `dates.rs`.
+    is_batch_timed: bool,
     /// That entry's changes to each bucket's usage, which have not been written to the buffer yet.
     usage_changes: BTreeMap<String, UsageChange>,
     audit_events: Vec<Event>,
@@ -89,6 +93,7 @@ impl Machine {
             buffer,
             packs,
             freed_extents: 0,
+            is_batch_timed: false,
             usage_changes: BTreeMap::new(),
             audit_events: Vec::new(),
             last_writes: Vec::new(),
@@ -108,6 +113,8 @@ impl Machine {
             self.meta.changed_at = index;
         }
         self.freed_extents = 0;
+        self.is_batch_timed =
+            matches!(&payload, Payload::Record(Record::Batch(batch)) if batch.ordered.is_some());
         self.last_writes.clear();
         match payload {
             Payload::Empty => {}

@@ -21,7 +21,9 @@ const FORGOTTEN_PER_ISSUE: usize = 16;
 impl Machine {
     /// Gives a token the next serial number. `signing_key` is used only if the cluster has none.
     pub(super) fn issue_token(&mut self, token: &TokenRecord, signing_key: &Secret) -> Answer<()> {
-        self.forget_tokens_expired_before(token.created_ms)?;
+        let passed_ms = self.meta.additions.passed_ms;
+        let now_ms = if self.is_batch_timed { passed_ms } else { token.created_ms };
+        self.forget_tokens_expired_before(now_ms)?;
         let tokens = &mut self.meta.tokens;
         if tokens.count >= MAX_TOKENS {
             return Ok(Err(Refusal::TooManyCredentials));
@@ -39,8 +41,8 @@ impl Machine {
         Ok(Ok(()))
     }
 
-    /// Revokes a token, even if it has no row. A gateway whose clock is fast may have had its row
-    /// removed as expired while other servers still accept it.
+    /// Revokes a token, even if it has no row. Earlier builds removed rows as expired by one
+    /// gateway's clock, while other servers still accepted their tokens.
     pub(super) fn revoke_token(&mut self, serial: TokenSerial) -> Answer<()> {
         let was_issued = (1..=self.meta.tokens.last_serial).contains(&serial);
         if !was_issued || self.meta.catalog.keyring.revoked_tokens.contains(serial) {
@@ -91,6 +93,9 @@ impl Machine {
     fn remove_token(&mut self, serial: TokenSerial) -> Result<()> {
         if let Some(token) = self.buffer.get::<TokenRecord>(&rows::token(serial))? {
             self.buffer.remove(rows::token(serial));
+            if self.meta.additions.write_ids.start > 0 {
+                self.buffer.remove(rows::forgotten_writes(serial));
+            }
             if let Some(expires_ms) = token.terms.expires_ms {
                 self.buffer.remove(rows::token_expiry(expires_ms, serial));
             }

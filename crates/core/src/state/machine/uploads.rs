@@ -99,19 +99,15 @@ impl Machine {
             return Ok(Verdict::Refused(Refusal::PartsChanged));
         };
         let row = rows::object(&key);
-        if let Err(refusal) = self.free_object(&key.bucket, &row, condition)? {
-            return Ok(Verdict::Refused(refusal));
-        }
+        let modified_ms = match self.free_object(&key.bucket, &row, condition)? {
+            Ok(replaced_ms) => self.date_object(&row, incoming.time_ms, replaced_ms)?,
+            Err(refusal) => return Ok(Verdict::Refused(refusal)),
+        };
         self.count_added(&key.bucket, size);
         if parts != pending.parts {
             self.queue_part_gc(layout.clone());
         }
-        let info = Info {
-            position: self.meta.position + 1,
-            size,
-            modified_ms: incoming.time_ms,
-            attributes,
-        };
+        let info = Info { position: self.meta.position + 1, size, modified_ms, attributes };
         self.buffer.put(
             row,
             &Value {

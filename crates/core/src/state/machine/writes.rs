@@ -37,9 +37,13 @@ pub(super) struct Incoming {
 impl Machine {
     pub(super) fn apply_writes(
         &mut self,
-        batch: Batch,
+        mut batch: Batch,
         gateway: ServerId,
     ) -> Result<Vec<std::result::Result<Position, Refusal>>> {
+        if let Some(time) = batch.ordered {
+            batch.time_ms = self.advance_time(time, batch.writes.len())?;
+            self.forget_write_ids(2 * batch.writes.len())?;
+        }
         // Each pack enters the table as if all its values were live. The values of refused writes
         // are then freed like deleted ones.
         let extent = |slice: &Slice| {
@@ -133,6 +137,7 @@ impl Machine {
                 Ok(Verdict::New(Op::Trim { before }))
             }
             Command::Multipart { key, step } => self.step(key, *step, incoming),
+            Command::Once { id, command } => self.apply_once(id, *command, incoming),
         }
     }
 
@@ -147,18 +152,20 @@ impl Machine {
             return Ok(Verdict::Refused(Refusal::NoSuchBucket));
         }
         let row = rows::object(&key);
-        let was_held = match self.free_object(&key.bucket, &row, condition)? {
-            Ok(was_held) => was_held,
+        let replaced_ms = match self.free_object(&key.bucket, &row, condition)? {
+            Ok(replaced_ms) => replaced_ms,
             Err(refusal) => return Ok(Verdict::Refused(refusal)),
         };
         Ok(Verdict::New(match new {
             Some((attributes, incoming)) => {
+                incoming.time_ms = self.date_object(&row, incoming.time_ms, replaced_ms)?;
                 let (size, etag) = self.store_value(row, attributes, incoming);
                 self.count_added(&key.bucket, size);
                 Op::Put { key, size, etag }
             }
             None => {
-                if was_held {
+                if let Some(date_ms) = replaced_ms {
+                    self.leave_tombstone(&row, date_ms);
                     self.buffer.remove(row);
                 }
                 Op::Delete { key }
@@ -166,25 +173,25 @@ impl Machine {
         }))
     }
 
-    /// Frees the object in a row if `condition` holds, and returns whether there was one. The
+    /// Frees the object in a row if `condition` holds, and returns its date if there was one. The
     /// caller must then overwrite or remove the row.
     pub(super) fn free_object(
         &mut self,
         bucket: &str,
         row: &[u8],
         condition: &Condition,
-    ) -> Answer<bool> {
+    ) -> Answer<Option<u64>> {
         let old: Option<Value> = self.buffer.get(row)?;
         if let Some(refusal) = refusal(condition, old.as_ref().map(|old| &old.info)) {
             return Ok(Err(refusal));
         }
-        let Some(old) = old else { return Ok(Ok(false)) };
+        let Some(old) = old else { return Ok(Ok(None)) };
         self.count_removed(bucket, old.info.size);
         self.discard(&old)?;
         if let Some(layout) = old.layout {
             self.free_parts(layout.upload);
         }
-        Ok(Ok(true))
+        Ok(Ok(Some(old.info.modified_ms)))
     }
 
     fn append(

@@ -129,7 +129,7 @@ impl Compactor {
         let found = self.find(&round.packs).await?;
         let context = &self.context;
         let catalog = self.order.set_view().catalog;
-        let soon_ms = context.env.wall_ms().saturating_add(self.merge_after_ms());
+        let soon_ms = context.peers.time().latest_ms.saturating_add(self.merge_after_ms());
         let volumes =
             merging::merge(found.values, &catalog, soon_ms, self.volume_bytes(&round.recipients));
         let count = |bytes| {
@@ -209,6 +209,6 @@ impl Compactor {
     }
 
     fn now_s(&self) -> u32 {
-        u32::try_from(self.context.env.wall_ms() / 1000).unwrap_or(u32::MAX)
+        u32::try_from(self.context.peers.time().latest_ms / 1000).unwrap_or(u32::MAX)
     }
 }

@@ -94,6 +94,8 @@ pub enum Body {
 pub struct Clock {
     /// The sender's time.
     pub sent_us: u64,
+    /// The sender's time of day. Only [`Clocks`](shardwright_core::clocks::Clocks) reads it.
+    pub wall_ms: u64,
     /// The receiver's run, and the `sent_us` of its last ping plus the time for which the sender
     /// has held that ping. The receiver subtracts this from its own clock to get the round trip. It
     /// is `None` if no ping has come lately.

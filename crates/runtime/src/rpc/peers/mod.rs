@@ -5,6 +5,7 @@
 //! - `calls` matches replies to requests, and `link` paces them to the network link.
 //! - `pings` tracks the health of this server's set, `distance` the round trip, and `majority` the
 //!   last contact with a majority of the voters.
+//! - `time` tells the time of day by a majority of the set's clocks.
 //! - `contacts` chooses servers in other sets, and `detour` routes around a broken link to the
 //!   leader.
 //! - `fence` drops frames of another generation, and `halt` nearly all frames after a divergence.
@@ -18,6 +19,7 @@ mod halt;
 mod link;
 mod majority;
 mod pings;
+mod time;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
@@ -26,6 +28,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use shardwright_core::clocks::Clocks;
 use shardwright_core::model::ids::{Generation, ServerId};
 use shardwright_core::recovery::{Run, Stage};
 use shardwright_env::{Env, Frame, Lane, LinkQueue, Moment, Network, Rank};
@@ -75,6 +78,7 @@ pub struct Peers {
     presence: Mutex<Presence>,
     heard: Mutex<BTreeMap<ServerId, LastPing>>,
     distance: Mutex<Distance>,
+    clocks: Mutex<Clocks>,
     majority: MajorityContact,
     contacts: Mutex<Contacts>,
     /// The most servers of other sets that this one keeps connections to.
@@ -120,6 +124,7 @@ impl Peers {
             presence: Mutex::new(Presence::Staying),
             heard: Mutex::default(),
             distance: Mutex::default(),
+            clocks: Mutex::new(Clocks::new(identity.shape)),
             majority: MajorityContact::new(identity),
             contacts: Mutex::default(),
             ping_timeout: pings::ping_timeout(identity, settings),

@@ -263,6 +263,9 @@ impl Peers {
         let now = self.env.now();
         let echo = clock.echo_us.filter(|&(run, _)| run == self.run);
         let round_trip = echo.map(|(_, us)| now.saturating_sub(Duration::from_micros(us)));
+        if let Some(round_trip) = round_trip {
+            self.hear_clock(from, clock.wall_ms, round_trip);
+        }
         let mut all = self.heard.lock();
         let since = all.get(&from).filter(|it| self.is_alive(it)).map_or(now, |it| it.since);
         let sent_us = clock.sent_us;
@@ -287,7 +290,8 @@ impl Peers {
             Some((heard.phase.run, heard.sent_us.checked_add(held.as_micros() as u64)?))
         };
         let echo_us = self.heard.lock().get(&peer).and_then(echo);
-        let clock = Clock { sent_us: self.env.now().as_micros() as u64, echo_us };
+        let sent_us = self.env.now().as_micros() as u64;
+        let clock = Clock { sent_us, wall_ms: self.env.wall_ms(), echo_us };
         let stage = *self.stage.lock();
         self.send(
             peer,

@@ -1,0 +1,20 @@
+//! The time of day, as a majority of servers tells it. No single clock is trusted.
+
+use serde::{Deserialize, Serialize};
+
+/// Bounds on the present, in milliseconds since 1970. They are nearly always equal. They differ if
+/// clocks disagree, and too few can be heard to say which are right.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Time {
+    /// A majority says that it is at least this late. Whatever ends, ends by this.
+    pub earliest_ms: u64,
+    /// A majority says that it is no later than this. Whatever begins, begins at this.
+    pub latest_ms: u64,
+}
+
+impl Time {
+    /// A time that is not in doubt.
+    pub fn exactly(ms: u64) -> Time {
+        Time { earliest_ms: ms, latest_ms: ms }
+    }
+}

@@ -1,0 +1,101 @@
+//! Dating writes, so that a key's date never goes back, even across a delete.
+//!
+//! A write is dated by the leader's [`Time`], and never before a time that is known to have passed.
+//! That is enough for nearly every key. But a date can lie ahead: it was given while the time was in
+//! doubt, or by an earlier build with a fast clock. Such a date moves only its own key. An overwrite
+//! is dated after it, and a delete leaves it in a tombstone until it has passed.
+//!
+//! A batch of an earlier build has no `Time`. Its writes get its gateway's date, as they always did.
+
+use shardwright_api::Time;
+
+use super::Machine;
+use crate::model::index::Result;
+use crate::model::rows;
+
+/// Two leaders' times, or one's at two moments, may differ by this much while all clocks are right.
+const JITTER_MS: u64 = 2000;
+/// If a majority says that the time has gone back by more than this, then too many clocks were fast
+/// before. The majority is believed, or every date would stay ahead until the time had caught up.
+const SET_BACK_MS: u64 = 60_000;
+/// Each batch removes up to this many tombstones, and one more for each of its writes.
+const TOMBSTONES_PER_BATCH: usize = 16;
+
+impl Machine {
+    /// Takes note of the time at which a batch was ordered, and returns the date of its writes.
+    pub(super) fn advance_time(&mut self, time: Time, writes: usize) -> Result<u64> {
+        let passed_ms = &mut self.meta.additions.passed_ms;
+        if time.earliest_ms > *passed_ms || time.latest_ms.saturating_add(SET_BACK_MS) < *passed_ms
+        {
+            *passed_ms = time.earliest_ms;
+        }
+        let date_ms = time.latest_ms.max(*passed_ms);
+        self.remove_passed_tombstones(TOMBSTONES_PER_BATCH + writes)?;
+        Ok(date_ms)
+    }
+
+    /// The date of an object that is written to `row` at `now_ms`. `replaced_ms` is the date of the
+    /// object that was there.
+    pub(super) fn date_object(
+        &mut self,
+        row: &[u8],
+        now_ms: u64,
+        replaced_ms: Option<u64>,
+    ) -> Result<u64> {
+        if !self.is_batch_timed {
+            return Ok(now_ms);
+        }
+        Ok(match replaced_ms.max(self.take_tombstone(row)?) {
+            // HTTP's dates have whole seconds, and the next one may be long in coming.
+            Some(last_ms) if last_ms > now_ms.saturating_add(JITTER_MS) => {
+                last_ms.saturating_add(1000)
+            }
+            last_ms => now_ms.max(last_ms.unwrap_or(0)),
+        })
+    }
+
+    /// Remembers the date of an object that is deleted, unless every later date is after it anyway.
+    pub(super) fn leave_tombstone(&mut self, row: &[u8], date_ms: u64) {
+        let additions = &mut self.meta.additions;
+        let keeps_time = self.is_batch_timed || additions.passed_ms > 0;
+        if keeps_time && date_ms > additions.passed_ms {
+            additions.tombstones += 1;
+            additions.tombstones_from_ms = additions.tombstones_from_ms.min(date_ms);
+            self.buffer.put(rows::tombstone(row), &date_ms);
+            self.buffer.put(rows::tombstone_by_date(date_ms, row), &());
+        }
+    }
+
+    fn take_tombstone(&mut self, row: &[u8]) -> Result<Option<u64>> {
+        if self.meta.additions.tombstones == 0 {
+            return Ok(None);
+        }
+        let Some(date_ms) = self.buffer.get(&rows::tombstone(row))? else { return Ok(None) };
+        self.buffer.remove(rows::tombstone(row));
+        self.buffer.remove(rows::tombstone_by_date(date_ms, row));
+        self.meta.additions.tombstones -= 1;
+        Ok(Some(date_ms))
+    }
+
+    /// A scan is costly, so this waits until the first date is a second behind.
+    fn remove_passed_tombstones(&mut self, most: usize) -> Result<()> {
+        let additions = &self.meta.additions;
+        let (from_ms, passed_ms) = (additions.tombstones_from_ms, additions.passed_ms);
+        if additions.tombstones == 0 || from_ms.saturating_add(1000) > passed_ms {
+            return Ok(());
+        }
+        let view = self.view();
+        let [from, to] = [from_ms, passed_ms].map(|ms| rows::tombstone_by_date(ms, b""));
+        let mut passed = view.scan(&from, &to);
+        for _ in 0..most {
+            let Some((key, _)) = passed.next().transpose()? else {
+                self.meta.additions.tombstones_from_ms = passed_ms;
+                break;
+            };
+            let (date_ms, row) = rows::tombstone_in(&key)?;
+            self.meta.additions.tombstones_from_ms = date_ms;
+            self.take_tombstone(row)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,115 @@
+//! Carrying out only one of the copies of a write that a load balancer has sent to several servers.
+//!
+//! A paused server may propose its copy at any later time, so no memory of ids is long enough. When
+//! an id is forgotten, its token therefore keeps the time at which that write was sent, and an
+//! unknown write that was sent no later is refused. Those times are the balancer's. They are never
+//! compared with a server's, so its clock need not be right, and a token can shut out only itself.
+
+use shardwright_api::{Command, Etag, Position, Refusal, Step, TokenRecord, WriteId};
+
+use super::Machine;
+use super::writes::{Incoming, Verdict};
+use crate::model::index::{IndexError, Result};
+use crate::model::rows;
+
+/// The most ids that are remembered.
+const MOST_IDS: u64 = 1_000_000;
+/// An id is remembered for no longer than this. A balancer gives up after two minutes.
+const REMEMBERED_MS: u64 = 600_000;
+
+/// What a write was answered, and the tag of its value.
+type Remembered = (std::result::Result<Position, Refusal>, Option<Etag>);
+
+impl Machine {
+    pub(super) fn apply_once(
+        &mut self,
+        id: WriteId,
+        command: Command,
+        incoming: &mut Incoming,
+    ) -> Result<Verdict> {
+        let etag = etag_of(&command);
+        if let Some((first, first_etag)) =
+            self.buffer.get::<Remembered>(&rows::write_result(&id))?
+        {
+            let result = if etag == first_etag { first } else { Err(Refusal::IdempotencyMismatch) };
+            return Ok(result.map_or_else(Verdict::Refused, Verdict::Done));
+        }
+        if self.forgotten_until_ms(&id)?.is_some_and(|until_ms| id.sent_ms <= until_ms) {
+            return Ok(Verdict::Refused(Refusal::TooLate));
+        }
+        let verdict = match self.latest_of_series(&id)? {
+            Some(latest_ms) if latest_ms > id.sent_ms => Verdict::Refused(Refusal::Overtaken),
+            _ => self.apply_command(command, incoming)?,
+        };
+        let result = match verdict {
+            Verdict::New(_) => Ok(self.meta.position + 1),
+            Verdict::Done(position) => Ok(position),
+            Verdict::Created(number) => Ok(Position(number)),
+            Verdict::Refused(refusal) => Err(refusal),
+        };
+        if let (Some(series), Ok(_)) = (id.series, result) {
+            self.buffer.put(rows::series(series), &id.sent_ms);
+        }
+        let additions = &mut self.meta.additions;
+        self.buffer.put(rows::write_result(&id), &(result, etag));
+        self.buffer.put(rows::write_id(additions.write_ids.end), &(id, additions.passed_ms));
+        additions.write_ids.end += 1;
+        Ok(verdict)
+    }
+
+    /// Forgets up to `most` of the ids that are too old or too many.
+    pub(super) fn forget_write_ids(&mut self, most: usize) -> Result<()> {
+        for number in self.meta.additions.write_ids.clone().take(most) {
+            let missing = || IndexError::Invalid("the id of a write is missing".into());
+            let (id, ordered_ms): (WriteId, u64) =
+                self.buffer.get(&rows::write_id(number))?.ok_or_else(missing)?;
+            let additions = &mut self.meta.additions;
+            let is_recent = additions.passed_ms.abs_diff(ordered_ms) < REMEMBERED_MS;
+            if is_recent && additions.write_ids.end - number <= MOST_IDS {
+                break;
+            }
+            additions.write_ids.start = number + 1;
+            additions.forgotten_ms = additions.forgotten_ms.max(id.sent_ms);
+            self.buffer.remove(rows::write_id(number));
+            self.buffer.remove(rows::write_result(&id));
+            if self.is_listed(&id)? {
+                let until_ms = self.forgotten_until_ms(&id)?.unwrap_or(0).max(id.sent_ms);
+                self.buffer.put(rows::forgotten_writes(id.token), &until_ms);
+            }
+            if let Some(series) = id.series
+                && self.latest_of_series(&id)? == Some(id.sent_ms)
+            {
+                self.buffer.remove(rows::series(series));
+            }
+        }
+        Ok(())
+    }
+
+    /// When the latest forgotten write of this token was sent. A token that has expired or been
+    /// revoked keeps no rows, so its last writes are judged by those of all tokens.
+    fn forgotten_until_ms(&self, id: &WriteId) -> Result<Option<u64>> {
+        match self.buffer.get(&rows::forgotten_writes(id.token))? {
+            None if !self.is_listed(id)? => Ok(Some(self.meta.additions.forgotten_ms)),
+            until_ms => Ok(until_ms),
+        }
+    }
+
+    fn is_listed(&self, id: &WriteId) -> Result<bool> {
+        Ok(self.buffer.get::<TokenRecord>(&rows::token(id.token))?.is_some())
+    }
+
+    fn latest_of_series(&self, id: &WriteId) -> Result<Option<u64>> {
+        id.series.map_or(Ok(None), |series| self.buffer.get(&rows::series(series)))
+    }
+}
+
+fn etag_of(command: &Command) -> Option<Etag> {
+    match command {
+        Command::Put { attributes, .. } => Some(attributes.etag),
+        Command::Multipart { step, .. } => match &**step {
+            Step::Part { attributes, .. } => Some(attributes.etag),
+            _ => None,
+        },
+        _ => None,
+    }
+}

@@ -1,0 +1,56 @@
+//! The dates of objects.
+
+use shardwright_api::{Command, Time};
+use shardwright_core::model::rows::{self, Value};
+
+use crate::story::{Story, delete, key, put};
+
+const NOW_MS: u64 = 1 << 40;
+const HOUR_MS: u64 = 3_600_000;
+
+/// Puts a key at a time, and returns the date that it gets.
+fn dated(story: &mut Story, time: Time, name: &str) -> u64 {
+    write(story, time, put(name));
+    let row = story.state.view().get(&rows::object(&key(name))).unwrap().unwrap();
+    postcard::from_bytes::<Value>(&row).unwrap().info.modified_ms
+}
+
+fn write(story: &mut Story, time: Time, command: Command) {
+    story.write_dated(time, command).unwrap();
+}
+
+#[test]
+fn a_date_that_lies_ahead_moves_only_its_own_key_and_outlives_a_delete() {
+    let (mut story, now) = (Story::new(), Time::exactly(NOW_MS));
+    let ahead_ms = NOW_MS + HOUR_MS;
+    assert_eq!(dated(&mut story, Time { latest_ms: ahead_ms, ..now }, "k"), ahead_ms);
+    assert_eq!(dated(&mut story, now, "k"), ahead_ms + 1000);
+    write(&mut story, now, delete("k"));
+    assert_eq!(dated(&mut story, now, "j"), NOW_MS);
+    assert_eq!(dated(&mut story, now, "k"), ahead_ms + 2000);
+
+    write(&mut story, now, delete("k"));
+    write(&mut story, now, delete("j"));
+    assert_eq!(story.rows_in(b"dg"), 2);
+    write(&mut story, Time::exactly(ahead_ms + HOUR_MS), delete("i"));
+    assert_eq!((story.rows_in(b"dg"), story.state.meta.additions.tombstones), (0, 0));
+}
+
+#[test]
+fn no_date_goes_back_with_a_new_leader_but_dates_follow_clocks_that_were_all_fast() {
+    let mut story = Story::new();
+    write(&mut story, Time::exactly(NOW_MS), put("k"));
+    write(&mut story, Time::exactly(NOW_MS), delete("k"));
+    assert_eq!(dated(&mut story, Time::exactly(NOW_MS - 1500), "k"), NOW_MS);
+    assert_eq!(dated(&mut story, Time::exactly(NOW_MS - HOUR_MS), "j"), NOW_MS - HOUR_MS);
+}
+
+#[test]
+fn a_batch_of_an_earlier_build_is_dated_by_its_gateway_alone() {
+    let mut story = Story::new();
+    story.write_at(NOW_MS, [put("k"), put("j"), delete("j")]);
+    story.write_at(5, [put("k")]);
+    let row = story.state.view().get(&rows::object(&key("k"))).unwrap().unwrap();
+    assert_eq!(postcard::from_bytes::<Value>(&row).unwrap().info.modified_ms, 5);
+    assert_eq!(story.state.meta.additions, Default::default());
+}

@@ -1,0 +1,42 @@
+//! Writes that a load balancer has sent twice.
+
+use shardwright_api::{Command, Condition, Refusal, Time, WriteId};
+
+use crate::story::{Story, append, delete, put, put_if};
+use crate::tokens::issue;
+
+const NOW_MS: u64 = 1 << 40;
+
+pub fn once(command: Command, token: u64, sent_ms: u64) -> Command {
+    let digest = (u128::from(token) << 64 | u128::from(sent_ms)).to_be_bytes();
+    command.once(Some(WriteId { token, sent_ms, digest, series: Some([token as u8; 16]) }))
+}
+
+#[test]
+fn a_copy_gets_the_first_ones_answer_and_stores_nothing() {
+    let (mut story, now) = (Story::new(), Time::exactly(NOW_MS));
+    let token = issue(&mut story, 0, None);
+    let refused = once(put_if("k", 0, Condition::Present), token, 1);
+    assert_eq!(story.write_dated(now, refused.clone()), Err(Refusal::NoSuchKey));
+    let first = story.write_dated(now, once(put("k"), token, 2));
+    assert_eq!(story.write_dated(now, refused), Err(Refusal::NoSuchKey));
+    let last = story.write_dated(now, delete("k")).unwrap();
+    assert_eq!(story.write_dated(now, once(put("k"), token, 2)), first);
+    assert_eq!((story.state.meta.position, story.live_packs().len()), (last, 0));
+}
+
+#[test]
+fn a_copy_that_is_older_than_the_ids_kept_is_refused_and_no_other_token_suffers() {
+    let (mut story, now) = (Story::new(), Time::exactly(NOW_MS));
+    let [token, hostile] = [(); 2].map(|()| issue(&mut story, 0, None));
+    story.write_dated(now, once(put("k"), token, 7)).unwrap();
+    story.write_dated(now, once(put("j"), hostile, u64::MAX)).unwrap();
+    let appended = story.write_dated(now, append(1, Some("x")));
+
+    let later = Time::exactly(NOW_MS + 3_600_000);
+    story.write_dated(later, delete("k")).unwrap();
+    assert_eq!(story.rows_in(b"lqr"), 0);
+    assert_eq!(story.write_dated(later, once(put("k"), token, 7)), Err(Refusal::TooLate));
+    assert!(story.write_dated(later, once(put("k"), token, 8)).is_ok());
+    assert_eq!(story.write_dated(later, append(1, Some("x"))), appended);
+}

@@ -1,0 +1,34 @@
+//! The time of day, from the [clocks](shardwright_core::clocks) of this server's set.
+
+use std::time::Duration;
+
+use shardwright_api::Time;
+use shardwright_core::clocks::Now;
+use shardwright_core::model::ids::ServerId;
+
+use super::Peers;
+
+impl Peers {
+    /// The time of day. Whatever dates or judges anything uses this, and not the machine's clock.
+    pub fn time(&self) -> Time {
+        self.clocks.lock().time(self.read_clocks())
+    }
+
+    /// The time with which a leader dates a batch.
+    pub fn time_for_log(&self) -> Time {
+        self.clocks.lock().time_for_log(self.read_clocks())
+    }
+
+    /// A time that has surely passed, if a majority has been heard lately. Delete only by this.
+    pub fn passed_ms(&self) -> Option<u64> {
+        self.clocks.lock().passed_ms(self.read_clocks())
+    }
+
+    pub(super) fn hear_clock(&self, from: ServerId, wall_ms: u64, round_trip: Duration) {
+        self.clocks.lock().hear(from, wall_ms, round_trip.as_millis() as u64, self.read_clocks());
+    }
+
+    fn read_clocks(&self) -> Now {
+        Now { wall_ms: self.env.wall_ms(), steady_ms: self.env.now().as_millis() as u64 }
+    }
+}

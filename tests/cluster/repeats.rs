@@ -1,0 +1,51 @@
+//! Copies of one write, as a load balancer sends them to several servers.
+
+use shardwright_client::{CredentialKind, Grant, NewCredential, Right};
+
+use crate::harness::{BUCKET, Cluster, MIB, Request};
+
+#[tokio::test]
+async fn a_late_copy_of_a_write_changes_nothing_even_after_a_restart() {
+    let mut cluster = Cluster::new(3).await;
+    let client = cluster.client();
+    let grant = Grant {
+        right: Right::Write,
+        buckets: Some([BUCKET.into()].into()),
+        prefix: Some("live/".into()),
+    };
+    let wanted = NewCredential::new(CredentialKind::Token, grant);
+    let token = client.create_credential(&wanted).await.unwrap().secret.0;
+    let other_token = client.create_credential(&wanted).await.unwrap().secret.0;
+    let send = async |at: &str, token: &str, (method, key, bytes): (&str, &str, usize), ms: u64| {
+        let request = Request::new(method, &format!("http://{at}/{BUCKET}/live/{key}"))
+            .header(&format!("Authorization: Bearer {token}"))
+            .header(&format!("Shardwright-Write-Id: {ms} balancer 1"));
+        request.chunked(vec![b'x'; bytes]).send().await.0
+    };
+    let writes = [("PUT", "small", 10), ("PUT", "large", 5 * MIB), ("DELETE", "deleted", 0)];
+    for write in writes {
+        assert_eq!(send(cluster.endpoint(0), &token, write, 5).await / 100, 2);
+        client.put(BUCKET, &format!("live/{}", write.1), "later").await.unwrap();
+    }
+    cluster.kill(&cluster.all());
+    cluster.start(&cluster.all());
+    cluster.recovered().await;
+    let (client, at) = (cluster.client(), cluster.endpoint(1));
+    let value = async |key: &str| {
+        client.get(BUCKET, &format!("live/{key}")).await.unwrap().map(|object| object.bytes.len())
+    };
+    for write in writes {
+        assert_eq!(send(at, &token, write, 5).await / 100, 2);
+        assert_eq!(value(write.1).await, Some("later".len()), "{write:?} was repeated");
+    }
+
+    // An id belongs to one token and one value.
+    assert_eq!(send(at, &token, ("PUT", "small", 11), 5).await, 409);
+    assert_eq!(send(at, &other_token, ("PUT", "small", 12), 5).await, 200);
+    assert_eq!(value("small").await, Some(12));
+
+    // This playlist's first copy was lost with its server, and the second comes after a newer one.
+    assert_eq!(send(at, &token, ("PUT", "index.m3u8", 2), 7).await, 200);
+    assert_eq!(send(at, &token, ("PUT", "index.m3u8", 1), 6).await, 409);
+    assert_eq!(value("index.m3u8").await, Some(2));
+}

@@ -1,0 +1,42 @@
+//! Servers whose time of day is wrong, by way of a library preloaded into them: see `clock.c`.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::PathBuf;
+use std::process::Command;
+
+use super::{Cluster, succeeds};
+
+/// Sets the clocks of a cluster's servers, until they are restarted.
+pub struct Clocks {
+    library: PathBuf,
+}
+
+impl Clocks {
+    /// Opens a formatted cluster, whose clocks are right to begin with.
+    pub async fn open(cluster: &mut Cluster) -> Clocks {
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/harness/clock.c");
+        let clocks = Clocks { library: cluster.site.path("clock.so") };
+        let mut compile = Command::new("cc");
+        succeeds(compile.args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&clocks.library))
+            .await;
+        for id in cluster.all() {
+            let mut command = cluster.command("node", id);
+            command.env("LD_PRELOAD", &clocks.library).env("SHIM_CLOCK", clocks.link(id));
+            cluster.start_with(id, &mut command);
+        }
+        cluster.open().await;
+        clocks
+    }
+
+    /// Puts a server's clock this far ahead of the true time, or behind it.
+    pub fn set(&self, id: usize, seconds: i64) {
+        let new = self.link(id).with_extension("new");
+        symlink(seconds.to_string(), &new).unwrap();
+        fs::rename(new, self.link(id)).unwrap();
+    }
+
+    fn link(&self, id: usize) -> PathBuf {
+        self.library.with_file_name(format!("clock-{id}"))
+    }
+}
