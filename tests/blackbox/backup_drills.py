@@ -1,17 +1,19 @@
-"""Drills of the mirror and of `cluster recover`.
+"""Drills of the mirror, of copies of a cluster, and of disasters.
 
-A recovery breaks the log, so what follows one is kept in notes and not among the requests.
+A disaster is beyond the promises that most checks make, so what follows one is kept in notes and not among the requests.
 """
 
 import contextlib
 import json
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
 import readback
 from client import Client
+from disk_drills import SMALL_VOLUMES
 from drill import READ_S, plan, wait_for
 from recorder import Recorder, note, read_meta, succeeded
 from sandbox import Sandbox
@@ -62,17 +64,6 @@ class Mirror:
         note(self.drill.directory, "mirror-misled", after=after, held=len(before), changed=changed[:20])
 
 
-def _call(drill, servers, method, path, seconds=READ_S, **request):
-    """Outside the record. It is repeated until it is decided, or the time is up."""
-    client, deadline = Client(drill.target.access_key, drill.target.secret_key, seconds), time.monotonic() + seconds
-    with contextlib.closing(client):
-        while True:
-            answer = client.request(drill.endpoint(drill.random.choice(servers)), method, path, **request)
-            if (answer.status or 500) < 500 or time.monotonic() > deadline:
-                return answer
-            time.sleep(0.1)
-
-
 @plan(nodes=3)
 def mirror_under_faults(drill):
     """The source's leader, the destination and the mirror are struck in turn. One object has a header that is not ASCII."""
@@ -111,11 +102,11 @@ def mirror_a_new_source(drill):
         drill.cleanups.callback(new.stop)
         new.start()
         drill.target = new.target
-        _call(drill, drill.everyone, "PUT", f"/{mirror.bucket}")
+        drill.call(drill.everyone, "PUT", f"/{mirror.bucket}")
         batch = b"<Delete>%s</Delete>" % (b"<Object><Key>other</Key></Object>" * 1000)
         for _ in range(mirror.complete() // 1000 + 2):
-            _call(drill, drill.everyone, "POST", f"/{mirror.bucket}", query={"delete": ""}, body=batch)
-        trimmed = _call(drill, drill.everyone, "DELETE", "/shardwright/log", query={"before": 10**9})
+            drill.call(drill.everyone, "POST", f"/{mirror.bucket}", query={"delete": ""}, body=batch)
+        trimmed = drill.call(drill.everyone, "DELETE", "/shardwright/log", query={"before": 10**9})
         drill.felt("logs trimmed", trimmed.status in (200, 204))
         mirror.expect_no_change("a new source")
 
@@ -151,13 +142,13 @@ def _recover(drill, mirror, doubtful, overwritten):
     survivor = drill.await_leader()
     lost, body = [s for s in drill.voters if s != survivor], value("doubtful", 1_400_000)
     wanted[doubtful].append(digest(body))
-    _call(drill, [survivor], "PUT", f"/{mirror.bucket}/warm", body=value("warm", len(body)))
+    drill.call([survivor], "PUT", f"/{mirror.bucket}/warm", body=value("warm", len(body)))
     drill.do("pause", lost)
-    _call(drill, [survivor], "PUT", f"/{mirror.bucket}/{doubtful}", seconds=1, body=body)
+    drill.call([survivor], "PUT", f"/{mirror.bucket}/{doubtful}", seconds=1, body=body)
     drill.do("kill", drill.voters)
     drill.felt("writes that never committed", _is_stored(drill, body))
     drill.do("restart", lost)
-    drill.felt("writes that the survivor lacks", _call(drill, lost, "PUT", f"/{mirror.bucket}/{overwritten}", body=b"new").status == 200)
+    drill.felt("writes that the survivor lacks", drill.call(lost, "PUT", f"/{mirror.bucket}/{overwritten}", body=b"new").status == 200)
     drill.felt("mirrors that caught up", mirror.once() == 0)
     wait_for(lambda: time.sleep(1) or not _is_stored(drill, body), CATCH_UP_S)
     drill.do("kill", lost)
@@ -170,7 +161,7 @@ def _recover(drill, mirror, doubtful, overwritten):
         wait_for(lambda: all(map(drill.target.healthy, drill.target.endpoints)), CATCH_UP_S)
         deadline = time.monotonic() + READ_S
         for key in sorted(wanted, key=lambda key: key in (doubtful, overwritten)):
-            answer = _call(drill, drill.everyone, "GET", f"/{mirror.bucket}/{key}", max(3, min(10, deadline - time.monotonic())))
+            answer = drill.call(drill.everyone, "GET", f"/{mirror.bucket}/{key}", max(3, min(10, deadline - time.monotonic())))
             listed = answer.status != 200 and key in drill.ask("lost").stdout
             facts = {"status": answer.status, "got": digest(answer.body), "listed": listed, "freed": key == overwritten}
             note(drill.directory, "recovered", key=key, wanted=wanted[key], **facts)
@@ -179,3 +170,52 @@ def _recover(drill, mirror, doubtful, overwritten):
         shutil.rmtree(mirror.state)
         shutil.move(f"{mirror.state}-early", mirror.state)
         mirror.expect_no_change("a recovery")
+
+
+@plan(nodes=3)
+def start_a_copy_of_the_cluster(drill):
+    """Every server has moved at some time. A copy of them all starts with other addresses, and keys are deleted in the copy."""
+    cluster = drill.cluster
+    for server in drill.everyone:
+        drill.do("kill", [server])
+        cluster.replace(server)
+        drill.tell_clients()
+        drill.do("restart", [server])
+        drill.wait_up()
+    writes = drill.store(9, 10_000)
+    drill.do("kill", drill.everyone)
+    copies = [cluster.copy_machine(server, "127.0.0.1:") for server in drill.everyone]
+    drill.do("restart", drill.everyone)
+    drill.wait_up()
+    processes = [cluster.spawn("copy", "node", "--config", copy["config"]) for copy in copies]
+    time.sleep(4)
+    client, bucket = Client(drill.target.access_key, drill.target.secret_key, 2), read_meta(drill.directory)["bucket"]
+    answers = [client.request(drill.random.choice(copies)["endpoint"], "DELETE", f"/{bucket}/{w['key']}") for w in writes]
+    drill.felt("deletes that reached the copy", sum(answer.sent for answer in answers))
+    time.sleep(3)
+    for process in processes:
+        process.kill()
+
+
+@plan(drives=1, tuning={**SMALL_VOLUMES, "request_timeout_ms": 1000})
+def lose_too_many_drives(drill):
+    """F+1 servers lose their only drive. `lost` must list the values that cannot be read, and no others."""
+    keys = [write["key"] for write in drill.store(48, 50_000)]
+
+    def lose_them():
+        lost = drill.all_drives_of(drill.random.sample(drill.voters, drill.tolerated + 1))
+        drill.destroy(lost)
+        drill.await_state(lost, "failed")
+        for server, drive in lost:
+            drill.cluster.add_drive(server, drive)
+        drill.await_state(lost, "up")
+        time.sleep(5)
+        listing, bucket = drill.ask("lost").stdout.split(), read_meta(drill.directory)["bucket"]
+        drill.felt("values listed", sum(f"{bucket}/{key}" in listing for key in keys))
+        with ThreadPoolExecutor(16) as pool:
+            answers = pool.map(lambda key: drill.call(drill.everyone, "GET", f"/{bucket}/{key}", seconds=4), keys)
+            for key, answer in zip(keys, answers):
+                note(drill.directory, "after-losses", key=key, status=answer.status, listed=f"{bucket}/{key}" in listing)
+
+    time.sleep(5)
+    return lose_them

@@ -88,9 +88,15 @@ def survives(history, finding):
         requests, resumed = [r for r in history.requests if begin < r["begin"] and r["end"] < end and r["status"]], {}
         for write in (r for r in requests if r["op"] == "put" and succeeded(r)):
             resumed.setdefault(write["endpoint"], write["end"])
-        for request in (r for r in requests if r["begin"] > resumed.get(r["endpoint"], end)):
+        for request in (r for r in requests if r["begin"] > resumed.get(r["endpoint"], end) and not _lost_its_source(history, r)):
             reason = "refused with at most F down"
             finding.expect("answers with F down and service resumed", not _is_unavailable(request), reason, request)
+
+
+def _lost_its_source(history, request):
+    """A copy may store nothing if its source is written meanwhile."""
+    rivals = (history.authors.get(position) for position in history.changes.get(request.get("source"), []))
+    return any(w and w["begin"] < request["end"] and request["begin"] < w["end"] for w in rivals)
 
 
 def _is_unavailable(request):

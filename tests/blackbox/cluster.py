@@ -84,7 +84,7 @@ class Cluster:
         """Gives its place to a new address and an empty directory. Returns the old process, and its directories."""
         node, host = self.nodes[server], self._hosts(1)[0]
         old = self.processes.pop(server), _directories(node)
-        del self.pids[server]
+        self.pids.pop(server, None)
         base = self.directory / f"machine-{self.next_port}"
         self.command("cluster", "replace", server, "--host", host, "--dir", self.directory, "--data-dir", base)
         node.update(endpoint=host, data_dir=str(base / f"node-{server}"))

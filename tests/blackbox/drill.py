@@ -3,12 +3,15 @@
 A drill is a fault that needs its own settings or root's powers, or after which a loss would spoil the faults that follow.
 """
 
+import contextlib
+import random
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Callable, NamedTuple
 
 import readback
+from client import Client
 from faults import RECOVERY_S, Faults
 from recorder import note, succeeded
 
@@ -77,6 +80,16 @@ class Drill(Faults):
     def await_leader(self):
         wait_for(lambda: self.leader() >= 0, READ_S)
         return max(0, self.leader())
+
+    def call(self, servers, method, path, seconds=READ_S, **request):
+        """Outside the record. It is repeated until it is decided, or the time is up."""
+        deadline = time.monotonic() + seconds
+        with contextlib.closing(Client(self.target.access_key, self.target.secret_key, seconds)) as client:
+            while True:
+                answer = client.request(self.endpoint(random.choice(servers)), method, path, **request)
+                if (answer.status or 500) < 500 or time.monotonic() > deadline:
+                    return answer
+                time.sleep(0.1)
 
     def command(self, *words, seconds=RECOVERY_S + 30, **options):
         words = [self.cluster.binary, *map(str, words)]

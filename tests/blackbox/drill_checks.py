@@ -55,6 +55,13 @@ def recovery(history, finding):
         finding.expect("keys read afterwards", right or admitted, "its value was intact before the recovery", note)
 
 
+def lost_values(history, finding):
+    finding.needs("values asked for")
+    for note in _notes(history, "after-losses"):
+        statuses = (503, None) if note["listed"] else (200,)
+        finding.expect("values asked for", note["status"] in statuses, "`lost` and the read disagree", note)
+
+
 def drills(history, finding):
     finding.needs("drills that ran to their end")
     finding.evidence["drills that ran to their end"] = len(_notes(history, "drilled"))
@@ -63,4 +70,4 @@ def drills(history, finding):
         finding.evidence[note["what"]] += note["count"]
 
 
-CHECKS = [read_conditions, advice, mirror, recovery, drills]
+CHECKS = [read_conditions, advice, mirror, recovery, lost_values, drills]

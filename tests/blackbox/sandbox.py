@@ -72,17 +72,21 @@ class Sandbox(Cluster):
             kept = re.sub(rf"(?m)^({'|'.join(settings)}) = .*\n", "", config.read_text())
             config.write_text(kept + "".join(f"{key} = {setting}\n" for key, setting in settings.items()))
 
-    def clone(self, server):
-        """Freezes it, and lets a copy go on in its place, which calls its peers but listens elsewhere. Returns what `thaw` needs."""
-        self.pause([server])
+    def copy_machine(self, server, addresses):
+        """Its files, with another host in each address that begins with `addresses`. Returns the copy as a node."""
         node = self.nodes[server]
-        frozen = node, self.processes[server]
-        copy = {**node, "data_dir": f"{node['data_dir']}-clone", "config": f"{node['data_dir']}-clone.toml"}
+        copy = {**node, "data_dir": f"{node['data_dir']}-copy", "config": node["config"].replace(".toml", "-copy.toml")}
         copy["endpoint"] = node["endpoint"].replace("127.0.0.1", "127.0.0.2")
         _run("cp", "-a", node["data_dir"], copy["data_dir"])
         text = Path(node["config"]).read_text().replace(f'"{node["data_dir"]}"', f'"{copy["data_dir"]}"')
-        Path(copy["config"]).write_text(text.replace('_listen = "127.0.0.1', '_listen = "127.0.0.2'))
-        self.nodes[server] = copy
+        Path(copy["config"]).write_text(text.replace(addresses, addresses.replace("127.0.0.1", "127.0.0.2")))
+        return copy
+
+    def clone(self, server):
+        """Freezes it, and lets a copy go on in its place, which calls its peers but listens elsewhere. Returns what `thaw` needs."""
+        self.pause([server])
+        frozen = self.nodes[server], self.processes[server]
+        self.nodes[server] = self.copy_machine(server, '_listen = "127.0.0.1:')
         self.restart([server])
         return frozen
 

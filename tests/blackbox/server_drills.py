@@ -3,11 +3,13 @@
 import random
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import background
 from drill import plan, wait_for
-from recorder import succeeded
+from operations import DRAIN_S
+from recorder import note, read_meta, succeeded, write_meta
 
 LATE_S = 12
 """Longer than voters wait for one that is silent or still loading."""
@@ -177,3 +179,39 @@ def repair_behind_paced_links(drill):
     with background.running([partial(view, endpoint) for endpoint in reader.endpoints * 3], stop):
         drill.await_recovery(victims)
     _restart_with(drill, link_mbit=0)
+
+
+@plan(nodes=3, sets=2, options=("--dedicated-voters",))
+def upload_slowly_into_another_set(drill):
+    """With no fault, one upload begins each second at a server that stores nothing itself. Each takes 26 s."""
+    keys, gateway = [f"trickled/{n}" for n in range(30)], drill.voters[:1]
+    # The load's quick writes through that server would stand in for the signs of life that it owes.
+    write_meta(drill.directory, {**read_meta(drill.directory), "endpoints": list(map(drill.endpoint, drill.others(gateway)))})
+
+    def upload(number):
+        time.sleep(number)
+        with drill.trickling([keys[number]], gateway):
+            time.sleep(26)
+
+    with ThreadPoolExecutor(len(keys)) as pool:
+        drill.felt("slow uploads", len(list(pool.map(upload, range(len(keys))))))
+    note(drill.directory, "sent-again", keys=keys)
+
+
+@plan(nodes=3, sets=3, options=("--dedicated-voters",))
+def drain_beside_a_cut(drill):
+    """One server of the drained set cannot reach the set that takes its values."""
+    _, leaving, staying = drill.sets
+    drill.felt("values stored", len(drill.store(60, 100_000, leaving)))
+    drill.cluster.drop_packets(leaving[:1], staying)
+    held_bytes = drill.set_status(1).get("live_bytes", 0)
+    drill.order_drain(1, list(map(drill.endpoint, drill.voters)), time.monotonic() + DRAIN_S)
+    removed = wait_for(lambda: drill.set_status(1).get("phase") == "removed", DRAIN_S)
+    note(drill.directory, "drain", set=1, held_bytes=held_bytes, phase=drill.set_status(1).get("phase"))
+    drill.cluster.mend_links()
+    if removed or wait_for(lambda: drill.set_status(1).get("phase") == "removed", DRAIN_S):
+        drill.await_exits("drained", leaving)
+        drill.everyone = drill.others(leaving)
+        drill.sets.remove(leaving)
+        drill.cluster.forget(leaving)
+        drill.tell_clients()

@@ -31,6 +31,8 @@ class DrillStory(Story):
         self.may_stop(said=False)
         self.recovered()
         self.recovered(status=503, freed=True, listed=True)
+        self.note("after-losses", status=503, listed=True)
+        self.note("after-losses", status=200, listed=False)
         self.note("felt", what="files moved", count=1)
         self.note("drilled")
         super().finish()
@@ -69,6 +71,9 @@ DOCTORINGS = {
     "never_caught_up": ("mirror", lambda s: s.note("mirrored", at_rest=True, status=None, copy=s.copy)),
     "backup_emptied": ("mirror", lambda s: s.note("mirror-misled", after="a new source", changed=["a"])),
     "intact_value_destroyed": ("recovery", lambda s: s.recovered(status=503, listed=True)),
+    "readable_value_listed": ("lost_values", lambda s: s.note("after-losses", status=200, listed=True)),
+    "unreadable_value_not_listed": ("lost_values", lambda s: s.note("after-losses", status=503, listed=False)),
+    "lost_value_called_absent": ("lost_values", lambda s: s.note("after-losses", status=404, listed=True)),
     "value_altered": ("recovery", lambda s: s.recovered(got="2")),
     "loss_not_listed": ("recovery", lambda s: s.recovered(status=503, freed=True)),
     "loss_called_absence": ("recovery", lambda s: s.recovered(status=404, freed=True, listed=True)),
