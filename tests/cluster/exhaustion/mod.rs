@@ -6,6 +6,7 @@ mod fairness;
 mod honest;
 mod listings;
 mod raw;
+mod rules;
 
 use std::fs;
 use std::process::Command;

@@ -205,10 +205,14 @@ impl Search {
             }
             found.rows += 1;
             let life = rule.life_in(&row)?;
-            if life.end_ms <= now_ms {
-                found.push(rule.table().key_in(&rule.bucket, &key)?, &life);
-            } else {
+            if life.end_ms > now_ms {
                 first_end_ms = first_end_ms.min(life.end_ms);
+                continue;
+            }
+            // In an upload's row, a prefix with a zero byte can match past the end of the key.
+            let key = rule.table().key_in(&rule.bucket, &key)?;
+            if key.starts_with(&rule.prefix) {
+                found.push(key, &life);
             }
         }
         let rest = stop.clone().map(|start| {

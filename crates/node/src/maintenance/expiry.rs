@@ -3,7 +3,7 @@
 //! It goes by a time that a majority of the voters' clocks has passed, never by its own alone.
 //!
 //! One bounded record is in flight at a time. So however much has expired, a client's write waits
-//! behind one such record at most.
+//! behind one such record at most. Buckets take turns, however many rules each has.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -53,8 +53,7 @@ async fn lead(context: &Context, voter: &Voter) -> Result<()> {
             if !std::mem::replace(&mut is_current, true) {
                 voter.current().await;
             }
-            let due = pending.searches.extract_if(.., |_, search| search.is_due(now_ms));
-            for (rule, search) in Vec::from_iter(due) {
+            for (rule, search) in pending.take_turns(now_ms) {
                 pending.searches.insert(rule, expire_some(context, voter, search, now_ms).await?);
             }
             if let Some(leftovers) = pending.leftovers.take() {
@@ -112,6 +111,8 @@ async fn order(voter: &Voter, record: Record, nonce: u64) {
 struct Searches {
     catalog: Arc<Catalog>,
     searches: BTreeMap<ExpiryRule, Search>,
+    /// The rule that had each bucket's latest turn.
+    last_turns: BTreeMap<String, ExpiryRule>,
     leftovers: Option<ScheduleCleanup>,
     last_ms: u64,
 }
@@ -129,6 +130,19 @@ impl Searches {
         self.follow(voter.state().meta.catalog.clone());
         let is_due = self.searches.values().any(|search| search.is_due(now_ms));
         (is_due || self.leftovers.is_some()).then_some(now_ms)
+    }
+
+    /// Takes out one search of each bucket that has any due: the next after the last one taken.
+    fn take_turns(&mut self, now_ms: u64) -> Vec<(ExpiryRule, Search)> {
+        let mut turns = BTreeMap::<&str, (bool, &ExpiryRule)>::new();
+        for (rule, _) in self.searches.iter().filter(|(_, search)| search.is_due(now_ms)) {
+            let has_had_turn = self.last_turns.get(&rule.bucket).is_some_and(|last| rule <= last);
+            let turn = turns.entry(&rule.bucket).or_insert((has_had_turn, rule));
+            *turn = (has_had_turn, rule).min(*turn);
+        }
+        let rules = Vec::from_iter(turns.into_values().map(|(_, rule)| rule.clone()));
+        self.last_turns = rules.iter().map(|rule| (rule.bucket.clone(), rule.clone())).collect();
+        rules.iter().filter_map(|rule| self.searches.remove_entry(rule)).collect()
     }
 
     /// Adopts a new catalog. A rule that looks unchanged may have been removed and restored while a

@@ -15,10 +15,6 @@ impl KeyHash {
         KeyHash(xxhash_rust::xxh3::xxh3_64(key))
     }
 
-    pub fn bits(self) -> u64 {
-        self.0
-    }
-
     /// The byte and the mask of each of its bits.
     fn probes(self, filter_bytes: usize) -> impl Iterator<Item = (usize, u8)> {
         let (start, step) = (self.0 as u32, (self.0 >> 32) as u32);

@@ -6,6 +6,9 @@
 //! Every voter applies every write, so this is laid out for few cache misses: the bytes lie end to
 //! end in one buffer, a hash table finds a key, and keys are sorted only when a scan needs it.
 
+#![allow(clippy::disallowed_types, reason = "nothing depends on the order of the hash table")]
+
+use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -13,7 +16,6 @@ use hashbrown::HashTable;
 use parking_lot::{Mutex, RwLock};
 use shardwright_core::model::index::Change;
 
-use super::filter::KeyHash;
 use super::{Entries, Entry};
 
 /// A scan releases its locks after this many keys, so that it does not hold up the writer.
@@ -38,11 +40,14 @@ struct Writes {
     keys: Vec<Key>,
     values: Vec<Value>,
     by_hash: HashTable<Number>,
+    /// Clients choose the keys, so the hash has a secret. With a known one, a client could make all its
+    /// keys collide, and every voter would compare each with all the others.
+    hasher: RandomState,
 }
 
 struct Key {
     bytes: Range<usize>,
-    hash: KeyHash,
+    hash: u64,
     latest: Number,
 }
 
@@ -67,9 +72,10 @@ impl Memtable {
     }
 
     /// The key's value or tombstone at `version`, if it had been written by then.
-    pub fn get(&self, key: &[u8], hash: KeyHash, version: u64) -> Option<Option<Bytes>> {
+    pub fn get(&self, key: &[u8], version: u64) -> Option<Option<Bytes>> {
         let writes = self.writes.read();
-        Some(writes.value(writes.find(key, hash)?, version)?.map(Bytes::copy_from_slice))
+        let key = writes.find(key, writes.hasher.hash_one(key))?;
+        Some(writes.value(key, version)?.map(Bytes::copy_from_slice))
     }
 
     /// The entries at `version`, starting at `from`.
@@ -108,15 +114,15 @@ impl Memtable {
 impl Writes {
     fn put(&mut self, key: &[u8], value: Option<&[u8]>) {
         let latest = Number::try_from(self.values.len()).expect("the Raft log is bounded");
-        let hash = KeyHash::of(key);
+        let hash = self.hasher.hash_one(key);
         let earlier = match self.find(key, hash) {
             Some(known) => Some(std::mem::replace(&mut self.keys[known as usize].latest, latest)),
             None => {
                 let number = self.keys.len() as Number;
                 let bytes = self.keep(key);
                 self.keys.push(Key { bytes, hash, latest });
-                let rehash = |&number: &Number| self.keys[number as usize].hash.bits();
-                self.by_hash.insert_unique(hash.bits(), number, rehash);
+                let rehash = |&number: &Number| self.keys[number as usize].hash;
+                self.by_hash.insert_unique(hash, number, rehash);
                 None
             }
         };
@@ -129,8 +135,8 @@ impl Writes {
         self.bytes.len() - bytes.len()..self.bytes.len()
     }
 
-    fn find(&self, key: &[u8], hash: KeyHash) -> Option<Number> {
-        self.by_hash.find(hash.bits(), |&number| self.key(number) == key).copied()
+    fn find(&self, key: &[u8], hash: u64) -> Option<Number> {
+        self.by_hash.find(hash, |&number| self.key(number) == key).copied()
     }
 
     fn key(&self, key: Number) -> &[u8] {
@@ -153,5 +159,26 @@ impl Writes {
         let mut copy = Bytes::from(parts.collect::<Vec<_>>().concat());
         let mut next = |part: &[u8]| copy.split_to(part.len());
         entries.into_iter().map(|(key, value)| (next(key), value.map(&mut next))).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+
+    #[test]
+    fn keys_that_collide_in_the_filters_do_not_collide_in_the_memtable() {
+        // After these bytes of XXH3's published secret, the next eight are multiplied by zero.
+        let start = [0xb8, 0xfe, 0x6c, 0x39, 0x23, 0xa4, 0x4b, 0xbe];
+        let key = |number: u64| [&start[..], &number.to_be_bytes(), &[0; 16]].concat();
+        assert_eq!(xxh3_64(&key(1)), xxh3_64(&key(2)));
+
+        let memtable = Memtable::default();
+        memtable.write((0..1000).map(|number| (key(number), None)).collect());
+        let writes = memtable.writes.read();
+        let rivals = writes.keys.iter().map(|key| writes.by_hash.iter_hash(key.hash).count());
+        assert!(rivals.max() < Some(50));
     }
 }

@@ -36,11 +36,11 @@ impl LsmView {
         key: &[u8],
         search: impl Fn(&Table, KeyHash) -> Result<Option<Option<Bytes>>>,
     ) -> Result<Option<Bytes>> {
-        let hash = KeyHash::of(key);
-        let in_memory = self.memtables().find_map(|(table, version)| table.get(key, hash, version));
+        let in_memory = self.memtables().find_map(|(table, version)| table.get(key, version));
         if let Some(found) = in_memory {
             return Ok(found);
         }
+        let hash = KeyHash::of(key);
         for table in self.tree.runs().filter_map(|run| run.table_for(key)) {
             if let Some(found) = search(table, hash)? {
                 return Ok(found);
