@@ -9,6 +9,7 @@ mod files;
 mod process;
 mod progress;
 mod server;
+mod terminal;
 
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -87,7 +88,9 @@ fn run(cli: Cli) -> anyhow::Result<()> {
 pub fn main() -> ExitCode {
     let cli = Cli::parse();
     let is_server = matches!(cli.command, Command::Node(_));
-    let has_failed = run(cli).inspect_err(|error| eprintln!("error: {error:#}")).is_err();
+    let report =
+        |error: &_| eprintln!("error: {}", terminal::printable_lines(&format!("{error:#}")));
+    let has_failed = run(cli).inspect_err(report).is_err();
     if is_server {
         // A server's threads are still running. An ordinary exit would run the destructors of C
         // libraries, and the TLS library aborts if a handshake then needs its random generator.

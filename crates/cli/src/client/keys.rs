@@ -13,6 +13,7 @@ use shardwright_client::{
 
 use super::connect::{Connect, Connected, write_failed};
 use super::units;
+use crate::terminal::{printable, printable_lines};
 
 pub type Key = Connected<KeyAction>;
 
@@ -200,7 +201,9 @@ impl<New: Args + Into<NewCredential>> Action<New> {
                 };
                 all.retain(|one| one.kind == kind);
                 match json {
-                    true => writeln!(out, "{}", serde_json::to_string_pretty(&all)?)?,
+                    true => {
+                        writeln!(out, "{}", printable_lines(&serde_json::to_string_pretty(&all)?))?
+                    }
                     false => all.iter().try_for_each(|one| writeln!(out, "{}", line(one)))?,
                 }
             }
@@ -231,7 +234,7 @@ fn line(listed: &ListedCredential) -> String {
     let expiry = expires_ms.map(describe_expiry).unwrap_or_default();
     let line =
         format!("{id:<20}  {right:<5}  {places:<24}  {class:<4}  {issuer:<30}  {expiry}{label}");
-    line.trim_end().into()
+    printable(line.trim_end())
 }
 
 fn describe_expiry(expires_ms: u64) -> String {

@@ -9,6 +9,7 @@ use shardwright_client::{Client, Error, LogLine, LogOp, LogQuery, Payload, Posit
 
 use super::connect::{Connected, write_failed};
 use super::{streams, units};
+use crate::terminal::printable;
 
 const PAGE_LINES: usize = 1000;
 /// How much of the past `tail` shows unless told where to begin.
@@ -155,7 +156,7 @@ async fn first_kept(client: &Client, from: Position, view: &View) -> Result<Posi
 impl View {
     async fn print(&self, client: &Client, line: &LogLine) -> Result<()> {
         if self.json {
-            return Ok(writeln!(io::stdout(), "{}", serde_json::to_string(line)?)?);
+            return Ok(writeln!(io::stdout(), "{}", printable(&serde_json::to_string(line)?))?);
         }
         let subject = match (&line.bucket, &line.key, line.before) {
             _ if let Some(from) = line.lost_from => format!("any writes from {from} on are lost"),
@@ -169,7 +170,7 @@ impl View {
         let size = line.size.map(units::bytes);
         let text =
             format!("{:>8}  {op:<13} {:>9}  {subject}", line.position, size.unwrap_or_default());
-        Ok(writeln!(io::stdout(), "{}", text.trim_end())?)
+        Ok(writeln!(io::stdout(), "{}", printable(text.trim_end()))?)
     }
 }
 

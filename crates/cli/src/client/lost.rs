@@ -10,6 +10,7 @@ use shardwright_client::{Loss, LostValue, ValueName};
 
 use super::connect::Connect;
 use super::units::bytes;
+use crate::terminal::printable;
 
 #[derive(Args)]
 pub struct Lost {
@@ -31,7 +32,7 @@ impl Lost {
                 Loss::Unreachable => unreachable += 1,
             }
             let line = if self.json { serde_json::to_string(&value)? } else { describe(&value) };
-            writeln!(io::stdout(), "{line}")?;
+            writeln!(io::stdout(), "{}", printable(&line))?;
         }
         if gone > 0 {
             eprintln!("Gone: {gone}. Too few of their shares are left, unless files are put back.");

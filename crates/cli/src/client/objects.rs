@@ -13,6 +13,7 @@ use shardwright_client::{Client, Condition, ListOptions, Position, PutOptions, S
 use super::connect::{Connect, write_failed};
 use super::{streams, units};
 use crate::progress::{bar, byte_bar};
+use crate::terminal::printable;
 
 const DELETES_AT_ONCE: usize = 32;
 
@@ -146,11 +147,12 @@ impl Ls {
         loop {
             let listing = client.list(&bucket, &options).await?;
             for prefix in listing.prefixes {
-                writeln!(out, "{:30}  {prefix}", "")?;
+                writeln!(out, "{:30}  {}", "", printable(&prefix))?;
             }
             for object in listing.objects {
                 let time = object.last_modified.replace('T', " ");
-                writeln!(out, "{time:19.19}  {:>9}  {}", units::bytes(object.size), object.key)?;
+                let (size, key) = (units::bytes(object.size), printable(&object.key));
+                writeln!(out, "{time:19.19}  {size:>9}  {key}")?;
             }
             options.page = listing.next;
             if options.page.is_none() {
