@@ -114,6 +114,18 @@ the README's [known issues](../README.md#known-issues).
 
 **Security, and clients that harm others**
 
+- [One bucket's many rules held up every other bucket's expiry](bug-rules-starve-expiry.md)
+- [A lifecycle rule could make the leader propose for ever](bug-rule-proposes-for-ever.md)
+- [One bucket's CORS rule took every server out of nginx](bug-cors-rule-downs-nginx.md)
+- [Keys with one hash stalled every voter's applier](bug-colliding-keys-stall-applier.md)
+- [`ls` printed the control characters of keys](bug-keys-reach-the-terminal.md)
+- [Secrets in a request's path reached the log at the level debug](bug-secrets-in-debug-log.md)
+- [The example's cache kept private objects](bug-example-caches-private-objects.md)
+- [A token could replace another stream's segments in a cache](bug-dots-poison-caches.md)
+- [An escaped bucket name stripped the headers that keep a cache's answers apart](bug-escaped-bucket-loses-headers.md)
+- [A follower of the log outlived its presigned URL](bug-follow-outlives-url.md)
+- [A waiting read returned what was put after its token was revoked](bug-waiting-read-outlasts-revocation.md)
+- [One token made a server stop accepting connections](bug-woken-reads-stop-accepting.md)
 - [Listings queued without bound, in front of the Raft log's writes](bug-abandoned-listings-stall-voters.md)
 - [One key's downloads took all the memory for reads](bug-read-memory-taken-by-one-key.md)
 - [One key's unread downloads got another key's reads shed](bug-reads-shed-for-another-key.md)

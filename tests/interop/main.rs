@@ -10,6 +10,7 @@ mod harness;
 
 mod aws;
 mod balancers;
+mod cache;
 mod encoders;
 mod examples;
 mod minio;

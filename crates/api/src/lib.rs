@@ -110,6 +110,12 @@ pub trait Service: Send + Sync + 'static {
     /// share one rate-limited read, so it is safe to call for an unauthenticated request.
     async fn current_keyring(&self) -> Result<Arc<Keyring>>;
 
+    /// The keyring with every change that was ordered before the write at `position`, which has been
+    /// committed. From then on [`Service::bucket`] is as new.
+    async fn keyring_at(&self, _position: Position) -> Result<Arc<Keyring>> {
+        self.current_keyring().await
+    }
+
     /// Describes a value without fetching it.
     async fn head(&self, name: &Name) -> Result<Info>;
 

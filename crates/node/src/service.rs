@@ -120,6 +120,19 @@ impl Service for Node {
         self.serve(async |_| Ok(self.keyring_cache.current().await)).await
     }
 
+    async fn keyring_at(&self, position: Position) -> Result<Arc<Keyring>> {
+        self.serve(async |server| {
+            let mut set_view = server.order.set_view();
+            if set_view.position < position {
+                set_view = server.order.current().await;
+            }
+            // The cache follows the set view in a task of its own, and so may be behind it or ahead.
+            self.keyring_cache.adopt(&set_view.catalog.keyring);
+            Ok(self.keyring_cache.held().keyring)
+        })
+        .await
+    }
+
     async fn head(&self, name: &Name) -> Result<Info> {
         self.serve(async |server| Ok(server.order.ask(name.clone()).await?.info)).await
     }

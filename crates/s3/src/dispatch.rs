@@ -150,7 +150,7 @@ impl Dispatcher {
                 let service = self.service.clone();
                 let connection = payload.connection().clone();
                 let pool = payload.budgets().documents.clone();
-                Box::pin(log::read(service, connection, pool, caller, query, is_closing)).await
+                Box::pin(log::read(service, connection, pool, caller, request, is_closing)).await
             }
             Operation::Trim => Box::pin(log::trim(service, caller.author()?, query)).await,
             Operation::Status => Ok(reply::json(&service.cluster_status().await)),

@@ -15,6 +15,7 @@
 //! The service is asked to write only after every check has passed, so a 4xx answer means that
 //! nothing was written. `docs/http.md` describes the routes.
 
+mod aliases;
 mod auth;
 mod body;
 mod bucket;
@@ -39,6 +40,7 @@ mod options;
 mod proxies;
 mod query;
 mod raw_body;
+mod redact;
 mod reply;
 mod request;
 mod router;

@@ -15,6 +15,7 @@ use tokio::time::timeout;
 
 use crate::auth::access;
 use crate::auth::caller::{Caller, RECHECK_PERIOD};
+use crate::auth::sigv4::UrlExpiry;
 use crate::body::payload::Payload;
 use crate::budget::documents::ENTRY_BYTES;
 use crate::budget::pool::Pool;
@@ -24,6 +25,7 @@ use crate::object::stored;
 use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
+use crate::request::Request;
 
 const DEFAULT_LIMIT: u64 = 1000;
 const PAGE_LINES: u64 = 1000;
@@ -71,10 +73,10 @@ pub async fn read(
     connection: Arc<Connection>,
     pool: Arc<Pool>,
     caller: Caller,
-    query: &Query<'_>,
+    request: &Request<'_>,
     is_closing: Arc<AtomicBool>,
 ) -> S3Result<Reply> {
-    let mut reader = Reader::new(service, connection, pool, caller, query)?;
+    let mut reader = Reader::new(service, connection, pool, caller, request)?;
     let first = reader.page().await?;
     let body = if reader.lines_left == 0 {
         first.into()
@@ -96,6 +98,7 @@ struct Reader {
     connection: Arc<Connection>,
     pool: Arc<Pool>,
     caller: Caller,
+    url_expiry: UrlExpiry,
     from: Position,
     lines_left: u64,
     page_lines: u64,
@@ -110,8 +113,9 @@ impl Reader {
         connection: Arc<Connection>,
         pool: Arc<Pool>,
         caller: Caller,
-        query: &Query,
+        request: &Request,
     ) -> S3Result<Reader> {
+        let query = &request.query;
         let follow = query.parsed("follow")?.unwrap_or(false);
         let lines_left = match query.parsed("limit")? {
             Some(0) => return Err(s3_error!(InvalidArgument, "limit must be at least 1")),
@@ -128,6 +132,7 @@ impl Reader {
             connection,
             pool,
             caller,
+            url_expiry: UrlExpiry::of(request),
             from,
             lines_left,
             page_lines: PAGE_LINES,
@@ -137,7 +142,7 @@ impl Reader {
         })
     }
 
-    /// Waits for the next line to be written, unless the reader's key is revoked first.
+    /// Waits for the next line to be written, unless the reader's right ends first.
     /// Returns `false` if the server is closing.
     async fn wait(&self, is_closing: &AtomicBool) -> S3Result<bool> {
         while !is_closing.load(Ordering::Relaxed) {
@@ -145,6 +150,7 @@ impl Reader {
                 return Ok(true);
             }
             self.caller.check_in(&self.service.keyring().keyring, self.service.time())?;
+            self.url_expiry.check(self.service.time())?;
         }
         Ok(false)
     }
@@ -167,6 +173,7 @@ impl Reader {
         let request = LogRequest { from: self.from, limit, appends_only: self.appends_only };
         let mut lines = self.service.log(request).await.map_err(from_service)?;
         self.caller.confirm(&*self.service).await?;
+        self.url_expiry.check(self.service.time())?;
 
         let is_short = lines.len() < limit;
         let growth = if is_short { 2 } else { 8 };

@@ -77,6 +77,8 @@ impl<'a> Answered<'a> {
 /// A request, and the records that are kept of it until it is answered.
 struct Exchange<'a> {
     head: Parts,
+    /// The path, decoded once for all who use it. It is empty if that has failed.
+    path: String,
     raw_body: RawBody,
     counted: Counted<'a>,
     entry: Entry<'a>,
@@ -158,10 +160,17 @@ impl Router {
         let mut counted = self.requests.begin(self.service.meter(), began);
         let mut entry =
             self.request_log.begin(connection.client_address(), &head.method, &head.uri, began);
-        let mut outcome = self.route(&mut head, &mut raw_body, &mut counted.kind, &mut entry).await;
-        let mut exchange = Exchange { head, raw_body, counted, entry };
+        let (path, mut outcome) = match self.decoded_path(&mut head) {
+            Ok(path) => {
+                let kind = &mut counted.kind;
+                let outcome = self.route(&mut head, &path, &mut raw_body, kind, &mut entry).await;
+                (path, outcome)
+            }
+            Err(failure) => (String::new(), Err(failure)),
+        };
+        let mut exchange = Exchange { head, path, raw_body, counted, entry };
         if waiting::is_miss(&exchange.head, &outcome) {
-            match Wait::begin(&*self.service, &exchange.head) {
+            match Wait::begin(&*self.service, &exchange.head, &exchange.path) {
                 Ok(None) => {}
                 Ok(Some(wait)) => {
                     suspension::detach(&mut exchange.head);
@@ -192,21 +201,20 @@ impl Router {
     }
 
     async fn serve_again(&self, exchange: &mut Exchange<'_>) -> S3Result<Reply> {
-        let Exchange { head, raw_body, entry, .. } = exchange;
-        let path = query::decode(head.uri.path())?;
-        self.serve(&Request::new(head, &path)?, raw_body, entry).await
+        let Exchange { head, path, raw_body, entry, .. } = exchange;
+        self.serve(&Request::new(head, path)?, raw_body, entry).await
     }
 
     async fn conclude(&self, exchange: Exchange<'_>, outcome: S3Result<Reply>) -> Reply {
-        let Exchange { head, raw_body, counted, mut entry } = exchange;
+        let Exchange { head, path, raw_body, counted, mut entry } = exchange;
         let mut reply = outcome.unwrap_or_else(|failure| {
             counted.refused(&failure);
             entry.refused(&failure);
-            let mut reply = error::answer(&head, failure);
+            let mut reply = error::answer(&head, &path, failure);
             token::challenge(&head, &mut reply);
             reply
         });
-        config::annotate(&*self.service, &head, &mut reply);
+        config::annotate(&*self.service, &head, &path, &mut reply);
         // Caches judge an answer's age by this, and clients send it back in conditions.
         reply.headers_mut().insert(DATE, reply::date(self.service.time().earliest_ms));
         // A browser that guessed the type could run an upload as a script or a style sheet.
@@ -219,19 +227,23 @@ impl Router {
         reply
     }
 
+    fn decoded_path(&self, head: &mut Parts) -> S3Result<String> {
+        virtual_hosts::rewrite(head, &self.domains)?;
+        Ok(query::decode(head.uri.path())?.into_owned())
+    }
+
     /// Routes a request. It sets `kind` as early as possible, so that an abandoned request is
     /// counted properly.
     async fn route(
         &self,
         head: &mut Parts,
+        path: &str,
         raw_body: &mut RawBody,
         kind: &mut Kind,
         entry: &mut Entry<'_>,
     ) -> S3Result<Reply> {
         let service = &*self.service;
-        virtual_hosts::rewrite(head, &self.domains)?;
         hoisted::restore(head)?;
-        let path = query::decode(head.uri.path())?;
 
         // Load balancers and browsers ask these without any credential.
         if path == "/shardwright/health" && head::reads(head) {
@@ -240,9 +252,9 @@ impl Router {
             return health(service).await;
         }
         if head.method == Method::OPTIONS {
-            return config::preflight(service, head, &path);
+            return config::preflight(service, head, path);
         }
-        let request = &Request::new(head, &path)?;
+        let request = &Request::new(head, path)?;
         *kind = Kind::of(request);
         entry.routed(*kind, &head.uri);
         if let Some(view) = View::of(request) {
@@ -268,7 +280,14 @@ impl Router {
         let mut payload = Payload::new(&head.headers, raw_body, claim, self.limits.value_bytes)?;
         payload.class = caller.class();
         payload.write_id = write_id::of(request, &caller)?;
-        self.dispatcher.perform(operation, request, caller, &mut payload).await
+        let waiter = waiting::may_wait(service, request, &operation).then(|| caller.clone());
+        let outcome = self.dispatcher.perform(operation, request, caller, &mut payload).await;
+        if let Some(caller) = waiter
+            && let Some(keyring) = Box::pin(waiting::keyring_after(service, &outcome)).await?
+        {
+            access::authorise_read_again(service, &caller, request, &keyring)?;
+        }
+        outcome
     }
 
     /// Makes a body fail if its sender's credential is revoked, however slowly the body arrives.

@@ -3,22 +3,26 @@
 //! The client asks for that with `Prefer: wait=SECONDS` (RFC 7240), or its bucket does so for all
 //! requests. A key is watched only once a read has missed it, so an ordinary read pays nothing. After
 //! each wake-up, and once more when its time is up, the request is authorised and answered afresh.
+//! A lookup may itself be slow, so the caller's right is checked once more against what it has found.
 //! In between it holds its connection and nothing else, so the limit on connections bounds the
 //! waiting reads, and shares them out among clients.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::header::{HeaderName, IF_NONE_MATCH};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, StatusCode};
 use s3s::{S3ErrorCode, S3Result, s3_error};
-use shardwright_api::{Author, BucketConfig, BucketSetting, Change, Key, KeyWatch, Name, Service};
+use shardwright_api::{
+    Author, BucketConfig, BucketSetting, Change, Key, KeyWatch, Keyring, Name, Service,
+};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::bucket::config;
 use crate::head;
-use crate::query::{self, Query};
+use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
@@ -29,6 +33,35 @@ const PREFER: HeaderName = HeaderName::from_static("prefer");
 /// Whether a request is a read that asks to wait if it misses.
 pub fn is_asked_for(head: &Parts) -> bool {
     head::reads(head) && preferred_s(&head.headers).is_some_and(|seconds| seconds > 0)
+}
+
+/// Whether a request is a read of an object that would wait if it missed.
+pub fn may_wait(service: &dyn Service, request: &Request, operation: &Operation) -> bool {
+    matches!(operation, Operation::Read(Name::Key(_)) | Operation::ReadPart(_))
+        && wait_s(service, request.head, request.bucket) > 0
+}
+
+fn wait_s(service: &dyn Service, head: &Parts, bucket: &str) -> u32 {
+    preferred_s(&head.headers).or_else(|| Some(service.bucket(bucket)?.wait_s)).unwrap_or(0)
+}
+
+/// The keyring, and this server's copy of the buckets' configuration, as new as the version that a
+/// read has found. It is `None` if the read's outcome says nothing about any version.
+pub async fn keyring_after(
+    service: &dyn Service,
+    outcome: &S3Result<Reply>,
+) -> S3Result<Option<Arc<Keyring>>> {
+    let position =
+        |reply: &Reply| reply.headers().get(reply::POSITION)?.to_str().ok()?.parse().ok();
+    let keyring = match outcome.as_ref().map(position) {
+        Ok(Some(position)) => service.keyring_at(position).await,
+        Err(error) if *error.code() == S3ErrorCode::NoSuchKey => return Ok(None),
+        Err(error) if error.status_code().is_none_or(|status| status.is_server_error()) => {
+            return Ok(None);
+        }
+        _ => service.current_keyring().await,
+    };
+    keyring.map(Some).map_err(from_service)
 }
 
 /// Whether a read has found no object, or only the one that its client has.
@@ -51,14 +84,12 @@ pub struct Wait {
 impl Wait {
     /// Begins to watch the key of a read that has missed. Returns `None` if the read is not to
     /// wait.
-    pub fn begin(service: &dyn Service, head: &Parts) -> S3Result<Option<Wait>> {
-        let of_bucket = || Some(service.bucket(head::split(head.uri.path()).0)?.wait_s);
-        let seconds = preferred_s(&head.headers).or_else(of_bucket).unwrap_or(0);
+    pub fn begin(service: &dyn Service, head: &Parts, path: &str) -> S3Result<Option<Wait>> {
+        let seconds = wait_s(service, head, head::split(path).0);
         if seconds == 0 {
             return Ok(None);
         }
-        let path = query::decode(head.uri.path())?;
-        let Some(key) = object(Operation::of(&Request::new(head, &path)?)?) else {
+        let Some(key) = object(Operation::of(&Request::new(head, path)?)?) else {
             return Ok(None);
         };
         let watch = service.watch(&key).map_err(from_service)?;

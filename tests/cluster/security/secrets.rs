@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use shardwright_client::Config;
 
 use super::{Up, bearer};
-use crate::harness::{BUCKET, fails, files, shardwright, succeeds};
+use crate::harness::{BUCKET, PATIENCE, Request, fails, files, shardwright, succeeds};
 
 #[tokio::test]
 async fn secrets_are_in_no_log_or_answer_and_their_files_are_private() {
@@ -19,6 +19,7 @@ async fn secrets_are_in_no_log_or_answer_and_their_files_are_private() {
     let secrets = [&up.file.secret_key, &monitor, &key.secret_key, token_secret, "PRIVATE KEY"];
 
     let mut shown = format!("{:?}", up.file);
+    let mut signatures = Vec::new();
     for id in [0, 4] {
         up.at(id, &key).put(BUCKET, "a", "v").await.unwrap();
         let mistaken = Config { secret_key: format!("{}x", key.secret_key), ..key.clone() };
@@ -32,6 +33,19 @@ async fn secrets_are_in_no_log_or_answer_and_their_files_are_private() {
         for path in ["/shardwright/status", "/shardwright/metrics", "/shardwright/"] {
             shown += &up.request("GET", id, path).header(&bearer(&watcher)).send().await.1;
         }
+        let url = up.request("GET", id, &format!("/{BUCKET}/a")).presigned(&key, PATIENCE);
+        signatures.push(url.rsplit("Signature=").next().unwrap()[..64].to_owned());
+        for misplaced in [
+            Request::get(&url.replace('?', "%3F")),
+            Request::get(&url.replace('?', "%253F").replace('=', "%253D")),
+            up.request("PUT", id, &format!("/{BUCKET}/{token}/a")),
+            up.request("PUT", id, &format!("/{BUCKET}/{}", token.replacen('_', "%5F", 1))),
+            up.request("GET", id, &format!("/{BUCKET}/a?{token}")).header(&bearer(&token)),
+            up.request(&token, id, "/"),
+            up.request("DELETE", id, &format!("/shardwright/keys/{}", key.secret_key)),
+        ] {
+            shown += &misplaced.trusting(up.file.ca.as_deref()).send().await.1;
+        }
         shown += &fs::read_to_string(up.site.path(&format!("node-{id}.log"))).unwrap();
     }
     for arguments in ["key list", "key list --json", "token list --json", "status"] {
@@ -44,7 +58,7 @@ async fn secrets_are_in_no_log_or_answer_and_their_files_are_private() {
         shown += &fails(shardwright("node --config").arg(broken.path())).await;
     }
     assert!(shown.contains(&key.access_key) && shown.contains("DEBUG"), "too little was searched");
-    for secret in secrets {
+    for secret in secrets.into_iter().chain(signatures.iter().map(String::as_str)) {
         assert_eq!(shown.lines().find(|line| line.contains(secret)), None);
     }
 
@@ -60,4 +74,23 @@ async fn secrets_are_in_no_log_or_answer_and_their_files_are_private() {
         }
     }
     assert!(holders_of_key > 0, "the search cannot see into the Raft log");
+}
+
+#[tokio::test]
+async fn no_key_forges_a_line_or_steers_a_terminal() {
+    let up = Up::new(1, "").await;
+    let key = "a\nforged\u{1b}[2J\u{9b}2J\u{7f}\u{202e}/it's é";
+    up.client().put(BUCKET, key, "v").await.unwrap();
+    let shown = async |arguments: &str| succeeds(&mut up.command(arguments)).await;
+    for arguments in
+        ["ls test", "ls test --directories", "log read --from 2", "log read --from 2 --json"]
+    {
+        let line = shown(arguments).await;
+        let is_plain = |c: char| c == 'é' || c.is_ascii() && !c.is_control();
+        assert!(line.contains("forged") && line.trim_end().chars().all(is_plain), "{line:?}");
+    }
+    assert!(shown("ls test").await.ends_with("/it's é\n"));
+    let line: serde_json::Value =
+        serde_json::from_str(&shown("log read --from 2 --json").await).unwrap();
+    assert_eq!(line["key"], key);
 }

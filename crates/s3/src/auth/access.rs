@@ -7,9 +7,13 @@
 
 use hyper::Method;
 use s3s::{S3Error, S3Result, s3_error};
-use shardwright_api::{Error, Grant, Line, LogRequest, Op, Position, Refusal, Right, Service};
+use shardwright_api::{
+    Error, Grant, Keyring, Line, LogRequest, Op, Position, Refusal, Right, Service,
+};
 
+use crate::aliases;
 use crate::auth::caller::{Authenticated, Caller};
+use crate::auth::sigv4::UrlExpiry;
 
 use crate::head::RESERVED;
 use crate::query::Query;
@@ -113,6 +117,16 @@ pub async fn authorise(
         }
         return Err(denied(caller));
     }
+    // Such a key may still be read and deleted, since an older release let tokens write it.
+    if let Some(prefix) = caller.grant().and_then(|grant| grant.prefix.as_ref())
+        && matches!(head.method, Method::PUT | Method::POST)
+        && !aliases::stays_under(request.key, prefix)
+    {
+        return Err(s3_error!(
+            AccessDenied,
+            "a cache could take this key for one outside the token's prefix"
+        ));
+    }
     if let Some(source) = copy_source(&head.headers)?
         && !Need::Object(Right::Read, &source.bucket, &source.key).is_met(service, caller).await?
     {
@@ -128,6 +142,21 @@ pub async fn authorise(
         _ if *is_confirmed => Ok(()),
         _ => caller.confirm(service).await,
     }
+}
+
+/// Succeeds if a read of an object, which was authorised before its lookup, may still be answered.
+pub fn authorise_read_again(
+    service: &dyn Service,
+    caller: &Caller,
+    request: &Request<'_>,
+    keyring: &Keyring,
+) -> S3Result<()> {
+    caller.check_in(keyring, service.time())?;
+    UrlExpiry::of(request).check(service.time())?;
+    let is_granted = |grant: &Grant| grant.allows_object(Right::Read, request.bucket, request.key);
+    let is_allowed = caller.grant().is_some_and(is_granted)
+        || Need::of(request).is_public(service, &request.query);
+    is_allowed.then_some(()).ok_or_else(|| denied(caller))
 }
 
 /// Whether a caller is shown a line of the log.

@@ -10,6 +10,7 @@ use std::collections::HashMap;
 use hex_simd::AsciiCase;
 use hmac::{Hmac, KeyInit, Mac};
 use hyper::HeaderMap;
+use hyper::header::AUTHORIZATION;
 use hyper::http::request::Parts;
 use parking_lot::RwLock;
 use percent_encoding::utf8_percent_encode as escape;
@@ -305,6 +306,32 @@ impl<'a> Signature<'a> {
                 Ok(Claim::Chunks(Some(Box::new(chain))))
             }
             _ => Claim::declared(declared),
+        }
+    }
+}
+
+/// When a request's presigned URL expires, if it has one. It is for reads that go on finding new data.
+#[derive(Clone, Copy)]
+pub struct UrlExpiry(Option<i64>);
+
+impl UrlExpiry {
+    pub fn of(request: &Request) -> UrlExpiry {
+        let end_ms = |signature: Signature| {
+            let signed = PrimitiveDateTime::parse(&signature.time, TIME_FORMAT).ok()?;
+            Some(
+                (signed.assume_utc().unix_timestamp() + signature.lifetime?.whole_seconds()) * 1000,
+            )
+        };
+        let is_presigned = !request.head.headers.contains_key(AUTHORIZATION);
+        UrlExpiry(Signature::in_query(&request.query).filter(|_| is_presigned).and_then(end_ms))
+    }
+
+    pub fn check(self, now: Time) -> S3Result<()> {
+        match self.0 {
+            Some(end_ms) if now.earliest_ms as i64 > end_ms => {
+                Err(s3_error!(AccessDenied, "the URL has expired"))
+            }
+            _ => Ok(()),
         }
     }
 }

@@ -19,7 +19,7 @@ use crate::head::credentials;
 use crate::reply::Reply;
 
 /// Every token starts with this. Scanners for leaked secrets look for such prefixes.
-pub const PREFIX: &str = "swt_";
+pub const PREFIX: &str = crate::redact::TOKEN_PREFIX;
 const MAC_BYTES: usize = 20;
 
 /// A token that this cluster has signed. It may since have expired, or been revoked.

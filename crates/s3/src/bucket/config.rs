@@ -11,11 +11,12 @@ use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 use shardwright_api::{Author, BucketConfig, BucketSetting, Change, Refusal, Service};
 
+use crate::aliases;
 use crate::auth::caller::Caller;
 use crate::bucket::owner::owner;
 use crate::bucket::{cors, lifecycle, policy};
 use crate::head::split;
-use crate::query::{self, Query};
+use crate::query::Query;
 use crate::reply::Reply;
 use crate::reply::error::from_service;
 
@@ -24,26 +25,23 @@ pub fn preflight(service: &dyn Service, request: &Parts, path: &str) -> S3Result
 }
 
 /// Adds the headers that the bucket's configuration calls for: CORS, caching and expiry.
-pub fn annotate(service: &dyn Service, request: &Parts, reply: &mut Reply) {
-    let (bucket, key) = split(request.uri.path());
-    let Some(config) = service.bucket(bucket) else { return };
-    cors::decorate(&config.cors, request, reply.headers_mut());
-    // A segment that is missing now may be there in a moment, so a cache must not remember that.
-    if reply.status() == StatusCode::NOT_FOUND {
+pub fn annotate(service: &dyn Service, request: &Parts, path: &str, reply: &mut Reply) {
+    // A segment that is missing now may be there in a moment, and a failure that one client has
+    // provoked is not the answer for the next.
+    if reply.status().as_u16() >= 400 || aliases::climbs(path) {
         reply.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     }
-    if reply.status().is_success()
-        && !key.is_empty()
-        && shows_object(request)
-        && let Ok(key) = query::decode(key)
-    {
-        lifecycle::announce(&config, &key, service.time().latest_ms, reply.headers_mut());
+    let (bucket, key) = split(path);
+    let Some(config) = service.bucket(bucket) else { return };
+    cors::decorate(&config.cors, request, reply.headers_mut());
+    if reply.status().is_success() && !key.is_empty() && shows_object(request, path) {
+        lifecycle::announce(&config, key, service.time().latest_ms, reply.headers_mut());
     }
 }
 
 /// Whether a request to a key reads or writes a whole object, and not some step of an upload.
-fn shows_object(request: &Parts) -> bool {
-    let query = Query::parse(request, split(request.uri.path()));
+fn shows_object(request: &Parts, path: &str) -> bool {
+    let query = Query::parse(request, split(path));
     let is_of_upload = query.is_ok_and(|query| query.has("uploadId"));
     match request.method {
         Method::GET | Method::HEAD | Method::PUT => !is_of_upload,

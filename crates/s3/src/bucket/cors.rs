@@ -18,6 +18,9 @@ const MAX_RULES: usize = 100;
 /// counts are bounded. S3 allows 64 KB of XML, which holds about this many entries.
 const MAX_ENTRIES: usize = 2000;
 const MAX_WANTED_HEADERS: usize = 64;
+/// What a rule may add to the head of an answer. A proxy counts a head that overflows its buffer as a
+/// failure of the server, and then sends that server nobody's requests.
+const MAX_EXPOSED_BYTES: usize = 4 << 10;
 const METHODS: [&str; 5] = ["GET", "HEAD", "PUT", "POST", "DELETE"];
 const VARY: &str = "Origin, Access-Control-Request-Headers, Access-Control-Request-Method";
 
@@ -84,11 +87,27 @@ fn grant(rule: &CorsRule, origin: &str, answer: &mut HeaderMap) {
         put(answer, header::ACCESS_CONTROL_ALLOW_ORIGIN, origin);
         put(answer, header::ACCESS_CONTROL_ALLOW_CREDENTIALS, "true");
     }
-    put(answer, header::ACCESS_CONTROL_ALLOW_METHODS, &rule.methods.join(", "));
-    put(answer, header::ACCESS_CONTROL_EXPOSE_HEADERS, &rule.exposed.join(", "));
+    let mut methods = Vec::new();
+    for method in &rule.methods {
+        if !methods.contains(&method.as_str()) {
+            methods.push(method.as_str());
+        }
+    }
+    put(answer, header::ACCESS_CONTROL_ALLOW_METHODS, &methods.join(", "));
+    // An older release may have stored a rule that would now be refused.
+    put(answer, header::ACCESS_CONTROL_EXPOSE_HEADERS, &exposed_that_fit(rule).join(", "));
     if let Some(seconds) = rule.max_age_s {
         answer.insert(header::ACCESS_CONTROL_MAX_AGE, seconds.into());
     }
+}
+
+fn exposed_that_fit(rule: &CorsRule) -> &[String] {
+    let mut bytes = 0;
+    let fits = |name: &&String| {
+        bytes += name.len() + ", ".len();
+        bytes <= MAX_EXPOSED_BYTES
+    };
+    &rule.exposed[..rule.exposed.iter().take_while(fits).count()]
 }
 
 fn put(answer: &mut HeaderMap, name: header::HeaderName, value: &str) {
@@ -129,6 +148,10 @@ fn rule_from_xml(rule: CORSRule) -> S3Result<CorsRule> {
     }
     if let Some(name) = rule.exposed.iter().find(|n| n.parse::<header::HeaderName>().is_err()) {
         return Err(s3_error!(InvalidRequest, "{name:?} is not a header's name"));
+    }
+    if exposed_that_fit(&rule).len() < rule.exposed.len() {
+        let most = MAX_EXPOSED_BYTES;
+        return Err(s3_error!(InvalidRequest, "a rule's exposed headers may total {most} bytes"));
     }
     Ok(rule)
 }

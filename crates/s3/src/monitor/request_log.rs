@@ -19,17 +19,14 @@ use tokio::time::Instant;
 use super::access_log::AccessLog;
 use super::requests::{ABANDONED, Kind, declared_bytes};
 use crate::auth::caller::Caller;
-use crate::auth::token;
 use crate::head;
+use crate::redact;
 use crate::reply::{self, Reply};
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(1);
 /// Enough for any valid bucket and key.
 const MAX_TEXT_BYTES: usize = 1100;
 const MAX_METHOD_BYTES: usize = 16;
-/// A client that escapes a whole URL puts its secrets in the path. Text is cut off after any of
-/// these.
-const SECRET_PREFIXES: [&str; 2] = ["Signature=", token::PREFIX];
 
 pub struct RequestLog {
     file: Option<AccessLog>,
@@ -216,9 +213,7 @@ impl Drop for Entry<'_> {
 
 /// Shortens a client's text, and ends it where a signature or a token would begin.
 fn without_secrets(text: &str) -> &str {
-    let text = start_of(text, MAX_TEXT_BYTES);
-    let ends = SECRET_PREFIXES.iter().filter_map(|mark| Some(text.find(mark)? + mark.len()));
-    &text[..ends.min().unwrap_or(text.len())]
+    redact::without_secrets(start_of(text, MAX_TEXT_BYTES))
 }
 
 fn start_of(text: &str, bytes: usize) -> &str {

@@ -8,10 +8,12 @@ use serde_json::json;
 use shardwright_api::{Error, Refusal};
 
 use crate::head::{self, RESERVED};
+use crate::redact::without_secrets;
 use crate::reply::{self, Reply};
 
 /// A message may quote a request, and must not make an answer or a log line as long as that.
 const MAX_QUOTED_BYTES: usize = 1024;
+const KEYS_PATH: &str = "/shardwright/keys";
 
 /// An error with a code that S3 does not have.
 pub fn custom(status: StatusCode, code: &'static str, message: impl Into<String>) -> S3Error {
@@ -78,15 +80,19 @@ fn refusal(error: &S3Error) -> Option<Refusal> {
 }
 
 /// Logs a failure under a new request id, and formats it: as JSON for our own routes, else as XML.
-pub fn answer(request: &Parts, mut failure: S3Error) -> Reply {
+pub fn answer(request: &Parts, path: &str, mut failure: S3Error) -> Reply {
     let id = format!("{:016X}", rand::random::<u64>());
-    let path = request.uri.path();
     failure.set_request_id(&id);
-    if let Some(message) = failure.message().filter(|message| message.len() > MAX_QUOTED_BYTES) {
-        failure.set_message(format!("{}…", start_of(message)));
+    if let Some(message) = failure.message().filter(|message| quotable(message) != *message) {
+        failure.set_message(format!("{}…", quotable(message)));
     }
-    let method = start_of(request.method.as_str());
-    tracing::debug!(id, %method, path = start_of(path), %failure, "refused");
+    // A secret key has no mark, but it is in requests about keys that somebody may put one.
+    let (logged_path, reason) = match path.starts_with(KEYS_PATH) {
+        true => (KEYS_PATH, None),
+        false => (quotable(path), failure.message()),
+    };
+    let (method, error) = (quotable(request.method.as_str()), failure.code().as_str());
+    tracing::debug!(id, method, path = logged_path, error, reason, "refused");
 
     let refusal = refusal(&failure);
     let mut reply = match head::split(path) {
@@ -100,8 +106,8 @@ pub fn answer(request: &Parts, mut failure: S3Error) -> Reply {
     reply
 }
 
-fn start_of(text: &str) -> &str {
-    &text[..text.floor_char_boundary(MAX_QUOTED_BYTES)]
+fn quotable(text: &str) -> &str {
+    without_secrets(&text[..text.floor_char_boundary(MAX_QUOTED_BYTES)])
 }
 
 fn as_xml(error: S3Error) -> Reply {

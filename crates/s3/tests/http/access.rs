@@ -8,12 +8,12 @@ use socket2::SockRef;
 
 use crate::client::{Request, Server, request};
 
-fn set_acl(server: &Server, acl: &str) {
+pub fn set_acl(server: &Server, acl: &str) {
     server.send(request("PUT /pail?acl").header("x-amz-acl", acl)).expect(200);
 }
 
 /// Makes requests with a token that may write under `live/` in `pail`.
-fn encoder(server: &Server) -> impl Fn(&str) -> Request + use<> {
+pub fn encoder(server: &Server) -> impl Fn(&str) -> Request + use<> {
     let grant = json!({ "right": "write", "buckets": ["pail"], "prefix": "live/" });
     let wanted = json!({ "kind": "token", "grant": grant }).to_string();
     let made = server.send(request("POST /shardwright/keys").body(wanted)).expect(200).json();

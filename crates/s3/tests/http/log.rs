@@ -118,3 +118,17 @@ fn only_health_is_unsigned() {
         server.refuses(request(line).anonymous(), 403, "AccessDenied");
     }
 }
+
+#[test]
+fn a_follower_gets_no_line_that_is_written_after_its_url_has_expired() {
+    let server = Server::start();
+    let mut follower = server.connect();
+    follower.write(&request("GET /shardwright/log?follow=true").presigned(4).bytes());
+    follower.answer(true).expect(200);
+    assert_eq!(position(&follower.chunk()), 1);
+    std::thread::sleep(std::time::Duration::from_millis(4100));
+    server.send(request("PUT /pail/late")).expect(200);
+    let mut rest = [0; 1000];
+    let count = std::io::Read::read(&mut follower.0, &mut rest).unwrap_or(0);
+    assert_eq!(String::from_utf8_lossy(&rest[..count]), "");
+}

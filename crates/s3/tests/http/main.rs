@@ -2,6 +2,7 @@
 
 mod access;
 mod buckets;
+mod caches;
 mod client;
 mod connections;
 mod copies;

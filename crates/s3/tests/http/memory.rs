@@ -38,11 +38,18 @@ pub struct Memory {
     pub state: Arc<Mutex<State>>,
     /// While this is set, downloads that have begun yield nothing.
     pub holds_downloads: watch::Sender<bool>,
+    /// While this is set, reads wait before they look their keys up.
+    pub holds_lookups: watch::Sender<bool>,
     position: watch::Sender<Position>,
     meter: Arc<shardwright_api::Meter>,
 }
 
 impl Memory {
+    /// Wakes the waiting reads, as any write does.
+    pub fn wake_readers(&self) {
+        self.position.send_modify(|_| {});
+    }
+
     fn with<T>(&self, action: impl FnOnce(&mut State) -> Result<T, Refusal>) -> Result<T> {
         let mut state = self.state.lock();
         state.failure.clone().map_or(Ok(()), Err)?;
@@ -208,6 +215,7 @@ impl Service for Memory {
     }
 
     async fn get_selected(&self, _: Client, name: &Name, select: Select<'_>) -> Result<Download> {
+        self.holds_lookups.subscribe().wait_for(|is_held| !is_held).await.unwrap();
         self.with(|state| {
             let (info, value) = state.find(name)?;
             let range = select(&info);

@@ -1,8 +1,13 @@
-//! A connection carries on as usual after one of its reads has waited.
+//! Reads that wait: their connections carry on as usual, and waiting gains them no rights.
 
-use std::thread::sleep;
+use std::io::Write;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, sleep};
 use std::time::Duration;
 
+use shardwright_s3::Limits;
+
+use crate::access::set_acl;
 use crate::client::{Request, Server, request};
 
 fn waiting(line: &str) -> Request {
@@ -59,4 +64,60 @@ fn a_connection_that_was_to_be_closed_is_closed_after_the_wait() {
         let says_so = answer.starts_with("HTTP/1.0 200") || answer.contains("connection: close");
         assert!(says_so && answer.ends_with("frames"), "{answer}");
     }
+}
+
+#[test]
+fn a_slow_lookup_does_not_outlast_the_readers_right() {
+    type Ending = fn(&Server);
+    let close: Ending = |server| set_acl(server, "private");
+    let expire: Ending = |_| sleep(Duration::from_secs(4));
+    let revoke: Ending = |server| {
+        let mut state = server.memory.state.lock();
+        std::sync::Arc::make_mut(&mut state.keyring).retired.insert("key".into());
+    };
+    for (number, end) in [close, expire, revoke].into_iter().enumerate() {
+        let server = Server::start();
+        set_acl(&server, "public-read");
+        server.send(request("PUT /pail/a").body("secret")).expect(200);
+        let read = match number {
+            0 => request("GET /pail/a").anonymous(),
+            1 => request("GET /pail/a").presigned(3),
+            _ => request("GET /pail/a"),
+        };
+        server.memory.holds_lookups.send_replace(true);
+        let mut connection = server.connect();
+        connection.write(&read.header("prefer", "wait=300").bytes());
+        let is_looking = |_| {
+            sleep(Duration::from_millis(10));
+            server.memory.holds_lookups.receiver_count() > 0
+        };
+        assert!((0..6000).any(is_looking));
+        end(&server);
+        server.memory.holds_lookups.send_replace(false);
+        connection.answer(false).expect(403);
+    }
+}
+
+#[test]
+fn reads_that_are_woken_again_and_again_do_not_keep_a_new_client_out() {
+    let server = Server::within(Limits { connections: 4, ..Limits::default() });
+    server.send(request("PUT /pail/a")).expect(200);
+    let (read, is_done) =
+        (waiting("GET /pail/a").header("if-none-match", "*"), AtomicBool::new(false));
+    let wait = |_| {
+        let mut connection = server.connect();
+        connection.0.get_mut().write_all(&read.bytes()).ok();
+        connection
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            for _ in (0..2000).take_while(|_| !is_done.load(Ordering::Relaxed)) {
+                server.memory.wake_readers();
+                sleep(Duration::from_millis(50));
+            }
+        });
+        let _waiting: Vec<_> = (0..8).map(wait).collect();
+        server.send(request("GET /shardwright/health").anonymous()).expect(200);
+        is_done.store(true, Ordering::Relaxed);
+    });
 }

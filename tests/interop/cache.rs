@@ -1,0 +1,42 @@
+//! The cache of `examples/browser`, against clients that try to poison it.
+
+use std::fs;
+use std::process::Command;
+
+use tokio::net::TcpStream;
+
+use crate::aws::require;
+use crate::harness::{Cluster, PATIENCE, Process, Request, eventually};
+
+#[tokio::test]
+async fn the_example_cache_keeps_nothing_private_and_nothing_under_another_name() {
+    require("nginx", "nginx", &["-v"]);
+    let cluster = Cluster::new(3).await;
+    let (client, key, origin) = (cluster.client(), cluster.credentials(), cluster.endpoint(0));
+    client.create_bucket("video").await.unwrap();
+    cluster.at(0).open_bucket("video", &["live/".into()]).await.unwrap();
+    client.put("video", "live/a/../b", "forged").await.unwrap();
+    client.put("video", "live/b", "genuine").await.unwrap();
+    let put = Request::new("PUT", &format!("http://{origin}/video/private"));
+    let put = put.header("cache-control: max-age=3600").signed(&key).chunked("secret");
+    assert_eq!(put.send().await.0, 200);
+
+    let port = cluster.site.more_ports(6, 1).to_string();
+    let config = include_str!("../../examples/browser/cache.conf").replace("CACHE_PORT", &port);
+    let config = config.replace("127.0.0.1:BALANCER_PORT", origin);
+    fs::write(cluster.site.path("cache.conf"), config).unwrap();
+    let mut nginx = Command::new("nginx");
+    nginx.args(["-e", "stderr", "-c", "cache.conf", "-p"]).arg(cluster.site.dir());
+    let _nginx = Process::logged(&mut nginx, &cluster.site.path("nginx.log"));
+    let cache = format!("127.0.0.1:{port}");
+    eventually("the cache", async || Ok(TcpStream::connect(&cache).await?)).await;
+
+    let get = async |name: &str| Request::get(&format!("http://{cache}/video/{name}")).send().await;
+    for name in ["live/a/../b", "live/b?viewer=1"] {
+        assert_eq!(get(name).await, (200, "genuine".into()));
+    }
+
+    let url = Request::get(&format!("http://{origin}/video/private")).presigned(&key, PATIENCE);
+    Request::get(&url.replace(origin, &cache)).send().await;
+    assert_eq!(get("private").await.0, 403);
+}
