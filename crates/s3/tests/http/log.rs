@@ -123,10 +123,10 @@ fn only_health_is_unsigned() {
 fn a_follower_gets_no_line_that_is_written_after_its_url_has_expired() {
     let server = Server::start();
     let mut follower = server.connect();
-    follower.write(&request("GET /shardwright/log?follow=true").presigned(4).bytes());
+    follower.write(&request("GET /shardwright/log?follow=true").presigned(8).bytes());
     follower.answer(true).expect(200);
     assert_eq!(position(&follower.chunk()), 1);
-    std::thread::sleep(std::time::Duration::from_millis(4100));
+    std::thread::sleep(std::time::Duration::from_secs(9));
     server.send(request("PUT /pail/late")).expect(200);
     let mut rest = [0; 1000];
     let count = std::io::Read::read(&mut follower.0, &mut rest).unwrap_or(0);

@@ -70,7 +70,7 @@ fn a_connection_that_was_to_be_closed_is_closed_after_the_wait() {
 fn a_slow_lookup_does_not_outlast_the_readers_right() {
     type Ending = fn(&Server);
     let close: Ending = |server| set_acl(server, "private");
-    let expire: Ending = |_| sleep(Duration::from_secs(4));
+    let expire: Ending = |_| sleep(Duration::from_secs(9));
     let revoke: Ending = |server| {
         let mut state = server.memory.state.lock();
         std::sync::Arc::make_mut(&mut state.keyring).retired.insert("key".into());
@@ -81,7 +81,7 @@ fn a_slow_lookup_does_not_outlast_the_readers_right() {
         server.send(request("PUT /pail/a").body("secret")).expect(200);
         let read = match number {
             0 => request("GET /pail/a").anonymous(),
-            1 => request("GET /pail/a").presigned(3),
+            1 => request("GET /pail/a").presigned(8),
             _ => request("GET /pail/a"),
         };
         server.memory.holds_lookups.send_replace(true);
