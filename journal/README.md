@@ -99,6 +99,7 @@ the README's [known issues](../README.md#known-issues).
 - [A repeated trim deleted newer appends](bug-repeated-trim.md)
 - [Behind a balancer, one paused server undid later writes](bug-balancer-repeats-write.md)
 - [One wrong clock deleted objects that were seconds old](bug-wrong-clock-expires-early.md)
+- [`status --wait-up` vouched for the machine that was being replaced](bug-wait-up-vouches-for-the-old-machine.md)
 
 **Backups and disaster recovery**
 
@@ -111,6 +112,11 @@ the README's [known issues](../README.md#known-issues).
 - [A slow clock made an overwrite "not modified"](bug-overwrite-not-modified.md)
 - [One wrong clock ended tokens early, or kept them alive](bug-wrong-clock-ends-tokens.md)
 - [Behind a balancer, an older playlist could replace a newer one](bug-balancer-reorders-playlists.md)
+- [A voter that reached only one peer passed `health`](bug-health-of-a-voter-with-one-peer.md)
+- [A server that was stopping was `up`](bug-a-stopping-server-was-up.md)
+- [A server whose data directory hung was `up`](bug-a-hung-disk-was-up.md)
+- [`may-stop` and `status` did not count broken links](bug-broken-links-were-not-counted.md)
+- [`status --wait-up` passed although a whole set had never started](bug-wait-up-ignores-an-unstarted-set.md)
 
 **Security, and clients that harm others**
 

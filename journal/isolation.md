@@ -42,4 +42,4 @@ after a pause or a start, or with slow disks and 200 ms of delay. With real proc
 
 - If a server hears its peers but they do not hear it, their pings say so only after a second. The verdict then takes about two.
 - A server that has not yet passed its start-up check gives no verdict. It fails `health` at once, but keeps requests until their timeout.
-- A voter that reaches only one peer can order writes, but cannot disperse their bytes. It is not cut off by this rule, and its PUTs time out.
+- A voter that reaches only one peer can order writes, but cannot disperse their bytes. It is not cut off by this rule, but it [fails `health`](bug-health-of-a-voter-with-one-peer.md).

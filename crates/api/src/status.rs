@@ -128,6 +128,19 @@ pub struct NodeStatus {
     pub zone: Option<String>,
     /// Whether it can be counted on.
     pub state: NodeState,
+    /// Why it counts as a failure although it runs, unless it is catching up or has broken links.
+    #[serde(default)]
+    pub fault: Option<String>,
+    /// The servers of its set to which its link is broken, if nothing else is wrong with either.
+    /// One end of each such link counts as a failure.
+    #[serde(default)]
+    pub cut_off_from: Vec<u16>,
+    /// A write to its data directory has been under way for seconds.
+    #[serde(default)]
+    pub disk_hangs: bool,
+    /// The version of its certificate: 0 on its first machine, and higher on each replacement.
+    #[serde(default)]
+    pub cert_version: u64,
     /// 1 for a founding member, and one more each time it has lost its disk.
     pub incarnation: u32,
     /// The bytes allocated to its data directory and its drives.

@@ -5,6 +5,8 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use shardwright_client::ClusterFile;
+use shardwright_net::Credentials;
 
 pub fn read_text(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
@@ -30,4 +32,21 @@ pub fn remove(path: &Path) -> Result<()> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         outcome => outcome.with_context(|| format!("cannot remove {}", path.display())),
     }
+}
+
+/// The version of the server's certificate in this file, if it has one.
+pub fn cert_version_in(path: &Path) -> Option<u64> {
+    let cert_pem = read_text(path).ok()?;
+    Credentials { cert_pem, ca_pem: String::new(), key_pem: String::new() }.cert_version()
+}
+
+/// Reads a `cluster.json`. Earlier releases wrote no certificate versions into it, so those are then
+/// taken from the certificates, if they are beside it.
+pub fn load_cluster_file(path: &Path) -> io::Result<ClusterFile> {
+    let mut file = ClusterFile::load(path)?;
+    for node in file.nodes.iter_mut().filter(|node| node.cert_version.is_none()) {
+        node.cert_version =
+            cert_version_in(&path.with_file_name(format!("tls/node-{}.pem", node.id)));
+    }
+    Ok(file)
 }

@@ -40,6 +40,9 @@ pub struct ClusterNode {
     /// Its rack, if it has that label.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rack: Option<String>,
+    /// The version of its machine's certificate, which tells that machine from those before it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cert_version: Option<u64>,
     /// Its process, if `cluster up` started it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pid: Option<u32>,

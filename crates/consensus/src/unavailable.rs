@@ -65,6 +65,8 @@ pub fn problem(context: &Context, order: Option<&Order>) -> Option<String> {
         {
             of_set()
         }
+        // One peer is enough for a voter to reach the leader, but not to store a value.
+        Some(Order::Voter(voter)) if voter.leader().is_some() && !is_cut_off => of_set(),
         Some(order) if order.leader().is_some() && !is_cut_off => None,
         Some(Order::Voter(voter)) => {
             let problem = of_set().unwrap_or_else(|| "no leader has been elected".into());

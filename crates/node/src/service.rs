@@ -230,10 +230,8 @@ impl Service for Node {
         if peers.is_self_lagging() {
             return Err(unavailable::lagging(&self.context, &server.order));
         }
-        // Such a subscriber serves what it can through other sets, but any other server does better.
-        if !identity.is_voter()
-            && let Some(problem) = set_report::gather(&self.context).problem(identity.shape)
-        {
+        // Such a server does what it can through other sets, but any other server does better.
+        if let Some(problem) = set_report::gather(&self.context).problem(identity.shape) {
             return Err(Error::Unavailable(format!("in this server's set, {problem}")));
         }
         let ready = async {

@@ -11,6 +11,7 @@ use shardwright_env::{CpuPressure, Disk, Env, Network};
 use shardwright_erasure::Code;
 
 use crate::counters::Counters;
+use crate::disk_watch::DiskWatch;
 use crate::hedges::HedgeBudget;
 use crate::identity::Identity;
 use crate::isolation::Isolation;
@@ -37,6 +38,8 @@ pub struct Context {
     pub computations: Threads,
     /// The data directory.
     pub disk: Arc<dyn Disk>,
+    /// Whether that disk hangs.
+    pub disk_watch: DiskWatch,
     /// Where a voter keeps its index.
     pub index_dir: Arc<dyn IndexDir>,
     /// The drives for volumes, if the server can have any.
@@ -86,6 +89,7 @@ impl Context {
             computations: Threads::new(&env, COMPUTING_THREADS, Sharing::Turns),
             env,
             disk,
+            disk_watch: DiskWatch::default(),
             index_dir: index,
             drives,
             network,
@@ -111,9 +115,11 @@ impl Context {
         self.locations.get(id.place(self.identity.shape).index()).cloned().unwrap_or_default()
     }
 
-    /// A status for this server that says only where it is.
+    /// A status for this server that says only which machine it is, and where.
     pub fn blank_status(&self) -> NodeStatus {
-        NodeStatus::default().at(self.configured_location(self.identity.me))
+        let cert_version = self.network.cert_version();
+        NodeStatus { cert_version, ..NodeStatus::default() }
+            .at(self.configured_location(self.identity.me))
     }
 
     /// Spawns a task whose failure stops the server.

@@ -1,5 +1,6 @@
 //! What an operator does to a running cluster: stop, restart, replace and upgrade its servers.
 
+mod counting;
 mod replacing;
 mod stopping;
 #[cfg(target_os = "linux")]

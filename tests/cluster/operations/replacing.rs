@@ -251,3 +251,49 @@ async fn a_lost_first_set_is_recovered_onto_new_machines() {
     values.write_more(&fleet.cluster.client_of(&[3, 4, 5]), SIZES).await;
     values.check(&fleet.cluster.client_of(&[3, 4, 5])).await;
 }
+
+/// The runbook for larger machines, in which the old ones still run.
+#[tokio::test]
+async fn a_machine_counts_as_a_failure_from_the_moment_that_it_is_given_a_successor() {
+    let mut fleet = Fleet::new(3).await;
+    let values = Values::write(&fleet.cluster.client_of(&[0, 3]), SIZES).await;
+    for (id, next) in [(3, 4), (0, 1)] {
+        fleet.settle().await;
+        let mut old = fleet.cluster.release(&[id]).remove(0);
+        fleet.prepare_successor(id).await;
+        let said = fails(&mut command(&fleet.cluster, "status --wait-up --timeout 1")).await;
+        assert!(said.contains("its replacement has not started"), "{said}");
+        fails(&mut command(&fleet.cluster, &format!("may-stop --server {next}"))).await;
+
+        let before = fs::read(fleet.cluster.site.path("cluster.json")).unwrap();
+        let replace = format!("cluster replace {next} --host 127.0.0.2");
+        let said = fails(&mut command(&fleet.cluster, &replace)).await;
+        assert!(said.contains("cannot spare it"), "{said}");
+        assert_eq!(fs::read(fleet.cluster.site.path("cluster.json")).unwrap(), before);
+
+        fleet.start(&[id]);
+        succeeds(&mut command(&fleet.cluster, "status --wait-up")).await;
+        assert!(old.exit().await.success());
+    }
+    fleet.cluster.kill(&[1, 4]);
+    values.check(&fleet.cluster.client()).await;
+    let mut replace = command(&fleet.cluster, "cluster replace 5 --host 127.0.0.2");
+    assert!(fails(&mut replace).await.contains("cannot spare it"));
+    succeeds(replace.arg("--force")).await;
+}
+
+#[tokio::test]
+async fn the_wait_for_all_servers_includes_a_set_that_has_never_started() {
+    let mut cluster = Cluster::formatted_sets(2, 3).await;
+    cluster.start(&cluster.set(0));
+    cluster.settled().await;
+    let said = fails(&mut command(&cluster, "status --wait-up --timeout 1")).await;
+    assert!(said.contains("server 3 is down"), "{said}");
+    assert!(succeeds(&mut command(&cluster, "status")).await.contains("3 of 6 up"));
+    cluster.start(&cluster.set(1));
+    succeeds(&mut command(&cluster, "status --wait-up")).await;
+
+    // Its peers have not missed its pings yet.
+    cluster.pause(&[5]);
+    fails(&mut command(&cluster, "status --wait-up --timeout 1")).await;
+}

@@ -6,7 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use shardwright_client::{Client, ClusterFile, Config, Retries, Trust};
+use shardwright_client::{Client, ClusterFile, ClusterNode, Config, Retries, Status, Trust};
+
+use super::fetch_status::fetch_status;
+use super::machines::hold_against;
+use crate::files::load_cluster_file;
 
 /// How long a command keeps retrying. A person is waiting, so this is shorter than the library's 30
 /// s. It must exceed one attempt's 10 s, or a paused server could be the only one asked.
@@ -60,6 +64,24 @@ impl Connect {
         Ok(Client::with_retries(&endpoints, &config, retries)?)
     }
 
+    /// The servers of `cluster.json`, unless only endpoints were given.
+    pub fn listed(&self) -> Result<Vec<ClusterNode>> {
+        self.cluster_file_path().map_or(Ok(Vec::new()), |_| Ok(self.cluster_file()?.nodes))
+    }
+
+    /// Whether commands are to use only the endpoints that were given.
+    pub fn has_endpoints(&self) -> bool {
+        !self.endpoints.is_empty()
+    }
+
+    /// The cluster's status, in which only the machines of `cluster.json` count as up.
+    pub async fn status(&self) -> Result<Status> {
+        let (endpoints, config) = self.resolve()?;
+        let mut status = fetch_status(&endpoints, &config).await?;
+        hold_against(&mut status, &self.listed()?);
+        Ok(status)
+    }
+
     /// Where `cluster.json` is, unless only endpoints were given.
     pub fn cluster_file_path(&self) -> Option<PathBuf> {
         (self.cluster.is_some() || self.endpoints.is_empty()).then(|| self.path())
@@ -73,7 +95,7 @@ impl Connect {
 
     pub fn cluster_file(&self) -> Result<ClusterFile> {
         let path = self.path();
-        ClusterFile::load(&path).with_context(|| {
+        load_cluster_file(&path).with_context(|| {
             format!(
                 "cannot read {} (start a cluster with `shardwright cluster up`, or name one with \
                  --cluster or --endpoints)",

@@ -5,10 +5,9 @@ use std::io::{self, Write};
 use anyhow::{Result, bail, ensure};
 use clap::{ArgGroup, Args};
 use shardwright_client::{DomainKind, NodeStatus, Phase, SetStatus, Status};
-use shardwright_core::policy::domains::spare_after_stop;
+use shardwright_core::policy::faults::cost_of_stop;
 
 use super::connect::Connect;
-use super::fetch_status::fetch_status;
 
 #[derive(Args)]
 #[command(
@@ -35,8 +34,7 @@ pub struct MayStop {
 
 impl MayStop {
     pub async fn run(self) -> Result<()> {
-        let (endpoints, config) = self.connect.resolve()?;
-        let status = fetch_status(&endpoints, &config).await?;
+        let status = self.connect.status().await?;
         let verdict = judge(&status, &self.targets(&status)?)?;
         Ok(writeln!(io::stdout(), "{verdict}")?)
     }
@@ -77,8 +75,9 @@ fn judge(status: &Status, targets: &[&NodeStatus]) -> Result<String> {
         bail!("do not stop anything now: {problem}");
     }
     let spare_after = |set: &SetStatus| {
-        let stopped = targets.iter().copied().filter(|node| node.set == set.id);
-        (spare_after_stop(set.spare_failures, stopped), set.id, set.spare_failures)
+        let members = status.nodes.iter().filter(|node| node.set == set.id);
+        let cost = cost_of_stop(members, |node| targets.iter().any(|it| it.id == node.id));
+        (set.spare_failures - cost, set.id, set.spare_failures)
     };
     let sets = status.sets.iter().filter(|set| set.phase != Phase::Removed);
     let worst = sets.map(spare_after).min().filter(|_| status.leader.is_some());

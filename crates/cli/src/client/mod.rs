@@ -7,6 +7,7 @@ pub mod fetch_status;
 mod keys;
 mod log;
 mod lost;
+pub mod machines;
 mod may_stop;
 mod mirror;
 mod objects;

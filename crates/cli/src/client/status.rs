@@ -13,7 +13,6 @@ use shardwright_client::{
 };
 
 use super::connect::Connect;
-use super::fetch_status::fetch_status;
 use super::units::bytes;
 use super::wait::{self, Goal};
 
@@ -24,14 +23,15 @@ const FEW_BUCKETS: usize = 10;
 
 #[derive(Args)]
 pub struct Status {
-    /// Print the server's JSON instead.
+    /// Print JSON instead.
     #[arg(long)]
     json: bool,
     /// List every bucket and every server. By default a large cluster lists only the servers with
     /// problems.
     #[arg(long)]
     all: bool,
-    /// First wait until there is a leader and every server is up. It is then safe to restart one.
+    /// First wait until there is a leader and every server of cluster.json is up, on the machine
+    /// that it names. It is then safe to restart one.
     #[arg(long, group = "wait")]
     wait_up: bool,
     /// Like --wait-up, but also wait until nothing is left to repair or prune. Steady writes can
@@ -47,12 +47,11 @@ pub struct Status {
 
 impl Status {
     pub async fn run(self) -> Result<()> {
-        let (endpoints, config) = self.connect.resolve()?;
         let goal = self.wait_up.then_some(Goal::Up).or(self.wait_settled.then_some(Goal::Settled));
         let limit = Duration::from_secs(self.timeout);
         let status = match goal {
-            Some(goal) => wait::until(goal, limit, &endpoints, &config).await?,
-            None => fetch_status(&endpoints, &config).await?,
+            Some(goal) => wait::until(goal, limit, &self.connect).await?,
+            None => self.connect.status().await?,
         };
         let text = match self.json {
             true => serde_json::to_string(&status)? + "\n",
@@ -164,6 +163,8 @@ impl Overview<'_> {
     fn row(&self, node: &NodeStatus, place: &str) -> String {
         let notes = [
             (self.status.leader == Some(node.id), "leader".to_owned()),
+            (node.fault.is_some(), node.fault.clone().unwrap_or_default()),
+            (!node.cut_off_from.is_empty(), wait::broken_links(node)),
             (node.full, "disk full".to_owned()),
             (node.index_full, "no room for keys".to_owned()),
             (
@@ -344,6 +345,7 @@ fn count_drives(node: &NodeStatus) -> String {
 
 fn has_problem(node: &NodeStatus) -> bool {
     node.state != NodeState::Up
+        || !node.cut_off_from.is_empty()
         || node.full
         || node.index_full
         || node.waits_for_room.is_some()

@@ -1,16 +1,20 @@
 //! Waits until every server is up, as a rolling restart must before each step.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use shardwright_client::{Config, NodeState, Status};
+use futures::{StreamExt, stream};
+use shardwright_client::{Client, ClusterNode, Config, NodeState, NodeStatus, SetStatus, Status};
 use tokio::time::sleep;
 
-use super::fetch_status::fetch_status;
+use super::connect::Connect;
 use super::units::bytes;
 use crate::progress::bar;
 
 const POLL_PAUSE: Duration = Duration::from_millis(100);
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(3);
+const REQUESTS_AT_ONCE: usize = 64;
 /// More servers than this are counted instead of named.
 const NAMED: usize = 8;
 
@@ -22,21 +26,23 @@ pub enum Goal {
     Settled,
 }
 
-pub async fn until(
-    goal: Goal,
-    limit: Duration,
-    endpoints: &[String],
-    config: &Config,
-) -> Result<Status> {
+pub async fn until(goal: Goal, limit: Duration, connect: &Connect) -> Result<Status> {
+    let (_, config) = connect.resolve()?;
     let (bar, began) = (bar("{pos} of {len} up; {wide_msg}", 0), Instant::now());
     bar.set_prefix("Waiting");
+    let mut healthy = BTreeSet::new();
     loop {
-        let obstacle = match fetch_status(endpoints, config).await {
+        let obstacle = match connect.status().await {
             Ok(status) => {
-                let Some(obstacle) = obstacle(goal, &status) else { return Ok(status) };
                 let up = status.nodes.iter().filter(|node| node.state == NodeState::Up);
                 bar.set_length(status.nodes.len() as u64);
                 bar.set_position(up.count() as u64);
+                let obstacle = match obstacle(goal, &status) {
+                    None if connect.has_endpoints() => None,
+                    None => unhealthy(&status, &connect.listed()?, &config, &mut healthy).await,
+                    obstacle => obstacle.inspect(|_| healthy.clear()),
+                };
+                let Some(obstacle) = obstacle else { return Ok(status) };
                 obstacle
             }
             Err(error) => format!("{error:#}"),
@@ -47,10 +53,40 @@ pub async fn until(
     }
 }
 
+/// Asks each server for its health, unless it is among the `healthy` already. The status comes from
+/// pings, so it still has a machine as up that lost its power a second ago.
+async fn unhealthy(
+    status: &Status,
+    listed: &[ClusterNode],
+    config: &Config,
+    healthy: &mut BTreeSet<u16>,
+) -> Option<String> {
+    let config = &config.clone().with_timeout(HEALTH_TIMEOUT);
+    let is_member = |id| status.nodes.iter().any(|node| node.id == id);
+    let unasked = listed.iter().filter(|node| is_member(node.id) && !healthy.contains(&node.id));
+    let ask = async |node: &ClusterNode| Client::single(&node.endpoint, config)?.health().await;
+    let answers = stream::iter(unasked).map(async |node| (node.id, ask(node).await));
+    let answers: Vec<_> = answers.buffered(REQUESTS_AT_ONCE).collect().await;
+    healthy.extend(answers.iter().filter(|(_, answer)| answer.is_ok()).map(|(id, _)| id));
+    let mut errors = answers.into_iter().filter_map(|(id, answer)| Some((id, answer.err()?)));
+    errors.next().map(|(id, error)| format!("server {id} does not serve: {error}"))
+}
+
+pub fn broken_links(node: &NodeStatus) -> String {
+    let ids: Vec<_> = node.cut_off_from.iter().map(u16::to_string).collect();
+    format!("no link to {}", ids.join(" "))
+}
+
+fn describe(node: &NodeStatus) -> String {
+    let links = (!node.cut_off_from.is_empty()).then(|| broken_links(node));
+    let why = node.fault.clone().or(links).map(|why| format!(" ({why})")).unwrap_or_default();
+    format!("server {} is {}{why}", node.id, format!("{:?}", node.state).to_lowercase())
+}
+
 fn obstacle(goal: Goal, status: &Status) -> Option<String> {
     let away = status.nodes.iter().filter(|node| node.state != NodeState::Up);
-    let away: Vec<_> =
-        away.map(|node| format!("server {} is {:?}", node.id, node.state).to_lowercase()).collect();
+    let away: Vec<_> = away.map(describe).collect();
+    let of_set = |set: &SetStatus| Some(format!("set {}: {}", set.id, set.problem.as_ref()?));
     if let Some(problem) = &status.problem {
         Some(problem.clone())
     } else if status.lost_packs > 0 {
@@ -59,6 +95,10 @@ fn obstacle(goal: Goal, status: &Status) -> Option<String> {
         Some(format!("{} servers are down or recovering", away.len()))
     } else if !away.is_empty() {
         Some(away.join(", "))
+    } else if let Some(problem) = status.sets.iter().find_map(of_set) {
+        Some(problem)
+    } else if status.leader.is_none() || status.sets.is_empty() {
+        Some("there is no leader".to_owned())
     } else if goal == Goal::Settled && !status.settled {
         let repair = bytes(status.nodes.iter().map(|node| node.repair_bytes).sum());
         let prune = bytes(status.nodes.iter().map(|node| node.reclaim_bytes).sum());

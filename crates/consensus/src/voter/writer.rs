@@ -76,7 +76,8 @@ async fn write(
             let cloned = shared.clone();
             let log = log.clone();
             let writes = writes.clone();
-            match env.blocking(move || commit(&cloned, &mut log.lock(), &writes)).await {
+            let write = env.blocking(move || commit(&cloned, &mut log.lock(), &writes));
+            match shared.context.disk_watch.during(env, write).await {
                 // Raft goes on without this server, as it would for a slow disk.
                 Err(StoreError::Full) => {
                     wait.get_or_insert_with(|| shared.context.room_waits.begin(RoomFor::Log));

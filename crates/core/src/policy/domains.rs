@@ -54,15 +54,6 @@ pub fn spread<T>(mut servers: Vec<T>, shape: Shape, location: impl Fn(&T) -> &Lo
     dealt.into_iter().map(|(_, server)| server).collect()
 }
 
-/// How many more servers a set could lose if some were stopped now. Below zero, they may not be.
-/// One that is down or recovering counts as a failure already, so stopping it changes nothing.
-pub fn spare_after_stop<'a>(
-    spare_failures: i16,
-    stopped: impl IntoIterator<Item = &'a NodeStatus>,
-) -> i16 {
-    spare_failures - stopped.into_iter().filter(|node| node.state == NodeState::Up).count() as i16
-}
-
 /// What may be lost now, given each set's spare failures and its servers.
 pub fn tolerance(sets: &[(i16, &[NodeStatus])]) -> Vec<Tolerance> {
     DomainKind::ALL.into_iter().filter_map(|kind| tolerance_of(kind, sets)).collect()

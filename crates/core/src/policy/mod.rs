@@ -5,6 +5,7 @@
 //!   ([`room`]), and whether it has found itself far slower than its peers ([`slowness`]).
 //! - [`dispersal`] tracks one pack's shares until the acknowledgements cover it.
 //! - [`domains`] spreads sets over hosts, racks and zones, and says which of those may be lost.
+//! - [`faults`] counts the faulty servers of a set in which links are broken.
 //!
 //! Safety rests only on [`Dispersal::cover`](dispersal::Dispersal::cover). A wrong choice anywhere
 //! else here costs time or space, but cannot lose data.
@@ -12,6 +13,7 @@
 pub mod dispersal;
 pub mod domains;
 pub mod drives;
+pub mod faults;
 pub mod health;
 pub mod placement;
 pub mod room;

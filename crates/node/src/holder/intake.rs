@@ -341,7 +341,8 @@ pub(super) async fn run(holder: Arc<Holder>) -> Result<(), Stop> {
         let started = holder.env().now();
         *intake.writing_since.lock() = Some(started);
         let has_shares = !arrivals.0.is_empty();
-        holder.env().blocking(move || writer.append_and_sync(arrivals, ShareStore::append)).await?;
+        let write = move || writer.append_and_sync(arrivals, ShareStore::append);
+        holder.context.disk_watch.during(holder.env(), holder.env().blocking(write)).await?;
         *intake.writing_since.lock() = None;
         if has_shares {
             holder.context.counters.sync_time.observe(holder.env().since(started).as_secs_f64());
@@ -361,7 +362,7 @@ pub(super) async fn run_volumes(holder: Arc<Holder>) -> Result<(), Stop> {
         let arrivals = queue.take();
         if !arrivals.0.is_empty() {
             let write = move || writer.append_and_sync(arrivals, ShareStore::append_volumes);
-            holder.env().blocking(write).await?;
+            holder.context.disk_watch.during(holder.env(), holder.env().blocking(write)).await?;
         }
     }
 }

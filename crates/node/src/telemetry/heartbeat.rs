@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_api::{IndexSpace, NodeState, RoomFor};
+use shardwright_api::{IndexSpace, NodeState, NodeStatus, RoomFor};
 use shardwright_core::model::membership::raft_id;
 use shardwright_core::policy::room::Room;
 use shardwright_core::policy::slowness::SlowDetector;
@@ -15,12 +15,16 @@ use super::growth::Growth;
 use super::window::Window;
 use crate::server::Server;
 
+/// A subscriber has lost the voters if its peers have known of a leader for this long, and it has not.
+const LEADERLESS: Duration = Duration::from_secs(3);
+
 pub(crate) async fn run(server: Arc<Server>) {
     let context = &server.context;
     let mut detector = SlowDetector::default();
     let (mut window, mut events) = (Window::default(), Events::default());
     let mut behind = LagDetector::default();
     let mut growth = Growth::default();
+    let mut leaderless_since = None;
     for turn in 0.. {
         if let Some(total_wait) = context.env.cpu_wait() {
             context.cpu_pressure.note(context.env.now(), total_wait);
@@ -33,9 +37,9 @@ pub(crate) async fn run(server: Arc<Server>) {
         if report.is_lagging {
             (report.status.state, report.settled_at) = (NodeState::Recovering, None);
         }
+        report.leader = server.order.leader();
         if let Some(voter) = server.order.voter() {
             report.status.disk_bytes += voter.disk_bytes();
-            report.leader = voter.leader();
             report.index = voter.disk_budget().index_room();
             report.checkpointed = voter.checkpointed();
             report.settled_at.take_if(|_| voter.disk_budget().has_excess_archive());
@@ -60,6 +64,17 @@ pub(crate) async fn run(server: Arc<Server>) {
         }
         report.unheard = context.peers.unheard();
         report.status.waits_for_room = context.room_waits.most_urgent();
+        report.status.disk_hangs = context.disk_watch.hangs(&context.env);
+        let is_leaderless = server.order.voter().is_none()
+            && report.leader.is_none()
+            && context.peers.of_serving_peers(|peer| peer.leader.is_some()).contains(&true);
+        leaderless_since = leaderless_since.or(Some(context.env.now())).filter(|_| is_leaderless);
+        let has_lost_voters =
+            leaderless_since.is_some_and(|at| context.env.since(at) >= LEADERLESS);
+        report.status.fault = fault(&report.status, has_lost_voters).map(str::to_owned);
+        if report.status.fault.is_some() {
+            report.status.state = NodeState::Recovering;
+        }
         let lag = context.peers.round_trip().max(server.holder.disk_lag());
         report.lag_us = micros(lag);
         report.status.slow =
@@ -82,6 +97,16 @@ pub(crate) async fn run(server: Arc<Server>) {
             None => context.env.tick(interval).await,
         }
     }
+}
+
+/// What makes this server faulty although it pings, if it knows of anything.
+fn fault(status: &NodeStatus, has_lost_voters: bool) -> Option<&'static str> {
+    let faults = [
+        (status.disk_hangs, "its disk hangs"),
+        (status.waits_for_room == Some(RoomFor::Log), "it cannot write its Raft log"),
+        (has_lost_voters, "it cannot reach the voters"),
+    ];
+    faults.into_iter().find_map(|(applies, fault)| applies.then_some(fault))
 }
 
 fn micros(time: Duration) -> u32 {

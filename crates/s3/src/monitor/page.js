@@ -173,6 +173,8 @@ function notes(node) {
   const isRunning = node.state !== "down";
   return present([
     node.id === latest.leader && "leader",
+    node.fault,
+    node.cut_off_from?.length && `no link to ${node.cut_off_from.join(" ")}`,
     isRunning && node.full && "disk full",
     isRunning && node.index_full && "no room for keys",
     isRunning && node.waits_for_room && `waits for room: ${node.waits_for_room}`,

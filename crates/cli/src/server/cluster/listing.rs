@@ -14,7 +14,7 @@ use shardwright_client::{ClusterFile, ClusterNode};
 
 use super::directory::Directory;
 use super::https;
-use crate::files::{remove, write_private};
+use crate::files::{cert_version_in, load_cluster_file, remove, write_private};
 use crate::server::config::Config;
 
 const MONITOR_TOKEN: &str = "monitor-token";
@@ -31,7 +31,7 @@ impl Directory {
 
     pub fn read_cluster_file(&self) -> Result<ClusterFile> {
         let path = self.cluster_file_path();
-        ClusterFile::load(&path).with_context(|| format!("cannot read {}", path.display()))
+        load_cluster_file(&path).with_context(|| format!("cannot read {}", path.display()))
     }
 
     /// A server's entry in `cluster.json`.
@@ -47,6 +47,7 @@ impl Directory {
             endpoint,
             zone,
             rack,
+            cert_version: cert_version_in(&self.path().join(&config.tls.cert)),
             pid,
             config: self.config_path(config.id),
             data_dir,

@@ -59,7 +59,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Balancer(args) => block_on(balancer::run(args)),
         Command::AddSet(args) => block_on(add_set::run(args)),
         Command::Drain(args) => block_on(drain::run(args)),
-        Command::Replace(args) => replace::run(args),
+        Command::Replace(args) => block_on(replace::run(args)),
         Command::Recover(args) => recover::run(args),
         Command::Renew(args) => block_on(certificates::renew(args)),
         Command::RotateCa(step) => block_on(certificates::rotate(step)),

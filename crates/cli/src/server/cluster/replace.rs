@@ -1,14 +1,18 @@
 //! `shardwright cluster replace`: move a server id to another machine.
 //!
-//! Only files are written, so it works whatever state the cluster is in. The new machine does the
-//! rest: its newer certificate makes peers refuse the old machine, and it announces its address.
+//! Only files are written, so it needs no cluster to answer. The new machine does the rest: its
+//! newer certificate makes peers refuse the old machine, and it announces its address. That costs
+//! the set a disk, so a machine that still runs is replaced only if its set can spare it.
 
 use std::path::PathBuf;
 use std::slice;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use shardwright_api::Location;
+use shardwright_client::{Client, ClusterNode, NodeState};
 use shardwright_core::model::ids::ServerId;
+use shardwright_core::policy::faults::cost_of_stop;
 
 use super::directory::Directory;
 use super::hosts::{self, Host, OnHost, Placement};
@@ -16,11 +20,15 @@ use super::https;
 use super::layout::Layout;
 use super::roster::RosterLock;
 use super::terminal::say;
+use crate::client::fetch_status::fetch_status;
+use crate::client::machines::{hold_against, is_another_machine};
 use crate::server::config::Config;
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The server whose machine is dead.
+    /// The server whose machine is dead, or is to be given up.
     id: u16,
     /// The new machine, as `HOST[:S3_PORT] [zone=NAME] [rack=NAME]`. Without labels, a host that is
     /// new to the cluster is taken to be in the old machine's zone and rack.
@@ -29,13 +37,16 @@ pub struct Args {
     /// The directory of `cluster init`.
     #[arg(long)]
     dir: PathBuf,
+    /// Replace a machine that still runs even if its set cannot spare it. That may lose data.
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     on_host: OnHost,
     #[command(flatten)]
     layout: Layout,
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub async fn run(args: Args) -> Result<()> {
     let dir = Directory::open(&args.dir)?;
     let id = ServerId(args.id);
     let path = dir.path().display();
@@ -85,12 +96,57 @@ pub fn run(args: Args) -> Result<()> {
     }
     configs.iter().try_for_each(Config::check)?;
 
+    if !args.force {
+        let spared = ensure_spared(&nodes[at], &nodes, &dir.client_config(&configs[at])).await;
+        spared.context("nothing was changed; `status --wait-up` waits until that is safe, and --force goes on regardless")?;
+    }
+
     dir.certify_successor(&configs[at])?;
     https::remove_certificate(&dir, &configs[at])?;
     dir.save_all(&configs)?;
     nodes[at] = dir.describe(&configs[at], placement.s3_address(), None);
     dir.publish(&configs[at], nodes)?;
     print_instructions(&dir, &configs[at], &placement);
+    Ok(())
+}
+
+/// Fails if the machine still runs, unless its set would have at most F failures without it.
+async fn ensure_spared(
+    old: &ClusterNode,
+    listed: &[ClusterNode],
+    config: &shardwright_client::Config,
+) -> Result<()> {
+    let (id, set) = (old.id, old.set);
+    let client = Client::single(&old.endpoint, &config.clone().with_timeout(ANSWER_TIMEOUT))?;
+    let answers = client.health().await.err().is_none_or(|error| error.status().is_some());
+    // The servers of its own set know best.
+    let mut asked = listed.to_vec();
+    asked.sort_by_key(|node| node.set != set);
+    let endpoints: Vec<_> = asked.into_iter().map(|node| node.endpoint).collect();
+    let mut status = match fetch_status(&endpoints, config).await {
+        Ok(status) => status,
+        Err(_) if !answers => return Ok(()),
+        Err(error) => return Err(error.context(format!("server {id} still runs"))),
+    };
+    let node = status.nodes.iter().find(|node| node.id == id);
+    let is_dead = !answers && node.is_none_or(|node| node.state == NodeState::Down);
+    let is_given_up = node.is_some_and(|node| {
+        is_another_machine(node, old) && Some(node.cert_version) < old.cert_version
+    });
+    if is_dead || is_given_up && !answers {
+        return Ok(());
+    }
+    hold_against(&mut status, listed);
+    let members = status.nodes.iter().filter(|node| node.set == set);
+    let cost = cost_of_stop(members.clone(), |node| node.id == id);
+    let spare = status.sets.iter().find(|it| it.id == set).map_or(-1, |it| it.spare_failures);
+    let others = members.filter(|node| node.id != id && node.state != NodeState::Up);
+    let others: Vec<_> = others.map(|node| node.id.to_string()).collect();
+    ensure!(
+        spare >= cost,
+        "server {id} still runs, and set {set} cannot spare it; these count as failures already: [{}]",
+        others.join(", ")
+    );
     Ok(())
 }
 

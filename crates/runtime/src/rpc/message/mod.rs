@@ -110,7 +110,7 @@ pub struct Report {
     pub serving: bool,
     /// It is a voter, and no change of membership that concerns it is under way.
     pub is_settled_voter: bool,
-    /// The leader that a voter follows.
+    /// The leader that a voter follows, or that a subscriber has lately been told of.
     pub leader: Option<ServerId>,
     /// The servers of its set that it cannot reach.
     pub unheard: Vec<ServerId>,

@@ -54,7 +54,7 @@ impl SetReport {
     /// Why the set is short of a majority, if it is.
     pub fn problem(&self, shape: Shape) -> Option<String> {
         let alive = self.nodes.iter().filter(|node| node.state != NodeState::Down);
-        let with_disks = alive.filter(|node| node.incarnation > 0).count();
+        let with_disks = alive.filter(|node| node.incarnation > 0 && !node.disk_hangs).count();
         let servers = shape.servers();
         let diskless = self.diskless;
         if diskless > shape.faults().into() {

@@ -39,7 +39,7 @@ impl Report {
     fn urgent_fields(&self) -> impl PartialEq + use<> {
         let Report { status, serving, leaving, headroom, settled_at, .. } = self;
         let room = (headroom.room(), headroom.admits(Purpose::Write));
-        (status.state, status.slow, *serving, *leaving, room, *settled_at)
+        (status.state, status.slow, *serving, *leaving, room, *settled_at, self.unheard.clone())
     }
 }
 
