@@ -58,7 +58,8 @@ impl Site {
         };
         TESTS_SHARE.set(Arc::downgrade(&_share));
         // The system's temporary directory is often in memory, so it would not test a real disk.
-        let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let dir =
+            tempfile::tempdir_in(fs::canonicalize(env!("CARGO_TARGET_TMPDIR")).unwrap()).unwrap();
         let (start, count) =
             (rand::random_range(0..BLOCKS), (2 * servers as u16 + 1).div_ceil(BLOCK_PORTS));
         let claim_from = |first: u16| {
