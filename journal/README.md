@@ -93,6 +93,7 @@ the README's [known issues](../README.md#known-issues).
 
 **Lost or altered data**
 
+- [A copy of a cluster, configured with other addresses, joined the original](bug-a-copy-joined-the-original.md)
 - [A failed `get` truncated the target of a link](bug-get-through-link.md)
 - [A put whose `If-None-Match` did not parse overwrote the object](bug-unparsed-if-none-match.md)
 - [`put` stored nothing of a file that has no size](bug-put-of-unsized-file.md)
@@ -138,6 +139,7 @@ the README's [known issues](../README.md#known-issues).
 
 **Hangs, and repair that does not end**
 
+- [A server that lost its disk never recovered once the others had moved](bug-lost-disk-after-moves.md)
 
 ## History
 

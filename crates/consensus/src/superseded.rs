@@ -22,7 +22,7 @@ pub fn is_superseded(
 mod tests {
     use std::sync::Arc;
 
-    use shardwright_core::model::catalog::Address;
+    use shardwright_core::model::catalog::{Address, Standing};
     use shardwright_core::model::meta::ClusterMeta;
     use shardwright_erasure::Shape;
 
@@ -31,7 +31,7 @@ mod tests {
     #[test]
     fn a_machine_does_not_try_to_win_its_id_back_from_a_later_cert_version() {
         let mut set_view = ClusterMeta::genesis(Shape::new(3).unwrap()).voters_set_view();
-        let address = Address { at: "new:1".into(), has_moved: true, cert_version: 7 };
+        let address = Address { at: "new:1".into(), standing: Standing::Moved, cert_version: 7 };
         Arc::make_mut(&mut set_view.catalog).addresses.insert(ServerId(1), address);
         Arc::make_mut(&mut Arc::make_mut(&mut set_view.set).members)[1].incarnation =
             Incarnation(2);

@@ -1,5 +1,6 @@
 //! What an operator does to a running cluster: stop, restart, replace and upgrade its servers.
 
+mod copies;
 mod counting;
 mod replacing;
 mod stopping;

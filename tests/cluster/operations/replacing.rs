@@ -22,8 +22,12 @@ struct Fleet {
 
 impl Fleet {
     async fn new(set_size: usize) -> Fleet {
+        Fleet::tuned(set_size, &[]).await
+    }
+
+    async fn tuned(set_size: usize, tuning: &[(&str, usize)]) -> Fleet {
         let cluster = Cluster::formatted_sets(2, set_size).await;
-        cluster.tune(&cluster.all(), &UNCACHED);
+        cluster.tune(&cluster.all(), &[&UNCACHED, tuning].concat());
         let mut fleet = Fleet { cluster, configs: BTreeMap::new(), machines: 0 };
         for id in fleet.cluster.all() {
             let data_dir = fleet.cluster.data_dir(id).to_owned();
@@ -296,4 +300,27 @@ async fn the_wait_for_all_servers_includes_a_set_that_has_never_started() {
     // Its peers have not missed its pings yet.
     cluster.pause(&[5]);
     fails(&mut command(&cluster, "status --wait-up --timeout 1")).await;
+}
+
+#[tokio::test]
+async fn servers_that_lose_their_disks_find_peers_and_voters_that_have_all_moved() {
+    // With so small a log, an empty voter needs a snapshot.
+    let mut fleet = Fleet::tuned(3, &[("log_keep_bytes", 4096), ("checkpoint_bytes", 4096)]).await;
+    let values = Values::write(&fleet.cluster.client_of(&[0, 3]), [KIB; 100]).await;
+    for ids in [&[0, 3][..], &[1, 4], &[2]] {
+        fleet.cluster.kill(ids);
+        for &id in ids {
+            fleet.replace(id).await;
+        }
+        fleet.settle().await;
+    }
+    // The file of 0 has none of its peers right, and that of 5 nobody at all.
+    fleet.cluster.kill(&[0, 5]);
+    for id in [0, 5] {
+        fs::remove_dir_all(fleet.configs[&id].with_file_name(format!("node-{id}"))).unwrap();
+    }
+    fleet.start(&[0, 5]);
+    assert_eq!(fleet.settle().await, [3, 2, 2, 2, 2, 2]);
+    fleet.cluster.kill(&[1, 4]);
+    values.check(&fleet.cluster.client_of(&[0, 5])).await;
 }

@@ -55,11 +55,56 @@ pub struct Recovery {
 pub struct Address {
     /// Its `host:port`.
     pub at: String,
-    /// Whether this may differ from the address in the cluster's original configuration files.
-    pub has_moved: bool,
+    /// Whether it has moved, and whether it may be dialled.
+    pub standing: Standing,
     /// The version of its certificate: 0 for the first machine with this server id, and higher for
     /// each replacement.
     pub cert_version: u64,
+}
+
+impl Address {
+    /// The same address, but unconfirmed unless it is believed.
+    pub fn doubted_unless(self, is_believed: bool) -> Address {
+        let is_confirmed = is_believed && self.standing.is_confirmed();
+        Address { standing: Standing::of(self.standing.has_moved(), is_confirmed), ..self }
+    }
+}
+
+/// What is known of an address. Earlier releases stored only whether it had moved, as a `bool`, which
+/// is encoded as the first two variants are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// It is the one in the cluster's original configuration files.
+    Original,
+    /// It may differ from that.
+    Moved,
+    /// As `Original`, but it is not [confirmed](Standing::is_confirmed).
+    UnconfirmedOriginal,
+    /// As `Moved`, but it is not confirmed.
+    UnconfirmedMove,
+}
+
+impl Standing {
+    /// The standing that has these two properties.
+    pub fn of(has_moved: bool, is_confirmed: bool) -> Standing {
+        match (has_moved, is_confirmed) {
+            (false, true) => Standing::Original,
+            (true, true) => Standing::Moved,
+            (false, false) => Standing::UnconfirmedOriginal,
+            (true, false) => Standing::UnconfirmedMove,
+        }
+    }
+
+    /// Whether the address may differ from the one in the original configuration files.
+    pub fn has_moved(self) -> bool {
+        matches!(self, Standing::Moved | Standing::UnconfirmedMove)
+    }
+
+    /// Whether its server has announced it since any other last changed its address. If not, this
+    /// may be a copy of the cluster, and the address that of the original's server.
+    pub fn is_confirmed(self) -> bool {
+        matches!(self, Standing::Original | Standing::Moved)
+    }
 }
 
 impl Catalog {

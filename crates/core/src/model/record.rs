@@ -76,6 +76,9 @@ pub enum Record {
         /// nothing happens.
         seen: u64,
     },
+    /// Like `SetAddress`, which only earlier releases write. It also confirms the address, and if
+    /// that is another than before, it makes all other servers' unconfirmed.
+    Announce(ServerId, Incarnation, String, u64),
 }
 
 /// The writes that reached one gateway together.

@@ -1,6 +1,7 @@
 //! Sets that come and go, and gateways that write to another set than their own.
 
 use shardwright_api::{Author, Change, Command, Phase, Position, Refusal};
+use shardwright_core::model::catalog::Standing;
 use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{Incarnation, ServerId, SessionId, SetId};
 use shardwright_core::model::record::{Action, Record};
@@ -119,7 +120,7 @@ fn only_the_current_incarnation_of_a_server_sets_its_address() {
     let mut set_address = |incarnation, at: &str| {
         story.apply(Record::SetAddress(ServerId(1), Incarnation(incarnation), at.into(), 0));
         let address = &story.state.meta.catalog.addresses[&ServerId(1)];
-        (address.at.clone(), address.has_moved)
+        (address.at.clone(), address.standing.has_moved())
     };
     assert_eq!(set_address(1, "a:1"), ("a:1".into(), false));
     assert_eq!(set_address(2, "b:1"), ("a:1".into(), false));
@@ -134,4 +135,18 @@ fn a_replaced_machine_cannot_take_its_address_back() {
     }
     let address = &story.state.meta.catalog.addresses[&ServerId(1)];
     assert_eq!((&*address.at, address.cert_version), ("new:1", 7));
+}
+
+#[test]
+fn a_new_address_makes_all_others_unconfirmed_until_they_are_announced_again() {
+    let mut story = Story::new();
+    let mut announce = |server, at: &str| {
+        story.apply(Record::Announce(ServerId(server), Incarnation(1), at.into(), 0));
+        Vec::from_iter(story.state.meta.catalog.addresses.values().map(|it| it.standing))
+    };
+    announce(0, "a:1");
+    assert_eq!(announce(1, "b:1"), [Standing::Original; 2]);
+    assert_eq!(announce(0, "c:1"), [Standing::Moved, Standing::UnconfirmedOriginal]);
+    assert_eq!(announce(1, "b:1"), [Standing::Moved, Standing::Original]);
+    assert_eq!(announce(1, "d:1"), [Standing::UnconfirmedMove, Standing::Moved]);
 }

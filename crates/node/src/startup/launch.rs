@@ -80,7 +80,12 @@ pub(crate) async fn launch(
         server.gateway.clone(),
     ));
     context.env.spawn(tasks::fence(context.clone(), server.order.clone()));
-    context.spawn_vital(addresses::learn(context.clone(), server.order.clone(), moves));
+    context.spawn_vital(addresses::learn(
+        context.clone(),
+        server.order.clone(),
+        incarnation,
+        moves,
+    ));
     context.env.spawn(addresses::announce(context.clone(), server.order.clone(), incarnation));
     Ok(server)
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use shardwright_api::{Op, Position};
 
 use super::Machine;
-use crate::model::catalog::Recovery;
+use crate::model::catalog::{Address, Recovery, Standing};
 use crate::model::ids::SetId;
 use crate::model::membership::Membership;
 use crate::model::set::Member;
@@ -55,7 +55,9 @@ impl Machine {
         // A new machine cannot announce its address until there is a leader, so the voters must
         // find each other by their configuration files.
         for voter in SetId::FIRST.servers(shape) {
-            catalog.addresses.entry(voter).and_modify(|address| address.has_moved = false);
+            if let Some(Address { standing, .. }) = catalog.addresses.get_mut(&voter) {
+                *standing = Standing::of(false, standing.is_confirmed());
+            }
         }
         self.add_history(&[Op::Recover { lost_from }]);
     }

@@ -166,6 +166,9 @@ impl Machine {
             Record::SetAddress(server, incarnation, at, cert_version) => {
                 self.set_address(server, incarnation, at, cert_version)
             }
+            Record::Announce(server, incarnation, at, cert_version) => {
+                self.announce(server, incarnation, at, cert_version)
+            }
             Record::Expire(expiry) => self.expire(expiry)?,
             Record::Lead(_) => {}
             Record::Unschedule(record) => self.unschedule(record)?,

@@ -9,7 +9,7 @@ use shardwright_api::{Phase, Refusal};
 
 use super::Machine;
 use crate::flaws::Flaw;
-use crate::model::catalog::Address;
+use crate::model::catalog::{Address, Standing};
 use crate::model::ids::{Incarnation, ServerId, SetId};
 use crate::model::set::Set;
 
@@ -94,7 +94,32 @@ impl Machine {
         };
         if is_current && known.is_none_or(is_news) {
             let has_moved = known.is_some() || incarnation > Incarnation::FIRST || cert_version > 0;
-            self.catalog().addresses.insert(server, Address { at, has_moved, cert_version });
+            let standing = Standing::of(has_moved, true);
+            self.catalog().addresses.insert(server, Address { at, standing, cert_version });
+        }
+    }
+
+    /// Stores or confirms a server's address. A new one may mean that this is a copy of the cluster,
+    /// so every other server must then say again where it is.
+    pub(super) fn announce(
+        &mut self,
+        server: ServerId,
+        incarnation: Incarnation,
+        at: String,
+        cert_version: u64,
+    ) {
+        let before = self.meta.catalog.addresses.get(&server).cloned();
+        self.set_address(server, incarnation, at.clone(), cert_version);
+        let Some(before) = before else { return };
+        if self.meta.catalog.addresses[&server].at != before.at {
+            for (&other, address) in &mut self.catalog().addresses {
+                *address = address.clone().doubted_unless(other == server);
+            }
+        } else if (&before.at, before.cert_version) == (&at, cert_version)
+            && !before.standing.is_confirmed()
+        {
+            let standing = Standing::of(before.standing.has_moved(), true);
+            self.catalog().addresses.insert(server, Address { standing, ..before });
         }
     }
 }

@@ -15,6 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Loss, NodeStatus, Tally};
+use shardwright_core::model::catalog::Address;
 use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{Generation, Incarnation, PackId, Serial, ServerId};
 use shardwright_core::model::index::TableInfo;
@@ -47,6 +48,9 @@ const _: () = assert!(2 * MAX_PACK_BYTES as usize <= MAX_FRAME_BYTES);
 
 /// The most packs that one request asks about.
 pub const MAX_LISTED_PACKS: usize = 4096;
+
+/// The servers that may not be where a configuration says.
+pub type Moves = BTreeMap<ServerId, Address>;
 
 /// The contents of one network frame.
 #[derive(Debug, Serialize, Deserialize)]
@@ -87,6 +91,8 @@ pub enum Body {
     /// `cluster recover` has moved the cluster to this generation, which is later than the
     /// receiver's.
     Recovered(Generation),
+    /// Servers of the receiver's configuration that have moved. It takes this while it starts, too.
+    Moves(Moves),
 }
 
 /// How pings measure round trips, without replies and without comparing two servers' clocks.

@@ -8,6 +8,7 @@
 //! - `time` tells the time of day by a majority of the set's clocks.
 //! - `contacts` chooses servers in other sets, and `detour` routes around a broken link to the
 //!   leader.
+//! - `moves` has the servers that are not where the configuration says.
 //! - `fence` drops frames of another generation, and `halt` nearly all frames after a divergence.
 
 mod calls;
@@ -18,6 +19,7 @@ mod fence;
 mod halt;
 mod link;
 mod majority;
+mod moves;
 mod pings;
 mod time;
 
@@ -43,7 +45,7 @@ use self::majority::MajorityContact;
 use self::pings::LastPing;
 pub use self::pings::Presence;
 use crate::identity::Identity;
-use crate::rpc::message::{Body, Envelope, Notice, Reply, Report, Request};
+use crate::rpc::message::{Body, Envelope, Moves, Notice, Reply, Report, Request};
 use crate::settings::Settings;
 use crate::watch::Watch;
 
@@ -81,6 +83,7 @@ pub struct Peers {
     clocks: Mutex<Clocks>,
     majority: MajorityContact,
     contacts: Mutex<Contacts>,
+    moves: Mutex<Moves>,
     /// The most servers of other sets that this one keeps connections to.
     max_contacts: usize,
     /// A connection to another set is closed once it has been unused for this long.
@@ -127,6 +130,7 @@ impl Peers {
             clocks: Mutex::new(Clocks::new(identity.shape)),
             majority: MajorityContact::new(identity),
             contacts: Mutex::default(),
+            moves: Mutex::default(),
             ping_timeout: pings::ping_timeout(identity, settings),
             max_contacts: settings.other_set_connections as usize,
             contact_idle: Duration::from_millis(settings.other_set_idle_ms),
@@ -192,6 +196,7 @@ impl Peers {
         }
         match body {
             Body::Halted(histories) => return self.heard_of_halt(from, histories),
+            Body::Moves(moves) => return self.told_of_moves(from, moves),
             _ if body.is_harmless() || !self.is_halted() => {}
             Body::Request(id, _) => return self.refuse_as_halted(from, lane, id),
             _ => return,
@@ -204,7 +209,7 @@ impl Peers {
             Body::Ping { run, stage, clock, report } => {
                 self.pinged(from, run, stage, clock, *report)
             }
-            Body::Halted(_) | Body::Recovered(_) => {}
+            Body::Halted(_) | Body::Recovered(_) | Body::Moves(_) => {}
             Body::PassOn { to, frame } => self.pass_on(from, to, frame),
             Body::PassedOn { from, .. } if !self.accepts_detour(from) => {}
             Body::PassedOn { from, frame } => match Envelope::decode(&frame).map(|it| it.body) {
