@@ -134,6 +134,7 @@ the README's [known issues](../README.md#known-issues).
 - [A waiting read returned what was put after its token was revoked](bug-waiting-read-outlasts-revocation.md)
 - [One token made a server stop accepting connections](bug-woken-reads-stop-accepting.md)
 - [Listings queued without bound, in front of the Raft log's writes](bug-abandoned-listings-stall-voters.md)
+- [The runbooks sent private keys to the wrong machines](bug-runbooks-sent-keys-to-wrong-machines.md)
 - [One key's downloads took all the memory for reads](bug-read-memory-taken-by-one-key.md)
 - [One key's unread downloads got another key's reads shed](bug-reads-shed-for-another-key.md)
 

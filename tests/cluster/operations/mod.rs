@@ -3,6 +3,8 @@
 mod copies;
 mod counting;
 mod replacing;
+#[cfg(target_os = "linux")]
+mod runbooks;
 mod stopping;
 #[cfg(target_os = "linux")]
 mod terminal;

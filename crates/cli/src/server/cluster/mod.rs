@@ -7,6 +7,7 @@ mod configs;
 mod directory;
 mod drain;
 mod fit;
+mod host_list;
 mod hosts;
 mod https;
 mod init;
@@ -35,6 +36,8 @@ pub enum Command {
     Init(init::Args),
     /// Print the configuration of a load balancer for this cluster.
     Balancer(balancer::Args),
+    /// Print each server of cluster.json as ID@HOST, for scripts.
+    Hosts(host_list::Args),
     /// Add a set of servers to a running cluster. No data moves.
     AddSet(add_set::Args),
     /// Move a set's values to the other sets, and remove it.
@@ -57,6 +60,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Up(args) => up::run(args),
         Command::Init(args) => init::run(args),
         Command::Balancer(args) => block_on(balancer::run(args)),
+        Command::Hosts(args) => host_list::run(args),
         Command::AddSet(args) => block_on(add_set::run(args)),
         Command::Drain(args) => block_on(drain::run(args)),
         Command::Replace(args) => block_on(replace::run(args)),
