@@ -140,6 +140,8 @@ the README's [known issues](../README.md#known-issues).
 
 **Hangs, and repair that does not end**
 
+- [`rotate-ca check` passed keys with which no server could start](bug-check-passed-unusable-keys.md)
+- [Rotating the CA from an old copy of the directory shut out a set](bug-rotation-from-a-stale-directory.md)
 - [A server that lost its disk never recovered once the others had moved](bug-lost-disk-after-moves.md)
 
 ## History

@@ -42,9 +42,12 @@ impl Credentials {
 
     /// A short digest of the certificates, which tells whether two copies of them are the same.
     pub fn fingerprint(&self) -> String {
-        let all = certificates(&self.ca_pem).chain(certificates(&self.cert_pem));
-        let digest = all.fold(Sha256::new(), |digest, cert| digest.chain_update(&cert)).finalize();
-        digest[..8].iter().map(|byte| format!("{byte:02x}")).collect()
+        digest(certificates(&self.ca_pem).chain(certificates(&self.cert_pem)))
+    }
+
+    /// A short digest of each trusted authority, the oldest first.
+    pub fn authorities(&self) -> Vec<String> {
+        certificates(&self.ca_pem).map(|cert| digest([cert].into_iter())).collect()
     }
 
     /// Checks them as the server `me` would when it starts.
@@ -149,6 +152,11 @@ impl Authority {
             key_pem: key.serialize_pem(),
         })
     }
+}
+
+fn digest(certs: impl Iterator<Item = CertificateDer<'static>>) -> String {
+    let digest = certs.fold(Sha256::new(), |digest, cert| digest.chain_update(&cert)).finalize();
+    digest[..8].iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 /// The well-formed certificates in a PEM file.

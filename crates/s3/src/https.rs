@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -18,6 +19,7 @@ const RELOAD_PERIOD: Duration = Duration::from_secs(2);
 pub struct Https {
     paths: [PathBuf; 2],
     current: RwLock<Loaded>,
+    are_files_usable: AtomicBool,
 }
 
 struct Loaded {
@@ -32,12 +34,17 @@ impl Https {
     pub fn load(cert: &Path, key: &Path) -> io::Result<Arc<Https>> {
         let paths = [cert.to_owned(), key.to_owned()];
         let current = RwLock::new(parse(&read(&paths)?)?);
-        Ok(Arc::new(Https { paths, current }))
+        Ok(Arc::new(Https { paths, current, are_files_usable: true.into() }))
     }
 
     /// The certificates that clients are shown at the moment.
     pub fn chain(&self) -> Vec<CertificateDer<'static>> {
         self.current.read().chain.clone()
+    }
+
+    /// Whether the files could be used when they were last read. If not, a restart would fail.
+    pub fn are_files_usable(&self) -> bool {
+        self.are_files_usable.load(Ordering::Relaxed)
     }
 
     pub(crate) fn acceptor(&self) -> TlsAcceptor {
@@ -56,7 +63,9 @@ impl Https {
             };
             let contents = contents.map_err(|error| error.to_string());
             if seen.as_ref() != Some(&contents) {
-                match contents.clone().and_then(|it| parse(&it).map_err(|e| e.to_string())) {
+                let parsed = contents.clone().and_then(|it| parse(&it).map_err(|e| e.to_string()));
+                self.are_files_usable.store(parsed.is_ok(), Ordering::Relaxed);
+                match parsed {
                     Ok(loaded) => {
                         *self.current.write() = loaded;
                         tracing::info!(path = %self.paths[0].display(), "serving HTTPS with this certificate");

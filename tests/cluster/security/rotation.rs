@@ -194,3 +194,99 @@ async fn renewal_leaves_an_https_certificate_from_elsewhere_alone() {
     succeeds(shardwright("cluster renew --force --dir").arg(dir.path())).await;
     assert_eq!([0, 1].map(|at| read()[at] == before[at]), [false, true]);
 }
+
+/// Runs a command on another copy of the cluster's directory.
+fn in_copy(cluster: &Cluster, copy: &str, arguments: &str) -> Command {
+    let mut command = shardwright(&format!("cluster {arguments} --timeout 0 --dir"));
+    command.arg(cluster.site.path(copy));
+    command
+}
+
+fn back_up(cluster: &Cluster, copy: &str) {
+    let (site, copy) = (&cluster.site, cluster.site.path(copy));
+    files::copy(&site.path("tls"), &copy.join("tls"));
+    for name in ["cluster.json", "node-0.toml", "node-1.toml", "node-2.toml"] {
+        fs::copy(site.path(name), copy.join(name)).unwrap();
+    }
+}
+
+/// Whatever it printed, the operator would go on to copy its files to the servers.
+async fn refuses_every_step(cluster: &Cluster, copy: &str, complaint: &str) {
+    let before = files::contents(&cluster.site.path(copy).join("tls"));
+    for step in ["rotate-ca trust", "rotate-ca retire", "rotate-ca check", "renew"] {
+        let said = fails(&mut in_copy(cluster, copy, step)).await;
+        assert!(said.contains(complaint), "{step}: {said}");
+    }
+    assert!(files::contents(&cluster.site.path(copy).join("tls")) == before);
+}
+
+#[tokio::test]
+async fn a_directory_that_has_missed_a_rotation_or_a_set_is_refused() {
+    let mut cluster = Cluster::new(3).await;
+    back_up(&cluster, "before-rotation");
+    for step in ["trust", "issue", "retire", "check"] {
+        run(&cluster, &format!("rotate-ca {step}")).await;
+    }
+    refuses_every_step(&cluster, "before-rotation", "trusts other authorities").await;
+
+    back_up(&cluster, "before-set");
+    let added = cluster.add_set().await;
+    cluster.start(&added);
+    cluster.settled().await;
+    refuses_every_step(&cluster, "before-set", "these servers: 3, 4, 5").await;
+}
+
+#[tokio::test]
+async fn the_check_fails_on_a_key_with_which_a_server_could_not_start() {
+    let cluster = deployed(Cluster::formatted(3).await).await;
+    let path = |name| cluster.site.path(name);
+    let complains = async |complaint: &str| {
+        let said = fails(&mut command(&cluster, "rotate-ca check --timeout 0")).await;
+        assert!(said.contains(complaint), "{said}");
+    };
+    // On the machine.
+    fs::copy(path("tls/node-0.key"), path("machine-1/node-1.key")).unwrap();
+    eventually("the server to read that", async || {
+        ensure!(cluster.log(1).contains("keeping the earlier certificates"));
+        Ok(())
+    })
+    .await;
+    complains("could not start again").await;
+    deploy(&cluster, 1);
+    run(&cluster, "rotate-ca check").await;
+
+    // In the directory.
+    fs::copy(path("tls/node-0.key"), path("tls/node-1.key")).unwrap();
+    complains("server 1 could not start").await;
+}
+
+/// A file that cannot be read or written interrupts a step at a known point.
+#[tokio::test]
+async fn an_interrupted_step_is_run_again_and_never_passes_for_done() {
+    let cluster = deployed(Cluster::formatted(3).await).await;
+    let path = |name| cluster.site.path(name);
+    let key = fs::read(path("tls/node-2.key")).unwrap();
+    fs::remove_file(path("tls/node-2.key")).unwrap();
+    let cert = fs::read(path("tls/node-2.pem")).unwrap();
+    fs::create_dir(path("tls/node-2.key")).unwrap();
+    fails(&mut command(&cluster, "renew --force")).await;
+    fs::remove_dir(path("tls/node-2.key")).unwrap();
+    fs::write(path("tls/node-2.key"), key).unwrap();
+    assert!(fs::read(path("tls/node-2.pem")).unwrap() == cert);
+    succeeds(&mut command(&cluster, "renew --timeout 0")).await;
+    cluster.all().into_iter().for_each(|id| deploy(&cluster, id));
+    run(&cluster, "rotate-ca check").await;
+
+    // Either of the two files that `trust` writes is missing.
+    let trusted = fs::read(path("tls/ca.pem")).unwrap();
+    run(&cluster, "rotate-ca trust").await;
+    fs::write(path("tls/ca.pem"), trusted).unwrap();
+    assert!(fails(&mut command(&cluster, "rotate-ca issue --force")).await.contains("begin with"));
+    run(&cluster, "rotate-ca trust").await;
+    fs::remove_file(path("tls/ca-next.key")).unwrap();
+    assert!(fails(&mut command(&cluster, "rotate-ca issue --force")).await.contains("begin with"));
+    for step in ["trust", "issue", "retire", "check"] {
+        run(&cluster, &format!("rotate-ca {step}")).await;
+        cluster.all().into_iter().for_each(|id| deploy(&cluster, id));
+    }
+}

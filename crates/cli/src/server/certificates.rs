@@ -1,11 +1,12 @@
 //! A running server's certificates: loading new ones, and warning before they expire.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
-use prometheus::{IntGaugeVec, Opts};
+use prometheus::{IntGauge, IntGaugeVec, Opts};
 use shardwright_net::{Expiry, Mesh};
 use shardwright_s3::Https;
 use time::OffsetDateTime;
@@ -19,14 +20,24 @@ const WARNING_DAYS: i64 = 60;
 
 /// The metric by which `cluster rotate-ca` sees that a server has loaded its new files.
 pub const FINGERPRINT_METRIC: &str = "shardwright_peer_certificates_info";
+/// The metric by which it sees that its directory is out of date.
+pub const AUTHORITIES_METRIC: &str = "shardwright_peer_authorities_info";
+/// The metric by which it sees that a server could not start again.
+pub const USABLE_METRIC: &str = "shardwright_certificate_files_usable";
 
 #[derive(Clone)]
 pub struct Certificates {
-    pub mesh: Arc<Mesh>,
-    pub https: Option<Arc<Https>>,
+    mesh: Arc<Mesh>,
+    https: Option<Arc<Https>>,
+    /// Whether the files for peers could be used when they were last read.
+    are_files_usable: Arc<AtomicBool>,
 }
 
 impl Certificates {
+    pub fn new(mesh: Arc<Mesh>, https: Option<Arc<Https>>) -> Certificates {
+        Certificates { mesh, https, are_files_usable: Arc::new(true.into()) }
+    }
+
     /// Reloads the files for peers whenever they change. They cannot all be replaced at the same
     /// instant, so files that do not fit together are skipped, and the last good ones stay in use.
     pub async fn keep_current(self, files: TlsFiles) {
@@ -49,6 +60,7 @@ impl Certificates {
                 self.mesh.replace_credentials(&new).map_err(|error| error.to_string())?;
                 Ok(new.fingerprint())
             });
+            self.are_files_usable.store(loaded.is_ok(), Ordering::Relaxed);
             match loaded {
                 Ok(fingerprint) => info!(fingerprint, "loaded new certificates for peers"),
                 Err(error) => warn!(error, "keeping the earlier certificates for peers"),
@@ -89,6 +101,14 @@ impl Certificates {
         let help = "A digest of this server's certificate and of the authorities that it trusts.";
         let info = gauges(FINGERPRINT_METRIC, help, "fingerprint");
         info.with_label_values(&[self.mesh.credentials().fingerprint()]).set(1);
-        [expiries.collect(), info.collect()].concat()
+        let help = "A digest of each authority that this server trusts, the oldest first.";
+        let authorities = gauges(AUTHORITIES_METRIC, help, "digests");
+        authorities.with_label_values(&[self.mesh.credentials().authorities().join(" ")]).set(1);
+        let help =
+            "Whether the keys and certificates on disk are such that this server could start.";
+        let usable = IntGauge::new(USABLE_METRIC, help).expect("the name is valid");
+        let is_https_usable = self.https.iter().all(|https| https.are_files_usable());
+        usable.set((is_https_usable && self.are_files_usable.load(Ordering::Relaxed)).into());
+        [expiries.collect(), info.collect(), authorities.collect(), usable.collect()].concat()
     }
 }

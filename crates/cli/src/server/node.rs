@@ -138,7 +138,7 @@ async fn serve(
     };
     let node = Node::start(config.identity()?, config.settings()?, surroundings);
     mesh.start(node.clone());
-    let certificates = Certificates { mesh: mesh.clone(), https: s3_options.https.clone() };
+    let certificates = Certificates::new(mesh.clone(), s3_options.https.clone());
     tokio::spawn(certificates.clone().keep_current(config.tls.clone()));
     let watched = (node.clone(), mesh.clone(), certificates);
     s3_options.monitor.metrics = Arc::new(move || {

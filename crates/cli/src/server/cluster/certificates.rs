@@ -7,27 +7,22 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use futures::{StreamExt, stream};
-use shardwright_client::{Client, ClusterNode};
+use anyhow::{Context, Result, ensure};
 use shardwright_net::{Authority, Credentials, Expiry};
 
+use super::deployment::{Deployment, Need};
 use super::directory::{CA_CERT, CA_KEY, Directory};
 use super::https;
 use super::roster::RosterLock;
 use super::terminal::say;
-use crate::files::{read_text, write_private};
-use crate::server::certificates::FINGERPRINT_METRIC;
+use crate::files::{read_text, remove, write_private};
 use crate::server::config::Config;
 
 const NEXT_KEY: &str = "tls/ca-next.key";
-
-const POLL_PERIOD: Duration = Duration::from_millis(500);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-const REQUESTS_AT_ONCE: usize = 64;
-const SERVERS_LISTED: usize = 25;
+/// This file exists from the start of a renewal until all its files are written.
+const RENEWING: &str = "tls/renewing";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -66,9 +61,13 @@ pub async fn renew(args: Args) -> Result<()> {
     let cluster = Cluster::open(args)?;
     let Cluster { dir, members, .. } = &cluster;
     let authority = dir.read_authority()?;
-    cluster.wait_until_loaded().await?;
+    // No server has loaded what an interrupted renewal has left, and none should.
+    let need = if cluster.path(RENEWING).exists() { Need::NoneAhead } else { Need::AllLoaded };
+    cluster.wait_for(need).await?;
+    write_private(&cluster.path(RENEWING), "")?;
     https::renew(dir, members)?;
     dir.renew(&authority, members)?;
+    remove(&cluster.path(RENEWING))?;
     let expiry = Expiry::of_pem(&cluster.credentials(&members[0])?.cert_pem);
     let expiry = expiry.context("a new certificate is malformed")?;
     say!("{} servers have new certificates, which expire on {expiry}.", members.len());
@@ -78,7 +77,7 @@ pub async fn renew(args: Args) -> Result<()> {
 
 pub async fn rotate(step: Step) -> Result<()> {
     match step {
-        Step::Trust(args) => Cluster::open(args)?.trust(),
+        Step::Trust(args) => Cluster::open(args)?.trust().await,
         Step::Issue(args) => Cluster::open(args)?.issue().await,
         Step::Retire(args) => Cluster::open(args)?.retire().await,
         Step::Check(args) => Cluster::open(args)?.check().await,
@@ -99,18 +98,31 @@ impl Cluster {
     }
 
     fn credentials(&self, member: &Config) -> Result<Credentials> {
-        Config::load(&self.dir.config_path(member.id))?.tls.read()
+        self.deployment().credentials(member)
     }
 
-    /// Trusting one more authority shuts nobody out, so this step does not wait. It does not need
-    /// the old authority's key either, which may have been lost.
-    fn trust(&self) -> Result<()> {
-        if !self.path(NEXT_KEY).exists() {
+    fn deployment(&self) -> Deployment<'_> {
+        Deployment { dir: &self.dir, members: &self.members }
+    }
+
+    /// Whether `trust` has made an authority, and has got as far as trusting it.
+    fn has_next_authority(&self) -> Result<bool> {
+        let (trusted, key) = (read_text(&self.path(CA_CERT))?, self.path(NEXT_KEY));
+        Ok(key.exists() && Authority::from_pem(&trusted, &read_text(&key)?).is_ok())
+    }
+
+    /// Trusting one more authority shuts nobody out, so this step waits for no server that is down.
+    /// It does not need the old authority's key either, which may have been lost.
+    async fn trust(&self) -> Result<()> {
+        self.ensure_usable()?;
+        self.wait_for(Need::NoneAhead).await?;
+        if !self.has_next_authority()? {
             let next = Authority::generate()?;
             let trusted = read_text(&self.path(CA_CERT))?;
             let both = format!("{}\n{}", trusted.trim_end(), next.cert_pem());
-            write_private(&self.path(CA_CERT), &both)?;
+            // The key comes first, or after an interruption the old authority would pass for the new.
             write_private(&self.path(NEXT_KEY), &next.key_pem())?;
+            write_private(&self.path(CA_CERT), &both)?;
         }
         say!("{CA_CERT} now has the new authority beside the old one.");
         self.print_next(CA_CERT, "issue");
@@ -118,13 +130,16 @@ impl Cluster {
     }
 
     async fn issue(&self) -> Result<()> {
+        let too_early = "begin with `shardwright cluster rotate-ca trust`";
         if self.path(NEXT_KEY).exists() {
-            self.wait_until_loaded().await?;
+            ensure!(self.has_next_authority()?, too_early);
+            self.wait_for(Need::AllLoaded).await?;
             fs::rename(self.path(NEXT_KEY), self.path(CA_KEY))?;
             fs::File::open(self.path("tls"))?.sync_all()?;
         }
         let authority = self.dir.read_authority()?;
-        ensure!(self.is_rotating(&authority)?, "begin with `shardwright cluster rotate-ca trust`");
+        ensure!(self.is_rotating(&authority)? && self.is_newest(&authority)?, too_early);
+        self.wait_for(Need::NoneAhead).await?;
         self.dir.renew(&authority, &self.not_certified_by(&authority)?)?;
         say!("Every server now has a key and a certificate from the new authority.");
         self.print_next("each server's tls/node-i.pem and tls/node-i.key", "retire");
@@ -136,9 +151,12 @@ impl Cluster {
         ensure!(!self.path(NEXT_KEY).exists(), too_early);
         let authority = self.dir.read_authority()?;
         ensure!(self.not_certified_by(&authority)?.is_empty(), too_early);
+        ensure!(self.is_newest(&authority)?, too_early);
         if self.is_rotating(&authority)? {
-            self.wait_until_loaded().await?;
+            self.wait_for(Need::AllLoaded).await?;
             write_private(&self.path(CA_CERT), authority.cert_pem())?;
+        } else {
+            self.wait_for(Need::NoneAhead).await?;
         }
         say!("{CA_CERT} now has one authority. A server refuses any other once it has that file.");
         self.print_next(CA_CERT, "check");
@@ -147,17 +165,19 @@ impl Cluster {
 
     async fn check(&self) -> Result<()> {
         ensure!(!self.args.force, "--force would skip the check");
-        self.wait_until_loaded().await?;
-        say!(
-            "All {} servers have the certificates that are in this directory.",
-            self.members.len()
-        );
+        self.ensure_usable()?;
+        self.wait_for(Need::AllLoaded).await?;
+        say!("Every server has the certificates that are in this directory.");
         Ok(())
     }
 
     /// Whether any other authority is trusted beside this one.
     fn is_rotating(&self, authority: &Authority) -> Result<bool> {
         Ok(read_text(&self.path(CA_CERT))?.trim() != authority.cert_pem().trim())
+    }
+
+    fn is_newest(&self, authority: &Authority) -> Result<bool> {
+        Ok(read_text(&self.path(CA_CERT))?.trim().ends_with(authority.cert_pem().trim()))
     }
 
     /// The servers that would be shut out if only this authority were trusted.
@@ -176,50 +196,29 @@ impl Cluster {
         self.dir.created_marker_path().exists()
     }
 
-    async fn wait_until_loaded(&self) -> Result<()> {
+    async fn wait_for(&self, need: Need) -> Result<()> {
         // The servers of a stopped `cluster up` will read these very files when they start.
         if self.args.force || self.is_on_this_machine() && !self.dir.is_locked() {
             return Ok(());
         }
-        let started = Instant::now();
-        let mut nodes = self.dir.read_cluster_file()?.nodes;
-        let config = self.dir.client_config(&self.members[0]).with_timeout(REQUEST_TIMEOUT);
-        loop {
-            let answers = stream::iter(nodes).map(async |node| {
-                let error = self.ensure_loaded(&node, &config).await.err()?;
-                Some((format!("  server {}: {error:#}", node.id), node))
-            });
-            let answers: Vec<_> = answers.buffered(REQUESTS_AT_ONCE).collect().await;
-            let mut reasons: Vec<_>;
-            (reasons, nodes) = answers.into_iter().flatten().unzip();
-            if nodes.is_empty() {
-                return Ok(());
-            }
-            if started.elapsed().as_secs() >= self.args.timeout {
-                reasons.truncate(SERVERS_LISTED);
-                bail!(
-                    "nothing was changed, because {} of the servers may lack the present files in \
-                     tls/:\n{}\nCopy their files to them. To go on without them, add --force.",
-                    nodes.len(),
-                    reasons.join("\n")
-                );
-            }
-            tokio::time::sleep(POLL_PERIOD).await;
-        }
+        self.deployment().wait_for(need, Duration::from_secs(self.args.timeout)).await
     }
 
-    async fn ensure_loaded(
-        &self,
-        node: &ClusterNode,
-        config: &shardwright_client::Config,
-    ) -> Result<()> {
-        let member = self.members.iter().find(|member| member.id.0 == node.id);
-        let fingerprint = self.credentials(member.context("it has no files here")?)?.fingerprint();
-        let metrics = Client::single(&node.endpoint, config)?.metrics().await?;
-        let is_loaded =
-            |line: &str| line.starts_with(FINGERPRINT_METRIC) && line.contains(&fingerprint);
-        ensure!(metrics.lines().any(is_loaded), "it uses other certificates");
-        Ok(())
+    /// Fails unless every server could start with its files in this directory.
+    fn ensure_usable(&self) -> Result<()> {
+        self.members.iter().try_for_each(|member| {
+            let check = || {
+                self.credentials(member)?.check(member.id)?;
+                https::check(&self.dir, member)
+            };
+            check().with_context(|| {
+                format!(
+                    "server {} could not start with its files in tls/; run the step that was \
+                     interrupted again, or `shardwright cluster renew --force`",
+                    member.id
+                )
+            })
+        })
     }
 
     fn print_next(&self, files: &str, step: &str) {

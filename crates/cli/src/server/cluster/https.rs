@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use shardwright_core::model::ids::ServerId;
 use shardwright_net::HttpsAuthority;
+use shardwright_s3::Https;
 
 use super::directory::Directory;
 use super::terminal::say;
@@ -74,6 +75,16 @@ fn issue(dir: &Directory, configs: &[Config], is_due: impl Fn(&Path) -> bool) ->
     for ((_, cert, key), (cert_pem, key_pem)) in due.iter().zip(issued) {
         write_private(key, &key_pem)?;
         write_private(cert, &cert_pem)?;
+    }
+    Ok(())
+}
+
+/// Fails if a server's key and certificate are in the usual place, and do not fit together.
+pub fn check(dir: &Directory, config: &Config) -> Result<()> {
+    let usual = usual_files(config.id);
+    let [cert, key] = [&usual.cert, &usual.key].map(|path| dir.path().join(path));
+    if config.https == Some(usual) && cert.exists() && key.exists() {
+        Https::load(&cert, &key).context("its files for HTTPS")?;
     }
     Ok(())
 }

@@ -4,6 +4,7 @@ mod add_set;
 mod balancer;
 mod certificates;
 mod configs;
+mod deployment;
 mod directory;
 mod drain;
 mod fit;
