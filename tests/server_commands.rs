@@ -192,6 +192,29 @@ async fn an_interrupted_creation_is_redone() {
 }
 
 #[tokio::test]
+async fn an_interrupted_creation_is_not_redone_once_its_servers_have_run() {
+    let shell = Shell::new().await;
+    shell.succeeds("cluster init --dir c --port PORT --hosts localhost");
+    shell.succeeds("format --config c/node-0.toml");
+    fs::write(shell.path("c/unborn"), "").unwrap();
+    let (node, client) =
+        (shell.start("node --config c/node-0.toml"), server(&shell.cluster_file(), 0));
+    until(async || client.health().await.is_ok()).await;
+    client.create_bucket("kept").await.unwrap();
+    client.put("kept", "key", vec![7; 200_000]).await.unwrap();
+    drop(node);
+    // With its port taken, a `cluster up` that went on would end too.
+    let _taken = TcpListener::bind(("127.0.0.1", shell.port + 5)).unwrap();
+    shell.fails("cluster up --dir c --nodes 3 --port PORT", "another cluster's files");
+    // The servers of earlier releases left the marker.
+    fs::write(shell.path("c/unborn"), "").unwrap();
+    shell.fails("cluster up --dir c --nodes 1 --port PORT", "a server has since run");
+
+    let _node = shell.start("node --config c/node-0.toml");
+    until(async || client.get("kept", "key").await.is_ok_and(|it| it.is_some())).await;
+}
+
+#[tokio::test]
 async fn the_files_of_init_work_wherever_they_are_copied() {
     let shell = Shell::new().await;
     shell.succeeds("cluster init --dir c --port PORT --hosts localhost,localhost,localhost");

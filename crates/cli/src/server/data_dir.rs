@@ -11,6 +11,9 @@ use shardwright_store::OsDisk;
 use super::config::Config;
 use super::drives::{self, MountCheck};
 
+/// While this file is beside the configurations, `cluster up` may delete their data directories.
+pub(super) const UNBORN: &str = "unborn";
+
 /// The options of `format`.
 #[derive(clap::Args)]
 pub struct Args {

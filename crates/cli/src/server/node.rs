@@ -20,12 +20,12 @@ use tracing::{info, warn};
 
 use super::certificates::Certificates;
 use super::config::Config;
-use super::data_dir::DataDir;
+use super::data_dir::{DataDir, UNBORN};
 use super::descriptors::Descriptors;
 use super::drives::ConfiguredDrives;
 use super::port::ReservedPort;
 use super::{logging, metrics};
-use crate::process;
+use crate::{files, process};
 
 /// How long to retry taking the ports and the directory. A server that has just been killed holds
 /// them for a moment longer.
@@ -65,6 +65,10 @@ pub fn run(args: Args) -> Result<()> {
             "ignoring settings that no longer exist; remove them from [tuning]: {}",
             keys.join(", ")
         );
+    }
+    let unborn = args.config.with_file_name(UNBORN);
+    if unborn.is_file() {
+        files::remove(&unborn)?;
     }
     process::prepare();
 

@@ -3,14 +3,15 @@
 //! Servers are formatted only when the cluster is created. Formatting one later would let it forget
 //! its votes and acknowledgements, so a server whose directory has been emptied must rejoin like
 //! any other. A marker file tells the cases apart: `unborn` is created first, and is renamed to
-//! `saved` when all servers are formatted and none has run yet.
+//! `born` when all servers are formatted and none has run yet. What an interrupted creation has left
+//! is deleted, unless somebody has started a server from it.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use shardwright_client::{ClusterFile, ClusterNode};
 use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_erasure::Shape;
@@ -28,6 +29,7 @@ use crate::client::block_on;
 use crate::files::remove;
 use crate::process;
 use crate::server::config::Config;
+use crate::server::data_dir::UNBORN;
 
 #[derive(clap::Args)]
 #[command(
@@ -111,12 +113,20 @@ fn create(dir: &Directory, shape: Shape, args: &Args) -> Result<Vec<Config>> {
         args.overrides.apply(config)?;
     }
 
-    let unborn = dir.path().join("unborn");
-    if unborn.exists() {
-        dir.cluster_entries()?.iter().try_for_each(|path| remove(path))?;
+    let unborn = dir.path().join(UNBORN);
+    if !unborn.exists() {
+        dir.ensure_unused()?;
     }
-    dir.ensure_unused()?;
     ensure_ports_free(&configs)?;
+    let leftovers = dir.cluster_entries()?;
+    if let Some(used) = leftovers.iter().find(|path| has_been_used(path)) {
+        bail!(
+            "the creation of this cluster was interrupted, but a server has since run on {}; start \
+             the servers with `shardwright node`, or choose a new --dir",
+            used.display()
+        );
+    }
+    leftovers.iter().try_for_each(|path| remove(path))?;
     File::create(&unborn)?;
     dir.sync()?;
     dir.populate(&dir.create_authority()?, &configs)?;
@@ -124,6 +134,13 @@ fn create(dir: &Directory, shape: Shape, args: &Args) -> Result<Vec<Config>> {
     fs::rename(unborn, dir.created_marker_path())?;
     dir.sync()?;
     Ok(configs)
+}
+
+/// Whether this is a data directory with a file that only a running server writes.
+fn has_been_used(path: &Path) -> bool {
+    let mut shares = fs::read_dir(path.join("shares")).into_iter().flatten().flatten();
+    ["ballast", "followed"].iter().any(|name| path.join(name).exists())
+        || shares.any(|entry| entry.path().extension() == Some("segment".as_ref()))
 }
 
 fn resume(dir: &Directory, roster: &Roster, args: &Args) -> Result<Vec<Config>> {
