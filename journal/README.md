@@ -108,6 +108,8 @@ the README's [known issues](../README.md#known-issues).
 
 **Wrong answers**
 
+- [A server judged `settled` by caps that nobody enforced](bug-settled-by-own-caps.md)
+- [One voter's `[tuning]` made a retried append happen twice](bug-tuning-repeated-appends.md)
 - [A conditional read of a range got a 416 that no version justified](bug-range-judged-against-another-version.md)
 - [Uploads whose keys have a zero byte were left out of listings](bug-uploads-with-zero-bytes.md)
 - [A listing turned a carriage return into a line feed](bug-carriage-return-in-listing.md)

@@ -4,15 +4,12 @@ use anyhow::ensure;
 use futures::{StreamExt, stream};
 use shardwright_client::LogQuery;
 
-use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, eventually, files, long_key, refusal};
+use crate::harness::{
+    BUCKET, Cluster, KIB, MIB, Value, eventually, fails, files, long_key, refusal,
+};
 
-const IDEMPOTENCY_KEYS: usize = 200;
-const CAPS: [(&str, usize); 4] = [
-    ("log_keep_bytes", 128 * KIB),
-    ("checkpoint_bytes", 128 * KIB),
-    ("history_bytes", 64 * KIB),
-    ("idempotency_keys", IDEMPOTENCY_KEYS),
-];
+const CAPS: [(&str, usize); 3] =
+    [("log_keep_bytes", 128 * KIB), ("checkpoint_bytes", 128 * KIB), ("history_bytes", 64 * KIB)];
 
 #[tokio::test]
 async fn the_raft_log_and_history_stay_bounded_even_with_a_server_down() {
@@ -39,17 +36,28 @@ async fn the_raft_log_and_history_stay_bounded_even_with_a_server_down() {
 }
 
 #[tokio::test]
-async fn only_the_newest_idempotency_keys_are_remembered() {
-    let mut cluster = Cluster::tuned(3, &CAPS).await;
-    let client = cluster.client();
-    let oldest = client.append_once("oldest", "value").await.unwrap();
-    let append = async |_| _ = client.append("value").await.unwrap();
-    stream::iter(0..2 * IDEMPOTENCY_KEYS).for_each_concurrent(16, append).await;
-    let newest = client.append_once("newest", "value").await.unwrap();
-    cluster.settled().await;
-    assert_eq!(client.append_once("newest", "value").await.unwrap(), newest);
-    assert_eq!(client.append_once("oldest", "value").await.unwrap(), newest + 1);
-    assert_eq!(client.value_at(oldest).await.unwrap(), "value");
+async fn a_setting_that_would_repeat_appends_or_exhaust_memory_is_refused() {
+    let cluster = Cluster::formatted(1).await;
+    let config = std::fs::read(cluster.config(0)).unwrap();
+    for (key, value) in
+        [("idempotency_keys", 999_999), ("history_bytes", 0), ("cache_bytes", 1 << 62)]
+    {
+        std::fs::write(cluster.config(0), &config).unwrap();
+        cluster.tune(&[0], &[(key, value)]);
+        let said = fails(&mut cluster.command("format", 0)).await;
+        assert!(said.contains(&format!("{key} is {value}, but must be")), "{said}");
+    }
+}
+
+#[tokio::test]
+async fn a_server_that_would_keep_less_history_than_the_leader_still_says_settled() {
+    let mut cluster = Cluster::formatted_sets(2, 3).await;
+    cluster.tune(&[3], &[("history_bytes", 4096)]);
+    cluster.open().await;
+    for _ in 0..20 {
+        cluster.client().put(BUCKET, &long_key(1000), "value").await.unwrap();
+    }
+    cluster.until(3, "it to say settled", |status| status.settled).await;
 }
 
 #[tokio::test]

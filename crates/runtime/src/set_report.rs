@@ -18,6 +18,7 @@ pub fn gather(context: &Context) -> SetReport {
     let set = context.identity.set();
     let mut settled_at = Vec::new();
     let mut tally = Box::<Tally>::default();
+    let mut caps = None;
     let mut unheard = BTreeSet::new();
     let nodes = set.servers(context.identity.shape).map(|id| {
         let (report, alive) = context.peers.report_of(id);
@@ -25,6 +26,7 @@ pub fn gather(context: &Context) -> SetReport {
         let mut status = NodeStatus { id: id.0, set: set.0, ..report.status };
         if alive {
             *tally = tally.plus(*report.tally);
+            caps = caps.or(report.caps);
             unheard.extend(report.unheard.iter().map(|other| (id.0, other.0)));
         }
         if !alive || status.state == NodeState::Down {
@@ -39,5 +41,5 @@ pub fn gather(context: &Context) -> SetReport {
     faults::blame_broken_links(&mut nodes, |from, to| unheard.contains(&(from, to)));
     let is_diskless = |&id: &ServerId| context.peers.stage_of(id) == Some(Stage::Diskless);
     let diskless = set.servers(context.identity.shape).filter(is_diskless).count();
-    SetReport { nodes, settled_at, diskless, tally }
+    SetReport { nodes, settled_at, caps, diskless, tally }
 }

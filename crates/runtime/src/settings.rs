@@ -11,6 +11,13 @@ use shardwright_core::model::rows::MAX_PACK_BYTES;
 use shardwright_store::ShareOptions;
 
 const MIB: u64 = 1 << 20;
+const TIB: u64 = 1 << 40;
+const EIB: u64 = 1 << 60;
+/// The largest number in TOML, for a threshold that is never to be reached.
+const NEVER: u64 = i64::MAX as u64;
+const CENTURY_MS: u64 = 36_500 * 86_400_000;
+/// Clients count on this many, so a voter that kept fewer would repeat their appends when it led.
+const PROMISED_IDEMPOTENCY_KEYS: u64 = 1_000_000;
 /// The largest chunk of a snapshot that a voter may ask for.
 pub const MAX_SNAPSHOT_PAGE_BYTES: u64 = 8 * MIB;
 /// On a small file system the reserve shrinks to this fraction of it, and segments with it.
@@ -210,7 +217,7 @@ impl Default for Settings {
             repair_window_bytes: 32 * MIB,
             merge_after_ms: 3_600_000,
             history_bytes: 1024 * MIB,
-            idempotency_keys: 1_000_000,
+            idempotency_keys: PROMISED_IDEMPOTENCY_KEYS,
             log_grace_ms: 10 * 60_000,
             log_keep_ms: 6 * 3_600_000,
             snapshot_bytes_per_s: 128 * MIB,
@@ -337,8 +344,27 @@ impl Settings {
             ("log_keep_bytes", self.log_keep_bytes, 1, 4096 * 1024 * MIB),
             ("log_memory_bytes", self.log_memory_bytes, 1, 4096 * MIB),
             ("snapshot_page_bytes", self.snapshot_page_bytes, 1, MAX_SNAPSHOT_PAGE_BYTES),
-            ("snapshot_bytes_per_s", self.snapshot_bytes_per_s, 1024, u64::MAX),
-            ("snapshot_pin_ms", self.snapshot_pin_ms, 1000, u64::MAX),
+            ("snapshot_bytes_per_s", self.snapshot_bytes_per_s, 1024, TIB),
+            ("snapshot_pin_ms", self.snapshot_pin_ms, 1000, CENTURY_MS),
+            ("snapshot_pin_bytes", self.snapshot_pin_bytes, 0, EIB),
+            ("snapshot_pass_ms", self.snapshot_pass_ms, 0, CENTURY_MS),
+            ("cache_bytes", self.cache_bytes, 0, TIB),
+            ("recent_bytes", self.recent_bytes, 0, TIB),
+            ("capacity_bytes", self.capacity_bytes, 0, EIB),
+            ("reserve_bytes", self.reserve_bytes, 0, EIB),
+            ("scrub_bytes_per_s", self.scrub_bytes_per_s, 0, TIB),
+            ("merge_after_ms", self.merge_after_ms, 0, CENTURY_MS),
+            ("history_bytes", self.history_bytes, 4096, EIB),
+            ("idempotency_keys", self.idempotency_keys, PROMISED_IDEMPOTENCY_KEYS, 1 << 40),
+            ("log_grace_ms", self.log_grace_ms, 0, CENTURY_MS),
+            ("log_keep_ms", self.log_keep_ms, 0, CENTURY_MS),
+            ("fan_out_bytes", self.fan_out_bytes, 0, NEVER),
+            ("slack", self.slack.into(), 0, 85),
+            ("other_set_connections", self.other_set_connections, 0, 1 << 16),
+            ("compaction_slack_bytes", self.compaction_slack_bytes, 0, TIB),
+            ("round_interval_from_requests", self.round_interval_from_requests, 0, 1 << 30),
+            ("checkpoint_bytes", self.checkpoint_bytes, 0, 4096 * MIB),
+            ("lookahead_from_bytes", self.lookahead_from_bytes, 0, NEVER),
         ];
         match limits.into_iter().find(|&(_, value, min, max)| !(min..=max).contains(&value)) {
             Some((name, value, min, max)) => {

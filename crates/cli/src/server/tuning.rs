@@ -136,4 +136,16 @@ mod tests {
             assert_eq!(read(&format!("{former} = {value}\n{present} = 1")).unwrap(), expected);
         }
     }
+
+    #[test]
+    fn every_setting_has_a_limit_and_the_error_names_it() {
+        let defaults = Table::try_from(Settings::default()).unwrap();
+        for key in defaults.iter().filter(|(_, value)| value.is_integer()).map(|(key, _)| key) {
+            // These are only ever compared with a size.
+            let is_threshold = ["fan_out_bytes", "lookahead_from_bytes"].contains(&key.as_str());
+            let value = if is_threshold { -1 } else { i64::MAX };
+            let refusal = settings(&Table::from_iter([(key.clone(), value.into())])).err();
+            assert!(refusal.is_some_and(|it| format!("{it:#}").contains(key)), "{key}");
+        }
+    }
 }

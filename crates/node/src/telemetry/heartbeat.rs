@@ -41,6 +41,7 @@ pub(crate) async fn run(server: Arc<Server>) {
         if let Some(voter) = server.order.voter() {
             report.status.disk_bytes += voter.disk_bytes();
             report.index = voter.disk_budget().index_room();
+            report.caps = voter.is_leader().then(|| voter.disk_budget().limits().caps);
             report.checkpointed = voter.checkpointed();
             report.settled_at.take_if(|_| voter.disk_budget().has_excess_archive());
             report.status.index_full = report.index.room >= Room::Reserve;

@@ -19,9 +19,7 @@ pub(crate) fn status(context: &Context, server: Option<&Server>) -> Status {
         status.position = set_view.position.0;
         status.live_bytes =
             order.sizes().values().map(|size| size.live_bytes).fold(0, u64::saturating_add);
-        status.settled = status.problem.is_none()
-            && !set_view.retained.needs_trim(context.settings.caps())
-            && set_report.is_settled_at(set_view.changed_at);
+        status.settled = status.problem.is_none() && set_report.is_settled_at(&set_view);
     }
     status.spare_failures = set_report.spare_failures(context.identity.shape);
     status.lost_packs = set_report.lost_packs();

@@ -74,8 +74,7 @@ pub(crate) async fn survey(server: &Server) -> Status {
             problem,
         });
         if let Some(set_report) = set_report {
-            status.settled &=
-                phase != Phase::Draining && set_report.is_settled_at(set_view.changed_at);
+            status.settled &= phase != Phase::Draining && set_report.is_settled_at(&set_view);
             status.spare_failures =
                 status.spare_failures.min(set_report.spare_failures(identity.shape));
             tally = tally.plus(*set_report.tally);
@@ -150,5 +149,11 @@ fn loss(set_report: &SetReport, shape: Shape) -> Option<String> {
 fn silent_set(server: &Server, set: SetId) -> SetReport {
     let servers = set.servers(server.context.identity.shape);
     let nodes = servers.map(|id| NodeStatus { id: id.0, set: set.0, ..NodeStatus::default() });
-    SetReport { nodes: nodes.collect(), settled_at: Vec::new(), diskless: 0, tally: Box::default() }
+    SetReport {
+        nodes: nodes.collect(),
+        settled_at: Vec::new(),
+        caps: None,
+        diskless: 0,
+        tally: Box::default(),
+    }
 }

@@ -13,6 +13,7 @@ mod full_voters;
 mod gray_minorities;
 mod gray_peers;
 mod hidden_logs;
+mod idempotency;
 mod index;
 mod isolation;
 mod keys;

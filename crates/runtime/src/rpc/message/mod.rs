@@ -21,6 +21,7 @@ use shardwright_core::model::ids::{Generation, Incarnation, PackId, Serial, Serv
 use shardwright_core::model::index::TableInfo;
 use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::record::{Cover, Record, Rejoin};
+use shardwright_core::model::retained::Caps;
 use shardwright_core::model::rows::{Extent, MAX_PACK_BYTES, Pack};
 use shardwright_core::model::seal::Sealed;
 use shardwright_core::model::watermarks::Watermarks;
@@ -128,6 +129,8 @@ pub struct Report {
     pub has_refused: bool,
     /// A voter's free space for its Raft log and its index.
     pub index: IndexRoom,
+    /// The limits on history and idempotency keys that it enforces, if it is the leader.
+    pub caps: Option<Caps>,
     /// The Raft index of a voter's last checkpoint. The others keep their logs from there on.
     pub checkpointed: u64,
     /// How far it had applied the log five seconds ago, one second ago, and now.

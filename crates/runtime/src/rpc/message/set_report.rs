@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{NodeState, NodeStatus, Tally};
+use shardwright_core::model::retained::Caps;
+use shardwright_core::model::set::SetView;
 use shardwright_erasure::Shape;
 
 /// The servers of one set, as one of them sees them.
@@ -11,6 +13,8 @@ pub struct SetReport {
     /// For each server that is alive, the Raft index at which it has no background work left, if it
     /// has reached one.
     pub settled_at: Vec<Option<u64>>,
+    /// The limits on the log that the leader enforces, if it is one of them.
+    pub caps: Option<Caps>,
     /// How many are asking to rejoin, because they have no usable disk.
     pub diskless: usize,
     /// The requests that the live servers have answered in the last 10 s.
@@ -45,10 +49,12 @@ impl SetReport {
         self.nodes.iter().filter(|node| node.state != NodeState::Down)
     }
 
-    /// Whether every live server has finished the background work that the entry at this Raft index
-    /// caused.
-    pub fn is_settled_at(&self, changed_at: u64) -> bool {
-        self.settled_at.iter().all(|&at| at == Some(changed_at))
+    /// Whether every live server has finished the background work that this state calls for. Only
+    /// the leader trims the log, so only its limits count.
+    pub fn is_settled_at(&self, set_view: &SetView) -> bool {
+        let unlimited = Caps { history_bytes: u64::MAX, idempotency_keys: u64::MAX };
+        !set_view.retained.needs_trim(self.caps.unwrap_or(unlimited))
+            && self.settled_at.iter().all(|&at| at == Some(set_view.changed_at))
     }
 
     /// Why the set is short of a majority, if it is.
