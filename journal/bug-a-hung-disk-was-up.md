@@ -5,8 +5,8 @@
 **The cause.** Only drives had a watchdog, and pings need no disk.
 
 **The fix.** Writes of shares and of the Raft log are timed (`runtime/src/disk_watch.rs`). While one has taken over 5 s, its server is `recovering`, and does not count towards the
-majority that `health` needs. A voter that has no room for its log is `recovering` too. A disk shows that it hangs only once something is written to it.
+majority that `health` needs. A voter that has no room for its log is `recovering` too. For the sake of an idle cluster, each server also syncs one unchanged file every 5 s.
 
-**The cost.** A lock for each batch of writes, and a field in each ping.
+**The cost.** That sync, a lock for each batch of writes, and a field in each ping.
 
-**The test.** `a_server_whose_disk_hangs_counts_as_a_failure`.
+**The tests.** `a_server_whose_disk_hangs_counts_as_a_failure` and `a_disk_that_hangs_is_noticed_although_nothing_is_written`.

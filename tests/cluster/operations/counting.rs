@@ -118,3 +118,15 @@ async fn a_server_whose_disk_hangs_counts_as_a_failure() {
     drop((stalls, one_too_many));
     succeeds(&mut command(&cluster, "status --wait-up")).await;
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_disk_that_hangs_is_noticed_although_nothing_is_written() {
+    let mut cluster = Cluster::formatted(3).await;
+    let shim = crate::harness::Shim::new(&cluster).await;
+    shim.start_stallable(&mut cluster, &[2]);
+    cluster.open().await;
+    cluster.settled().await;
+    let _stall = shim.stall(&[2], "node-2");
+    is_counted(&mut cluster, 0, "1", |status| status.nodes[2].disk_hangs).await;
+}

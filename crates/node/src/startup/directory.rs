@@ -29,7 +29,7 @@ pub(super) const IDENTITY: &str = "identity";
 /// The directory's format version. It is raised whenever any stored format or rule changes.
 const VERSION: u8 = 7;
 /// Holds [`VERSION`] by itself, since shares outlive an identity.
-const VERSION_NOTE: &str = "version";
+pub(super) const VERSION_NOTE: &str = "version";
 /// This empty file says that the last run stopped because it met damage.
 const SUSPECT: &str = "suspect";
 /// This empty file says that the last run stopped because a later incarnation had taken its server

@@ -35,6 +35,7 @@ pub use self::refounding::{inspect, refound};
 use crate::maintenance::addresses;
 
 const PING_INTERVAL: Duration = Duration::from_millis(100);
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Loads the data directory, or rejoins without one.
@@ -147,8 +148,19 @@ fn adopt(context: &Arc<Context>, contents: &Contents) {
     if !context.identity.is_voter() {
         context.spawn_vital(followed::keep(context.clone()));
     }
+    context.env.spawn(probe_disk(context.clone()));
     if context.settings.scrub_bytes_per_s > 0 {
         context.spawn_vital(scrub_identity(context.clone()));
+    }
+}
+
+/// Syncs a file every 5 s, so that a disk which hangs shows although nothing is being written. The
+/// file never changes, so an error loses nothing, and is left for a real write to meet.
+async fn probe_disk(context: Arc<Context>) {
+    loop {
+        context.env.sleep(PROBE_INTERVAL).await;
+        let sync = |context: &Context| context.disk.open(directory::VERSION_NOTE)?.sync();
+        _ = context.disk_watch.during(&context.env, on_disk(&context, sync)).await;
     }
 }
 
