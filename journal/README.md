@@ -93,6 +93,7 @@ the README's [known issues](../README.md#known-issues).
 
 **Lost or altered data**
 
+- [Two copies of the directory can give two sets one id](bug-two-sets-with-one-id.md) (open)
 - [`cluster up` deleted the data of a cluster whose creation had been interrupted](bug-cluster-up-deleted-used-directories.md)
 - [A copy of a cluster, configured with other addresses, joined the original](bug-a-copy-joined-the-original.md)
 - [A failed `get` truncated the target of a link](bug-get-through-link.md)

@@ -1,4 +1,4 @@
-//! A copy of a cluster's directories, started at other addresses.
+//! Copies of a cluster's directories.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use rustix::process::Signal;
 
-use crate::harness::{BUCKET, KIB, Site, Up, Values, files, shardwright, succeeds};
+use crate::harness::{
+    BUCKET, Cluster, KIB, Site, Up, Values, expect_failure, files, shardwright, succeeds,
+};
 
 const SERVERS: usize = 6;
 
@@ -46,4 +48,22 @@ async fn a_copy_with_other_addresses_reaches_no_server_of_the_original() {
             assert_eq!(error, Some(ErrorKind::WouldBlock), "copy {copy} dialled server {id}");
         }
     }
+}
+
+#[tokio::test]
+async fn two_copies_of_the_directory_do_not_give_two_sets_one_id() {
+    let cluster = Cluster::new(1).await;
+    let other = cluster.site.path("other");
+    files::copy(&cluster.site.path("tls"), &other.join("tls"));
+    for name in ["cluster.json", "node-0.toml"] {
+        fs::copy(cluster.site.path(name), other.join(name)).unwrap();
+    }
+    succeeds(shardwright("cluster add-set --hosts 127.0.0.2 --dir").arg(cluster.site.dir())).await;
+    let mut add = shardwright("cluster add-set --hosts 127.0.0.3 --dir");
+    add.arg(&other).output().unwrap();
+    let verdict = match other.join("node-1.toml").exists() {
+        true => Err(anyhow::anyhow!("both directories have a server 1")),
+        false => Ok(()),
+    };
+    expect_failure("two-sets-with-one-id", verdict);
 }
