@@ -106,6 +106,16 @@ the README's [known issues](../README.md#known-issues).
 
 **Backups and disaster recovery**
 
+- [The mirror did not know which stores it joined](bug-mirror-other-stores.md)
+- [After `cluster recover`, the mirror destroyed the only copies of lost writes](bug-mirror-after-recovery.md)
+- [The runbook for restoring put older values over newer ones](bug-restore-overwrites-newer.md)
+- [Objects with `café` in a header, or with 100 headers, were never backed up](bug-mirror-odd-headers.md)
+- [A key that could not be copied kept others out of the backup](bug-mirror-bad-key-holds-others.md)
+- [A frozen server of the destination undid the mirror's later writes](bug-mirror-late-write.md)
+- [A deleted object stayed in the copy, behind a listing](bug-mirror-put-behind-listing.md)
+- [`mirror --once` exited with 0 when it was stopped](bug-mirror-stopped-exits-0.md)
+- [The mirror did not check an object that it copied in parts](bug-mirror-unchecked-parts.md)
+- [The mirror skipped a value that had the MD5 of the one before](bug-mirror-trusts-md5.md)
 
 **Wrong answers**
 

@@ -1,7 +1,7 @@
 # The mirror
 
 **What holds now.** [`shardwright mirror`](../docs/mirror.md) takes the log as a list of changed keys, and copies what each key holds now. It is an
-ordinary client: servers know nothing of it, and keep nothing for it.
+ordinary client: a source knows nothing of it, and keeps nothing for it.
 
 ## The problem
 
@@ -25,7 +25,8 @@ A PUT that timed out, or whose sender was killed, can take effect after the next
 |---|---|
 | Conditional writes. | Many stores ignore or refuse them. They also miss a PUT that lands after its key was created and deleted again. |
 | Leave the key alone for a while. | After a crash, nothing could be copied for that long, and short-lived segments would be missed. |
-| **Go on, and compare the key again 30 s later.** | Chosen. The position waits for that comparison, so a crash cannot lose it. It assumes that no store holds a request for longer. |
+| **Go on, and copy the key again 30 s later.** | Chosen for other stores. The position waits for that, so a crash cannot lose it. It assumes that no store holds a request for longer. |
+| **Write under a lease, and end that.** | Chosen for Shardwright, [since a frozen server does hold one for longer](bug-mirror-late-write.md). |
 
 ## Comparing without a record
 
@@ -36,7 +37,7 @@ gets every object again in a listing.
 ## Not deleting the only copy
 
 A listing that deletes whatever the source lacks would empty the backup when it is pointed at a new cluster. After `cluster recover` it would delete the
-very writes that were lost. So only a listing that follows trimmed history deletes unasked. Counting the extra objects was given up, since under load a key that has just been deleted looks the same.
+very writes that were lost. So the mirror [stops](bug-mirror-other-stores.md) in both cases, and only a listing that follows trimmed history deletes unasked. Counting the extra objects was given up, since under load a key that has just been deleted looks the same.
 
 ## What it costs at scale
 

@@ -5,7 +5,11 @@ use std::fs;
 use std::process::Command;
 
 use anyhow::{Context, ensure};
-use shardwright_client::{Client, Condition, Config, Position};
+use shardwright_client::{
+    Client, Condition, Config, CredentialKind, Grant, NewCredential, Position, Right,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use super::{BUCKET, Cluster, KIB, MIB, Process, Request, Value, eventually, shardwright};
 
@@ -101,5 +105,40 @@ pub async fn write_every_kind(source: &Cluster, prefix: &str) {
             parts.push(client.put_part(&upload, number, Value::fresh(size).bytes()).await.unwrap());
         }
         client.complete_upload(&upload, &parts, Condition::Always).await.unwrap();
+    }
+}
+
+/// Puts `value` with these lines of headers, which need not be text, and returns the status.
+pub async fn put_raw(source: &Cluster, key: &str, headers: &[u8]) -> u16 {
+    let (buckets, prefix) = (Some([BUCKET.into()].into()), Some(key.into()));
+    let grant = Grant { right: Right::Write, buckets, prefix };
+    let wanted = NewCredential::new(CredentialKind::Token, grant);
+    let token =
+        eventually("a token", async || Ok(source.client().create_credential(&wanted).await?));
+    let start = format!(
+        "PUT /{BUCKET}/{key} HTTP/1.1\r\nhost: test\r\nauthorization: Bearer {}\r\n",
+        token.await.secret.0
+    );
+    let request = [start.as_bytes(), headers, b"content-length: 5\r\n\r\nvalue"].concat();
+    let mut server = TcpStream::connect(source.endpoint(source.running()[0])).await.unwrap();
+    server.write_all(&request).await.unwrap();
+    let mut status = [0; 12];
+    server.read_exact(&mut status).await.unwrap();
+    str::from_utf8(&status[9..]).unwrap().parse().unwrap()
+}
+
+/// Writes objects whose keys or headers are easy to get wrong.
+pub async fn write_odd_objects(source: &Cluster, prefix: &str) {
+    for name in ["Icon\r", " spaces  ", "a+b%2F?versionId=1", "<&>\u{2028}"] {
+        source.client().put(BUCKET, &format!("{prefix}{name}"), name).await.unwrap();
+    }
+    let utf_8 = "content-disposition: inline; filename=\"café.mp4\"\r\nx-amz-meta-place: café\r\n";
+    let cases: [(&str, &[u8]); 3] = [
+        ("utf-8", utf_8.as_bytes()),
+        ("latin-1", b"x-amz-meta-place: caf\xe9\r\n"),
+        ("repeated", b"x-amz-meta-tag: b\r\nx-amz-meta-tag: a\r\nx-amz-meta-gap: two  spaces\r\n"),
+    ];
+    for (name, headers) in cases {
+        assert_eq!(put_raw(source, &format!("{prefix}{name}"), headers).await, 200);
     }
 }

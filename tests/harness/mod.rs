@@ -8,6 +8,7 @@ mod binary;
 #[cfg(target_os = "linux")]
 mod clock;
 mod cluster;
+pub mod drill;
 pub mod files;
 mod http;
 mod known_issue;

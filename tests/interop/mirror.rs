@@ -1,4 +1,4 @@
-//! `shardwright mirror` to a store that is not ours, and a restore from there with rclone.
+//! `shardwright mirror` to a store that is not ours, and restores from there.
 
 use std::fs;
 use std::path::Path;
@@ -7,24 +7,38 @@ use std::process::Command;
 use shardwright_client::{Client, Config};
 
 use crate::aws::{configured, require, url};
+use crate::harness::drill::drill;
 use crate::harness::mirror::{
     assert_same, caught_up, command, put_with_headers, start, write_every_kind,
 };
-use crate::harness::{BUCKET, Cluster, Load, PATIENCE, Process, eventually, succeeds};
+use crate::harness::{BUCKET, Cluster, Load, PATIENCE, Process, Site, eventually, succeeds};
+
+/// Starts moto on a port after the site's first `used`. Returns it with its URL and a key.
+async fn moto(site: &Site, used: usize) -> (Process, String, Config) {
+    let port = site.more_ports(used, 1);
+    let mut moto =
+        Command::new(Path::new(env!("CARGO_TARGET_TMPDIR")).join("../moto/bin/moto_server"));
+    let moto = Process::logged(moto.args(["--port", &port.to_string()]), &site.path("moto.log"));
+    let (endpoint, key) =
+        (format!("http://127.0.0.1:{port}"), Config::new("any", "any").with_timeout(PATIENCE));
+    let client = Client::new(&[&endpoint], &key).unwrap();
+    eventually("moto to listen", async || Ok(client.buckets().await?)).await;
+    (moto, endpoint, key)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_drill_with_a_copy_in_moto_ends_with_the_newest_value_of_every_key() {
+    let site = Site::new(1).await;
+    let (_moto, endpoint, key) = moto(&site, 0).await;
+    drill((&endpoint, &key)).await;
+}
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_copy_in_moto_outlives_a_killed_mirror_and_restores_a_new_cluster() {
     require("rclone", "rclone", &["version"]);
     let source = Cluster::new(3).await;
-    let port = source.site.more_ports(6, 1);
-    let moto = Path::new(env!("CARGO_TARGET_TMPDIR")).join("../moto/bin/moto_server");
-    let mut moto = Command::new(moto);
-    let _moto =
-        Process::logged(moto.args(["--port", &port.to_string()]), &source.site.path("moto.log"));
-    let (endpoint, key) =
-        (format!("http://127.0.0.1:{port}"), Config::new("any", "any").with_timeout(PATIENCE));
+    let (_moto, endpoint, key) = moto(&source.site, 6).await;
     let copy = Client::new(&[&endpoint], &key).unwrap();
-    eventually("moto to listen", async || Ok(copy.buckets().await?)).await;
 
     write_every_kind(&source, "before/").await;
     let mut command = command(&source, (&endpoint, &key), "--parallel 8");
@@ -41,7 +55,7 @@ async fn a_copy_in_moto_outlives_a_killed_mirror_and_restores_a_new_cluster() {
     caught_up(&source).await;
     assert_same((&source.client(), BUCKET), (&copy, BUCKET)).await;
 
-    // These are the steps of the runbook in docs/mirror.md.
+    // docs/mirror.md gives these commands for filling a new cluster without the mirror.
     let restored = Cluster::new(3).await;
     let remotes = format!(
         "[copy]\ntype = s3\nprovider = Other\nenv_auth = true\nendpoint = {endpoint}\n\
@@ -49,7 +63,7 @@ async fn a_copy_in_moto_outlives_a_killed_mirror_and_restores_a_new_cluster() {
         url(&restored, 0)
     );
     fs::write(restored.site.path("rclone.conf"), remotes).unwrap();
-    for verb in ["copy --metadata --checksum", "check --download"] {
+    for verb in ["copy --metadata --ignore-existing", "check --download"] {
         let arguments = format!("--config=rclone.conf {verb} copy:{BUCKET} new:{BUCKET}");
         succeeds(configured(&restored, "rclone").args(arguments.split(' '))).await;
     }

@@ -6,7 +6,16 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketSetting, Credential, Info, Position, Secret, Step, TokenRecord, TokenSerial};
+use crate::{
+    BucketSetting, Credential, Info, Position, Secret, Step, TokenRecord, TokenSerial, UploadId,
+};
+
+/// A lease is a multipart upload to this key that is never completed. See [`Condition::Leased`].
+pub const LEASE_KEY: &str = ".shardwright-lease";
+/// The header in which a write names its lease.
+pub const LEASE_HEADER: &str = "x-shardwright-lease";
+/// The most headers that are kept with a value. Servers and clients must take some more than this.
+pub const MAX_STORED_HEADERS: usize = 356;
 
 /// An object's full name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -66,6 +75,9 @@ pub enum Condition {
     Differs(Vec<Etag>),
     /// The key holds a value with the given tag, size or time (a conditional delete).
     MatchesFields(Box<ExpectedFields>),
+    /// This upload to the bucket's [`LEASE_KEY`] is still pending. Aborting it stops every write
+    /// that names it, however long that has been on its way.
+    Leased(UploadId),
 }
 
 /// What a conditional delete expects of a value. A field that is `None` matches anything.

@@ -10,6 +10,7 @@ mod command;
 mod config;
 mod error;
 pub mod fair;
+mod identity;
 mod location;
 mod loss;
 mod multipart;
@@ -30,17 +31,21 @@ pub use access::{
     Author, Credential, CredentialKind, Grant, HeldKeyring, IssuedCredential, Keyring,
     ListedCredential, MAX_KEYS, NewCredential, Right, Secret, WriteClass,
 };
-pub use command::{Attributes, Change, Command, Condition, Etag, ExpectedFields, Key, WriteId};
+pub use command::{
+    Attributes, Change, Command, Condition, Etag, ExpectedFields, Key, LEASE_HEADER, LEASE_KEY,
+    MAX_STORED_HEADERS, WriteId,
+};
 pub use config::{
     BucketConfig, BucketSetting, CorsRule, LifecycleRule, Lifetime, Policy, PrefixPattern,
 };
 pub use error::{Error, Refusal, Result};
 pub use fair::Client;
+pub use identity::ClusterIdentity;
 pub use location::{DomainKind, Location, Tolerance};
 pub use loss::{Loss, LostPage, LostValue, ValueName};
 pub use multipart::{
     Layout, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Pending, Step, UploadId,
-    UploadListing, UploadsRequest, upload_id_text,
+    UploadListing, UploadsRequest, parse_upload_id, upload_id_text,
 };
 pub use position::Position;
 pub use read::{
@@ -175,6 +180,9 @@ pub trait Service: Send + Sync + 'static {
 
     /// The time of day, by a majority of this server's set. Use it instead of the machine's clock.
     fn time(&self) -> Time;
+
+    /// Which cluster this server belongs to, as of now.
+    fn cluster_identity(&self) -> ClusterIdentity;
 
     /// Where the front end counts its requests, for the status.
     fn meter(&self) -> &Meter;

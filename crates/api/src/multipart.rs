@@ -18,6 +18,11 @@ pub fn upload_id_text(upload: UploadId) -> String {
     format!("{upload:016x}")
 }
 
+/// The reverse of [`upload_id_text`].
+pub fn parse_upload_id(text: &str) -> Option<UploadId> {
+    UploadId::from_str_radix(text, 16).ok().filter(|&upload| upload_id_text(upload) == text)
+}
+
 /// One step in the life of an upload. This is a stored format: add variants at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are named for what they are")]

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use crate::endpoint::{Connection, Endpoint};
-use crate::{Error, Metadata, Position, Result, Routed};
+use crate::{ClusterIdentity, Error, Metadata, Position, Result, Routed};
 
 pub struct Answer {
     pub(crate) status: u16,
@@ -73,6 +73,10 @@ impl Answer {
 
     pub(crate) fn position(&self) -> Option<Position> {
         self.header("x-shardwright-position")
+    }
+
+    pub(crate) fn cluster(&self) -> Option<ClusterIdentity> {
+        self.header(ClusterIdentity::HEADER)
     }
 
     pub(crate) fn etag(&self) -> String {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{ClusterFile, Trust};
+use crate::{ClusterFile, ClusterIdentity, Trust};
 
 /// Credentials, and the settings of a single attempt.
 #[derive(Clone)]
@@ -21,6 +21,8 @@ pub struct Config {
     pub https: bool,
     /// The CAs that a server's certificate may come from.
     pub trust: Trust,
+    /// The only cluster whose answers count. Any other gives [`Error::OtherCluster`](crate::Error).
+    pub cluster: Option<ClusterIdentity>,
 }
 
 impl Config {
@@ -34,6 +36,7 @@ impl Config {
             sign_payloads: true,
             https: false,
             trust: Trust::default(),
+            cluster: None,
         }
     }
 

@@ -14,6 +14,7 @@ use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
+use shardwright_api::MAX_STORED_HEADERS;
 use time::OffsetDateTime;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -25,9 +26,11 @@ use crate::answer::Answer;
 use crate::payload::Body;
 use crate::request::{Request, Route};
 use crate::sign::Signer;
-use crate::{Config, Error, Result};
+use crate::{ClusterIdentity, Config, Error, Result};
 
 const MAX_IDLE_CONNECTIONS: usize = 1024;
+/// Room for all that a value may keep, and for what a store and its proxies add.
+const MAX_HEADERS: usize = MAX_STORED_HEADERS + 100;
 /// If a server closes an idle connection just as it is reused, the request's outcome is unknown. So
 /// the client drops idle connections well before the server's 60 s.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(15);
@@ -40,6 +43,7 @@ struct Shared {
     address: String,
     timeout: Duration,
     signer: Signer,
+    cluster: Option<ClusterIdentity>,
     /// For HTTPS: the connector, and the name that the server's certificate must have.
     tls: Option<(TlsConnector, ServerName<'static>)>,
     idle: Mutex<Vec<(Instant, Connection)>>,
@@ -59,6 +63,7 @@ impl Drop for Connection {
 impl Route for Endpoint {
     async fn exchange(&self, request: &Request) -> Result<Answer> {
         let mut answer = self.send(request).await?;
+        self.check_cluster(&answer)?;
         if !(200..300).contains(&answer.status) {
             // The status decides the outcome, even if the error's body is cut short.
             let _ = answer.buffer().await;
@@ -92,6 +97,7 @@ impl Endpoint {
             tls: is_secure.then(secure).transpose()?,
             timeout: config.timeout,
             signer: Signer::new(config),
+            cluster: config.cluster,
             idle: Mutex::default(),
         })))
     }
@@ -102,6 +108,24 @@ impl Endpoint {
 
     pub(crate) fn timeout(&self) -> Duration {
         self.0.timeout
+    }
+
+    fn check_cluster(&self, answer: &Answer) -> Result<()> {
+        let Some(expected) = self.0.cluster else { return Ok(()) };
+        let unsure = |why| Err(Error::Unknown(format!("{} {why}", self.address())));
+        match (answer.cluster(), answer.status) {
+            (Some(found), _) if found == expected => Ok(()),
+            (_, 500..) => Ok(()),
+            (Some(found), _)
+                if found.id == expected.id && found.generation < expected.generation =>
+            {
+                unsure("has not heard of the cluster's recovery")
+            }
+            // These may be a proxy's. Only the first two could be taken for news about the store.
+            (None, 404 | 410) => unsure("says that something is missing, but not in which cluster"),
+            (None, 300..) => Ok(()),
+            (found, _) => Err(Error::OtherCluster(found)),
+        }
     }
 
     async fn send(&self, request: &Request) -> Result<Answer> {
@@ -184,7 +208,9 @@ impl Endpoint {
     where
         S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
     {
-        let (sender, driver) = http1::handshake(TokioIo::new(stream))
+        let (sender, driver) = http1::Builder::new()
+            .max_headers(MAX_HEADERS)
+            .handshake(TokioIo::new(stream))
             .await
             .map_err(|error| self.unreachable(&error))?;
         Ok(Connection { sender, driver: tokio::spawn(driver).abort_handle() })

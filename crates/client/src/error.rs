@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Deserialize;
 
-use crate::Position;
+use crate::{ClusterIdentity, Position};
 
 /// The result of a request.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -18,7 +18,7 @@ pub enum Error {
     /// No server received the request.
     #[error("{0}")]
     NotSent(String),
-    /// A definite "no": a 4xx answer, or 507 from a full cluster.
+    /// A definite "no": a 4xx answer, 501 for a missing feature, or 507 from a full cluster.
     #[error("{0}")]
     Refused(Refusal),
     /// `503 SlowDown`: the server turned the request away before starting on it.
@@ -27,6 +27,10 @@ pub enum Error {
     /// Any other 5xx answer, or none. A write may have happened, or may yet, once per attempt.
     #[error("{0}")]
     Unknown(String),
+    /// The answer is not from [`Config::cluster`](crate::Config::cluster), but from this cluster,
+    /// or from another kind of store.
+    #[error("another store has answered than the cluster that was expected")]
+    OtherCluster(Option<ClusterIdentity>),
 }
 
 /// A server's reason for saying no.
@@ -81,7 +85,7 @@ impl Error {
         let refusal = Refusal { status, ..parsed.unwrap_or_else(plain) };
         match status {
             503 if refusal.code == "SlowDown" => Error::Overloaded(refusal.to_string()),
-            ..500 | 507 => Error::Refused(refusal),
+            ..=499 | 501 | 507 => Error::Refused(refusal),
             _ => Error::Unknown(format!("{address}: {refusal}")),
         }
     }

@@ -119,6 +119,10 @@ impl Failover {
         Failover { router: Some(Arc::new(router)), ..self }
     }
 
+    pub(crate) fn giving_up_after(&self, give_up_after: Duration) -> Failover {
+        Failover { retries: Retries { give_up_after, ..self.retries }, ..self.clone() }
+    }
+
     /// Moves on from a server that failed partway through a streamed answer.
     pub(crate) fn move_on(&self) {
         let index = *self.current.lock();

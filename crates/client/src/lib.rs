@@ -30,6 +30,7 @@ mod endpoint;
 mod error;
 mod failover;
 mod keys;
+mod leases;
 mod listing;
 mod log;
 mod lost;
@@ -44,11 +45,13 @@ mod sets;
 mod sign;
 mod trust;
 
+use std::time::Duration;
+
 pub use shardwright_api::{
-    BucketUsage, CredentialKind, DomainKind, DriveState, DriveStatus, Grant, IndexSpace,
-    IssuedCredential, ListedCredential, Loss, LostPage, LostValue, NewCredential, NodeState,
-    NodeStatus, Phase, RequestStats, Right, RoomFor, Secret, SetStatus, SnapshotProgress, Span,
-    Status, Tolerance, Traffic, ValueName, WriteClass,
+    BucketUsage, ClusterIdentity, CredentialKind, DomainKind, DriveState, DriveStatus, Grant,
+    IndexSpace, IssuedCredential, ListedCredential, Loss, LostPage, LostValue, NewCredential,
+    NodeState, NodeStatus, Phase, RequestStats, Right, RoomFor, Secret, SetStatus,
+    SnapshotProgress, Span, Status, Tolerance, Traffic, ValueName, WriteClass,
 };
 
 pub use buckets::Expiry;
@@ -57,6 +60,7 @@ pub use config::Config;
 pub use endpoint::Endpoint;
 pub use error::{Error, Refusal, Result};
 pub use failover::{Failover, Retries};
+pub use leases::Lease;
 pub use listing::{ListOptions, Listed, Listing};
 pub use log::{Lines, LogLine, LogOp, LogQuery};
 pub use metadata::Metadata;
@@ -91,6 +95,11 @@ impl Client {
     /// object's key](KeyRouter). A GET then usually reaches the server that has the value in memory.
     pub fn routing_by_key(self) -> Client {
         Client { route: self.route.by_key() }
+    }
+
+    /// A client that shares this one's connections, with another [`Retries::give_up_after`].
+    pub fn giving_up_after(&self, time: Duration) -> Client {
+        Client { route: self.route.giving_up_after(time) }
     }
 
     /// Like [`Client::new`], with a say in how hard it tries.

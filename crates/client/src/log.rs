@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::answer::Answer;
 use crate::error::unsent;
 use crate::request::{Effect, Request, Route};
-use crate::{Client, Error, Payload, Position, Refusal, Result, SingleClient, Status};
+use crate::{
+    Client, ClusterIdentity, Error, Payload, Position, Refusal, Result, SingleClient, Status,
+};
 
 const LOG: &str = "/shardwright/log";
 const PAGE_LINES: usize = 1000;
@@ -177,6 +179,18 @@ impl<R: Route> Client<R> {
     /// The cluster as one server sees it.
     pub async fn status(&self) -> Result<Status> {
         self.route.exchange(&Request::new(Method::GET, "/shardwright/status")).await?.json()
+    }
+
+    /// Which cluster this is, or `None` if it is another kind of store.
+    pub async fn identity(&self) -> Result<Option<ClusterIdentity>> {
+        // Only a server with a majority answers either. The second needs no key.
+        for path in ["/", "/shardwright/health"] {
+            match self.route.exchange(&Request::new(Method::GET, path)).await {
+                Err(Error::Refused(_)) => {}
+                answer => return Ok(answer?.cluster()),
+            }
+        }
+        Ok(None)
     }
 
     /// One server's metrics, in Prometheus's text format.

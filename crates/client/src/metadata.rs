@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use hyper::{HeaderMap, Method};
 
-use crate::objects::describe;
-use crate::request::{Effect, Request, Route};
-use crate::{Client, Download, Info, Payload, Result, Upload};
+use crate::objects::{conditional, describe};
+use crate::request::{Request, Route};
+use crate::{Client, Condition, Download, Error, Info, Payload, Result, Upload};
 
 const STANDARD: [&str; 6] = [
     "cache-control",
@@ -18,35 +18,41 @@ const STANDARD: [&str; 6] = [
 ];
 
 /// The headers that S3 keeps with an object: its media type, five others, and `x-amz-meta-*`.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Metadata(BTreeMap<String, String>);
+/// Their values are bytes, in no particular encoding.
+#[derive(Clone, Debug, Default, Eq)]
+pub struct Metadata(BTreeMap<String, Vec<Vec<u8>>>);
 
 impl Metadata {
-    /// A header that is repeated is joined with commas, as S3 does. A value that is not UTF-8 is
-    /// read as Latin-1.
     pub(crate) fn of(headers: &HeaderMap) -> Metadata {
-        let text = |bytes: &[u8]| {
-            let latin = |_| bytes.iter().copied().map(char::from).collect();
-            str::from_utf8(bytes).map_or_else(latin, str::to_owned)
-        };
         let is_kept = |name: &&str| STANDARD.contains(name) || name.starts_with("x-amz-meta-");
         let field = |name: &str| {
-            let values = headers.get_all(name).iter().map(|value| text(value.as_bytes()));
-            (name.to_owned(), values.collect::<Vec<_>>().join(","))
+            let values = headers.get_all(name).iter().map(|value| value.as_bytes().to_vec());
+            (name.to_owned(), values.collect())
         };
         Metadata(headers.keys().map(|name| name.as_str()).filter(is_kept).map(field).collect())
     }
 
-    /// The value of a header, whose name must be in lower case.
+    /// The first value of a header, if it is UTF-8. The name must be in lower case.
     pub fn get(&self, name: &str) -> Option<&str> {
-        self.0.get(name).map(String::as_str)
+        str::from_utf8(self.0.get(name)?.first()?).ok()
     }
 
     fn add_to(&self, mut request: Request) -> Request {
+        for (name, values) in &self.0 {
+            request.headers.extend(values.iter().map(|value| (name.clone().into(), value.clone())));
+        }
         request
-            .headers
-            .extend(self.0.iter().map(|(name, value)| (name.clone().into(), value.clone())));
-        request
+    }
+
+    fn joined(&self) -> impl Iterator<Item = (&String, Vec<u8>)> {
+        self.0.iter().map(|(name, values)| (name, values.join(&b',')))
+    }
+}
+
+/// A header that is repeated equals its values joined with commas, which is how S3 keeps it.
+impl PartialEq for Metadata {
+    fn eq(&self, other: &Metadata) -> bool {
+        self.joined().eq(other.joined())
     }
 }
 
@@ -76,6 +82,13 @@ impl<R: Route> Client<R> {
         }
     }
 
+    /// The length of one of the parts that an object was uploaded in.
+    pub async fn part_size(&self, bucket: &str, key: &str, part: u16) -> Result<u64> {
+        let request = without_waiting(Method::HEAD, bucket, key)?.param("partNumber", part);
+        let size = self.route.exchange(&request).await?.header("content-length");
+        size.ok_or_else(|| Error::malformed("it does not give the part's size"))
+    }
+
     /// Writes a value with these headers. The store refuses it unless its bytes have this MD5.
     pub async fn put_with_metadata(
         &self,
@@ -83,11 +96,12 @@ impl<R: Route> Client<R> {
         key: &str,
         (value, md5): (Payload, [u8; 16]),
         metadata: &Metadata,
+        condition: Condition,
     ) -> Result<()> {
         let request = metadata
             .add_to(Request::object(Method::PUT, bucket, key)?)
             .header_if("content-md5", Some(base64_simd::STANDARD.encode_to_string(md5)));
-        self.route.exchange(&request.payload(value).effect(Effect::Overwrite)).await.map(drop)
+        self.route.exchange(&conditional(request.payload(value), condition)).await.map(drop)
     }
 
     /// Like [`Client::begin_upload`], for an object that will have these headers.

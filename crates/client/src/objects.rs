@@ -2,10 +2,11 @@
 
 use bytes::Bytes;
 use hyper::Method;
+use shardwright_api::LEASE_HEADER;
 
 use crate::answer::Answer;
 use crate::request::{Effect, Request, Route};
-use crate::{Client, Error, Metadata, Payload, Position, Result, Span};
+use crate::{Client, Error, Lease, Metadata, Payload, Position, Result, Span};
 
 /// What must be true of a key for a write to take effect. Otherwise it is refused with 412, or
 /// with 404 if it needed a value and there is none.
@@ -20,6 +21,8 @@ pub enum Condition {
     Present,
     /// The key holds a value with this entity tag, given without quotes.
     Matches(String),
+    /// This lease has not been ended. Only Shardwright has leases, and other stores ignore this.
+    Leased(Lease),
 }
 
 /// The optional parts of a put.
@@ -195,6 +198,9 @@ impl<R: Route> Client<R> {
 pub(crate) fn conditional(request: Request, condition: Condition) -> Request {
     match condition {
         Condition::Always => request.effect(Effect::Overwrite),
+        Condition::Leased(lease) => {
+            request.header_if(LEASE_HEADER, Some(lease.id)).effect(Effect::Overwrite)
+        }
         Condition::Absent => request.header_if("if-none-match", Some("*")),
         Condition::Present => request.header_if("if-match", Some("*")),
         Condition::Matches(etag) => request.header_if("if-match", Some(format!("\"{etag}\""))),

@@ -38,7 +38,7 @@ pub struct Request {
     pub(crate) path: String,
     pub(crate) is_for_object: bool,
     params: Vec<(&'static str, String)>,
-    pub(crate) headers: Vec<(Cow<'static, str>, String)>,
+    pub(crate) headers: Vec<(Cow<'static, str>, Vec<u8>)>,
     pub(crate) payload: Payload,
     pub(crate) effect: Effect,
     /// Whether the caller streams the answer's body. If not, the body is read as part of the
@@ -85,7 +85,7 @@ impl Request {
     }
 
     pub(crate) fn header_if(mut self, name: &'static str, value: Option<impl ToString>) -> Request {
-        self.headers.extend(value.map(|value| (name.into(), value.to_string())));
+        self.headers.extend(value.map(|value| (name.into(), value.to_string().into())));
         self
     }
 

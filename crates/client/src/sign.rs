@@ -1,7 +1,5 @@
 //! AWS Signature Version 4, in the `Authorization` header.
 
-use std::fmt::Write;
-
 use hmac::{Hmac, KeyInit, Mac};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
@@ -30,7 +28,7 @@ impl Signer {
         request: &'a Request,
         host: &str,
         now: OffsetDateTime,
-    ) -> Vec<(&'a str, String)> {
+    ) -> Vec<(&'a str, Vec<u8>)> {
         let time = now.format(format_description!("[year][month][day]T[hour][minute][second]Z"));
         let time = time.expect("a time has every part of the format");
         let payload = match self.config.sign_payloads {
@@ -39,18 +37,21 @@ impl Signer {
         };
         let mut headers: Vec<_> =
             request.headers.iter().map(|(name, value)| (&**name, value.clone())).collect();
-        headers.push(("host", host.to_owned()));
-        headers.push(("x-amz-content-sha256", payload.clone()));
-        headers.push(("x-amz-date", time.clone()));
-        headers.sort_unstable();
-        let names = headers.iter().map(|(name, _)| *name).collect::<Vec<_>>().join(";");
+        headers.push(("host", host.into()));
+        headers.push(("x-amz-content-sha256", payload.clone().into()));
+        headers.push(("x-amz-date", time.clone().into()));
+        // The values of a repeated header keep their order, and are signed as one.
+        headers.sort_by_key(|(name, _)| *name);
+        let fields = || headers.chunk_by(|one, other| one.0 == other.0);
+        let names = fields().map(|field| field[0].0).collect::<Vec<_>>().join(";");
 
-        let mut canonical = format!("{}\n{}\n{}\n", request.method, request.path, request.query());
-        for (name, value) in &headers {
-            let words: Vec<_> = value.split_ascii_whitespace().collect();
-            let _ = writeln!(canonical, "{name}:{}", words.join(" "));
+        let target = format!("{}\n{}\n{}\n", request.method, request.path, request.query());
+        let mut canonical = target.into_bytes();
+        for field in fields() {
+            let values: Vec<_> = field.iter().map(|(_, value)| single_spaced(value)).collect();
+            canonical.extend([field[0].0.as_bytes(), b":", &values.join(&b','), b"\n"].concat());
         }
-        let _ = write!(canonical, "\n{names}\n{payload}");
+        canonical.extend(format!("\n{names}\n{payload}").bytes());
 
         let Config { access_key, region, .. } = &self.config;
         let date = &time[..8];
@@ -62,7 +63,7 @@ impl Signer {
             "AWS4-HMAC-SHA256 Credential={access_key}/{scope}, SignedHeaders={names}, \
              Signature={signature}"
         );
-        headers.push(("authorization", authorization));
+        headers.push(("authorization", authorization.into()));
         headers
     }
 
@@ -78,6 +79,11 @@ impl Signer {
         *today = Some((date.to_owned(), key.clone()));
         key
     }
+}
+
+fn single_spaced(value: &[u8]) -> Vec<u8> {
+    let words = value.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
+    words.collect::<Vec<_>>().join(&b' ')
 }
 
 fn key_from(bytes: &[u8]) -> Key {
@@ -109,6 +115,6 @@ mod tests {
         };
         sign("2013-05-23T23:59:59Z");
         let published = "34b48302e7b5fa45bde8084f4b7868a86f0a534bc59db6670ed5711ef69dc6f7";
-        assert!(sign("2013-05-24T00:00:00Z").ends_with(published));
+        assert!(sign("2013-05-24T00:00:00Z").ends_with(published.as_bytes()));
     }
 }

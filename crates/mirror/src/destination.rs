@@ -1,33 +1,77 @@
-//! Requests to the store that holds the copy.
+//! Requests to the store that is written to.
 //!
-//! Retries happen here and not in the client, because the mirror must know whether any attempt at a
-//! write went unanswered, even if a later one succeeded.
+//! A write that got no answer may still take effect, after a later one. With a Shardwright cluster,
+//! each write is made under a [`Lease`], and if it gets no answer that is ended before its key is
+//! touched again. Other stores have no such thing, so the caller is told to look again later.
+//!
+//! Retries happen here and not in the client, because every unanswered attempt counts, even if a
+//! later one succeeds.
 
+use std::collections::HashMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use shardwright_client::{Client, Error, Result, Retries};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use shardwright_client::{Client, Condition, Error, Lease, Result, Retries};
 use tokio::time::sleep;
+use tracing::warn;
 
 use crate::Store;
 
-/// How long a worker retries with the bytes that it has. Giving up sooner would read the source
+/// How long a request is repeated, unless it is in a hurry. Giving up sooner would read the source
 /// again and again during an outage of the destination.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+pub const PATIENCE: Duration = Duration::from_secs(30);
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
+const LEASES_ENDED_AT_ONCE: usize = 32;
+
+/// The leases of all workers. Each serves one write at a time, so ending it harms no other.
+#[derive(Default)]
+pub struct Leases {
+    are_offered: AtomicBool,
+    /// By bucket, those whose writes have all been answered.
+    idle: Mutex<HashMap<String, Vec<Lease>>>,
+    /// Those that must be ended, each with the bucket and the key of its unanswered write.
+    doubtful: Mutex<Vec<(String, String, Lease)>>,
+}
+
+impl Leases {
+    pub fn offer(&self, are_offered: bool) {
+        self.are_offered.store(are_offered, Ordering::Relaxed);
+    }
+
+    pub fn are_offered(&self) -> bool {
+        self.are_offered.load(Ordering::Relaxed)
+    }
+
+    fn take(&self, bucket: &str) -> Option<Lease> {
+        self.idle.lock().get_mut(bucket)?.pop()
+    }
+
+    fn put_back(&self, bucket: &str, lease: Lease) {
+        self.idle.lock().entry(bucket.into()).or_default().push(lease);
+    }
+}
 
 pub struct Destination {
     /// This client makes one attempt at each request, and turns to another server after a failure.
     pub client: Client,
+    pub patience: Duration,
+    leases: Arc<Leases>,
     has_unanswered_write: AtomicBool,
 }
 
 impl Destination {
-    pub fn new(store: &Store) -> Result<Destination> {
+    pub fn new(store: &Store, leases: &Arc<Leases>) -> Result<Destination> {
         let retries = Retries { give_up_after: Duration::ZERO, repeat_overwrites: true };
-        let client = Client::with_retries(&store.endpoints, &store.config, retries)?;
-        Ok(Destination { client, has_unanswered_write: AtomicBool::new(false) })
+        Ok(Destination {
+            client: Client::with_retries(&store.endpoints, &store.config, retries)?,
+            patience: PATIENCE,
+            leases: leases.clone(),
+            has_unanswered_write: AtomicBool::new(false),
+        })
     }
 
     /// Makes a request that does not change what a key holds, and so does no harm if it comes late.
@@ -39,7 +83,7 @@ impl Destination {
         let mut backoff = FIRST_BACKOFF;
         loop {
             match attempt().await {
-                Err(error) if is_worth_repeating(&error) && began.elapsed() < RETRY_TIMEOUT => {}
+                Err(error) if is_worth_repeating(&error) && began.elapsed() < self.patience => {}
                 outcome => return outcome,
             }
             sleep(backoff).await;
@@ -47,14 +91,46 @@ impl Destination {
         }
     }
 
-    /// Makes a request that changes what a key holds.
+    /// Comes before a run's first write to a bucket. It creates that if need be, and calls off the
+    /// writes that earlier runs may have left on their way.
+    pub async fn prepare(&self, bucket: &str) -> Result<()> {
+        let client = &self.client;
+        let create = || async move {
+            if !client.has_bucket(bucket).await? {
+                client.create_bucket(bucket).await?;
+            }
+            Ok(())
+        };
+        self.ask(create).await?;
+        while self.leases.are_offered() {
+            let earlier = self.ask(|| client.leases(bucket)).await?;
+            if !earlier.is_empty() {
+                self.end(earlier.into_iter().map(|lease| (bucket.to_owned(), lease))).await?;
+                continue;
+            }
+            match self.ask(|| client.begin_lease(bucket)).await {
+                Err(error) if matches!(error.status(), Some(405 | 501)) => {
+                    warn!("a proxy lets no upload through, so late writes cannot be called off");
+                    self.leases.offer(false);
+                }
+                lease => return lease.map(|lease| self.leases.put_back(bucket, lease)),
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes a request that changes what a key holds, under the condition that `attempt` is given.
     pub async fn write<T, F: Future<Output = Result<T>>>(
         &self,
-        attempt: impl Fn() -> F,
+        (bucket, key): (&str, &str),
+        attempt: impl Fn(Condition) -> F,
     ) -> Result<T> {
         let attempt = &attempt;
         self.ask(|| async move {
-            let outcome = attempt().await;
+            if self.leases.are_offered() {
+                return self.write_under_lease((bucket, key), attempt).await;
+            }
+            let outcome = attempt(Condition::Always).await;
             if outcome.as_ref().is_err_and(Error::may_have_happened) {
                 self.has_unanswered_write.store(true, Ordering::Relaxed);
             }
@@ -63,7 +139,60 @@ impl Destination {
         .await
     }
 
-    /// Whether a write since the last call may yet take effect.
+    async fn write_under_lease<T, F: Future<Output = Result<T>>>(
+        &self,
+        (bucket, key): (&str, &str),
+        attempt: impl Fn(Condition) -> F,
+    ) -> Result<T> {
+        self.settle(bucket, Some(key)).await?;
+        loop {
+            let (lease, is_new) = match self.leases.take(bucket) {
+                Some(lease) => (lease, false),
+                None => (self.client.begin_lease(bucket).await?, true),
+            };
+            let outcome = attempt(Condition::Leased(lease.clone())).await;
+            match &outcome {
+                // A lifecycle rule, or somebody who tidies up, has aborted its upload.
+                Err(error) if error.status() == Some(412) && !is_new => continue,
+                Err(error) if error.may_have_happened() => {
+                    self.leases.doubtful.lock().push((bucket.into(), key.into(), lease));
+                }
+                _ => self.leases.put_back(bucket, lease),
+            }
+            return outcome;
+        }
+    }
+
+    /// Calls off the unanswered writes under leases to a key, or to any key of a bucket.
+    pub async fn settle(&self, bucket: &str, key: Option<&str>) -> Result<()> {
+        loop {
+            let is_meant =
+                |it: &&(String, String, _)| it.0 == bucket && key.is_none_or(|key| it.1 == key);
+            let Some(write) = self.leases.doubtful.lock().iter().find(is_meant).cloned() else {
+                return Ok(());
+            };
+            self.ask(|| self.client.end_lease(bucket, &write.2)).await?;
+            self.leases.doubtful.lock().retain(|other| *other != write);
+        }
+    }
+
+    /// Ends the leases that no write is using. Any that are left are ended by the next run.
+    pub async fn tidy_up(&self) {
+        let idle = std::mem::take(&mut *self.leases.idle.lock());
+        let named = |(bucket, leases): (String, Vec<Lease>)| {
+            leases.into_iter().map(move |lease| (bucket.clone(), lease))
+        };
+        let _ = self.end(idle.into_iter().flat_map(named)).await;
+    }
+
+    async fn end(&self, leases: impl Iterator<Item = (String, Lease)>) -> Result<()> {
+        let end = async |(bucket, lease): (String, Lease)| {
+            self.ask(|| self.client.end_lease(&bucket, &lease)).await
+        };
+        stream::iter(leases).map(end).buffer_unordered(LEASES_ENDED_AT_ONCE).try_collect().await
+    }
+
+    /// Whether a write without a lease, since the last call, may yet take effect.
     pub fn take_unanswered_write(&mut self) -> bool {
         std::mem::take(self.has_unanswered_write.get_mut())
     }

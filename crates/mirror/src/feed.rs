@@ -4,39 +4,31 @@
 //! listing runs. So a listing may take longer than the source keeps its history. When it ends, each
 //! key has been either listed or named by a line, and the copy is complete as far as the log is followed.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use shardwright_client::{Client, Error, LogLine, LogOp, LogQuery, Position, Refusal};
+use shardwright_client::{Client, Error, LogLine, LogQuery, Refusal};
 use tokio::time::sleep;
 use tracing::{info, warn};
 
-use crate::Mirror;
-use crate::copier::SMALL_BYTES;
 use crate::destination::Destination;
-use crate::listing::{self, Page};
-use crate::schedule::Key;
+use crate::listing::{self, Page, Pair};
+use crate::schedule::{Approach, Key, MAX_FAILING_KEYS};
 use crate::state::{Bucket, Cursor, Progress, now_ms};
+use crate::stores::{Stores, lacks_write};
+use crate::{Mirror, RETRY_DELAY};
 
 const PAGE_LINES: usize = 1000;
 /// The log is polled and not followed as a stream, because a page that is short proves that it has
 /// every write acknowledged before it was asked for. That is what makes the lag exact.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How often a bucket that the destination has refused is asked for again.
+const REFUSED_BUCKET_DELAY: Duration = Duration::from_secs(10);
 /// With this many keys pending, the rest wait in the source's log.
-const MAX_PENDING_KEYS: usize = 200_000;
+const MAX_PENDING_KEYS: usize = 2 * MAX_FAILING_KEYS;
 /// A listing adds keys only while fewer than this are queued, so that new writes are not far behind.
 const MAX_LISTED_KEYS: usize = 1000;
-/// `cluster recover` makes positions skip to a higher multiple of this.
-const RECOVERY_SKIP: Position = 1_000_000_000_000;
-
-/// The source's log does not continue the one that the mirror has followed.
-#[derive(Debug, thiserror::Error)]
-#[error(
-    "the source does not have the write that was copied from position {0}, so it is not the \
-     cluster that this copy was made from. To copy it all the same, use a new state directory"
-)]
-struct OtherHistory(Position);
 
 pub struct Feed<'a> {
     mirror: &'a Mirror,
@@ -51,16 +43,17 @@ pub struct Feed<'a> {
     crash_settles_at: Option<Instant>,
     /// A bucket has been noted or changed, and that is not on disk yet.
     has_unsaved_buckets: bool,
-    /// Whether the source has shown, in this run, that it hides no bucket from the mirror's key.
-    has_checked_key: bool,
+    /// The buckets whose copies are ready for this run's writes.
+    prepared: BTreeSet<String>,
+    /// The buckets whose copies the destination has refused, and when it was last asked for them.
+    refused: (BTreeSet<String>, Instant),
 }
 
 impl<'a> Feed<'a> {
-    pub fn new(mirror: &'a Mirror) -> Result<Feed<'a>> {
-        let options = &mirror.options;
+    pub fn new(mirror: &'a Mirror, stores: &Stores) -> Result<Feed<'a>> {
         let mut progress = mirror.schedule.lock().done().clone();
-        let mut buckets = mirror.state.buckets.lock();
-        if options.delete_extra && buckets.values().any(|bucket| bucket.keeps_extra) {
+        let buckets = &mut mirror.state.known.lock().buckets;
+        if mirror.options.delete_extra && buckets.values().any(|bucket| bucket.keeps_extra) {
             buckets.values_mut().for_each(|bucket| bucket.keeps_extra = false);
             progress.listing = Some(Cursor::default());
             // The two changes must reach the disk together, or a crash would cancel the listing.
@@ -68,27 +61,25 @@ impl<'a> Feed<'a> {
         }
         Ok(Feed {
             mirror,
-            source: Client::new(&options.source.endpoints, &options.source.config)?,
-            destination: Destination::new(&options.destination)?,
+            source: stores.source.client()?,
+            destination: Destination::new(&stores.destination, &mirror.shared.leases)?,
             progress,
             is_replaying: true,
             crash_settles_at: mirror.state.late_writes_until(),
             has_unsaved_buckets: false,
-            has_checked_key: false,
+            prepared: BTreeSet::new(),
+            refused: (BTreeSet::new(), Instant::now()),
         })
     }
 
-    /// Returns when an operator has to act, or with `once` when the copy has caught up.
+    /// Returns when an operator has to act, or with `once` when every key is done or given up.
     pub async fn run(mut self) -> Result<()> {
         loop {
             match self.step().await {
                 Ok(true) if self.mirror.options.once => break,
                 Ok(_) => {}
-                Err(error) if self.mirror.options.once || is_permanent(&error) => {
-                    return Err(error);
-                }
                 Err(error) => {
-                    self.mirror.warn(&error);
+                    self.mirror.tolerate(error)?;
                     sleep(RETRY_DELAY).await;
                 }
             }
@@ -96,17 +87,17 @@ impl<'a> Feed<'a> {
         while self.mirror.schedule.lock().pending() > 0 {
             sleep(POLL_INTERVAL).await;
         }
-        Ok(())
+        match self.refused.0.first() {
+            Some(bucket) => Err(anyhow!("the bucket {bucket} has not been copied")),
+            None => Ok(()),
+        }
     }
 
     /// Schedules a page of the log and a page of the listing, as far as there is room. Returns whether
     /// both have reached their ends.
     async fn step(&mut self) -> Result<bool> {
-        if !self.has_checked_key {
-            // A key for only some buckets is shown the log without the others' lines, and no error.
-            let status = self.source.status().await;
-            status.context("asking for the source's status, which needs a key for all buckets")?;
-            self.has_checked_key = true;
+        if !self.mirror.options.once {
+            self.return_to_keys_left_out().await?;
         }
         if self.mirror.schedule.lock().pending() >= MAX_PENDING_KEYS {
             sleep(POLL_INTERVAL).await;
@@ -125,12 +116,28 @@ impl<'a> Feed<'a> {
         Ok(is_at_end && cursor.is_none())
     }
 
+    /// Goes back to where keys began to be left out, once it is likely that they can be copied.
+    async fn return_to_keys_left_out(&mut self) -> Result<()> {
+        if self.refused.1.elapsed() >= REFUSED_BUCKET_DELAY {
+            self.refused.1 = Instant::now();
+            for bucket in self.refused.0.clone() {
+                self.prepare(&bucket).await?;
+            }
+        }
+        let mut schedule = self.mirror.schedule.lock();
+        let has_room = schedule.failing() < MAX_FAILING_KEYS / 2;
+        if schedule.is_held() && self.refused.0.is_empty() && has_room {
+            self.progress = schedule.rewind();
+        }
+        Ok(())
+    }
+
     /// Schedules the next page of the log, and returns whether that was its last.
     async fn follow(&mut self) -> Result<bool> {
         let Some(followed) = self.progress.followed else {
             self.check_buckets_exist().await?;
             info!("starting from a listing");
-            return self.begin_listing(0).await.map(|()| false);
+            return self.begin_listing().await.map(|()| false);
         };
         let asked_at_ms = now_ms();
         // The last line is read again, if it is still there, to see that this is the same history.
@@ -143,7 +150,7 @@ impl<'a> Feed<'a> {
                         info!(
                             "the log has no lines from {from} until {oldest}, so a listing follows"
                         );
-                        return self.begin_listing(oldest - 1).await.map(|()| false);
+                        return self.begin_listing().await.map(|()| false);
                     }
                     from = oldest;
                 }
@@ -151,17 +158,10 @@ impl<'a> Feed<'a> {
             }
         };
         let is_at_end = lines.len() < PAGE_LINES;
-        let is_new_recovery =
-            |line: &&LogLine| line.op == LogOp::Recover && line.position > followed;
-        if let Some(recovery) = lines.iter().rfind(is_new_recovery) {
-            // List again even if no lost line was read. Workers copy a key's latest value, so they
-            // may have copied lost writes.
-            return self.begin_listing(recovery.position).await.map(|()| false);
-        }
         if from == followed {
             let known = self.progress.last_line.as_ref();
             if !lines.first().is_some_and(|first| known.is_none_or(|known| known == first)) {
-                return Err(OtherHistory(followed).into());
+                return Err(lacks_write(followed).into());
             }
             self.progress.last_line = Some(lines.remove(0));
         }
@@ -170,6 +170,11 @@ impl<'a> Feed<'a> {
         if let Some(last) = lines.pop() {
             (self.progress.followed, self.progress.last_line) = (Some(last.position), Some(last));
         }
+        let mut known = self.mirror.state.known.lock();
+        if known.furthest_line.as_ref().map(|line| line.position) < self.progress.followed {
+            known.furthest_line.clone_from(&self.progress.last_line);
+        }
+        drop(known);
         if self.progress.listing.is_none() {
             self.progress.complete = self.progress.followed;
             if is_at_end {
@@ -182,41 +187,32 @@ impl<'a> Feed<'a> {
         Ok(is_at_end)
     }
 
-    async fn keys_in(&mut self, lines: &[LogLine]) -> Result<Vec<(Key, bool)>> {
+    async fn keys_in(&mut self, lines: &[LogLine]) -> Result<Vec<(Key, Approach)>> {
         let mut keys = Vec::new();
         for line in lines {
-            let is_copied = |bucket: &&String| self.mirror.options.copy_of(bucket).is_some();
-            let Some(bucket) = line.bucket.as_ref().filter(is_copied) else { continue };
-            self.adopt(bucket).await?;
-            if let Some(key) = line.key.clone() {
-                let was_copied = self.is_replaying && self.crash_settles_at.is_some();
-                let may_match = was_copied || line.size > Some(SMALL_BYTES);
-                keys.push((Key { bucket: bucket.clone(), key }, may_match));
+            if let Some(bucket) = &line.bucket
+                && self.adopt(bucket).await?
+                && let Some(key) = line.key.clone()
+            {
+                keys.push((Key { bucket: bucket.clone(), key }, Approach::Replace));
             }
         }
         self.save_buckets().await?;
         Ok(keys)
     }
 
-    /// Starts a listing, which stands in for the log's lines up to the source's position, or up to
-    /// `least` if that is higher.
-    async fn begin_listing(&mut self, least: Position) -> Result<()> {
-        // A server that lags gives an earlier position, which only means more lines to read.
-        let status = self.source.status().await.context("asking for the source's position")?;
-        let position = status.position.max(least);
-        let has_skipped =
-            |followed| followed / RECOVERY_SKIP != position.saturating_add(1) / RECOVERY_SKIP;
-        if self.progress.followed.is_some_and(has_skipped) && !self.mirror.options.delete_extra {
-            warn!(
-                "the source has been through `cluster recover`. The copy may hold objects that the \
-                 source has lost, so the listing will delete nothing"
-            );
-            self.mirror.state.buckets.lock().values_mut().for_each(|it| it.keeps_extra = true);
-            self.has_unsaved_buckets = true;
-        }
-        self.progress.followed = Some(position);
+    /// Starts a listing, which stands in for all of the log's lines so far.
+    async fn begin_listing(&mut self) -> Result<()> {
+        let end = self.source.log_end().await.context("asking for the source's position")?;
+        self.progress.followed = Some(end);
         self.progress.last_line = None;
         self.progress.listing = Some(Cursor::default());
+        // A worker may have read its key before a line that is now skipped, and write it behind the
+        // listing.
+        let schedule = self.mirror.schedule.lock();
+        let keys = schedule.running().map(|task| (task.key.clone(), task.approach)).collect();
+        drop(schedule);
+        self.schedule(keys, None);
         Ok(())
     }
 
@@ -230,22 +226,30 @@ impl<'a> Feed<'a> {
         }
         // Buckets that the source no longer has are still among these, so their copies are emptied.
         let (current, next) = {
-            let buckets = self.mirror.state.buckets.lock();
+            let buckets = &self.mirror.state.known.lock().buckets;
             let next = buckets.range(format!("{}\0", cursor.bucket)..).next();
             (buckets.get(&cursor.bucket).copied(), next.map(|(name, _)| name.clone()))
         };
         let mut keys = Vec::new();
         let mut end = None;
-        if let Some(Bucket { keeps_extra }) = current {
-            let Cursor { bucket, after } = cursor;
-            let name = self.mirror.options.copy_of(bucket).expect("only those are adopted");
+        if let Some(Bucket { keeps_extra, was_empty }) = current
+            && self.adopt(&cursor.bucket).await?
+        {
+            self.save_buckets().await?;
+            let (Cursor { bucket, after }, options) = (cursor, &self.mirror.options);
+            let name = options.copy_of(bucket).expect("only those are adopted");
+            self.destination.settle(name, None).await.context("calling off unanswered writes")?;
             let source =
                 Page::read(&self.source, bucket, after).await.context("listing the source")?;
             let copy = self.destination.ask(|| Page::read(&self.destination.client, name, after));
-            let comparison =
-                listing::compare(&source, &copy.await.context("listing the copy")?, keeps_extra);
-            let named = |(key, may_match)| (Key { bucket: bucket.clone(), key }, may_match);
-            keys.extend(comparison.keys.into_iter().map(named));
+            let comparison = listing::compare(&source, &copy.await.context("listing the copy")?);
+            let is_first = self.mirror.schedule.lock().done().complete.is_none();
+            let spares = is_first && !was_empty && !options.overwrite;
+            let task = |pair: Pair| {
+                let approach = pair.approach(keeps_extra, spares)?;
+                Some((Key { bucket: bucket.clone(), key: pair.key }, approach))
+            };
+            keys.extend(comparison.keys.into_iter().filter_map(task));
             end = comparison.end;
         }
         self.progress.listing = match end {
@@ -256,28 +260,45 @@ impl<'a> Feed<'a> {
         Ok(())
     }
 
-    /// Before the first write to a bucket's copy, creates that if need be and notes whether it is empty.
-    async fn adopt(&mut self, bucket: &str) -> Result<()> {
-        let Mirror { options, state, .. } = self.mirror;
-        let destination = &self.destination;
-        let is_new = !state.buckets.lock().contains_key(bucket);
-        let Some(name) = options.copy_of(bucket).filter(|_| is_new) else { return Ok(()) };
-        let prepare = || async move {
-            if !destination.client.has_bucket(name).await? {
-                destination.client.create_bucket(name).await?;
-            }
-            Page::read(&destination.client, name, "").await
-        };
-        let found = destination.ask(prepare).await;
-        let found =
-            found.with_context(|| format!("preparing the bucket {name} in the destination"))?;
-        let keeps_extra = !found.is_empty() && !options.delete_extra;
-        if keeps_extra {
-            warn!(
-                "{name} is not empty in the destination; without --delete-extra, listings will delete nothing from it"
-            );
+    /// Whether a bucket's keys are to be copied now. Its copy is prepared on first use.
+    async fn adopt(&mut self, bucket: &str) -> Result<bool> {
+        if !self.prepared.contains(bucket) && !self.refused.0.contains(bucket) {
+            self.prepare(bucket).await?;
         }
-        state.buckets.lock().insert(bucket.into(), Bucket { keeps_extra });
+        Ok(self.prepared.contains(bucket))
+    }
+
+    /// Prepares a bucket's copy, and notes whether it is empty if it is new. If the destination
+    /// refuses, the other buckets go on.
+    async fn prepare(&mut self, bucket: &str) -> Result<()> {
+        let Mirror { options, state, schedule, .. } = self.mirror;
+        let destination = &self.destination;
+        let Some(name) = options.copy_of(bucket) else { return Ok(()) };
+        let found = async {
+            destination.prepare(name).await?;
+            destination.ask(|| Page::read(&destination.client, name, "")).await
+        };
+        let preparing = format!("preparing the bucket {name} in the destination");
+        let was_empty = match found.await {
+            Err(error @ Error::Refused(_)) => {
+                warn!("{preparing}: {error}");
+                self.refused.0.insert(bucket.into());
+                schedule.lock().hold();
+                return Ok(());
+            }
+            found => found.context(preparing)?.is_empty(),
+        };
+        state.known.lock().buckets.entry(bucket.into()).or_insert_with(|| {
+            let keeps_extra = !was_empty && !options.delete_extra;
+            if keeps_extra {
+                warn!(
+                    "{name} is not empty in the destination; without --delete-extra, listings will delete nothing from it"
+                );
+            }
+            Bucket { keeps_extra, was_empty }
+        });
+        self.refused.0.remove(bucket);
+        self.prepared.insert(bucket.into());
         self.has_unsaved_buckets = true;
         Ok(())
     }
@@ -304,15 +325,8 @@ impl<'a> Feed<'a> {
         }
     }
 
-    fn schedule(&self, keys: Vec<(Key, bool)>, again_at: Option<Instant>) {
+    fn schedule(&self, keys: Vec<(Key, Approach)>, again_at: Option<Instant>) {
         self.mirror.schedule.lock().add(keys, self.progress.clone(), again_at);
         self.mirror.scheduled.notify_one();
     }
-}
-
-/// Whether trying again cannot help: a request is wrong or not allowed, or the source is another one.
-fn is_permanent(error: &anyhow::Error) -> bool {
-    let is_denied =
-        |error: &Error| matches!(error, Error::Invalid(_)) || error.status() == Some(403);
-    error.is::<OtherHistory>() || error.downcast_ref().is_some_and(is_denied)
 }

@@ -9,52 +9,54 @@
 //! the source at P or at some later position. So the copy has every write up to P, or a later write
 //! to the same key. It is not a snapshot: different keys may be ahead of P by different amounts.
 //!
-//! 1. `feed` reads the log, and `listing` compares both stores when the log does not reach back far enough.
-//! 2. `schedule` gives each changed key to one worker at a time, and knows how far all are done.
-//! 3. `copier` brings one key up to date, through `destination`.
-//! 4. `state` keeps that progress in a file.
+//! 1. `stores` makes sure that these are the stores of earlier runs, and `sample` that the copy lasts.
+//! 2. `feed` reads the log, and `listing` compares both stores when the log does not reach back far enough.
+//! 3. `schedule` says which key is next and how far all are done, and `workers` takes keys from it.
+//! 4. `copier` brings one key up to date, through `destination`.
+//! 5. `state` keeps that progress in a file.
 //!
-//! A write that the destination never answered may still take effect there, after a later one. So
-//! its key is compared again after [`LATE_WRITE_WINDOW`], and P does not pass it until then.
+//! `restore` copies in the other direction, after a disaster.
 
 mod copier;
 mod destination;
 mod feed;
 mod listing;
+mod restore;
+mod sample;
 mod schedule;
 mod state;
+mod stores;
+mod workers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
-use shardwright_client::{Client, Config, Position};
-use tokio::sync::{Notify, Semaphore};
-use tokio::task::JoinSet;
+use shardwright_client::{Config, Error, Position};
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
-use crate::copier::{Copied, Copier};
-use crate::destination::Destination;
+use crate::copier::{Copied, Copier, Shared};
 use crate::feed::Feed;
-use crate::schedule::{Key, Schedule, Task};
-use crate::state::{Progress, StateFile};
+use crate::schedule::{Key, Schedule};
+use crate::state::{Known, Progress, Run, StateFile};
+use crate::stores::{Doubt, Stores};
+use crate::workers::Workers;
 
-/// A write that got no answer is assumed to take effect within this time of being given up, or never.
+/// A write without a lease that got no answer is assumed to take effect within this time of being
+/// given up, or never. Its key is then copied again, and P does not pass it until that is done.
 pub const LATE_WRITE_WINDOW: Duration = Duration::from_secs(30);
-/// How many parts and large objects are in transit at once, whatever the number of workers.
-const LARGE_TRANSFERS: usize = 16;
 const SAVE_INTERVAL: Duration = Duration::from_millis(250);
-/// How often delayed keys are looked for.
-const TICK: Duration = Duration::from_millis(100);
-/// How long a stop waits for the keys that are being copied.
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How long a stop waits for the keys that are being copied, and then for leases to end.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_RETRY_DELAY_S: u64 = 60;
-/// With [`Options::once`], a key that fails this often ends the run.
-const MAX_FAILURES: u32 = 5;
 const WARNING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Where a store is, and how to sign for it.
@@ -83,6 +85,10 @@ pub struct Options {
     pub once: bool,
     /// Let a listing delete objects that only the copy has, even if they may exist nowhere else.
     pub delete_extra: bool,
+    /// Let the first listing replace objects of the copy that differ, even if they may be newer.
+    pub overwrite: bool,
+    /// Forget the progress, which is in doubt, and take both stores as they are.
+    pub start_over: bool,
 }
 
 /// How the mirror is doing.
@@ -113,6 +119,19 @@ pub struct Totals {
     pub failures: u64,
 }
 
+impl Totals {
+    fn count(&mut self, copied: &Copied) {
+        match copied {
+            Copied::Object { bytes } => {
+                self.copied_objects += 1;
+                self.copied_bytes += bytes;
+            }
+            Copied::Deletion => self.deleted_objects += 1,
+            Copied::Nothing => {}
+        }
+    }
+}
+
 /// A mirror that has locked its state directory.
 pub struct Mirror {
     options: Options,
@@ -120,6 +139,7 @@ pub struct Mirror {
     schedule: Mutex<Schedule<Progress>>,
     /// Tells the dispatcher that the schedule has new keys.
     scheduled: Notify,
+    shared: Arc<Shared>,
     totals: Mutex<Totals>,
     warned_at: Mutex<Option<Instant>>,
 }
@@ -138,11 +158,8 @@ impl Options {
         let bare = |endpoint: &String| {
             endpoint.rsplit("://").next().unwrap_or_default().trim_end_matches('/').to_owned()
         };
-        let is_one_store =
-            source.iter().any(|it| destination.iter().any(|to| bare(it) == bare(to)));
-        let is_a_source = |copy: &String| self.buckets.contains_key(copy);
-        if is_one_store && (self.buckets.is_empty() || self.buckets.values().any(is_a_source)) {
-            bail!("the destination is the source itself, so each copy needs a name of its own");
+        if source.iter().any(|it| destination.iter().any(|to| bare(it) == bare(to))) {
+            self.check_within_one_store()?;
         }
         let copies: BTreeSet<_> = self.buckets.values().collect();
         if copies.len() < self.buckets.len() {
@@ -152,20 +169,30 @@ impl Options {
         }
         Ok(())
     }
+
+    fn check_within_one_store(&self) -> Result<(), Error> {
+        let is_a_source = |copy: &String| self.buckets.contains_key(copy);
+        if self.buckets.is_empty() || self.buckets.values().any(is_a_source) {
+            let why = "the destination is the source itself, so each copy needs a name of its own";
+            return Err(Error::Invalid(why.into()));
+        }
+        Ok(())
+    }
 }
 
 impl Mirror {
-    /// Takes up the progress in the state directory, if it is that of the same copy.
+    /// Locks the state directory, and reads the progress in it.
     pub fn open(options: Options) -> Result<Mirror> {
         options.check()?;
-        let (state, progress) = StateFile::open(&options)?;
+        let (state, progress) = StateFile::open(&options.state_dir)?;
         Ok(Mirror {
-            options,
             state,
             schedule: Mutex::new(Schedule::new(progress)),
             scheduled: Notify::new(),
+            shared: Shared::new(options.state_dir.clone()),
             totals: Mutex::default(),
             warned_at: Mutex::default(),
+            options,
         })
     }
 
@@ -182,86 +209,135 @@ impl Mirror {
         }
     }
 
-    /// Copies until `stop`, or with [`Options::once`] until it has caught up. It retries through
-    /// failures of either store. It fails only when an operator has to act.
+    /// Copies until `stop`, retrying through failures of either store. It fails only when an operator
+    /// has to act. With [`Options::once`], it succeeds only if the copy has caught up and is complete.
     pub async fn run(&self, stop: impl Future<Output = ()>) -> Result<()> {
-        let mut workers = Workers::new(&self.options)?;
-        let feed = Feed::new(self)?;
+        let mut stop = pin!(async {
+            stop.await;
+            ensure!(!self.options.once, "the mirror was stopped before the copy was complete");
+            Ok(())
+        });
+        let stores = tokio::select! {
+            stores = self.await_stores() => stores?,
+            stopped = &mut stop => return stopped,
+        };
+        let (mut workers, sampler) = (Workers::new(self, &stores)?, self.copier(&stores)?);
+        let feed = Feed::new(self, &stores)?;
         // Record that this run has started, so that after a crash the next run expects late writes.
         self.save(false).await?;
+        let catch_up = async {
+            feed.run().await?;
+            self.check_none_given_up()?;
+            sample::check_every_bucket(self, &sampler).await
+        };
         let outcome = tokio::select! {
-            outcome = feed.run() => outcome,
-            error = self.dispatch(&mut workers) => error,
+            outcome = catch_up => outcome,
+            error = workers.dispatch() => error,
             error = self.keep_saving() => error,
-            () = stop => Ok(()),
+            error = self.keep_sampling(&sampler) => error,
+            stopped = stop => stopped,
         };
-        let drain = async {
-            while let Some(ended) = workers.busy.join_next().await {
-                // A key that fails is left for the next run.
-                let _ = self.finish(ended.expect("a worker does not panic"));
-            }
-        };
-        let is_drained = timeout(STOP_TIMEOUT, drain).await.is_ok();
-        let is_in_doubt =
-            self.state.late_writes_until().is_some_and(|until| Instant::now() < until);
-        let saved = self.save(is_drained && !is_in_doubt).await;
-        outcome.and(saved)
-    }
-
-    /// Hands keys to idle workers. It returns only with an error.
-    async fn dispatch(&self, workers: &mut Workers) -> Result<()> {
-        loop {
-            let followed = self.schedule.lock().latest().followed.unwrap_or(0);
-            while !workers.idle.is_empty()
-                && let Some(task) = self.schedule.lock().start(Instant::now())
-            {
-                let copy = self.options.copy_of(&task.key.bucket).expect("the feed checked that");
-                workers.start(task.clone(), copy.to_owned(), followed);
-            }
-            tokio::select! {
-                Some(ended) = workers.busy.join_next() => {
-                    workers.idle.push(self.finish(ended.expect("a worker does not panic"))?);
-                }
-                () = self.scheduled.notified() => {}
-                () = sleep(TICK) => {}
-            }
-        }
-    }
-
-    /// Records what came of a task, and returns its worker.
-    fn finish(&self, Ended { mut copier, task, outcome }: Ended) -> Result<Copier> {
-        let now = Instant::now();
-        let mut schedule = self.schedule.lock();
-        if copier.take_unanswered_write() {
-            schedule.repeat_at(now + LATE_WRITE_WINDOW, &task);
-            self.state.expect_late_writes(now + LATE_WRITE_WINDOW);
-        }
-        if outcome.is_err() {
-            let delay_s = 2u64.saturating_pow(task.failures).min(MAX_RETRY_DELAY_S);
-            schedule.retry_at(now + Duration::from_secs(delay_s), &task);
-        }
-        schedule.finish(&task);
-        drop(schedule);
-
-        let mut totals = self.totals.lock();
+        let is_drained = workers.stop(STOP_TIMEOUT).await;
+        let followed = self.schedule.lock().latest().followed.unwrap_or(0);
+        self.state.known.lock().reach =
+            Some(self.shared.reach.load(Ordering::Relaxed).max(followed));
+        let saved = self.save(is_drained).await;
+        let _ = timeout(STOP_TIMEOUT, sampler.destination.tidy_up()).await;
         match outcome {
-            Ok(Copied::Object { bytes }) => {
-                totals.copied_objects += 1;
-                totals.copied_bytes += bytes;
-            }
-            Ok(Copied::Deletion) => totals.deleted_objects += 1,
-            Ok(Copied::Nothing) => {}
-            Err(error) => {
-                totals.failures += 1;
-                let Key { bucket, key } = &task.key;
-                let error = error.context(format!("cannot copy {key:?} of bucket {bucket}"));
-                if self.options.once && task.failures + 1 >= MAX_FAILURES {
-                    return Err(error);
-                }
-                self.warn(&error);
-            }
+            Ok(()) => saved,
+            Err(error) => Err(stores.explain(error).await),
         }
-        Ok(copier)
+    }
+
+    /// Copies from the destination back to the source each object of which the copy has the newest
+    /// value that is left. It fails unless every key is known to have ended with that.
+    pub async fn restore(&self) -> Result<()> {
+        restore::run(self).await
+    }
+
+    async fn await_stores(&self) -> Result<Stores> {
+        loop {
+            match self.recognise_stores().await {
+                Ok(stores) => return Ok(stores),
+                Err(error) => self.tolerate(error)?,
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Decides whether the saved progress holds for the stores that answer now. It changes neither
+    /// store, nor the file.
+    async fn recognise_stores(&self) -> Result<Stores> {
+        let (options, stores) = (&self.options, Stores::identify(&self.options).await?);
+        self.shared.leases.offer(stores.destination.config.cluster.is_some());
+        let known = self.state.known.lock().clone();
+        let progress = self.schedule.lock().done().clone();
+        let has_same_buckets = known.target.names == options.buckets;
+        let check = async {
+            stores.check_source(&known, &progress).await?;
+            match progress.followed {
+                Some(_) => stores.check_destination(&known)?,
+                None => stores.check_beginning(options).await?,
+            }
+            if has_same_buckets {
+                sample::check_every_bucket(self, &self.copier(&stores)?).await?;
+            }
+            anyhow::Ok(())
+        };
+        let is_afresh = match check.await {
+            Err(error) if options.start_over && error.is::<Doubt>() => true,
+            Err(error) => return Err(stores.explain(error).await),
+            // Left in a nightly job, the flag would answer questions that nobody has seen.
+            Ok(()) if options.start_over && progress.complete.is_some() => {
+                let why = "these are the same stores as before, so leave out --start-over";
+                return Err(anyhow!(Error::Invalid(why.into())));
+            }
+            Ok(()) => !has_same_buckets || progress.followed.is_none(),
+        };
+        let reach = match known.reach.filter(|_| !is_afresh) {
+            Some(reach) => reach,
+            None => stores.source.client()?.log_end().await?,
+        };
+        self.shared.reach.store(reach, Ordering::Relaxed);
+        if is_afresh {
+            *self.schedule.lock() = Schedule::new(Progress::default());
+            *self.state.known.lock() = Known::default();
+        }
+        let mut known = self.state.known.lock();
+        stores.note(options, &mut known);
+        known.reach = None;
+        Ok(stores)
+    }
+
+    fn copier(&self, stores: &Stores) -> Result<Copier> {
+        Copier::new(&stores.source, &stores.destination, &self.shared)
+    }
+
+    fn check_none_given_up(&self) -> Result<()> {
+        let schedule = self.schedule.lock();
+        let mut keys = schedule.given_up();
+        let count = keys.len();
+        if let Some(Key { bucket, key }) = keys.next() {
+            bail!(
+                "the copy is not complete. The warnings above say why {count} of its keys could \
+                 not be copied, such as {key:?} of bucket {bucket}"
+            );
+        }
+        ensure!(!schedule.is_held(), "the copy is not complete: too many keys have failed");
+        Ok(())
+    }
+
+    /// Passes on an error that ends the run, and logs one after which to try again.
+    fn tolerate(&self, error: anyhow::Error) -> Result<()> {
+        let is_denied = |error: &Error| {
+            matches!(error, Error::Invalid(_) | Error::OtherCluster(_))
+                || error.status() == Some(403)
+        };
+        if self.options.once || error.is::<Doubt>() || error.downcast_ref().is_some_and(is_denied) {
+            return Err(error);
+        }
+        self.warn(&error);
+        Ok(())
     }
 
     /// Logs a failure that will be tried again, unless another has just been logged.
@@ -274,6 +350,18 @@ impl Mirror {
     }
 
     /// It returns only with an error.
+    async fn keep_sampling(&self, sampler: &Copier) -> Result<()> {
+        loop {
+            sleep(SAMPLE_INTERVAL).await;
+            match sample::check_next_page(self, sampler).await {
+                Err(error) if error.is::<Doubt>() || is_other_cluster(&error) => return Err(error),
+                Err(error) => self.warn(&error),
+                Ok(()) => {}
+            }
+        }
+    }
+
+    /// It returns only with an error.
     async fn keep_saving(&self) -> Result<()> {
         loop {
             sleep(SAVE_INTERVAL).await;
@@ -281,48 +369,16 @@ impl Mirror {
         }
     }
 
-    async fn save(&self, is_stopped: bool) -> Result<()> {
+    async fn save(&self, is_drained: bool) -> Result<()> {
         let (progress, pending_keys) = {
             let schedule = self.schedule.lock();
             (schedule.done().clone(), schedule.pending())
         };
-        let totals = *self.totals.lock();
-        self.state.save(progress, pending_keys, totals, is_stopped).await
+        let (totals, has_leases) = (*self.totals.lock(), self.shared.leases.are_offered());
+        self.state.save(Run { progress, pending_keys, totals, is_drained, has_leases }).await
     }
 }
 
-/// Each worker has its own clients. A client stays with one server, so together they use them all.
-struct Workers {
-    idle: Vec<Copier>,
-    busy: JoinSet<Ended>,
-}
-
-struct Ended {
-    copier: Copier,
-    task: Task,
-    outcome: Result<Copied>,
-}
-
-impl Workers {
-    fn new(options: &Options) -> Result<Workers> {
-        let large_transfers = Arc::new(Semaphore::new(LARGE_TRANSFERS));
-        let copier = |_| {
-            Ok(Copier {
-                source: Client::new(&options.source.endpoints, &options.source.config)?,
-                destination: Destination::new(&options.destination)?,
-                large_transfers: large_transfers.clone(),
-                spool_dir: options.state_dir.clone(),
-            })
-        };
-        let idle = (0..options.workers).map(copier).collect::<Result<_>>()?;
-        Ok(Workers { idle, busy: JoinSet::new() })
-    }
-
-    fn start(&mut self, task: Task, copy_bucket: String, followed: Position) {
-        let copier = self.idle.pop().expect("the caller has seen an idle worker");
-        self.busy.spawn(async move {
-            let outcome = copier.update(&task, &copy_bucket, followed).await;
-            Ended { copier, task, outcome }
-        });
-    }
+fn is_other_cluster(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::OtherCluster(_)))
 }

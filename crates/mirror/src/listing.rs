@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 
 use shardwright_client::{Client, ListOptions, Listed, Result};
 
+use crate::schedule::Approach;
+
 /// One page of a bucket's listing.
 pub struct Page {
-    objects: Vec<Listed>,
+    pub objects: Vec<Listed>,
     has_more: bool,
 }
 
@@ -33,34 +35,53 @@ impl Page {
     }
 
     /// The last key that the page covers, or `None` if it reaches the end of the bucket.
-    fn end(&self) -> Option<&String> {
+    pub fn end(&self) -> Option<&String> {
         self.objects.last().filter(|_| self.has_more).map(|last| &last.key)
     }
 }
 
-/// The keys to bring up to date in the range that both pages cover.
-#[derive(Debug, PartialEq, Eq)]
+/// The range of keys that two pages both cover.
 pub struct Comparison {
-    /// Each key, and whether its ETags match. Its headers may still differ, since no listing shows
-    /// those.
-    pub keys: Vec<(String, bool)>,
+    pub keys: Vec<Pair>,
     /// The end of that range, unless it is the end of the bucket.
     pub end: Option<String>,
 }
 
-/// With `keeps_extra`, the keys that only the copy has are left out.
-pub fn compare(source: &Page, copy: &Page, keeps_extra: bool) -> Comparison {
+/// One key, with its ETag in each store that has it. No listing shows its headers.
+pub struct Pair {
+    pub key: String,
+    pub original: Option<String>,
+    pub copy: Option<String>,
+}
+
+pub fn compare(source: &Page, copy: &Page) -> Comparison {
     let end = source.end().into_iter().chain(copy.end()).min().cloned();
     let is_covered = |listed: &&Listed| end.as_ref().is_none_or(|end| listed.key <= *end);
     let mut copies: BTreeMap<_, _> =
-        copy.objects.iter().filter(is_covered).map(|it| (&it.key, &it.etag)).collect();
-    let originals = source.objects.iter().filter(is_covered);
-    let mut keys: Vec<_> =
-        originals.map(|it| (it.key.clone(), copies.remove(&it.key) == Some(&it.etag))).collect();
-    if !keeps_extra {
-        keys.extend(copies.into_keys().map(|key| (key.clone(), false)));
-    }
+        copy.objects.iter().filter(is_covered).map(|it| (&it.key, it.etag.clone())).collect();
+    let pair = |it: &Listed| Pair {
+        key: it.key.clone(),
+        original: Some(it.etag.clone()),
+        copy: copies.remove(&it.key),
+    };
+    let mut keys: Vec<_> = source.objects.iter().filter(is_covered).map(pair).collect();
+    let extra =
+        |(key, etag): (&String, _)| Pair { key: key.clone(), original: None, copy: Some(etag) };
+    keys.extend(copies.into_iter().map(extra));
     Comparison { keys, end }
+}
+
+impl Pair {
+    /// What to do about this key, if anything. With `keeps_extra` nothing is deleted, and with
+    /// `spares` nothing is overwritten.
+    pub fn approach(&self, keeps_extra: bool, spares: bool) -> Option<Approach> {
+        match (&self.original, &self.copy) {
+            (None, _) if keeps_extra => None,
+            (Some(_), Some(_)) if spares => Some(Approach::Spare),
+            (original, copy) if original == copy => Some(Approach::Compare),
+            _ => Some(Approach::Replace),
+        }
+    }
 }
 
 #[cfg(test)]
@@ -77,23 +98,21 @@ mod tests {
         Page { objects: words.split_whitespace().map(listed).collect(), has_more }
     }
 
-    fn summary(Comparison { keys, end }: Comparison) -> (String, Option<String>) {
-        let word = |(key, may_match): (String, bool)| if may_match { key + "=" } else { key };
-        (keys.into_iter().map(word).collect::<Vec<_>>().join(" "), end)
+    fn summary(source: &Page, copy: &Page, keeps_extra: bool) -> (String, Option<String>) {
+        let Comparison { keys, end } = compare(source, copy);
+        let word = |pair: Pair| match pair.approach(keeps_extra, false)? {
+            Approach::Replace => Some(pair.key),
+            _ => Some(pair.key + "="),
+        };
+        (keys.into_iter().filter_map(word).collect::<Vec<_>>().join(" "), end)
     }
 
     #[test]
     fn only_the_range_that_both_pages_cover_is_judged() {
         let (source, copy) = (page("a1 b1 d1 f1", true), page("a1 b2 c1 e1", true));
-        assert_eq!(
-            summary(compare(&source, &copy, false)),
-            ("a= b d c e".into(), Some("e".into()))
-        );
-        assert_eq!(summary(compare(&source, &copy, true)), ("a= b d".into(), Some("e".into())));
-        assert_eq!(summary(compare(&page("", false), &copy, false)).1, Some("e".into()));
-        assert_eq!(
-            summary(compare(&page("b1", false), &page("z1", false), false)),
-            ("b z".into(), None)
-        );
+        assert_eq!(summary(&source, &copy, false), ("a= b d c e".into(), Some("e".into())));
+        assert_eq!(summary(&source, &copy, true), ("a= b d".into(), Some("e".into())));
+        assert_eq!(summary(&page("", false), &copy, false).1, Some("e".into()));
+        assert_eq!(summary(&page("b1", false), &page("z1", false), false), ("b z".into(), None));
     }
 }

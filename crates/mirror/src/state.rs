@@ -10,13 +10,15 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use shardwright_client::{LogLine, Position};
-use tracing::warn;
+use shardwright_client::{ClusterIdentity, LogLine, Position};
 
-use crate::{LATE_WRITE_WINDOW, Options, Totals};
+use crate::{LATE_WRITE_WINDOW, Totals};
 
 const NAME: &str = "progress.json";
-const VERSION: u32 = 1;
+/// Version 1 lacks the fields that have defaults, and is read as if they were unknown.
+const VERSION: u32 = 2;
+/// Each `cluster recover` makes positions skip to the next multiple of this.
+const GENERATION_POSITIONS: Position = 2_000_000_000_000;
 
 /// How far the mirror has got.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -48,6 +50,11 @@ impl Progress {
     }
 }
 
+/// The generation in which a write got this position.
+pub fn generation_of(position: Position) -> u64 {
+    position / GENERATION_POSITIONS
+}
+
 /// This machine's clock, in milliseconds since 1970.
 pub fn now_ms() -> i64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64
@@ -56,16 +63,51 @@ pub fn now_ms() -> i64 {
 /// What the mirror knows of a bucket that it has begun to copy.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Bucket {
-    /// The copy may hold objects that exist nowhere else: it was not empty at first, a recovery has
-    /// given up writes since, or the source may be another. A listing then deletes nothing from it.
+    /// The copy was not empty at first, so it may hold objects that exist nowhere else. A listing
+    /// then deletes nothing from it.
     pub keeps_extra: bool,
+    /// The copy was empty at first, so the first listing can overwrite only the mirror's own work.
+    #[serde(default)]
+    pub was_empty: bool,
 }
 
 /// The destination and the buckets that saved progress belongs to.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Target {
-    endpoints: Vec<String>,
-    names: BTreeMap<String, String>,
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Target {
+    pub endpoints: Vec<String>,
+    pub names: BTreeMap<String, String>,
+}
+
+impl Target {
+    /// The name of a bucket's copy, if it has one.
+    pub fn copy_of<'a>(&'a self, bucket: &'a String) -> Option<&'a String> {
+        if self.names.is_empty() { Some(bucket) } else { self.names.get(bucket) }
+    }
+}
+
+/// What is known of the two stores. A change is written by the next save, without waiting for any key.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Known {
+    /// The source's endpoints.
+    pub source: Vec<String>,
+    pub target: Target,
+    /// The buckets that are being copied.
+    pub buckets: BTreeMap<String, Bucket>,
+    #[serde(default)]
+    pub source_cluster: Option<ClusterIdentity>,
+    /// There is none for another kind of store.
+    #[serde(default)]
+    pub destination_cluster: Option<ClusterIdentity>,
+    /// The last line that was read, whether or not its key has been copied.
+    #[serde(default)]
+    pub furthest_line: Option<LogLine>,
+    /// The copy has no write from after this position. That is known only while no mirror runs, and
+    /// not after a crash.
+    #[serde(default)]
+    pub reach: Option<Position>,
+    /// Where the copy is [sampled](crate::sample) next.
+    #[serde(default)]
+    pub sampled: Cursor,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -79,20 +121,18 @@ struct Contents {
     totals: Totals,
     /// The mirror stopped with no write to the copy unanswered.
     is_stopped: bool,
-    /// The source's endpoints.
-    source: Vec<String>,
-    target: Target,
-    buckets: BTreeMap<String, Bucket>,
+    /// Any write that may be on its way has a lease, so the next run can call it off.
+    #[serde(default)]
+    has_leases: bool,
+    #[serde(flatten)]
+    known: Known,
 }
 
 pub struct StateFile {
     dir: PathBuf,
-    source: Vec<String>,
-    target: Target,
-    /// The buckets that are being copied. A change is written by the next save, without waiting for
-    /// any key.
-    pub buckets: Mutex<BTreeMap<String, Bucket>>,
-    /// Until this time, an unanswered write of this run or the previous one may still take effect.
+    pub known: Mutex<Known>,
+    /// Until this time, an unanswered write without a lease, of this run or the previous one, may
+    /// still take effect.
     late_writes_until: Mutex<Option<Instant>>,
     /// Keeps saves in order. It is held until the file is written, even if the save's future is
     /// dropped.
@@ -101,38 +141,19 @@ pub struct StateFile {
 }
 
 impl StateFile {
-    pub fn open(options: &Options) -> Result<(StateFile, Progress)> {
-        let dir = options.state_dir.clone();
-        let lock = fs::create_dir_all(&dir).and_then(|()| File::create(dir.join("lock")));
+    pub fn open(dir: &Path) -> Result<(StateFile, Progress)> {
+        let lock = fs::create_dir_all(dir).and_then(|()| File::create(dir.join("lock")));
         let lock = lock.with_context(|| format!("cannot use {}", dir.display()))?;
         lock.try_lock().with_context(|| format!("another mirror is using {}", dir.display()))?;
 
-        let mut endpoints = options.destination.endpoints.clone();
-        endpoints.sort();
-        let target = Target { endpoints, names: options.buckets.clone() };
         let path = dir.join(NAME);
-        let mut saved = read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let has_crashed = saved.as_ref().is_some_and(|saved| !saved.is_stopped);
-        if saved.take_if(|saved| !saved.target.is_same_as(&target)).is_some() {
-            warn!("the destination or the buckets have changed, so the mirror starts afresh");
-        }
-        let source = options.source.endpoints.clone();
-        if let Some(saved) = &mut saved
-            && !saved.source.iter().any(|endpoint| source.contains(endpoint))
-        {
-            // The feed cannot tell another cluster by its log if that has been trimmed.
-            warn!(
-                "the source has other addresses; without --delete-extra, listings will delete nothing"
-            );
-            saved.buckets.values_mut().for_each(|bucket| bucket.keeps_extra = true);
-        }
-        let (progress, buckets) = saved.map(|it| (it.progress, it.buckets)).unwrap_or_default();
+        let saved = read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let is_in_doubt = saved.as_ref().is_some_and(|it| !it.is_stopped && !it.has_leases);
+        let (progress, known) = saved.map(|it| (it.progress, it.known)).unwrap_or_default();
         let state = StateFile {
-            dir,
-            source,
-            target,
-            buckets: Mutex::new(buckets),
-            late_writes_until: Mutex::new(has_crashed.then(|| Instant::now() + LATE_WRITE_WINDOW)),
+            dir: dir.to_owned(),
+            known: Mutex::new(known),
+            late_writes_until: Mutex::new(is_in_doubt.then(|| Instant::now() + LATE_WRITE_WINDOW)),
             saving: Arc::default(),
             _lock: lock,
         };
@@ -140,7 +161,7 @@ impl StateFile {
     }
 
     pub fn late_writes_until(&self) -> Option<Instant> {
-        *self.late_writes_until.lock()
+        self.late_writes_until.lock().filter(|&until| Instant::now() < until)
     }
 
     pub fn expect_late_writes(&self, until: Instant) {
@@ -148,24 +169,18 @@ impl StateFile {
     }
 
     /// Replaces the file, atomically and durably.
-    pub async fn save(
-        &self,
-        progress: Progress,
-        pending_keys: usize,
-        totals: Totals,
-        is_stopped: bool,
-    ) -> Result<()> {
+    pub async fn save(&self, run: Run) -> Result<()> {
         let turn = self.saving.clone().lock_owned().await;
-        let (target, buckets) = (self.target.clone(), self.buckets.lock().clone());
+        let Run { progress, pending_keys, totals, is_drained, has_leases } = run;
+        let is_sure = self.late_writes_until().is_none();
         let contents = Contents {
             version: VERSION,
             progress,
             pending_keys,
             totals,
-            is_stopped,
-            source: self.source.clone(),
-            target,
-            buckets,
+            is_stopped: is_drained && is_sure,
+            has_leases: has_leases && is_sure,
+            known: self.known.lock().clone(),
         };
         let dir = self.dir.clone();
         let written = tokio::task::spawn_blocking(move || {
@@ -178,11 +193,14 @@ impl StateFile {
     }
 }
 
-impl Target {
-    /// A store that gains or loses a server is still the same store.
-    fn is_same_as(&self, other: &Target) -> bool {
-        self.names == other.names && self.endpoints.iter().any(|it| other.endpoints.contains(it))
-    }
+/// What a save records of the current run.
+pub struct Run {
+    pub progress: Progress,
+    pub pending_keys: usize,
+    pub totals: Totals,
+    /// The run has ended, and so has every worker's last task.
+    pub is_drained: bool,
+    pub has_leases: bool,
 }
 
 fn read(path: &Path) -> Result<Option<Contents>> {
@@ -190,7 +208,8 @@ fn read(path: &Path) -> Result<Option<Contents>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         bytes => serde_json::from_slice(&bytes?)?,
     };
-    ensure!(contents.version == VERSION, "it has version {}, not {VERSION}", contents.version);
+    let version = contents.version;
+    ensure!((1..=VERSION).contains(&version), "it has version {version}, not {VERSION}");
     Ok(Some(contents))
 }
 

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use shardwright_api::{
-    Author, Bucket, BucketConfig, Change, Client, Command, Download, Error, HeldKeyring, Info, Key,
-    KeyWatch, Keyring, Line, ListRequest, Listing, LogRequest, LostPage, Meter, Name, ObjectParts,
-    ObjectPartsRequest, PartListing, PartsRequest, Position, Refusal, Result, Secret, Select,
-    Service, Status, Time, TokenRecord, TokenSerial, Upload, UploadListing, UploadsRequest,
-    WriteClass,
+    Author, Bucket, BucketConfig, Change, Client, ClusterIdentity, Command, Download, Error,
+    HeldKeyring, Info, Key, KeyWatch, Keyring, Line, ListRequest, Listing, LogRequest, LostPage,
+    Meter, Name, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Position, Refusal,
+    Result, Secret, Select, Service, Status, Time, TokenRecord, TokenSerial, Upload, UploadListing,
+    UploadsRequest, WriteClass,
 };
 use shardwright_consensus::unavailable;
 use shardwright_core::model::record::Action;
@@ -211,6 +211,11 @@ impl Service for Node {
 
     fn time(&self) -> Time {
         self.context.peers.time()
+    }
+
+    fn cluster_identity(&self) -> ClusterIdentity {
+        let Context { identity, peers, .. } = &*self.context;
+        ClusterIdentity { id: identity.owner().cluster, generation: peers.generation().0 }
     }
 
     fn meter(&self) -> &Meter {

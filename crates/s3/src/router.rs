@@ -15,7 +15,7 @@ use hyper::header::{AUTHORIZATION, CONNECTION, DATE, HeaderValue, X_CONTENT_TYPE
 use hyper::http::request::Parts;
 use s3s::{S3Result, s3_error};
 use serde_json::json;
-use shardwright_api::Service;
+use shardwright_api::{ClusterIdentity, Service};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -217,6 +217,9 @@ impl Router {
         config::annotate(&*self.service, &head, &path, &mut reply);
         // Caches judge an answer's age by this, and clients send it back in conditions.
         reply.headers_mut().insert(DATE, reply::date(self.service.time().earliest_ms));
+        // Asked last, so that an answer from after a recovery never has the earlier generation.
+        let cluster = reply::text(self.service.cluster_identity().to_string());
+        reply.headers_mut().insert(ClusterIdentity::HEADER, cluster);
         // A browser that guessed the type could run an upload as a script or a style sheet.
         reply.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
         counted.answered(&reply, raw_body.sent_bytes());

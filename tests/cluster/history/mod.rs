@@ -71,6 +71,7 @@ impl Operation {
 fn holds(condition: &Condition, held: Option<&Digest>) -> bool {
     match condition {
         Condition::Always => true,
+        Condition::Leased(_) => unreachable!("no client takes a lease"),
         Condition::Absent => held.is_none(),
         Condition::Present => held.is_some(),
         Condition::Matches(digest) => held == Some(digest),

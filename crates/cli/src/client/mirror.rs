@@ -6,7 +6,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::Args;
 use shardwright_client::{ClusterFile, Config, Trust};
 use shardwright_mirror::{Options, Report, Store};
@@ -40,13 +40,26 @@ pub struct Mirror {
     /// Where the mirror keeps its progress, so that it can resume.
     #[arg(long, value_name = "DIR", default_value = "shardwright-mirror")]
     state: PathBuf,
-    /// Exit once the copy has caught up, instead of following the log.
+    /// Exit once the copy has caught up, instead of following the log. The exit status is 0 only
+    /// if the copy is then complete.
     #[arg(long)]
     once: bool,
-    /// Delete objects that only the copy has, even if they were there before the mirror or were
-    /// lost from the source in `cluster recover`.
+    /// Go on although a store, or the source's history, is not the same as before. This forgets the
+    /// progress, and compares the two stores again.
+    #[arg(long)]
+    start_over: bool,
+    /// Replace objects that were in the destination before the mirror and differ, although they may
+    /// be newer. With --restore: take the copy's value where it is not known which is newer.
+    #[arg(long)]
+    overwrite: bool,
+    /// Delete objects that only the copy has, even if they were there before the mirror. With
+    /// --restore: delete again what the cluster had deleted in writes that it has lost.
     #[arg(long)]
     delete_extra: bool,
+    /// Copy the other way, and exit: give the cluster each object of which the copy has the newest
+    /// value that is left.
+    #[arg(long, conflicts_with = "start_over")]
+    restore: bool,
     /// How many keys are copied at once. A distant store needs more.
     #[arg(long, value_name = "N", default_value = "128")]
     parallel: NonZero<u16>,
@@ -67,6 +80,7 @@ impl Mirror {
         tokio::runtime::Runtime::new()?.block_on(async {
             let mut signals = StopSignals::catch()?;
             // A mirror goes on if nobody reads what it prints.
+            let describe = if self.restore { describe_restore } else { describe };
             let print = || _ = writeln!(io::stdout(), "{}", describe(&mirror.report()));
             let keep_printing = async {
                 loop {
@@ -74,11 +88,23 @@ impl Mirror {
                     print();
                 }
             };
+            let work = async {
+                if !self.restore {
+                    return mirror.run(signals.next()).await;
+                }
+                tokio::select! {
+                    outcome = mirror.restore() => outcome,
+                    () = signals.next() => bail!("the restore was stopped before it was complete"),
+                }
+            };
             let outcome = tokio::select! {
-                outcome = mirror.run(signals.next()) => outcome,
+                outcome = work => outcome,
                 never = keep_printing => never,
             };
-            print();
+            // After an error, the progress may not be of these stores.
+            if outcome.is_ok() || self.restore {
+                print();
+            }
             outcome
         })
     }
@@ -97,6 +123,8 @@ impl Mirror {
             workers: self.parallel.get().into(),
             once: self.once,
             delete_extra: self.delete_extra,
+            overwrite: self.overwrite,
+            start_over: self.start_over,
         })
     }
 
@@ -138,4 +166,10 @@ fn describe(Report { complete, lag, listing, pending_keys, totals }: &Report) ->
         totals.deleted_objects,
         totals.failures
     )
+}
+
+fn describe_restore(Report { totals, .. }: &Report) -> String {
+    let (restored, size) = (totals.copied_objects, bytes(totals.copied_bytes));
+    let (deleted, failed) = (totals.deleted_objects, totals.failures);
+    format!("{restored} restored ({size}), {deleted} deleted, {failed} failed")
 }

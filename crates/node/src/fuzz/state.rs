@@ -46,6 +46,7 @@ fn any_command(random: &mut StdRng, meta: &ClusterMeta) -> Command {
         Condition::Matches(vec![attributes.etag]),
         Condition::Differs(vec![attributes.etag]),
         Condition::MatchesFields(Box::default()),
+        Condition::Leased(1),
     ];
     let condition = condition[random.random_range(0..condition.len())].clone();
     match random.random_range(0..16) {

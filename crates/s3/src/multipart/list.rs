@@ -3,11 +3,11 @@
 use s3s::{S3Result, s3_error};
 use shardwright_api::{
     Info, Key, ListRequest, PartsRequest, Pending, Service, UploadId, UploadsRequest,
-    upload_id_text,
+    parse_upload_id, upload_id_text,
 };
 
 use super::scheme::Scheme;
-use super::upload::{UploadOptions, document_for, parse_id};
+use super::upload::{UploadOptions, document_for};
 use crate::bucket::listing;
 use crate::bucket::owner::ACCOUNT;
 use crate::document::Document;
@@ -90,7 +90,9 @@ fn page_wanted(bucket: String, query: &Query) -> S3Result<UploadsRequest> {
             after: text("key-marker"),
             limit: query.parsed("max-uploads")?.unwrap_or(MAX_LISTED).min(MAX_LISTED),
         },
-        after_upload: marker.map(|marker| parse_id(marker).ok_or_else(invalid)).transpose()?,
+        after_upload: marker
+            .map(|marker| parse_upload_id(marker).ok_or_else(invalid))
+            .transpose()?,
     })
 }
 

@@ -4,7 +4,7 @@
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
-    Command, Key, Pending, Position, Refusal, Service, Step, UploadId, upload_id_text,
+    Command, Key, Pending, Position, Refusal, Service, Step, UploadId, parse_upload_id,
 };
 
 use super::scheme::Scheme;
@@ -45,12 +45,8 @@ pub fn document_for(key: &Key) -> Document {
     Document::default().text("Bucket", &key.bucket).text("Key", &key.key)
 }
 
-pub fn parse_id(text: &str) -> Option<UploadId> {
-    UploadId::from_str_radix(text, 16).ok().filter(|&upload| upload_id_text(upload) == text)
-}
-
 pub fn upload_id(query: &Query) -> S3Result<UploadId> {
-    let upload = query.get("uploadId").and_then(parse_id);
+    let upload = query.get("uploadId").and_then(parse_upload_id);
     upload.ok_or_else(|| from_service(Refusal::NoSuchUpload.into()))
 }
 

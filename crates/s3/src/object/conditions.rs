@@ -8,7 +8,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use hyper::HeaderMap;
 use s3s::{S3Result, s3_error};
-use shardwright_api::{Condition, Etag, ExpectedFields, Info, Refusal, Span};
+use shardwright_api::{
+    Condition, Etag, ExpectedFields, Info, LEASE_HEADER, Refusal, Span, parse_upload_id,
+};
 
 use crate::date;
 use crate::head::header;
@@ -19,7 +21,15 @@ use crate::reply::error::from_service;
 const MAX_TAGS: usize = 16;
 
 pub fn of_write(headers: &HeaderMap) -> S3Result<Condition> {
-    of_tags(header(headers, "if-match")?, header(headers, "if-none-match")?)
+    let of_tags = of_tags(header(headers, "if-match")?, header(headers, "if-none-match")?)?;
+    match header(headers, LEASE_HEADER)?.map(parse_upload_id) {
+        None => Ok(of_tags),
+        Some(Some(upload)) if of_tags == Condition::Always => Ok(Condition::Leased(upload)),
+        Some(_) => Err(s3_error!(
+            InvalidArgument,
+            "{LEASE_HEADER} takes an upload's id, and goes with no other condition"
+        )),
+    }
 }
 
 pub fn of_tags(if_match: Option<&str>, if_none_match: Option<&str>) -> S3Result<Condition> {

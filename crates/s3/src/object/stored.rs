@@ -8,7 +8,7 @@ use hyper::HeaderMap;
 use hyper::header::{self, HeaderName, HeaderValue};
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
-use shardwright_api::Attributes;
+use shardwright_api::{Attributes, MAX_STORED_HEADERS};
 
 use crate::checksum::{Algorithm, Checksum, Verified};
 
@@ -58,13 +58,17 @@ enum Field<'a> {
 /// Picks out and encodes those of a request's headers that are kept.
 pub fn encode(headers: &HeaderMap) -> S3Result<Vec<u8>> {
     let mut stored = Vec::new();
-    let mut metadata_bytes = 0;
+    let (mut fields, mut metadata_bytes) = (0, 0);
     for (name, value) in headers {
         let Some(field) = Field::of(name, value.as_bytes()) else { continue };
         if let Field::Metadata { name, value } = field {
             metadata_bytes += name.len() + value.len();
         }
         field.add_to(&mut stored);
+        fields += 1;
+    }
+    if fields > MAX_STORED_HEADERS {
+        return Err(s3_error!(MetadataTooLarge, "the limit is {MAX_STORED_HEADERS} headers"));
     }
     if metadata_bytes > MAX_METADATA_BYTES {
         return Err(s3_error!(MetadataTooLarge, "the limit is {MAX_METADATA_BYTES} bytes"));

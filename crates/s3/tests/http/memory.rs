@@ -294,6 +294,10 @@ impl Service for Memory {
         shardwright_api::Time::exactly(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64)
     }
 
+    fn cluster_identity(&self) -> shardwright_api::ClusterIdentity {
+        Default::default()
+    }
+
     fn meter(&self) -> &shardwright_api::Meter {
         &self.meter
     }

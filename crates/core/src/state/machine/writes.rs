@@ -2,7 +2,8 @@
 //! pack's live bytes.
 
 use shardwright_api::{
-    Attributes, Command, Condition, Etag, Info, Key, Name, Op, Position, Refusal,
+    Attributes, Command, Condition, Etag, Info, Key, LEASE_KEY, Name, Op, Pending, Position,
+    Refusal,
 };
 
 use super::Machine;
@@ -181,6 +182,12 @@ impl Machine {
         row: &[u8],
         condition: &Condition,
     ) -> Answer<Option<u64>> {
+        if let Condition::Leased(upload) = *condition {
+            let lease = Key { bucket: bucket.into(), key: LEASE_KEY.into() };
+            if self.buffer.get::<Pending>(&rows::upload(&lease, upload))?.is_none() {
+                return Ok(Err(Refusal::ConditionFailed));
+            }
+        }
         let old: Option<Value> = self.buffer.get(row)?;
         if let Some(refusal) = refusal(condition, old.as_ref().map(|old| &old.info)) {
             return Ok(Err(refusal));
@@ -331,7 +338,8 @@ impl Machine {
 /// Why a write may not go ahead, given what its key holds.
 fn refusal(condition: &Condition, held: Option<&Info>) -> Option<Refusal> {
     let holds = match (condition, held) {
-        (Condition::Always, _) | (Condition::Absent | Condition::Differs(_), None) => true,
+        (Condition::Always | Condition::Leased(_), _) => true,
+        (Condition::Absent | Condition::Differs(_), None) => true,
         (_, None) => return Some(Refusal::NoSuchKey),
         (Condition::Absent, Some(_)) => false,
         (Condition::Present, Some(_)) => true,

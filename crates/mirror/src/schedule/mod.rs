@@ -4,10 +4,16 @@
 //! ones are done. One worker at a time has a key, which keeps that key's writes in order. A key that
 //! changes many times while it waits is copied once. One that changes while it is being copied is
 //! copied again, since its worker may have read it before the change.
+//!
+//! Keys that have failed wait in a queue of their own, and only so many are remembered. So however
+//! many there are, they hold back the checkpoint and no other key.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Instant;
+
+/// The most failing keys that are remembered. The others only [hold](Schedule::hold) the checkpoint.
+pub const MAX_FAILING_KEYS: usize = 100_000;
 
 /// A key of the source.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -16,12 +22,21 @@ pub struct Key {
     pub key: String,
 }
 
+/// How to treat what the copy holds. Of two that apply to a key, the earlier one here wins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Approach {
+    Replace,
+    /// It may be right already, so it is worth comparing before any bytes are fetched.
+    Compare,
+    /// It may be newer than the source's, so the key fails if the two differ.
+    Spare,
+}
+
 /// A key that has to be brought up to date.
 #[derive(Clone, Debug)]
 pub struct Task {
     pub key: Key,
-    /// The copy may be right already, so it is worth comparing before any bytes are fetched.
-    pub may_match: bool,
+    pub approach: Approach,
     /// How often in a row it has failed.
     pub failures: u32,
     /// The batch that is not done until this task is.
@@ -44,15 +59,21 @@ pub struct Schedule<C> {
     waiting: HashMap<Key, Task>,
     /// The waiting keys that are not running, oldest first.
     queue: VecDeque<Key>,
-    running: HashSet<Key>,
+    /// The same, for those that have failed.
+    retry_queue: VecDeque<Key>,
+    running: HashMap<Key, Task>,
     /// The delayed tasks, by their due time and a sequence number.
     delayed: BTreeMap<(Instant, u64), Task>,
     next_delayed: u64,
     /// For each key that has failed, its retry's entry in `delayed`.
     retries: HashMap<Key, (Instant, u64)>,
+    /// The keys that are not tried again unless they change, and the batch that each keeps open.
+    given_up: HashMap<Key, u64>,
+    /// A batch that stays open for keys that are not remembered.
+    held: Option<u64>,
 }
 
-impl<C> Schedule<C> {
+impl<C: Clone> Schedule<C> {
     pub fn new(checkpoint: C) -> Schedule<C> {
         Schedule {
             latest: checkpoint,
@@ -60,10 +81,13 @@ impl<C> Schedule<C> {
             batches: BTreeMap::new(),
             waiting: HashMap::new(),
             queue: VecDeque::new(),
-            running: HashSet::new(),
+            retry_queue: VecDeque::new(),
+            running: HashMap::new(),
             delayed: BTreeMap::new(),
             next_delayed: 0,
             retries: HashMap::new(),
+            given_up: HashMap::new(),
+            held: None,
         }
     }
 
@@ -82,14 +106,27 @@ impl<C> Schedule<C> {
         self.waiting.len() + self.running.len() + self.delayed.len()
     }
 
-    /// The tasks that only need a worker.
+    /// The keys that wait to be tried again.
+    pub fn failing(&self) -> usize {
+        self.retries.len() + self.retry_queue.len()
+    }
+
+    /// The keys that were given up, as far as they are remembered.
+    pub fn given_up(&self) -> impl ExactSizeIterator<Item = &Key> {
+        self.given_up.keys()
+    }
+
+    pub fn running(&self) -> impl Iterator<Item = &Task> {
+        self.running.values()
+    }
+
+    /// The tasks that only need a worker, and have not failed.
     pub fn queued(&self) -> usize {
         self.queue.len()
     }
 
-    /// Adds a batch of keys, each with its [`Task::may_match`]. With `again_at`, each is also
-    /// compared once more at that time.
-    pub fn add(&mut self, keys: Vec<(Key, bool)>, checkpoint: C, again_at: Option<Instant>) {
+    /// Adds a batch of keys, and with `again_at` does each once more at that time.
+    pub fn add(&mut self, keys: Vec<(Key, Approach)>, checkpoint: C, again_at: Option<Instant>) {
         let batch = self.next_batch;
         let previous = std::mem::replace(&mut self.latest, checkpoint);
         self.next_batch += 1;
@@ -97,8 +134,8 @@ impl<C> Schedule<C> {
             return;
         }
         self.batches.insert(batch, Batch { previous, open_tasks: keys.len() });
-        for (key, may_match) in keys {
-            let task = Task { key, may_match, failures: 0, batch };
+        for (key, approach) in keys {
+            let task = Task { key, approach, failures: 0, batch };
             if let Some(due) = again_at {
                 self.repeat_at(due, &task);
             }
@@ -107,7 +144,8 @@ impl<C> Schedule<C> {
     }
 
     /// Takes the key that has waited longest. It is not given out again until [`Schedule::finish`].
-    pub fn start(&mut self, now: Instant) -> Option<Task> {
+    /// Keys that have failed come first, but only while fewer than `most_retries` of them run.
+    pub fn start(&mut self, now: Instant, most_retries: usize) -> Option<Task> {
         while let Some(due) = self.delayed.first_entry().filter(|first| first.key().0 <= now) {
             let (place, task) = due.remove_entry();
             if self.retries.get(&task.key) == Some(&place) {
@@ -115,28 +153,33 @@ impl<C> Schedule<C> {
             }
             self.enqueue(task);
         }
-        let key = self.queue.pop_front()?;
+        let is_retry = !self.retry_queue.is_empty()
+            && self.running().filter(|task| task.failures > 0).count() < most_retries;
+        let key = if is_retry { self.retry_queue.pop_front() } else { self.queue.pop_front() }?;
         let task = self.waiting.remove(&key).expect("a queued key is waiting");
-        assert!(self.running.insert(key), "one worker at a time has a key");
+        assert!(self.running.insert(key, task.clone()).is_none(), "one worker at a time has a key");
         Some(task)
     }
 
     /// Schedules a running task to be done again at `due`. Its batch stays open until then.
     pub fn repeat_at(&mut self, due: Instant, task: &Task) {
         self.batches.get_mut(&task.batch).expect("the task keeps it open").open_tasks += 1;
-        let again = Task { may_match: true, ..task.clone() };
-        self.delayed.insert((due, self.next_delayed), again);
+        self.delayed.insert((due, self.next_delayed), task.clone());
         self.next_delayed += 1;
     }
 
     /// Schedules the retry of a task that has failed. A key has at most one retry pending, however
     /// often it changes.
     pub fn retry_at(&mut self, due: Instant, task: &Task) {
+        if self.failing() >= MAX_FAILING_KEYS {
+            return self.hold_batch(task.batch);
+        }
         let mut due = due;
         let mut retry = Task { failures: task.failures + 1, ..task.clone() };
         let earlier = self.retries.remove(&task.key).and_then(|at| self.delayed.remove_entry(&at));
         if let Some(((earlier_due, _), earlier)) = &earlier {
             (due, retry.batch) = (due.min(*earlier_due), retry.batch.min(earlier.batch));
+            retry.approach = retry.approach.min(earlier.approach);
         }
         self.retries.insert(task.key.clone(), (due, self.next_delayed));
         self.repeat_at(due, &retry);
@@ -145,12 +188,63 @@ impl<C> Schedule<C> {
         }
     }
 
-    pub fn finish(&mut self, task: &Task) {
-        assert!(self.running.remove(&task.key), "only a running task finishes");
-        if self.waiting.contains_key(&task.key) {
-            self.queue.push_back(task.key.clone());
+    /// Keeps the batch of a running task open until another task for its key succeeds.
+    pub fn give_up(&mut self, task: &Task) {
+        if self.given_up.len() >= MAX_FAILING_KEYS {
+            return self.hold_batch(task.batch);
+        }
+        let earlier = self.given_up.remove(&task.key);
+        let batch = self.keep_earliest_open(earlier, task.batch);
+        self.given_up.insert(task.key.clone(), batch);
+    }
+
+    pub fn finish(&mut self, task: &Task, has_succeeded: bool) {
+        assert!(self.running.remove(&task.key).is_some(), "only a running task finishes");
+        if let Some(waiting) = self.waiting.get(&task.key) {
+            let queue = if waiting.failures > 0 { &mut self.retry_queue } else { &mut self.queue };
+            queue.push_back(task.key.clone());
+        }
+        if has_succeeded && let Some(batch) = self.given_up.remove(&task.key) {
+            self.close_task(batch);
         }
         self.close_task(task.batch);
+    }
+
+    /// Keeps [`Schedule::done`] from passing the latest checkpoint, because keys are being left out.
+    pub fn hold(&mut self) {
+        if self.held.is_none() {
+            let batch = Batch { previous: self.latest.clone(), open_tasks: 1 };
+            self.batches.insert(self.next_batch, batch);
+            self.held = Some(self.next_batch);
+            self.next_batch += 1;
+        }
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.held.is_some()
+    }
+
+    /// Ends a hold. It forgets the checkpoints after the one that is done, and returns that. The
+    /// caller must add all keys since then again.
+    pub fn rewind(&mut self) -> C {
+        self.latest = self.done().clone();
+        self.batches.values_mut().for_each(|batch| batch.previous = self.latest.clone());
+        if let Some(batch) = self.held.take() {
+            self.close_task(batch);
+        }
+        self.latest.clone()
+    }
+
+    fn hold_batch(&mut self, batch: u64) {
+        self.held = Some(self.keep_earliest_open(self.held, batch));
+    }
+
+    /// Of a batch that is being kept open and that of a running task, keeps only the earlier.
+    fn keep_earliest_open(&mut self, kept: Option<u64>, batch: u64) -> u64 {
+        self.batches.get_mut(&batch).expect("the task keeps it open").open_tasks += 1;
+        let Some(kept) = kept else { return batch };
+        self.close_task(kept.max(batch));
+        kept.min(batch)
     }
 
     /// Two waiting tasks for one key become one, which keeps the earlier of their batches open.
@@ -160,13 +254,15 @@ impl<C> Schedule<C> {
                 let first = entry.get_mut();
                 let later = first.batch.max(task.batch);
                 first.batch = first.batch.min(task.batch);
-                first.may_match |= task.may_match;
+                first.approach = first.approach.min(task.approach);
                 first.failures = first.failures.max(task.failures);
                 self.close_task(later);
             }
             Entry::Vacant(entry) => {
-                if !self.running.contains(&task.key) {
-                    self.queue.push_back(task.key.clone());
+                if !self.running.contains_key(&task.key) {
+                    let queue =
+                        if task.failures > 0 { &mut self.retry_queue } else { &mut self.queue };
+                    queue.push_back(task.key.clone());
                 }
                 entry.insert(task);
             }
@@ -183,75 +279,4 @@ impl<C> Schedule<C> {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::time::Duration;
-
-    use super::*;
-
-    fn keys(names: &str) -> Vec<(Key, bool)> {
-        names.chars().map(|name| (Key { bucket: "b".into(), key: name.into() }, false)).collect()
-    }
-
-    #[test]
-    fn a_checkpoint_holds_only_when_all_earlier_keys_are_done() {
-        let (mut schedule, now) = (Schedule::new(0), Instant::now());
-        schedule.add(keys("a"), 1, None);
-        schedule.add(keys(""), 2, None);
-        schedule.add(keys("bc"), 3, None);
-        let [a, b, c] = [(); 3].map(|()| schedule.start(now).unwrap());
-        let done = [b, a, c].map(|task| {
-            schedule.finish(&task);
-            *schedule.done()
-        });
-        assert_eq!(done, [0, 2, 3]);
-    }
-
-    #[test]
-    fn changes_during_a_copy_cause_one_more_copy_after_it() {
-        let (mut schedule, now) = (Schedule::new(0), Instant::now());
-        schedule.add(keys("aa"), 1, None);
-        let first = schedule.start(now).unwrap();
-        schedule.add(keys("a"), 2, None);
-        schedule.add(keys("a"), 3, None);
-        assert!(schedule.start(now).is_none());
-        schedule.finish(&first);
-        assert_eq!(*schedule.done(), 1);
-        let second = schedule.start(now).unwrap();
-        schedule.finish(&second);
-        assert_eq!((*schedule.done(), schedule.pending()), (3, 0));
-    }
-
-    #[test]
-    fn a_key_that_keeps_changing_and_failing_waits_for_one_retry() {
-        let (mut schedule, now) = (Schedule::new(0), Instant::now());
-        let later = now + Duration::from_secs(1);
-        for checkpoint in 1..=50 {
-            schedule.add(keys("a"), checkpoint, None);
-            let task = schedule.start(now).unwrap();
-            schedule.retry_at(later, &task);
-            schedule.finish(&task);
-        }
-        assert_eq!((*schedule.done(), schedule.pending()), (0, 1));
-        let retry = schedule.start(later).unwrap();
-        schedule.finish(&retry);
-        assert_eq!((*schedule.done(), schedule.retries.len()), (50, 0));
-    }
-
-    #[test]
-    fn a_repeat_holds_the_checkpoint_back_but_not_its_key_or_any_other() {
-        let (mut schedule, now) = (Schedule::new(0), Instant::now());
-        let later = now + Duration::from_secs(30);
-        schedule.add(keys("a"), 1, Some(later));
-        for checkpoint in 2..100 {
-            schedule.add(keys("ab"), checkpoint, None);
-            while let Some(task) = schedule.start(now) {
-                schedule.finish(&task);
-            }
-        }
-        assert_eq!((*schedule.done(), schedule.pending(), schedule.batches.len()), (0, 1, 1));
-        let repeat = schedule.start(later).unwrap();
-        assert!(repeat.may_match);
-        schedule.finish(&repeat);
-        assert_eq!(*schedule.done(), 99);
-    }
-}
+mod tests;

@@ -1,0 +1,246 @@
+//! Bringing one key of the copy up to date with the source.
+//!
+//! An object that was uploaded in parts is copied in the same parts. So every object has the same
+//! ETag in both stores, and the two can be compared without keeping any record of what was copied.
+
+mod parts;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::BytesMut;
+use md5::{Digest, Md5};
+use shardwright_client::{
+    Client, Download, Error, Info, LogQuery, Metadata, Payload, Position, Refusal,
+};
+use tokio::io::AsyncWriteExt;
+use tokio::sync::Semaphore;
+
+use crate::Store;
+use crate::destination::{Destination, Leases};
+use crate::schedule::{Approach, Key, Task};
+use crate::state::Progress;
+
+/// How many parts and large objects are in transit at once, whatever the number of workers.
+const LARGE_TRANSFERS: usize = 16;
+/// The largest object that any worker may hold at once. A larger one needs one of the permits for
+/// large transfers.
+const SMALL_BYTES: u64 = 8 << 20;
+/// A large transfer keeps this much in memory. Beyond that it goes through a temporary file.
+const MEMORY_BYTES: u64 = 32 << 20;
+const SOURCE: &str = "reading the source";
+const DESTINATION: &str = "writing the copy";
+
+/// What updating a key did to the copy.
+pub enum Copied {
+    Object { bytes: u64 },
+    Deletion,
+    Nothing,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the destination already holds another value, which may be newer. It is left as it is; \
+     --overwrite replaces it"
+)]
+pub struct Differs;
+
+/// What all copiers have in common.
+pub struct Shared {
+    pub leases: Arc<Leases>,
+    /// The highest position of any value that has been read from the source.
+    pub reach: AtomicU64,
+    large_transfers: Semaphore,
+    spool_dir: PathBuf,
+}
+
+impl Shared {
+    pub fn new(spool_dir: PathBuf) -> Arc<Shared> {
+        let large_transfers = Semaphore::new(LARGE_TRANSFERS);
+        Arc::new(Shared { leases: Arc::default(), reach: 0.into(), large_transfers, spool_dir })
+    }
+}
+
+/// Each has its own clients. A client stays with one server, so together they use them all.
+pub struct Copier {
+    pub source: Client,
+    pub destination: Destination,
+    shared: Arc<Shared>,
+}
+
+impl Copier {
+    pub fn new(source: &Store, destination: &Store, shared: &Arc<Shared>) -> Result<Copier> {
+        Ok(Copier {
+            source: Client::new(&source.endpoints, &source.config)?,
+            destination: Destination::new(destination, &shared.leases)?,
+            shared: shared.clone(),
+        })
+    }
+
+    /// Sets for how long each request is repeated.
+    pub fn set_patience(&mut self, patience: Duration) {
+        self.source = self.source.giving_up_after(patience);
+        self.destination.patience = patience;
+    }
+
+    /// Updates a key in `copy_bucket` to a state that the source had at some time during this call.
+    /// The copy is `complete` up to one position, and the log has been `followed` to another.
+    pub async fn update(
+        &self,
+        Task { key, approach, .. }: &Task,
+        copy_bucket: &str,
+        Progress { complete, followed, .. }: &Progress,
+    ) -> Result<Copied> {
+        self.destination.settle(copy_bucket, Some(&key.key)).await.context(DESTINATION)?;
+        if *approach != Approach::Replace
+            && let Some(copy) = self.head_copy(key, copy_bucket).await?
+            && let Some(original) = self.head_original(key).await?
+        {
+            // Two values can be made to have one MD5, so a write since `complete` is always copied.
+            let is_old = complete.is_none() || original.0.position <= *complete;
+            match is_same(&original, &copy) {
+                true if is_old => return Ok(Copied::Nothing),
+                false if *approach == Approach::Spare => return Err(Differs.into()),
+                _ => {}
+            }
+        }
+        if let Some(bytes) = self.copy(key, copy_bucket).await? {
+            return Ok(Copied::Object { bytes });
+        }
+        self.check_source_has_reached(followed.unwrap_or(0)).await?;
+        self.delete(key, copy_bucket).await
+    }
+
+    /// Copies the source's object, if it has one, and returns its size.
+    pub async fn copy(&self, key: &Key, copy_bucket: &str) -> Result<Option<u64>> {
+        let mut turn = None;
+        loop {
+            let download = self.source.download_part(&key.bucket, &key.key, None).await;
+            let Some(download) = download.context(SOURCE)? else { return Ok(None) };
+            let (info, metadata) = (download.info.clone(), download.metadata());
+            self.shared.reach.fetch_max(info.position.unwrap_or(0), Ordering::Relaxed);
+            if let Some((_, parts)) = info.etag.split_once('-') {
+                drop((download, turn));
+                let parts = parts.parse().context("the source's ETag has no count of parts")?;
+                self.copy_in_parts(key, copy_bucket, (&info, &metadata), parts).await?;
+                return Ok(Some(info.size));
+            }
+            if info.size > SMALL_BYTES && turn.is_none() {
+                turn = self.shared.large_transfers.try_acquire().ok();
+                if turn.is_none() {
+                    // Close the download while waiting for a permit, since the source cuts off one
+                    // that stalls.
+                    drop(download);
+                    turn = Some(self.shared.large_transfers.acquire().await?);
+                    continue;
+                }
+            }
+            let ((value, md5), client) = (self.receive(download).await?, &self.destination.client);
+            check_etag(&info, &hex::encode(md5))?;
+            let put = |condition| {
+                let value = (value.clone(), md5);
+                client.put_with_metadata(copy_bucket, &key.key, value, &metadata, condition)
+            };
+            self.destination.write((copy_bucket, &key.key), put).await.context(DESTINATION)?;
+            return Ok(Some(info.size));
+        }
+    }
+
+    /// Whether a write since the last call may yet take effect.
+    pub fn take_unanswered_write(&mut self) -> bool {
+        self.destination.take_unanswered_write()
+    }
+
+    pub async fn head_original(&self, key: &Key) -> Result<Option<(Info, Metadata)>> {
+        self.source.head_with_metadata(&key.bucket, &key.key).await.context(SOURCE)
+    }
+
+    /// A store answers 400 for a name that it does not allow, and so holds nothing under it. But a
+    /// wrong region gets 400 too, so that answer counts only while the bucket itself can be reached.
+    pub async fn head_copy(
+        &self,
+        key: &Key,
+        copy_bucket: &str,
+    ) -> Result<Option<(Info, Metadata)>> {
+        let (destination, client) = (&self.destination, &self.destination.client);
+        let found = match destination.ask(|| client.head_with_metadata(copy_bucket, &key.key)).await
+        {
+            Err(error) if error.status() == Some(400) => {
+                destination.ask(|| client.has_bucket(copy_bucket)).await.map(|_| None)
+            }
+            found => found,
+        };
+        found.context("reading the copy")
+    }
+
+    /// Fails unless the source has reached the position that was followed. A cluster whose disks
+    /// were all put back from old copies lacks the later keys, and the mirror must not delete their
+    /// copies before the feed notices.
+    async fn check_source_has_reached(&self, position: Position) -> Result<()> {
+        let query = LogQuery { from: position.max(1), limit: Some(1), appends_only: false };
+        match self.source.read_log(query).await {
+            Err(Error::Refused(Refusal { oldest: Some(_), .. })) => {}
+            lines => ensure!(
+                position == 0 || !lines.context(SOURCE)?.is_empty(),
+                "the source's log no longer reaches position {position}, so nothing is deleted"
+            ),
+        }
+        Ok(())
+    }
+
+    pub async fn delete(&self, key: &Key, copy_bucket: &str) -> Result<Copied> {
+        let delete =
+            |condition| self.destination.client.delete_if(copy_bucket, &key.key, condition);
+        match self.destination.write((copy_bucket, &key.key), delete).await {
+            // Some stores refuse to delete a key that is absent, or whose name they do not allow.
+            Err(error)
+                if (error.has_code("NoSuchKey") || error.status() == Some(400))
+                    && self.head_copy(key, copy_bucket).await?.is_none() =>
+            {
+                Ok(Copied::Nothing)
+            }
+            deleted => deleted.map(|_| Copied::Deletion).context("deleting the copy"),
+        }
+    }
+
+    /// Reads all of a download, so that it can be checked, signed and, if need be, sent more than
+    /// once. Returns it with its MD5.
+    async fn receive(&self, mut download: Download) -> Result<(Payload, [u8; 16])> {
+        let (mut md5, spool_dir) = (Md5::new(), &self.shared.spool_dir);
+        let size = download.body_bytes().context("the source's answer has no length")?;
+        let value = if size <= MEMORY_BYTES {
+            let mut bytes = BytesMut::with_capacity(size as usize);
+            while let Some(chunk) = download.chunk().await.context(SOURCE)? {
+                md5.update(&chunk);
+                bytes.extend_from_slice(&chunk);
+            }
+            Payload::from(bytes)
+        } else {
+            let spooling = || format!("writing a temporary file in {}", spool_dir.display());
+            let file = tempfile::tempfile_in(spool_dir).with_context(spooling)?;
+            let mut file = tokio::fs::File::from_std(file);
+            while let Some(chunk) = download.chunk().await.context(SOURCE)? {
+                md5.update(&chunk);
+                file.write_all(&chunk).await.with_context(spooling)?;
+            }
+            file.flush().await.with_context(spooling)?;
+            let file = file.into_std().await;
+            tokio::task::spawn_blocking(|| Payload::file(file)).await?.with_context(spooling)?
+        };
+        ensure!(value.size() == size, "the source sent {} bytes of {size}", value.size());
+        Ok((value, md5.finalize().into()))
+    }
+}
+
+/// Whether two stores hold the same object, with the same headers.
+pub fn is_same(one: &(Info, Metadata), other: &(Info, Metadata)) -> bool {
+    (&one.0.etag, one.0.size, &one.1) == (&other.0.etag, other.0.size, &other.1)
+}
+
+fn check_etag(info: &Info, computed: &str) -> Result<()> {
+    ensure!(info.etag == computed, "its ETag is {}, but the bytes read give {computed}", info.etag);
+    Ok(())
+}

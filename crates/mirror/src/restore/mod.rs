@@ -1,0 +1,191 @@
+//! Bringing objects back from the copy, without putting an older value over a newer one.
+//!
+//! Both stores are listed. For each key, `evidence` says which of them has the newer value. What it
+//! cannot decide is left alone and reported. Deletes come last, and only if their number is plausible.
+
+mod evidence;
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, stream};
+use tokio::sync::OnceCell;
+use tokio::time::timeout;
+use tracing::warn;
+
+use self::evidence::{Evidence, Verdict};
+use crate::copier::{Copied, Copier};
+use crate::listing::{self, Page, Pair};
+use crate::schedule::Key;
+use crate::stores::{Doubt, Stores};
+use crate::{Mirror, STOP_TIMEOUT, is_other_cluster};
+
+struct Restore<'a> {
+    mirror: &'a Mirror,
+    /// Their source is the copy, and their destination the cluster.
+    copiers: Vec<Copier>,
+    evidence: Evidence,
+    /// The cluster's keys that it deleted in writes that it has lost.
+    deleted: Vec<Key>,
+    unsure_keys: u64,
+}
+
+pub async fn run(mirror: &Mirror) -> Result<()> {
+    let (options, stores) = (&mirror.options, Stores::identify(&mirror.options).await?);
+    let known = mirror.state.known.lock().clone();
+    let progress = mirror.schedule.lock().done().clone();
+    let other_copy =
+        "this is not the copy that the state directory is of, so name another directory";
+    stores
+        .check_destination(&known)
+        .map_err(|Doubt(why)| anyhow::anyhow!("{why}; {other_copy}"))?;
+    let is_same = known.target.endpoints.is_empty()
+        || known.target.names == options.buckets
+        || !options.buckets.is_empty()
+            && options
+                .buckets
+                .iter()
+                .all(|(bucket, name)| known.target.copy_of(bucket) == Some(name));
+    ensure!(is_same, "other buckets are named than before; {other_copy}");
+
+    mirror.shared.leases.offer(true);
+    let copier = |_| Copier::new(&stores.destination, &stores.source, &mirror.shared);
+    let copiers = (0..options.workers).map(copier).collect::<Result<Vec<_>>>()?;
+    let mut buckets = options.buckets.clone();
+    if buckets.is_empty() {
+        let names = match progress.complete {
+            Some(_) => known.buckets.keys().cloned().collect(),
+            None => copiers[0].source.buckets().await.context("listing the copy's buckets")?,
+        };
+        buckets = names.into_iter().map(|name| (name.clone(), name)).collect();
+    }
+    let evidence = Evidence::gather(&stores, &known, &progress).await?;
+    let mut restore = Restore { mirror, copiers, evidence, deleted: Vec::new(), unsure_keys: 0 };
+    let outcome = restore.all(&buckets).await;
+    let _ = timeout(STOP_TIMEOUT, restore.copiers[0].destination.tidy_up()).await;
+    outcome
+}
+
+impl Restore<'_> {
+    async fn all(&mut self, buckets: &BTreeMap<String, String>) -> Result<()> {
+        for name in buckets.values() {
+            let exists =
+                self.copiers[0].source.has_bucket(name).await.context("reading the copy")?;
+            ensure!(exists, "the copy has no bucket {name}");
+        }
+        for (bucket, name) in buckets {
+            self.bucket(bucket, name).await?;
+        }
+        self.delete().await?;
+        let failures = self.mirror.totals.lock().failures;
+        ensure!(failures == 0, "the restore is not complete: {failures} keys have failed");
+        ensure!(
+            self.unsure_keys == 0,
+            "for {} keys, named above, it is not known which store has the newer value. They are \
+             left as they are; --overwrite takes the copy's",
+            self.unsure_keys
+        );
+        Ok(())
+    }
+
+    async fn bucket(&mut self, bucket: &str, name: &str) -> Result<()> {
+        let prepared = OnceCell::new();
+        let mut after = Some(String::new());
+        while let Some(start) = after {
+            let Copier { source, destination, .. } = &self.copiers[0];
+            let held = destination.ask(|| Page::read(&destination.client, bucket, &start)).await;
+            let copied = Page::read(source, name, &start).await.context("listing the copy")?;
+            let comparison = listing::compare(&held.context("listing the cluster")?, &copied);
+            after = comparison.end;
+
+            let restore = async |(pair, copier): (Pair, _)| {
+                let key = Key { bucket: bucket.into(), key: pair.key.clone() };
+                let is_alike = pair.original == pair.copy;
+                if is_alike && !self.evidence.may_replace(&key) {
+                    return (Ok(Verdict::Keep), key);
+                }
+                (self.key(copier, &key, name, &prepared).await, key)
+            };
+            let keys = stream::iter(comparison.keys.into_iter().zip(self.copiers.iter().cycle()));
+            let outcomes: Vec<_> =
+                keys.map(restore).buffer_unordered(self.copiers.len()).collect().await;
+            for (outcome, key) in outcomes {
+                match outcome {
+                    Ok(Verdict::Keep | Verdict::Restore) => {}
+                    Ok(Verdict::Delete) => self.deleted.push(key),
+                    Ok(Verdict::Unsure) => {
+                        warn!("{:?} of bucket {bucket} differs, and either may be newer", key.key);
+                        self.unsure_keys += 1;
+                    }
+                    Err(error) => self.fail(&key, error)?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Judges one key, and copies it back from the bucket `name` if that is the verdict.
+    async fn key(
+        &self,
+        copier: &Copier,
+        key: &Key,
+        name: &str,
+        prepared: &OnceCell<()>,
+    ) -> Result<Verdict> {
+        let in_copy = Key { bucket: name.into(), key: key.key.clone() };
+        let copied = copier.head_original(&in_copy).await?;
+        let held = copier.head_copy(key, &key.bucket).await?;
+        let verdict = match self.evidence.judge(key, held.as_ref(), copied.as_ref()) {
+            Verdict::Unsure if self.mirror.options.overwrite => Verdict::Restore,
+            verdict => verdict,
+        };
+        if matches!(verdict, Verdict::Restore | Verdict::Delete) {
+            prepared.get_or_try_init(|| copier.destination.prepare(&key.bucket)).await?;
+        }
+        if verdict == Verdict::Restore {
+            let bytes =
+                copier.copy(&in_copy, &key.bucket).await?.context("it has left the copy")?;
+            self.mirror.totals.lock().count(&Copied::Object { bytes });
+        }
+        Ok(verdict)
+    }
+
+    async fn delete(&mut self) -> Result<()> {
+        let (keys, lost_writes) = (std::mem::take(&mut self.deleted), self.evidence.lost_writes);
+        if !self.mirror.options.delete_extra {
+            for Key { bucket, key } in &keys {
+                warn!(
+                    "{key:?} of bucket {bucket} had been deleted; --delete-extra deletes it again"
+                );
+            }
+            return Ok(());
+        }
+        ensure!(
+            keys.len() as u64 <= lost_writes,
+            "the copy lacks {} of the cluster's objects, but the mirror saw only {lost_writes} \
+             writes that were lost. So the copy may be damaged, and nothing is deleted",
+            keys.len()
+        );
+        let delete =
+            async |(key, copier): (Key, &Copier)| (copier.delete(&key, &key.bucket).await, key);
+        let keys = stream::iter(keys.into_iter().zip(self.copiers.iter().cycle()));
+        let mut outcomes = keys.map(delete).buffer_unordered(self.copiers.len());
+        while let Some((outcome, key)) = outcomes.next().await {
+            match outcome {
+                Ok(copied) => self.mirror.totals.lock().count(&copied),
+                Err(error) => self.fail(&key, error)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Reports a key's failure. Only an answer from another store ends the restore.
+    fn fail(&self, Key { bucket, key }: &Key, error: anyhow::Error) -> Result<()> {
+        if is_other_cluster(&error) {
+            return Err(error);
+        }
+        warn!("cannot restore {key:?} of bucket {bucket}: {error:#}");
+        self.mirror.totals.lock().failures += 1;
+        Ok(())
+    }
+}

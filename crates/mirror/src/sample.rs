@@ -1,0 +1,121 @@
+//! Checking, a page of keys at a time, that the copy still holds what the progress says.
+//!
+//! A key that was last written within the progress has been copied. If the copy lacks it, then the
+//! destination has been replaced or emptied, or something else writes there.
+
+use anyhow::{Context, Result};
+use shardwright_client::{Listed, Position};
+
+use crate::Mirror;
+use crate::copier::Copier;
+use crate::listing::Page;
+use crate::schedule::Key;
+use crate::state::{Cursor, Progress};
+use crate::stores::Doubt;
+
+/// Of the keys that differ in a page, only the oldest are looked into. The rest are newer writes.
+const MAX_SUSPECTS: usize = 16;
+
+/// Checks the start of every bucket, and the page whose turn it is.
+pub async fn check_every_bucket(mirror: &Mirror, copier: &Copier) -> Result<()> {
+    let buckets: Vec<_> = mirror.state.known.lock().buckets.keys().cloned().collect();
+    for bucket in buckets {
+        let mut cursor = Cursor { bucket, after: String::new() };
+        // Keys that are too new to have been copied show nothing, so go on until one is found there.
+        while let Checked { has_match: false, end: Some(after) } =
+            check_page(mirror, copier, &cursor).await?
+        {
+            cursor.after = after;
+        }
+    }
+    check_next_page(mirror, copier).await
+}
+
+/// Over time this goes through all keys. It stays at a page that is wrong, so later runs stop too.
+pub async fn check_next_page(mirror: &Mirror, copier: &Copier) -> Result<()> {
+    let cursor = mirror.state.known.lock().sampled.clone();
+    let Checked { end, .. } = check_page(mirror, copier, &cursor).await?;
+    let mut known = mirror.state.known.lock();
+    let later = known.buckets.keys().filter(|bucket| **bucket > cursor.bucket);
+    let next = later.chain(known.buckets.keys()).next().cloned().unwrap_or_default();
+    known.sampled = match end {
+        Some(after) => Cursor { after, ..cursor },
+        None => Cursor { bucket: next, after: String::new() },
+    };
+    Ok(())
+}
+
+#[derive(Default)]
+struct Checked {
+    has_match: bool,
+    /// Where the page ended, if there is more to check in the bucket.
+    end: Option<String>,
+}
+
+async fn check_page(mirror: &Mirror, copier: &Copier, cursor: &Cursor) -> Result<Checked> {
+    let Cursor { bucket, after } = cursor;
+    let progress = mirror.schedule.lock().done().clone();
+    let is_known = mirror.state.known.lock().buckets.contains_key(bucket);
+    let Some(name) = mirror.options.copy_of(bucket).filter(|_| is_known) else {
+        return Ok(Checked::default());
+    };
+    if copied_up_to(&progress, bucket, after).is_none() {
+        return Ok(Checked::default());
+    }
+    let (source, destination) = (&copier.source, &copier.destination);
+    let originals = Page::read(source, bucket, after).await.context("listing the source")?;
+    let copies = destination.ask(|| Page::read(&destination.client, name, after)).await;
+    let copies = copies.context("listing the copy")?;
+    let end = originals.end().into_iter().chain(copies.end()).min().cloned();
+
+    let copy_of = |it: &Listed| {
+        let found = copies.objects.binary_search_by(|copy| copy.key.cmp(&it.key));
+        found.ok().map(|index| &copies.objects[index])
+    };
+    // Some stores have ETags of their own, perhaps only for objects in parts.
+    let keeps_etags = [false, true].map(|has_parts| {
+        let is_kept = |it: &Listed| copy_of(it).is_some_and(|copy| copy.etag == it.etag);
+        mirror.shared.leases.are_offered()
+            || originals.objects.iter().any(|it| it.etag.contains('-') == has_parts && is_kept(it))
+    });
+    let is_alike = |(etag, size): (&String, u64), copy: (&String, u64)| {
+        size == copy.1 && (etag == copy.0 || !keeps_etags[usize::from(etag.contains('-'))])
+    };
+    let covered =
+        originals.objects.iter().filter(|it| end.as_ref().is_none_or(|end| it.key <= *end));
+    let (alike, mut suspects): (Vec<_>, Vec<_>) = covered.partition(|it| {
+        copy_of(it).is_some_and(|copy| is_alike((&it.etag, it.size), (&copy.etag, copy.size)))
+    });
+    suspects.sort_by_key(|it| &it.last_modified);
+
+    for suspect in suspects.into_iter().take(MAX_SUSPECTS) {
+        let key = Key { bucket: bucket.clone(), key: suspect.key.clone() };
+        // In this order, the source shows that the key had not changed when the copy was read.
+        let copy = copier.head_copy(&key, name).await?;
+        let Some((original, _)) = copier.head_original(&key).await? else { continue };
+        let found = match &copy {
+            None => "lacks",
+            Some((it, _)) if is_alike((&original.etag, original.size), (&it.etag, it.size)) => {
+                continue;
+            }
+            Some(_) => "has another value for",
+        };
+        if original.position <= copied_up_to(&progress, bucket, &key.key) {
+            return Err(Doubt(format!(
+                "the bucket {name} of the destination {found} {:?}, which had been copied. It has \
+                 been replaced or emptied, or something else writes to it",
+                key.key
+            ))
+            .into());
+        }
+    }
+    Ok(Checked { has_match: !alike.is_empty(), end })
+}
+
+/// The position up to which a key's writes have been copied.
+fn copied_up_to(progress: &Progress, bucket: &str, key: &str) -> Option<Position> {
+    match &progress.listing {
+        Some(listed) if (bucket, key) <= (&listed.bucket, &listed.after) => progress.followed,
+        _ => progress.complete,
+    }
+}

@@ -1,0 +1,146 @@
+//! The mirror after `cluster recover`, and restoring from the copy.
+
+use std::fs;
+
+use anyhow::ensure;
+use rustix::process::Signal;
+
+use super::proxy::refusing;
+use super::{assert_copied, command, command_through, put, value};
+use crate::harness::drill::{drill, restore_as_documented};
+use crate::harness::mirror::{caught_up, progress, put_with_headers, start, tags};
+use crate::harness::{BUCKET, Cluster, eventually, fails, shardwright, succeeds};
+
+/// A cluster whose values are in its second set, so that they outlive the voters' disks.
+async fn with_dedicated_voters() -> Cluster {
+    let mut cluster = Cluster::formatted_sets(2, 3).await;
+    cluster.open().await;
+    cluster.client().drain_set(0).await.unwrap();
+    cluster.settled().await;
+    cluster
+}
+
+/// Stops voter 0 once it has every write so far.
+async fn stop_the_survivor(cluster: &mut Cluster) {
+    let end = cluster.client().append("").await.unwrap();
+    cluster.until(0, "voter 0 to have every write", |status| status.position >= end).await;
+    cluster.until(0, "set 0 to hold nothing", |status| status.sets[0].live_bytes == 0).await;
+    cluster.kill(&[0]);
+}
+
+async fn recover(cluster: &mut Cluster) {
+    cluster.kill(&cluster.running());
+    cluster.wipe(&[1, 2]);
+    succeeds(shardwright("cluster recover --yes --dir").arg(cluster.site.dir())).await;
+    cluster.start(&cluster.all());
+    cluster.serving().await;
+}
+
+/// Each word is a key, `=` and its value. A key without a value must not exist.
+async fn assert_holds(cluster: &Cluster, expected: &str) {
+    for word in expected.split_whitespace() {
+        let (key, expected) =
+            word.split_once('=').map_or((word, None), |(key, it)| (key, Some(it)));
+        assert_eq!(value(cluster, key).await.as_deref(), expected, "{key}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_drill_with_a_copy_in_another_cluster_ends_with_the_newest_value_of_every_key() {
+    let copy = Cluster::new(1).await;
+    drill((copy.endpoint(0), &copy.credentials())).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_mirror_that_is_far_behind_leaves_the_copy_alone_after_a_recovery_and_restores_from_it() {
+    let (mut source, copy) = (with_dedicated_voters().await, Cluster::new(1).await);
+    put(&source, "stuck", "old").await;
+    let is_refused = |head: &str| head.contains("/stuck HTTP") && head.contains("length: 5\r");
+    let proxy = refusing(&copy, 400, is_refused).await;
+    let mut following = command_through(&source, (&proxy, &copy), "--delete-extra");
+    let mut mirror = start(&source, &mut following);
+    let complete = caught_up(&source).await;
+    // From here on the mirror's position stands still, more than a page before the lost writes.
+    put(&source, "stuck", "newer").await;
+    put(&source, "ledger report", "old").await;
+    let client = source.client();
+    client.delete(BUCKET, "report").await.unwrap();
+    for _ in 0..11 {
+        futures::future::try_join_all((0..100).map(|_| client.append(""))).await.unwrap();
+    }
+    stop_the_survivor(&mut source).await;
+    put(&source, "ledger report fresh", "new").await;
+    eventually("the writes that will be lost to be copied", async || {
+        for key in ["ledger", "report", "fresh"] {
+            ensure!(value(&copy, key).await.as_deref() == Some("new"));
+        }
+        Ok(())
+    })
+    .await;
+    mirror.stop(Signal::TERM).await;
+    assert_eq!(progress(&source).unwrap()["complete"], complete);
+
+    recover(&mut source).await;
+    let complaint = fails(following.arg("--once")).await;
+    assert_holds(&copy, "stuck=old ledger=new report=new fresh=new").await;
+    assert!(complaint.contains("`cluster recover`"), "{complaint}");
+    succeeds(&mut command(&source, &copy, "--restore")).await;
+    assert_holds(&source, "stuck=newer ledger=new report=new fresh=new").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restoring_last_nights_copy_keeps_the_newer_writes_that_a_recovery_has_kept() {
+    let (mut source, copy) = (with_dedicated_voters().await, Cluster::new(1).await);
+    put(&source, "unchanged overwritten deleted", "yesterday").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    put(&source, "overwritten new", "today").await;
+    source.client().delete(BUCKET, "deleted").await.unwrap();
+    source.client().trim(u64::MAX).await.unwrap();
+    stop_the_survivor(&mut source).await;
+    recover(&mut source).await;
+
+    // Without the mirror's progress, and with the log trimmed, nothing says which is newer.
+    let (state, aside) = (source.site.path("mirror"), source.site.path("aside"));
+    fs::rename(&state, &aside).unwrap();
+    let complaint = fails(&mut command(&source, &copy, "--once --overwrite")).await;
+    assert!(complaint.contains("`cluster recover`"), "{complaint}");
+    copy.client().delete(BUCKET, "deleted").await.unwrap();
+    let complaint = fails(&mut command(&source, &copy, "--restore")).await;
+    assert!(complaint.contains("\"overwritten\""), "{complaint}");
+    put(&copy, "deleted", "yesterday").await;
+    fs::remove_dir_all(&state).unwrap();
+    fs::rename(aside, state).unwrap();
+
+    restore_as_documented(&source, (copy.endpoint(0), &copy.credentials())).await;
+    assert_holds(&source, "unchanged=yesterday overwritten=today new=today deleted").await;
+    assert_copied(&source, &copy).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_does_not_take_a_copy_that_has_lost_objects_for_deletes() {
+    let (mut source, copy) = (with_dedicated_voters().await, Cluster::new(1).await);
+    put(&source, "a b c d e", "value").await;
+    stop_the_survivor(&mut source).await;
+    put(&source, "lost", "value").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    recover(&mut source).await;
+    for key in ["a", "b", "c", "d"] {
+        copy.client().delete(BUCKET, key).await.unwrap();
+    }
+    let complaint = fails(&mut command(&source, &copy, "--restore --delete-extra")).await;
+    assert!(complaint.contains("nothing is deleted"), "{complaint}");
+    assert_eq!(tags(&source.client(), BUCKET).await.len(), 6);
+}
+
+#[tokio::test]
+async fn restoring_into_a_new_cluster_keeps_what_has_been_written_there() {
+    let (source, copy, new) = (Cluster::new(1).await, Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "old rewritten", "old").await;
+    put_with_headers(&source, "headers", "1").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    fs::rename(source.site.path("mirror"), new.site.path("mirror")).unwrap();
+    put(&new, "rewritten fresh", "new").await;
+    restore_as_documented(&new, (copy.endpoint(0), &copy.credentials())).await;
+    assert_holds(&new, "old=old rewritten=new fresh=new headers=frames").await;
+    assert_copied(&new, &copy).await;
+}

@@ -1,0 +1,126 @@
+//! The whole drill of `docs/mirror.md`: a copy under faults, a lost first set, and a restore.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::process::Command;
+
+use bytes::Bytes;
+use shardwright_client::{Client, Condition, Config, Metadata};
+
+use super::mirror::{
+    assert_same, caught_up, command, put_with_headers, start, tags, write_odd_objects,
+};
+use super::{BUCKET, Cluster, KIB, Load, MIB, Value, Values, binary, shardwright, succeeds};
+
+/// Runs the commands of "Restoring from the copy", with the test's names in place of the example's.
+pub async fn restore_as_documented(cluster: &Cluster, (endpoint, key): (&str, &Config)) {
+    let guide = include_str!("../../docs/mirror.md");
+    let (_, section) = guide.split_once("## Restoring from the copy").unwrap();
+    let script = (section.split("```sh").nth(1).unwrap().split("```").next().unwrap())
+        .replace("shardwright mirror", &format!("{} mirror", binary().display()))
+        .replace("video=acme-video-copy ", "")
+        .replace("https://s3.eu-west-1.amazonaws.com", endpoint)
+        .replace("/var/lib/mirror", cluster.site.path("mirror").to_str().unwrap());
+    let mut shell = Command::new("sh");
+    shell.args(["-ec", &script]).env("SHARDWRIGHT_CLUSTER", cluster.site.dir());
+    shell.env("MIRROR_ACCESS_KEY_ID", &key.access_key).env("TOKIO_WORKER_THREADS", "2");
+    succeeds(shell.env("MIRROR_SECRET_ACCESS_KEY", &key.secret_key)).await;
+}
+
+/// Panics unless every key ends with the last value that was acknowledged for it.
+pub async fn drill(destination @ (endpoint, key): (&str, &Config)) {
+    let copy = Client::new(&[endpoint], key).unwrap();
+    let mut source = Cluster::formatted_sets(2, 3).await;
+    source.open().await;
+    let mut following = command(&source, destination, "--parallel 8");
+    let mut values = copy_under_faults(&mut source, &mut following).await;
+    let mut mirror = start(&source, &mut following);
+
+    // Both sets take values, so some that the survivor knows will have lost their bytes.
+    let keys = |names: &'static str| names.split(' ').map(|name| (name.to_owned(), KIB));
+    values.overwrite(&source.client(), keys("overwritten deleted rewritten")).await;
+    write_odd_objects(&source, "kept/").await;
+    put_in_parts(&source, "kept/film").await;
+    put_with_headers(&source, "headers", "1").await;
+    let end = source.client().append("").await.unwrap();
+    source.until(0, "voter 0 to have every write", |status| status.position >= end).await;
+    source.kill(&[0]);
+
+    // These are acknowledged and copied, and then lost with the other two voters.
+    values.overwrite(&source.client(), keys("overwritten rewritten fresh")).await;
+    source.client().delete(BUCKET, "deleted").await.unwrap();
+    values.acknowledged("deleted", None);
+    write_odd_objects(&source, "lost/").await;
+    put_in_parts(&source, "lost/film").await;
+    put_with_headers(&source, "headers", "2").await;
+    caught_up(&source).await;
+    let mut acknowledged = contents(&source.client()).await;
+
+    source.kill(&source.running());
+    source.wipe(&[1, 2]);
+    succeeds(shardwright("cluster recover --yes --dir").arg(source.site.dir())).await;
+    source.start(&source.all());
+    source.serving().await;
+    assert_eq!(mirror.exit().await.code(), Some(1));
+    let log = fs::read_to_string(source.site.path("mirror.log")).unwrap();
+    assert!(log.contains("`cluster recover`") && log.contains("--restore"), "{log}");
+    assert!(contents(&copy).await == acknowledged, "the mirror has changed the copy");
+
+    // A writer gets in before the restore.
+    values.overwrite(&source.client(), keys("rewritten")).await;
+    acknowledged.insert("rewritten".into(), read(&source.client(), "rewritten").await);
+    restore_as_documented(&source, destination).await;
+    values.check(&source.client()).await;
+    let restored = contents(&source.client()).await;
+    assert_eq!(Vec::from_iter(restored.keys()), Vec::from_iter(acknowledged.keys()));
+    for (key, object) in acknowledged {
+        assert!(restored[&key] == object, "{key:?} has {:?}, not {:?}", restored[&key].0, object.0);
+    }
+    assert_same((&source.client(), BUCKET), (&copy, BUCKET)).await;
+}
+
+/// Kills the source's leader and the mirror under load. Returns what was acknowledged.
+async fn copy_under_faults(source: &mut Cluster, following: &mut Command) -> Values {
+    let mirror = start(source, following);
+    caught_up(source).await;
+    let mut load = Load::start(source).await;
+    let leader = source.leader().await;
+    source.kill(&[leader]);
+    load.advance(100).await;
+    drop(mirror);
+    load.advance(50).await;
+    let values = load.finish().await;
+    // A write that the load gave up may still be on its way, and must not race the comparisons.
+    source.kill(&source.running());
+    source.start(&source.all());
+    source.recovered().await;
+    values
+}
+
+/// The last part is empty, which not every store can say in HTTP.
+async fn put_in_parts(cluster: &Cluster, key: &str) {
+    let client = cluster.client();
+    let upload = client.begin_upload(BUCKET, key, Some("video/mp4".into())).await.unwrap();
+    let mut parts = Vec::new();
+    for (size, number) in [5 * MIB, 5 * MIB + 1, 0].into_iter().zip(1..) {
+        parts.push(client.put_part(&upload, number, Value::fresh(size).bytes()).await.unwrap());
+    }
+    client.complete_upload(&upload, &parts, Condition::Always).await.unwrap();
+}
+
+/// An object's ETag and headers, and its bytes.
+type Object = ((String, Metadata), Bytes);
+
+async fn read(store: &Client, key: &str) -> Object {
+    let (info, headers) = store.head_with_metadata(BUCKET, key).await.unwrap().unwrap();
+    ((info.etag, headers), store.get(BUCKET, key).await.unwrap().unwrap().bytes)
+}
+
+async fn contents(store: &Client) -> BTreeMap<String, Object> {
+    let mut objects = BTreeMap::new();
+    for key in tags(store, BUCKET).await.into_keys() {
+        let object = read(store, &key).await;
+        objects.insert(key, object);
+    }
+    objects
+}
