@@ -28,6 +28,14 @@ pub trait Disk: Send + Sync + 'static {
     fn sync_dir(&self, path: &str) -> io::Result<()>;
     /// The size and the free space of the file system.
     fn space(&self) -> io::Result<Space>;
+    /// Reserves the directory that is now at a path, for as long as this lives. It fails with
+    /// [`io::ErrorKind::ResourceBusy`] if another `Disk` has reserved it, by whatever path.
+    fn claim_dir(&self, _path: &str) -> io::Result<()> {
+        Ok(())
+    }
+    /// Saves the bytes of open files that somebody has replaced or removed, which would be lost with
+    /// the process. Call it often, and before the process ends.
+    fn guard_names(&self) {}
 }
 
 /// An open file.
@@ -47,12 +55,31 @@ pub trait File: Send + Sync + 'static {
     fn truncate(&self, len: u64) -> io::Result<()>;
     /// Makes its bytes and length durable. After an error, what was not yet durable may never
     /// become so, although it can still be read and later syncs succeed, even in another process.
+    ///
+    /// On a real file system it also makes sure that the file's name leads to these bytes, so that a
+    /// restart finds them. It fails with [`Displaced`] if the file has been moved away.
     fn sync(&self) -> io::Result<()>;
+    /// Whether the file is known to have a hard link elsewhere, which writing would change too.
+    fn has_other_names(&self) -> bool {
+        false
+    }
     /// Forgets the cached bytes that are not waiting to be written. What is read after this is on
     /// the device, or will be after a sync. So recovery calls it before it reads a file whose last
     /// sync may have failed.
     fn drop_cache(&self) -> io::Result<()>;
 }
+
+/// The cause of a sync's error if the bytes are durable, but the file's name does not lead to them.
+#[derive(Debug)]
+pub struct Displaced;
+
+impl std::fmt::Display for Displaced {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("the open file is no longer at its path")
+    }
+}
+
+impl std::error::Error for Displaced {}
 
 /// Metadata that shows whether a file has been modified. Silent corruption does not change it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

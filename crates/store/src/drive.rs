@@ -4,6 +4,8 @@
 //! writes to the empty mount point of a drive that failed to mount. The label names the server but
 //! not the path, so a server's drives may change places.
 
+use std::io::ErrorKind;
+
 use serde::{Deserialize, Serialize};
 use shardwright_core::model::ids::Owner;
 use shardwright_env::Disk;
@@ -58,5 +60,16 @@ pub fn test_write(disk: &dyn Disk, owner: Owner) -> Result<()> {
 /// Records that a retiring drive holds nothing that is needed.
 pub fn mark_retired(disk: &dyn Disk) -> Result<()> {
     disk.rename(RETIRING, RETIRED).map_err(|error| StoreError::io(RETIRING, error))?;
+    disk.sync_dir("").map_err(|error| StoreError::sync(RETIRED, error))
+}
+
+/// Lets a drive that has been retired be used again.
+pub fn take_back(disk: &dyn Disk) -> Result<()> {
+    for name in [RETIRING, RETIRED] {
+        match disk.remove(name) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            removed => removed.map_err(|error| StoreError::io(name, error))?,
+        }
+    }
     disk.sync_dir("").map_err(|error| StoreError::sync(RETIRED, error))
 }

@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 
 use shardwright_core::model::ids::Owner;
+use shardwright_env::Displaced;
 
 /// The outcome of work on a disk.
 pub type Result<T, E = StoreError> = std::result::Result<T, E>;
@@ -45,8 +46,12 @@ impl StoreError {
     }
 
     /// The error for a failed sync of `path`. Even a full disk is final here: the kernel may have
-    /// dropped the pages that it could not write, and a second sync would report success.
+    /// dropped the pages that it could not write, and a second sync would report success. A file
+    /// that has been moved away counts as missing.
     pub fn sync(path: &str, error: io::Error) -> StoreError {
+        if error.get_ref().is_some_and(|cause| cause.is::<Displaced>()) {
+            return StoreError::Damaged(format!("{path}: {error}"));
+        }
         StoreError::Failed(format!("syncing {path}: {error}"))
     }
 }

@@ -20,7 +20,9 @@ pub use error::{Result, StoreError};
 pub use index::{COPY_OVERHEAD_BYTES, ImportedLevel, IndexSizes, IndexStats, LsmIndex, RowRange};
 pub use os_disk::OsDisk;
 pub use raft_log::{Base, DeadSegments, Entry, HardState, LogWrite, RaftLog, Recovered};
-pub use shares::{Delivery, Rechecked, ScrubPace, ShareOptions, ShareStore, Usage, WouldBlock};
+pub use shares::{
+    Delivery, Origin, Rechecked, ScrubPace, ShareOptions, ShareStore, Usage, WouldBlock,
+};
 
 #[cfg(test)]
 const TEST_OWNER: shardwright_core::model::ids::Owner = shardwright_core::model::ids::Owner {

@@ -16,14 +16,15 @@ use shardwright_env::{Disk, Stamp};
 
 use super::ShareOptions;
 use super::names::{Directory, Kind, Name};
+use super::origin::{Origin, Tags};
 use super::segment::{Segment, SegmentId};
+use super::space::Spare;
 use crate::{Result, StoreError};
 
 pub struct Files {
     pub disk: Arc<dyn Disk>,
     pub owner: Owner,
-    /// A random number, drawn at each start, that goes in the name of every new segment.
-    run: u64,
+    pub tags: Tags,
     options: ShareOptions,
     /// The directory in which new segments are created. Its entry in `shares/` has been synced.
     filling: Mutex<Option<Directory>>,
@@ -61,7 +62,15 @@ pub fn is_transient(error: &io::Error) -> bool {
 impl Files {
     pub fn new(disk: Arc<dyn Disk>, owner: Owner, run: u64, options: ShareOptions) -> Files {
         let (filling, names, cache) = Default::default();
-        Files { disk, owner, run, options, filling, names, cache }
+        Files {
+            disk,
+            owner,
+            tags: Tags::new(options.drive_id, run),
+            options,
+            filling,
+            names,
+            cache,
+        }
     }
 
     /// Records the name of a segment.
@@ -73,8 +82,18 @@ impl Files {
         names.last_number = names.last_number.max(name.number);
     }
 
-    pub fn is_known(&self, name: Name) -> bool {
-        self.names.lock().by_name.get(name).is_some()
+    pub fn id(&self, name: Name) -> Option<SegmentId> {
+        self.names.lock().by_name.get(name)
+    }
+
+    /// The segments that have this one's name in other directories, so that somebody has copied it.
+    pub fn twins(&self, name: Name) -> Vec<SegmentId> {
+        let others = self.directories().into_iter().filter(|&other| other != name.directory);
+        others.filter_map(|directory| self.id(Name { directory, ..name })).collect()
+    }
+
+    pub fn origin(&self, id: SegmentId) -> Origin {
+        self.name(id).map_or(Origin::Own, |name| self.tags.origin(name.tag))
     }
 
     /// The segments of one directory, oldest first.
@@ -103,10 +122,10 @@ impl Files {
         self.names.lock().by_id.get(id)
     }
 
-    fn new_name(&self, id: SegmentId, directory: Directory) -> Name {
+    fn new_name(&self, id: SegmentId, directory: Directory, origin: Origin) -> Name {
         let mut names = self.names.lock();
         names.last_number = names.last_number.wrapping_add(1);
-        let name = Name { directory, number: names.last_number, tag: self.run };
+        let name = Name { directory, number: names.last_number, tag: self.tags.of(origin) };
         drop(names);
         self.enter(id, name);
         name
@@ -129,8 +148,8 @@ impl Files {
         Ok(*filling.insert(directory))
     }
 
-    pub fn create(&self, id: SegmentId) -> Result<Segment> {
-        let name = self.new_name(id, self.directory_with_room()?);
+    pub fn create(&self, id: SegmentId, origin: Origin) -> Result<Segment> {
+        let name = self.new_name(id, self.directory_with_room()?, origin);
         let path = name.path(self.owner, Kind::Segment);
         let created = self.disk.create(&path).inspect_err(|_| self.forget(id));
         let file = created.map_err(|error| StoreError::io(&path, error))?;
@@ -188,6 +207,15 @@ impl Files {
         Ok(())
     }
 
+    /// Removes a spare. If another file has taken its name, that is left for `recheck` to find.
+    pub fn remove_spare(&self, spare: Spare) -> Result<()> {
+        if self.stamp(spare.id).is_ok_and(|stamp| stamp.size == spare.size) {
+            return self.remove(spare.id);
+        }
+        self.forget(spare.id);
+        Ok(())
+    }
+
     /// Removes a file, unless it is missing.
     pub fn unlink(&self, path: &str) -> Result<()> {
         match self.disk.remove(path) {
@@ -197,17 +225,22 @@ impl Files {
     }
 
     /// Renames a dead segment's file so that a new segment can overwrite it. Returns `None` if the
-    /// file cannot be opened.
+    /// file cannot be opened, is no longer the one that died, or has another name besides.
     ///
     /// The rename is synced before any byte is written. If a crash brought the old name back, the
     /// old footer would list layers that had been overwritten. Under the new name no old frame
     /// passes its checksum.
-    pub fn reuse(&self, dead: SegmentId, id: SegmentId) -> Result<Option<Segment>> {
-        let Ok(spare) = self.open(dead) else { return self.remove(dead).map(|()| None) };
+    pub fn reuse(&self, dead: Spare, id: SegmentId, origin: Origin) -> Result<Option<Segment>> {
+        let is_free = |it: &Segment| {
+            it.file.size().is_ok_and(|size| size == dead.size) && !it.file.has_other_names()
+        };
+        let Some(spare) = self.open(dead.id).ok().filter(is_free) else {
+            return self.remove_spare(dead).map(|()| None);
+        };
         let segment =
-            Segment { id, name: self.new_name(id, spare.name.directory), ..spare.clone() };
+            Segment { id, name: self.new_name(id, spare.name.directory, origin), ..spare.clone() };
         let renamed = self.disk.rename(&spare.path(), &segment.path());
-        self.forget(dead);
+        self.forget(dead.id);
         match renamed.inspect_err(|_| self.forget(id)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             outcome => outcome.map_err(|error| StoreError::io(&spare.path(), error))?,

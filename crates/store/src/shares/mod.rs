@@ -8,6 +8,7 @@
 //!   after copying out any layers that are still held.
 //! - [`read`] and [`scrub`] verify checksums, and put the layers that fail in [`quarantine`].
 //! - [`recheck`] restores quarantined layers that can be read again, and files that have come back.
+//! - [`copies`] and [`origin`] say when one copy of a share may be dropped because of another.
 //! - [`recover`] rebuilds the index after a restart, from the footers or their copies in [`hints`].
 //!
 //! A pack's id always means the same bytes, so all intact copies of a layer are equal. That is why
@@ -17,9 +18,11 @@
 //! The index's lock is never held across I/O. The other locks are, and they are taken in the order
 //! in which [`ShareStore`] lists them.
 
+mod copies;
 mod files;
 mod hints;
 mod names;
+mod origin;
 mod progress;
 mod quarantine;
 mod read;
@@ -43,6 +46,7 @@ use shardwright_env::Disk;
 use shardwright_erasure::Level;
 
 use self::files::Files;
+pub use self::origin::Origin;
 use self::progress::ProgressMark;
 pub use self::read::WouldBlock;
 pub use self::recheck::Rechecked;
@@ -68,7 +72,7 @@ pub struct Delivery {
     pub layers: Vec<Sealed>,
 }
 
-/// The sizes that a [`ShareStore`] works with. They may differ from one start to the next.
+/// What a [`ShareStore`] works with. The sizes may differ from one start to the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ShareOptions {
     /// A segment is closed once it has this many bytes; at most 1 GiB.
@@ -81,6 +85,8 @@ pub struct ShareOptions {
     pub open_files: usize,
     /// How many segments a directory takes before another is used.
     pub directory_segments: usize,
+    /// The id in the drive's label, or `None` for the data directory. This must never change.
+    pub drive_id: Option<u64>,
 }
 
 impl Default for ShareOptions {
@@ -91,6 +97,7 @@ impl Default for ShareOptions {
             slack_bytes: 512 << 10,
             open_files: 128,
             directory_segments: 1024,
+            drive_id: None,
         }
     }
 }
@@ -167,9 +174,21 @@ impl ShareStore {
         run: u64,
         options: ShareOptions,
     ) -> Result<Self> {
+        ShareStore::open_in_steps(disk, owner, run, options, &|| ())
+    }
+
+    /// Like [`ShareStore::open`], but calls `step` for each file and directory. That tells a disk
+    /// which has much to read from one that hangs.
+    pub fn open_in_steps(
+        disk: Arc<dyn Disk>,
+        owner: Owner,
+        run: u64,
+        options: ShareOptions,
+        step: &dyn Fn(),
+    ) -> Result<Self> {
         assert!(options.segment_bytes <= 1 << 30, "offsets in a segment must fit in 32 bits");
         let files = Files::new(disk, owner, run, options);
-        let (index, mark, scrubber) = recover::recover(&files, options)?;
+        let (index, mark, scrubber) = recover::recover(&files, options, step)?;
         let store = ShareStore {
             options,
             files,
@@ -184,7 +203,7 @@ impl ShareStore {
             damaged_layers: AtomicU64::new(0),
             taken_number: AtomicU64::new(0),
         };
-        store.take_back_all()?;
+        store.take_back_all(step)?;
         Ok(store)
     }
 

@@ -10,9 +10,10 @@
 //! ```
 //!
 //! Each name starts with its [`Owner`], so that another server's directory is recognised without
-//! reading a byte of it. A segment's name ends with a random number that is drawn at each start. So
-//! a new segment never gets the name of one that is missing, and may yet come back. A segment is
-//! valid in any of the directories, so whoever puts one back need not know where it was.
+//! reading a byte of it. A segment's name ends with a tag, part of which is drawn at each start. So
+//! a new segment never gets the name of one that is missing, and may yet come back. The rest of the
+//! tag gives its [`origin`](super::origin). A segment is valid in any of the directories, so whoever
+//! puts one back need not know where it was.
 
 use shardwright_core::model::ids::{Owner, ServerId};
 use shardwright_env::Disk;
@@ -107,6 +108,8 @@ pub struct Listed {
     pub files: Vec<(Kind, Name)>,
     /// Its numbered subdirectories, sorted. Only those of `shares/` itself are used.
     pub directories: Vec<Directory>,
+    /// The paths of files that are named after the owner, as a renamed segment or a copy's draft is.
+    pub unknown: Vec<String>,
 }
 
 impl Listed {
@@ -118,11 +121,15 @@ impl Listed {
 pub fn list(disk: &dyn Disk, owner: Owner, directory: Directory) -> Result<Listed> {
     let path = directory.path();
     let mut listed = Listed::default();
+    let prefix = format!("{:016x}-{}-", owner.cluster, owner.server);
     for file_name in disk.list(&path).map_err(|error| StoreError::io(&path, error))? {
         match parse(directory, &file_name) {
             Some((found, kind, name)) if found == owner => listed.files.push((kind, name)),
             Some((found, kind, name)) => {
                 return Err(StoreError::Foreign { path: name.path(found, kind), owner: found });
+            }
+            None if file_name.contains(&prefix) => {
+                listed.unknown.push(format!("{path}/{file_name}"))
             }
             None => listed.directories.extend(Directory::parse(&file_name)),
         }
@@ -142,7 +149,9 @@ pub fn list_all(
         if is_enough(&all) {
             break;
         }
-        all.files.extend(list(disk, owner, directory)?.files);
+        let Listed { files, unknown, .. } = list(disk, owner, directory)?;
+        all.files.extend(files);
+        all.unknown.extend(unknown);
     }
     Ok(all)
 }

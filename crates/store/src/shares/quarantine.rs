@@ -9,14 +9,20 @@
 //! If it is damaged, the pin lasts until the server lacks nothing. If it is unreadable, the pin
 //! lasts until it has been read, because it may have intact shares of packs that have yet to
 //! commit.
+//!
+//! A second copy of a held layer waits here too, until the held one has been read from the device.
+//! If the two are in *twins*, which are files of one name in two directories, somebody has copied
+//! one of them, and both stay.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use shardwright_core::model::ids::PackId;
+use shardwright_env::Stamp;
 use shardwright_erasure::Level;
 
+use super::names::Name;
 use super::segment::{LayerEntry, ReadFailure, SegmentId};
 use super::space::SpaceAccounting;
 
@@ -33,6 +39,9 @@ pub struct Incomplete {
     /// The pack, layer and offset of each entry found so far. An offset alone would not tell them
     /// apart, since an empty entry has the same offset as the next.
     pub found: BTreeSet<(PackId, Level, u32)>,
+    /// The file was put there by somebody, and ends in the middle of a batch. The rest of it may yet
+    /// be copied, so it stays even if the server lacks nothing.
+    pub is_arriving: bool,
 }
 
 #[derive(Default)]
@@ -45,6 +54,12 @@ pub struct Quarantine {
     unmarked: BTreeSet<SegmentId>,
     /// The packs that have lost layers since the holder last asked.
     damaged: BTreeSet<PackId>,
+    /// Each twin, with the number and the tag that it shares with the others.
+    twins: BTreeMap<SegmentId, (u64, u64)>,
+    /// The segments of which the account's size does not say what was read, as they were then.
+    stamps: BTreeMap<SegmentId, Stamp>,
+    /// The disk is being emptied, so [`Incomplete::is_arriving`] counts for nothing.
+    pub expects_no_files: bool,
 }
 
 /// Quarantined layers.
@@ -70,10 +85,23 @@ impl Quarantine {
         self.entries.range(first..).map(|(_, &entry)| entry).take_while(move |it| it.pack == pack)
     }
 
-    /// Releases a pack's quarantined entries up to `level`, since good copies of them are held.
-    pub fn release_replaced(&mut self, space: &mut SpaceAccounting, pack: PackId, level: Level) {
-        let replaced: Vec<_> = self.entries_of(pack).filter(|it| it.top <= level).collect();
+    /// Releases the quarantined copies of `good`, which are consecutive entries of one pack that
+    /// have just been written or verified.
+    pub fn release_replaced(&mut self, space: &mut SpaceAccounting, good: &[LayerEntry]) {
+        let copies = good.first().into_iter().flat_map(|first| self.entries_of(first.pack));
+        let replaced: Vec<_> = copies.filter(|copy| self.is_replaced(copy, good)).collect();
         replaced.iter().for_each(|entry| self.release(space, entry));
+    }
+
+    /// Whether these consecutive entries have all the layers of `copy`, and not in its twin.
+    pub fn is_replaced(&self, copy: &LayerEntry, good: &[LayerEntry]) -> bool {
+        let name = |entry: &LayerEntry| self.twins.get(&entry.segment);
+        let is_twin = |entry: &LayerEntry| {
+            entry.segment != copy.segment && name(copy).is_some() && name(entry) == name(copy)
+        };
+        good.first().is_some_and(|first| first.layer <= copy.layer)
+            && good.last().is_some_and(|last| copy.top <= last.top)
+            && !good.iter().any(is_twin)
     }
 
     /// Releases a pack's quarantined layers above `level`, which are no longer wanted.
@@ -132,9 +160,11 @@ impl Quarantine {
 
     /// Pins a segment of which nothing has been read yet.
     pub fn begin_listing(&mut self, space: &mut SpaceAccounting, id: SegmentId) {
-        self.incomplete
-            .insert(id, Incomplete { failure: ReadFailure::Unreadable, found: BTreeSet::new() });
-        space.pin(id);
+        let failure = ReadFailure::Unreadable;
+        let unread = Incomplete { failure, found: BTreeSet::new(), is_arriving: false };
+        if self.incomplete.insert(id, unread).is_none() {
+            space.pin(id);
+        }
     }
 
     /// Notes that a segment's listing is complete, or that the rest of it is not needed.
@@ -142,6 +172,10 @@ impl Quarantine {
         if self.incomplete.remove(&id).is_some() {
             space.unpin(id);
         }
+    }
+
+    pub fn incomplete(&self, id: SegmentId) -> Option<&Incomplete> {
+        self.incomplete.get(&id)
     }
 
     pub fn incomplete_mut(&mut self, id: SegmentId) -> Option<&mut Incomplete> {
@@ -157,6 +191,32 @@ impl Quarantine {
         self.incomplete
             .iter()
             .filter(|(_, it)| it.failure == ReadFailure::Damaged)
+            .filter(|(_, it)| self.expects_no_files || !it.is_arriving)
             .map(|(&id, _)| id)
+    }
+
+    pub fn note_twin(&mut self, id: SegmentId, name: Name) {
+        self.twins.insert(id, (name.number, name.tag));
+    }
+
+    pub fn is_twin(&self, id: SegmentId) -> bool {
+        self.twins.contains_key(&id)
+    }
+
+    pub fn stamp(&self, id: SegmentId) -> Option<Stamp> {
+        self.stamps.get(&id).copied()
+    }
+
+    pub fn set_stamp(&mut self, id: SegmentId, stamp: Option<Stamp>) {
+        match stamp {
+            Some(stamp) => self.stamps.insert(id, stamp),
+            None => self.stamps.remove(&id),
+        };
+    }
+
+    /// Forgets a segment that is being removed. Returns whether its account gave its true size.
+    pub fn forget_segment(&mut self, id: SegmentId) -> bool {
+        self.twins.remove(&id);
+        self.stamps.remove(&id).is_none()
     }
 }

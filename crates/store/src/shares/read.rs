@@ -75,7 +75,7 @@ impl ShareStore {
         Some((entry, whole_blocks(range, len)))
     }
 
-    fn set_aside(&self, entry: &LayerEntry, error: &io::Error) {
+    pub(super) fn set_aside(&self, entry: &LayerEntry, error: &io::Error) {
         if !self.index.lock().set_aside(entry, ReadFailure::from(error)) {
             return;
         }
@@ -123,7 +123,7 @@ impl ShareStore {
 
     /// Lists a segment by scanning the whole index, which is slow. This is for a segment whose own
     /// listings cannot be read, so it is also marked for evacuation.
-    fn evacuate_and_list(&self, id: SegmentId) -> Vec<LayerEntry> {
+    pub(super) fn evacuate_and_list(&self, id: SegmentId) -> Vec<LayerEntry> {
         self.index.lock().space.evacuate(id);
         if !self.index.lock().space.holds_any(id) {
             return Vec::new();

@@ -3,12 +3,19 @@
 //! A round first lists `shares/` and a few of its subdirectories, then examines each incompletely
 //! listed segment again, and then reads each quarantined layer. A layer is held again only once it
 //! has been verified and synced, since whoever copied its file back may not have synced it.
+//!
+//! A known name may come to mean another file, so a segment that is not as it was recorded is
+//! listed again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
 
 use shardwright_core::model::ids::PackId;
 
 use super::names::{self, Directory, Kind, Listed};
+use super::origin::Origin;
+use super::quarantine::Incomplete;
+use super::reclaim::Reclaimer;
 use super::recover::examine;
 use super::segment::{LayerEntry, ReadFailure, Segment, SegmentId};
 use super::share_index::ShareIndex;
@@ -33,6 +40,8 @@ pub struct Rechecker {
     stage: Stage,
     /// The directory that was listed last.
     listed: Directory,
+    /// The last id that was given out at the start. Files with later ones have appeared since.
+    last_at_start: SegmentId,
 }
 
 /// What a round does next.
@@ -67,10 +76,11 @@ impl ShareStore {
     /// Does a bounded step of looking for shares that can be held again. Rounds repeat for ever. It
     /// fails if 16 files cannot be read, or if another server's files have appeared.
     pub fn recheck(&self) -> Result<Rechecked> {
-        let Rechecker { stage, listed } = &mut *self.rechecker.lock();
+        let Rechecker { stage, listed, last_at_start } = &mut *self.rechecker.lock();
         self.unless_failed(|| {
             self.check_health()?;
             if let Stage::Directory = stage {
+                self.files.disk.guard_names();
                 self.discover(listed)?;
                 *stage = Stage::SegmentAfter(SegmentId::default());
             }
@@ -80,7 +90,8 @@ impl ShareStore {
             };
             if let Some(id) = next {
                 *stage = Stage::SegmentAfter(id);
-                return Ok(Rechecked { packs: self.examine_again(id)?, ends_round: false });
+                let packs = self.examine_again(id, id > *last_at_start)?;
+                return Ok(Rechecked { packs, ends_round: false });
             }
             let mut last = if let Stage::LayersAfter(last) = *stage { last } else { None };
             let packs = self.take_back_some(&mut last)?;
@@ -97,14 +108,22 @@ impl ShareStore {
         damaged.into_iter().for_each(|id| quarantine.end_listing(space, id));
     }
 
+    /// Lets [`ShareStore::release_damaged`] release the files that seem to be half copied too. This is
+    /// for a disk that is being emptied. No I/O.
+    pub fn expect_no_files(&self) {
+        self.index.lock().quarantine.expects_no_files = true;
+    }
+
     pub(super) fn check_health(&self) -> Result<()> {
         check_failing(&mut self.index.lock())
     }
 
     /// Restores every quarantined layer that can be read and verified.
-    pub(super) fn take_back_all(&self) -> Result<()> {
+    pub(super) fn take_back_all(&self, step: &dyn Fn()) -> Result<()> {
+        self.rechecker.lock().last_at_start = self.index.lock().space.last_id();
         let mut last = None;
         loop {
+            step();
             self.take_back_some(&mut last)?;
             self.check_health()?;
             if last.is_none() {
@@ -117,6 +136,12 @@ impl ShareStore {
     /// vanished. The scrub would notice a missing file too, but on a large disk only after weeks.
     fn discover(&self, last: &mut Directory) -> Result<()> {
         let Some(top) = self.try_list(Directory::TOP)? else { return Ok(()) };
+        // Another directory may have been linked or mounted here.
+        if let Err(error) = self.files.disk.claim_dir(DIR)
+            && error.kind() == ErrorKind::ResourceBusy
+        {
+            return Err(StoreError::io(DIR, error));
+        }
         self.compare(Directory::TOP, &top)?;
         let mut directories = [&top.directories[..], &self.files.directories()].concat();
         directories.retain(|&directory| directory != Directory::TOP);
@@ -151,19 +176,65 @@ impl ShareStore {
 
     fn compare(&self, directory: Directory, listed: &Listed) -> Result<()> {
         let present: BTreeSet<_> = listed.named(Kind::Segment).collect();
-        for &name in present.iter().filter(|&&name| !self.files.is_known(name)) {
+        for &name in present.iter().filter(|&&name| self.files.id(name).is_none()) {
             let mut index = self.index.lock();
             let id = index.space.next_id();
             self.files.enter(id, name);
             index.enter_segment(id);
+            for twin in self.files.twins(name) {
+                let path = name.path(self.files.owner, Kind::Segment);
+                tracing::warn!(path, "a file of shares is in two directories, and both are kept");
+                [id, twin].into_iter().for_each(|id| index.quarantine.note_twin(id, name));
+            }
         }
         for (name, id) in self.files.known_in(directory) {
             // The segment may only have been created after the listing. Opening it tells which.
             if !present.contains(&name) && self.index.lock().space.holds_any(id) {
                 self.visit(id)?;
+            } else if self.is_as_recorded(id).is_ok_and(|is_same| !is_same) {
+                self.list_again(&mut self.reclaimer.lock(), id);
             }
         }
         Ok(())
+    }
+
+    /// Whether a closed segment's file is the one that was listed, as far as `stat` shows. A missing
+    /// file passes, as does a segment that is open or that is still being listed.
+    pub(super) fn is_as_recorded(&self, id: SegmentId) -> io::Result<bool> {
+        let (size, stamp) = {
+            let ShareIndex { space, quarantine, .. } = &*self.index.lock();
+            match space.account(id).filter(|it| !it.open && quarantine.incomplete(id).is_none()) {
+                Some(account) => (account.size, quarantine.stamp(id)),
+                None => return Ok(true),
+            }
+        };
+        match self.files.stamp(id) {
+            Ok(now) => Ok(stamp.map_or(now.size == size, |stamp| now == stamp)),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(true),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Whether all that can be read of a segment has been, and the file has not changed since.
+    pub(super) fn is_wholly_read(&self, id: SegmentId) -> bool {
+        let is_listed = self.index.lock().quarantine.incomplete(id).is_none();
+        is_listed && self.is_as_recorded(id).unwrap_or(false)
+    }
+
+    /// Pins a segment until it has been examined again, and quarantines its layers until they have
+    /// been verified. The `reclaimer`'s lock keeps it from being removed meanwhile.
+    pub(super) fn list_again(&self, _reclaimer: &mut Reclaimer, id: SegmentId) {
+        {
+            let ShareIndex { space, quarantine, hints, .. } = &mut *self.index.lock();
+            if space.account(id).is_none() {
+                return;
+            }
+            quarantine.begin_listing(space, id);
+            hints.forget(id);
+        }
+        let changed = io::Error::new(ErrorKind::UnexpectedEof, "its file is not as it was");
+        self.evacuate_and_list(id).iter().for_each(|entry| self.set_aside(entry, &changed));
+        self.files.evict(id);
     }
 
     fn next_incomplete(&self, last: SegmentId) -> Option<SegmentId> {
@@ -172,8 +243,20 @@ impl ShareStore {
 
     /// Examines a segment again, quarantines any new entries until they are verified, and returns
     /// their packs.
-    fn examine_again(&self, id: SegmentId) -> Result<Vec<PackId>> {
+    fn examine_again(&self, id: SegmentId, has_appeared: bool) -> Result<Vec<PackId>> {
+        let (is_put_there, stalled_at) = {
+            let index = self.index.lock();
+            let is_waiting = |it: &Incomplete| it.is_arriving && it.failure == ReadFailure::Damaged;
+            let is_waiting = index.quarantine.incomplete(id).is_some_and(is_waiting);
+            (index.is_put_there(&self.files, id), index.quarantine.stamp(id).filter(|_| is_waiting))
+        };
+        if stalled_at.is_some() && self.files.stamp(id).ok() == stalled_at {
+            return Ok(Vec::new());
+        }
         let mut examined = examine(&self.files, id)?;
+        if is_put_there || has_appeared && self.files.origin(id) != Origin::Own {
+            examined.allow_for_copying();
+        }
         // Somebody may still be copying a file that has no footer, even if its last batch is whole.
         if !examined.has_footer {
             examined.failure.get_or_insert(ReadFailure::Damaged);
@@ -200,14 +283,24 @@ impl ShareStore {
                 return Ok(packs);
             }
             *last = Some(*entry);
+            if self.index.lock().could_release(entry) {
+                let held: Vec<_> =
+                    self.read_from_device(entry.pack)?.into_iter().map(|(held, _)| held).collect();
+                read_bytes += held.iter().map(LayerEntry::stored_bytes).sum::<u64>();
+                self.index.lock().release_copies(&held);
+            }
             if !self.index.lock().could_take_back(entry) {
                 continue;
             }
             let id = entry.segment;
-            let reopen = || Reopened { segment: self.files.open(id).ok(), is_synced: false };
+            let uncached = |segment: &Segment| segment.file.drop_cache().is_ok();
+            let reopen = || Reopened {
+                segment: self.files.open(id).ok().filter(uncached),
+                is_synced: false,
+            };
             let reopened = opened.entry(id).or_insert_with(reopen);
             read_bytes += reopened.segment.as_ref().map_or(0, |_| entry.stored_bytes());
-            if self.verify(reopened, entry)? && self.index.lock().take_back(entry) {
+            if self.verify_entry(reopened, entry)? && self.index.lock().take_back(entry) {
                 packs.push(entry.pack);
             }
         }
@@ -216,13 +309,16 @@ impl ShareStore {
     }
 
     /// Verifies an entry's checksums and syncs its file. Returns whether the entry is intact.
-    fn verify(&self, reopened: &mut Reopened, entry: &LayerEntry) -> Result<bool> {
+    fn verify_entry(&self, reopened: &mut Reopened, entry: &LayerEntry) -> Result<bool> {
         let failure = match reopened.segment.as_ref().map(|it| (it, it.read_entry(entry))) {
             None => ReadFailure::Unreadable,
             Some((_, Err(error))) => ReadFailure::from(&error),
             Some((segment, Ok(_))) => {
-                if !std::mem::replace(&mut reopened.is_synced, true) {
-                    segment.sync()?;
+                if !reopened.is_synced {
+                    if !segment.sync_if_named()? {
+                        return Ok(false);
+                    }
+                    reopened.is_synced = true;
                     self.files.sync_path(segment.name.directory)?;
                     // The file may have been replaced by a copy, while readers still have the old
                     // one open.

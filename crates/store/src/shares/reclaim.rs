@@ -2,13 +2,17 @@
 //!
 //! A segment is removed only when it is closed and none of its layers is held or quarantined. The
 //! index points to a copy only once that copy is durable. So whatever runs concurrently, and
-//! whenever the power fails, every held layer is on the disk at least once.
+//! whenever the power fails, every held layer is on the disk at least once. All that is known from
+//! memory, so a file that is no longer as it was recorded is examined again instead.
 //!
 //! Under load up to two dead segments are kept as *spares*, for new segments to overwrite. That
 //! saves the file system from freeing and allocating their blocks.
 
+use shardwright_core::model::seal::Sealed;
+
 use super::ShareStore;
 use super::names::Kind;
+use super::origin::Origin;
 use super::segment::{LayerEntry, SegmentId};
 use super::writer::{NewLayer, Writer};
 use crate::{Result, StoreError};
@@ -20,11 +24,18 @@ pub enum Effort {
     Thorough,
 }
 
-#[derive(Default)]
 pub struct Reclaimer {
-    writer: Writer,
+    /// One for each origin, in order.
+    writers: [Writer; 3],
     /// The entries still to be copied from the segment being evacuated, last first.
     to_copy: Vec<LayerEntry>,
+}
+
+impl Default for Reclaimer {
+    fn default() -> Reclaimer {
+        let writers = [Origin::Own, Origin::Unknown, Origin::Copied].map(Writer::new);
+        Reclaimer { writers, to_copy: Vec::new() }
+    }
 }
 
 impl ShareStore {
@@ -87,19 +98,26 @@ impl ShareStore {
 
     fn give_up_spares(&self, reclaimer: &mut Reclaimer) -> Result<()> {
         let take_spare = || self.index.lock().space.take_spare();
-        std::iter::from_fn(take_spare).try_for_each(|spare| self.files.remove(spare.id))?;
-        reclaimer.writer.trim(self)?;
+        std::iter::from_fn(take_spare).try_for_each(|spare| self.files.remove_spare(spare))?;
+        reclaimer.writers.iter_mut().try_for_each(|writer| writer.trim(self))?;
         self.volume_appender.lock().trim(self)?;
         self.appender.lock().trim(self)
     }
 
     fn remove(&self, reclaimer: &mut Reclaimer, id: SegmentId, thorough: bool) -> Result<()> {
         let account = self.index.lock().space.account(id).expect("only the reclaimer removes");
+        if !self.is_as_recorded(id).unwrap_or(false) {
+            self.list_again(reclaimer, id);
+            return Ok(());
+        }
         self.confirm_hint(id)?;
         self.index.lock().hints.forget(id);
+        let is_plain = self.index.lock().quarantine.forget_segment(id);
         self.mark.lock().reach(&self.files, account.progress, self.progress())?;
         reclaimer.to_copy.retain(|entry| entry.segment != id);
-        if !thorough && self.index.lock().space.keep_as_spare(id) {
+        // A file from elsewhere may be a link to one that another store uses.
+        let may_reuse = !thorough && is_plain && self.files.origin(id) == Origin::Own;
+        if may_reuse && self.index.lock().space.keep_as_spare(id) {
             return Ok(());
         }
         let name = self.files.name(id).expect("a segment is removed once");
@@ -126,7 +144,7 @@ impl ShareStore {
             // a spare.
             Effort::Light | Effort::Thorough => self.index.lock().space.evacuate(id),
         }
-        reclaimer.writer.close_spent(self)?;
+        reclaimer.writers.iter_mut().try_for_each(|writer| writer.close_spent(self))?;
         for writer in [&self.volume_appender, &self.appender] {
             if self.index.lock().space.account(id).is_some_and(|account| account.open) {
                 writer.lock().close_spent(self)?;
@@ -152,6 +170,18 @@ impl ShareStore {
                 sound.push((entry, sealed));
             }
         }
+        self.relocate(reclaimer, self.files.origin(id), &sound)?;
+        reclaimer.to_copy = to_copy;
+        Ok(())
+    }
+
+    /// Writes verified entries again, and points the index at the copies once those are durable.
+    pub(super) fn relocate(
+        &self,
+        reclaimer: &mut Reclaimer,
+        origin: Origin,
+        sound: &[(LayerEntry, Sealed)],
+    ) -> Result<()> {
         let new_layers: Vec<_> = sound
             .iter()
             .map(|&(LayerEntry { pack, layer, top, .. }, ref sealed)| NewLayer {
@@ -161,10 +191,8 @@ impl ShareStore {
                 sealed,
             })
             .collect();
-        reclaimer.writer.commit(self, &new_layers, 0, |index, number, copy| {
+        reclaimer.writers[origin as usize].commit(self, &new_layers, 0, |index, number, copy| {
             index.relocate(&sound[number].0, copy);
-        })?;
-        reclaimer.to_copy = to_copy;
-        Ok(())
+        })
     }
 }

@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 
 use shardwright_core::flaws::Flaw;
+use shardwright_env::Stamp;
 
 use super::files::Files;
 use super::hints::{self, Hint, HintFile};
@@ -28,17 +29,36 @@ use crate::{Result, StoreError};
 #[derive(Default)]
 pub struct Examined {
     pub size: u64,
+    /// The file's stamp before it was read.
+    pub stamp: Option<Stamp>,
+    /// See [`Incomplete::is_arriving`](super::quarantine::Incomplete::is_arriving).
+    pub is_arriving: bool,
     pub listing: Listing,
     pub has_footer: bool,
     pub failure: Option<ReadFailure>,
 }
 
+impl Examined {
+    /// Notes that somebody has put the file there, and may not have finished.
+    pub fn allow_for_copying(&mut self) {
+        self.is_arriving = self.stamp.is_some() && (self.size == 0 || self.failure.is_some());
+        if self.is_arriving {
+            self.failure.get_or_insert(ReadFailure::Damaged);
+        }
+    }
+}
+
 pub fn recover(
     files: &Files,
     options: ShareOptions,
+    step: &dyn Fn(),
 ) -> Result<(ShareIndex, ProgressMark, Scrubber)> {
     files.disk.create_dir(DIR).map_err(|error| StoreError::io(DIR, error))?;
-    let listed = names::list_all(&*files.disk, files.owner, |_| false)?;
+    files.disk.claim_dir(DIR).map_err(|error| StoreError::io(DIR, error))?;
+    let listed = names::list_all(&*files.disk, files.owner, |_| {
+        step();
+        false
+    })?;
     let mark =
         listed.named(Kind::Progress).filter_map(ProgressMark::from_name).max().unwrap_or_default();
     let mut index = ShareIndex::new(SpaceAccounting::new(options, mark.0));
@@ -48,6 +68,10 @@ pub fn recover(
     let mut segments: Vec<_> = listed.named(Kind::Segment).collect();
     segments.sort_unstable_by_key(|name| (name.number, name.tag, name.directory));
     segments.iter().for_each(|&name| files.enter(index.space.next_id(), name));
+    let alike = segments.chunk_by(|a, b| (a.number, a.tag) == (b.number, b.tag));
+    for &name in alike.filter(|names| names.len() > 1).flatten() {
+        index.quarantine.note_twin(files.id(name).expect("it has been entered"), name);
+    }
 
     let suspects = listed.named(Kind::Suspect).map(|name| (name.number, name.tag)).collect();
     let mut found = Found { suspects, ..Found::default() };
@@ -57,12 +81,14 @@ pub fn recover(
         let has_hints = hinted.contains(&directory.first_name());
         let mut file = if has_hints { hints::load(files, directory)? } else { HintFile::default() };
         for (name, id) in files.known_in(directory) {
+            step();
             found.add(files, &mut index, (name, id), file.hints.remove(&name))?;
         }
         index.hints.resize(directory, file.size, file.is_sound || !has_hints);
     }
 
     for (id, examined) in &found.unfinished {
+        step();
         finish(files, &mut index, *id, examined)?;
     }
     // Remove markers whose segments are gone. If such a segment comes back, it is verified in any
@@ -74,7 +100,10 @@ pub fn recover(
     let mut places = listed.named(Kind::Scrub);
     let scrubber = Scrubber::resume(places.next(), &segments);
     places.try_for_each(|name| files.unlink(&name.path(files.owner, Kind::Scrub)))?;
-    directories.iter().try_for_each(|&directory| files.sync_names(directory))?;
+    for &directory in &directories {
+        step();
+        files.sync_names(directory)?;
+    }
     files.disk.sync_dir("").map_err(|error| StoreError::sync(DIR, error))?;
 
     index.space.written_bytes = 0;
@@ -116,7 +145,10 @@ impl Found {
             return Ok(());
         }
         index.enter_segment(id);
-        let examined = examine(files, id)?;
+        let mut examined = examine(files, id)?;
+        if index.is_put_there(files, id) {
+            examined.allow_for_copying();
+        }
         if examined.failure == Some(ReadFailure::Unreadable) {
             let path = name.path(files.owner, Kind::Segment);
             tracing::warn!(path, "a file of shares cannot be read, and is kept as it is");
@@ -150,12 +182,14 @@ pub fn examine(files: &Files, id: SegmentId) -> Result<Examined> {
         let failure = if is_missing { ReadFailure::Damaged } else { ReadFailure::Unreadable };
         Ok(Examined { failure: Some(failure), ..Examined::default() })
     };
-    let (size, segment) = match files.open(id).and_then(|it| Ok((it.file.size()?, it))) {
+    let (stamp, segment) = match files.stamp(id).and_then(|stamp| Ok((stamp, files.open(id)?))) {
         Ok(opened) => opened,
         Err(error) => return failed(error),
     };
+    let size = stamp.size;
+    let examined = Examined { size, stamp: Some(stamp), ..Examined::default() };
     if let Some(listing) = segment.read_footer(size)? {
-        return Ok(Examined { size, listing, has_footer: true, failure: None });
+        return Ok(Examined { listing, has_footer: true, ..examined });
     }
     if !Flaw::TrustCache.is_planted()
         && let Err(error) = segment.file.drop_cache()
@@ -163,17 +197,20 @@ pub fn examine(files: &Files, id: SegmentId) -> Result<Examined> {
         return failed(error);
     }
     let (listing, failure) = segment.scan(size)?;
-    Ok(Examined { size, listing, has_footer: false, failure })
+    Ok(Examined { listing, failure, ..examined })
 }
 
-/// Syncs a segment that has no footer, and gives it one if the scan found no damage.
+/// Syncs a segment that has no footer, and gives it one if the scan found no damage. A file that
+/// somebody has put there is not changed, since it may be a link to one that is still being written.
 fn finish(files: &Files, index: &mut ShareIndex, id: SegmentId, examined: &Examined) -> Result<()> {
     if examined.failure.is_some() && examined.listing == Listing::default() {
         return Ok(());
     }
     let segment = files.open(id).map_err(|error| StoreError::io(DIR, error))?;
     segment.sync()?;
-    if examined.failure.is_none() {
+    let is_unchanged = files.stamp(id).ok() == examined.stamp;
+    if examined.failure.is_none() && is_unchanged && !index.is_put_there(files, id) {
+        index.quarantine.set_stamp(id, None);
         index.space.close(id, segment.write_footer(examined.size, &examined.listing)?);
         index.hints.want(id, &examined.listing);
     }
@@ -208,6 +245,12 @@ fn keep_prefixes(found: &mut Vec<LayerEntry>) -> Vec<LayerEntry> {
 
 /// Adding what is found on the disk, at start-up or later.
 impl ShareIndex {
+    /// Whether a segment's name shows that the server did not create the file where it is.
+    pub fn is_put_there(&self, files: &Files, id: SegmentId) -> bool {
+        self.quarantine.is_twin(id)
+            || files.name(id).is_some_and(|name| files.tags.is_from_elsewhere(name.tag))
+    }
+
     /// Adds a file as a closed segment that has not been listed yet.
     pub fn enter_segment(&mut self, id: SegmentId) {
         self.space.open(id, 0);
@@ -223,12 +266,14 @@ impl ShareIndex {
         let key = |entry: &LayerEntry| (entry.pack, entry.layer, entry.offset);
         entries.retain(|entry| !incomplete.found.contains(&key(entry)));
         if let Some(failure) = examined.failure {
-            incomplete.failure = failure;
+            (incomplete.failure, incomplete.is_arriving) = (failure, examined.is_arriving);
             incomplete.found.extend(entries.iter().map(key));
         }
         let new = Listing { progress: examined.listing.progress, entries };
         let size = self.space.account(id).map_or(0, |it| it.size).max(examined.size);
         self.space.grow(id, size, &new);
+        let is_plain = examined.has_footer && size == examined.size;
+        self.quarantine.set_stamp(id, examined.stamp.filter(|_| !is_plain));
         match examined.failure {
             None => self.quarantine.end_listing(&mut self.space, id),
             Some(ReadFailure::Damaged) => self.space.evacuate(id),
@@ -237,9 +282,9 @@ impl ShareIndex {
         new.entries
     }
 
-    /// Quarantines a newly found entry until it is verified, unless its layers are held already.
+    /// Quarantines a newly found entry until it is verified, or until the held copy of its layers is.
     pub fn enter_unverified(&mut self, entry: LayerEntry) {
-        if Some(entry.top) > self.level(entry.pack) {
+        if self.current(&entry).is_none() {
             self.quarantine.insert(&mut self.space, entry);
         }
     }

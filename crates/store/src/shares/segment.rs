@@ -160,7 +160,7 @@ impl Segment {
         let trailer_offset = size + summary.len() as u64;
         let trailer = frame::encode(self.place(trailer_offset), TRAILER, &size.to_le_bytes());
         match self.write(size, &[&summary, &trailer]) {
-            Ok(()) => self.sync().map(|()| trailer_offset + TRAILER_BYTES),
+            Ok(()) => self.sync_if_named().map(|_| trailer_offset + TRAILER_BYTES),
             Err(StoreError::Full) => self.truncate(size).map(|()| size),
             Err(error) => Err(error),
         }
@@ -177,6 +177,15 @@ impl Segment {
 
     pub fn sync(&self) -> Result<()> {
         self.file.sync().map_err(|error| StoreError::sync(&self.path(), error))
+    }
+
+    /// Like [`Segment::sync`], but returns false if the file has been moved away, which says nothing
+    /// against the disk.
+    pub fn sync_if_named(&self) -> Result<bool> {
+        match self.sync() {
+            Err(StoreError::Damaged(_)) => Ok(false),
+            synced => synced.map(|()| true),
+        }
     }
 
     /// A run of whole blocks of an entry, verified.

@@ -93,16 +93,22 @@ impl ShareIndex {
         self.slots.range((start, Bound::Unbounded)).map(join)
     }
 
+    /// A pack's entries, lowest first.
+    pub fn entries_of(&self, pack: PackId) -> impl Iterator<Item = LayerEntry> {
+        self.slots.range(key(pack, 0)..).map(join).take_while(move |entry| entry.pack == pack)
+    }
+
     pub fn packs_from(&self, first: PackId) -> impl Iterator<Item = PackId> {
         let entries = self.slots.range(key(first, 0)..).map(join);
         entries.filter(|entry| entry.layer == 0).map(|entry| entry.pack)
     }
 
-    /// Adds a durable entry, unless the layers below it were pruned while it was being written.
+    /// Adds an entry that has just been written or verified, unless the layers below it were pruned
+    /// meanwhile.
     pub fn add(&mut self, entry: LayerEntry) {
         if self.level(entry.pack) == entry.layer.checked_sub(1) {
             self.insert(entry);
-            self.quarantine.release_replaced(&mut self.space, entry.pack, entry.top);
+            self.quarantine.release_replaced(&mut self.space, &[entry]);
         }
     }
 
@@ -118,9 +124,6 @@ impl ShareIndex {
     pub fn prune_to(&mut self, pack: PackId, level: Option<Level>) {
         self.quarantine.release_above(&mut self.space, pack, level);
         self.remove_above(pack, level, |index, entry| index.space.note_deleted(&entry));
-        if let Some(held) = level.and_then(|_| self.level(pack)) {
-            self.quarantine.release_replaced(&mut self.space, pack, held);
-        }
     }
 
     /// Removes a pack's layers above `level` from the index, and passes each entry to `dispose`.
@@ -159,10 +162,24 @@ impl ShareIndex {
         true
     }
 
-    /// Whether an entry is quarantined, and all the layers below it are held.
+    /// Whether an entry is quarantined, has a layer that is not held, and all those below it are.
     pub fn could_take_back(&self, entry: &LayerEntry) -> bool {
-        self.quarantine.current(entry).is_some()
-            && entry.layer.checked_sub(1) <= self.level(entry.pack)
+        let held = self.level(entry.pack);
+        let fits = |now: LayerEntry| now.layer.checked_sub(1) <= held && held < Some(now.top);
+        self.quarantine.current(entry).is_some_and(fits)
+    }
+
+    /// Whether an entry is quarantined, and could be released if the held layers proved intact.
+    pub fn could_release(&self, entry: &LayerEntry) -> bool {
+        let held: Vec<_> = self.entries_of(entry.pack).collect();
+        self.quarantine.current(entry).is_some_and(|now| self.quarantine.is_replaced(&now, &held))
+    }
+
+    /// Releases the quarantined copies of entries that have just been verified, if all are still held.
+    pub fn release_copies(&mut self, verified: &[LayerEntry]) {
+        if verified.iter().all(|entry| self.current(entry) == Some(*entry)) {
+            self.quarantine.release_replaced(&mut self.space, verified);
+        }
     }
 
     /// Returns a quarantined entry to the index, after the caller has verified and synced it.
@@ -172,7 +189,6 @@ impl ShareIndex {
         else {
             return false;
         };
-        assert!(Some(now.top) > self.level(now.pack), "an entry that adds nothing is released");
         // Any layers held from this one up are equal to the entry's, or empty, so dropping them
         // loses nothing.
         self.remove_above(now.pack, now.layer.checked_sub(1), |_, _| {});

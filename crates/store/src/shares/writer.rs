@@ -11,9 +11,10 @@ use shardwright_core::model::seal::Sealed;
 use shardwright_erasure::Level;
 
 use super::ShareStore;
+use super::origin::Origin;
 use super::segment::{LayerEntry, Listing, Segment, SegmentId};
 use super::share_index::ShareIndex;
-use crate::Result;
+use crate::{Result, StoreError};
 
 /// A layer that is about to be written, and will then get a [`LayerEntry`].
 pub struct NewLayer<'a> {
@@ -27,6 +28,7 @@ pub struct NewLayer<'a> {
 #[derive(Default)]
 pub struct Writer {
     streams: [Option<OpenSegment>; 2],
+    origin: Origin,
 }
 
 struct OpenSegment {
@@ -46,6 +48,10 @@ struct Batch {
 }
 
 impl Writer {
+    pub fn new(origin: Origin) -> Writer {
+        Writer { origin, ..Writer::default() }
+    }
+
     /// Makes the layers durable, and then calls `enter` with the place of each in the list and its
     /// entry, to add it to the index. If writing fails, the segments are truncated to what they
     /// were.
@@ -58,10 +64,17 @@ impl Writer {
     ) -> Result<()> {
         // Never append to a segment that is being evacuated, since its file may have been unlinked.
         self.close_spent(store)?;
-        let batches = self.write_and_sync(store, new_layers, progress).or_else(|error| {
-            // A partly written batch takes space, and would look like damage after a restart.
-            self.streams.iter().flatten().try_for_each(|open| open.cut(store)).and(Err(error))
-        })?;
+        let batches = match self.write_or_cut(store, new_layers, progress) {
+            // An open segment has been moved away, so a restart would not find what is added to it.
+            Err(StoreError::Damaged(_)) => {
+                for open in self.streams.iter().flatten() {
+                    store.index.lock().space.evacuate(open.segment.id);
+                }
+                self.close_spent(store)?;
+                self.write_or_cut(store, new_layers, progress)?
+            }
+            written => written?,
+        };
 
         let mut index = store.index.lock();
         for Batch { stream, numbers, listing, end } in batches {
@@ -107,6 +120,18 @@ impl Writer {
         self.close_spent(store)
     }
 
+    fn write_or_cut(
+        &mut self,
+        store: &ShareStore,
+        new_layers: &[NewLayer],
+        progress: u64,
+    ) -> Result<Vec<Batch>> {
+        self.write_and_sync(store, new_layers, progress).or_else(|error| {
+            // A partly written batch takes space, and would look like damage after a restart.
+            self.streams.iter().flatten().try_for_each(|open| open.cut(store)).and(Err(error))
+        })
+    }
+
     fn write_and_sync(
         &mut self,
         store: &ShareStore,
@@ -133,7 +158,7 @@ impl Writer {
     fn open(&mut self, store: &ShareStore, stream: usize) -> Result<&OpenSegment> {
         match &mut self.streams[stream] {
             Some(open) => Ok(open),
-            vacant => Ok(vacant.insert(OpenSegment::begin(store)?)),
+            vacant => Ok(vacant.insert(OpenSegment::begin(store, self.origin)?)),
         }
     }
 }
@@ -156,14 +181,16 @@ fn route(store: &ShareStore, new_layers: &[NewLayer], progress: u64) -> [Vec<usi
 impl OpenSegment {
     /// Begins a segment, in a spare file if there is one. A spare's blocks are allocated already,
     /// so a sync has no metadata to write, and the device does not have to discard them.
-    fn begin(store: &ShareStore) -> Result<OpenSegment> {
+    fn begin(store: &ShareStore, origin: Origin) -> Result<OpenSegment> {
         let mut index = store.index.lock();
         let id = index.space.next_id();
         let spare = index.space.take_spare();
         drop(index);
         let (segment, stale_bytes) = match spare {
-            Some(spare) if let Some(file) = store.files.reuse(spare.id, id)? => (file, spare.size),
-            _ => (store.files.create(id)?, 0),
+            Some(spare) if let Some(file) = store.files.reuse(spare, id, origin)? => {
+                (file, spare.size)
+            }
+            _ => (store.files.create(id, origin)?, 0),
         };
         store.index.lock().space.open(id, stale_bytes);
         Ok(OpenSegment { segment, size: 0, listing: Listing::default() })

@@ -1,5 +1,6 @@
 //! The share store, from outside: on a disk in memory that fails on demand, and on real files.
 
+mod copies;
 mod counting;
 mod damage;
 mod format;

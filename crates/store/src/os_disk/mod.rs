@@ -1,68 +1,92 @@
-//! A data directory on a real file system.
+//! A data directory on a real file system. [`open_files`] keeps its files under their names.
 
-use std::fs::{self, OpenOptions, TryLockError};
+mod open_files;
+mod rescue;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind, IoSlice};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
+use parking_lot::Mutex;
 use rustix::buffer::spare_capacity;
 use rustix::io::{pread, pwritev, retry_on_intr};
 use shardwright_env::{Disk, File, Space, Stamp};
+
+use self::open_files::{FileId, OpenFile, OpenFiles, id_of};
 
 /// The most parts that one `pwritev` takes.
 const MAX_PARTS: usize = 1024;
 
 /// A data directory, locked against other processes for as long as this lives.
-#[derive(Debug)]
 pub struct OsDisk {
-    root: PathBuf,
+    files: Arc<OpenFiles>,
     locked: fs::File,
     is_in_memory: bool,
-    /// For a drive, the device and the inode that `root` must still lead to.
-    pinned: Option<(u64, u64)>,
+    /// The directories in it that are locked too, by path.
+    claimed: Mutex<BTreeMap<String, (FileId, fs::File)>>,
 }
 
 impl OsDisk {
     /// Opens and locks `dir`, which is created durably if need be.
     pub fn open(dir: &Path) -> io::Result<OsDisk> {
         create_durably(&std::path::absolute(dir)?)?;
-        OsDisk::lock(dir)
+        OsDisk::lock(dir, false)
     }
 
     /// Opens and locks a drive's directory, and creates nothing. Calls fail once the path leads
     /// anywhere else. Otherwise two share stores could come to work on the same files, and each
     /// could remove what it took for a second copy.
     pub fn open_drive(dir: &Path) -> io::Result<OsDisk> {
-        let disk = OsDisk::lock(dir)?;
-        let stat = disk.locked.metadata()?;
-        Ok(OsDisk { pinned: Some((stat.dev(), stat.ino())), ..disk })
+        OsDisk::lock(dir, true)
     }
 
-    fn locate(&self, path: &str) -> io::Result<PathBuf> {
-        let found = || fs::metadata(&self.root).ok().map(|stat| (stat.dev(), stat.ino()));
-        if self.pinned.is_some() && found() != self.pinned {
-            return Err(io::Error::other("the drive is no longer at its path"));
-        }
-        Ok(self.root.join(path))
+    /// Opens a directory that a server may be using, without locking it. Only list it.
+    pub fn peek(dir: &Path) -> io::Result<OsDisk> {
+        OsDisk::new(dir, fs::File::open(dir)?, false)
     }
 
-    fn lock(dir: &Path) -> io::Result<OsDisk> {
+    fn lock(dir: &Path, is_pinned: bool) -> io::Result<OsDisk> {
+        OsDisk::new(dir, lock(&std::path::absolute(dir)?, "another server")?, is_pinned)
+    }
+
+    fn new(dir: &Path, locked: fs::File, is_pinned: bool) -> io::Result<OsDisk> {
         let root = std::path::absolute(dir)?;
-        let locked = fs::File::open(&root)?;
-        match locked.try_lock() {
-            Ok(()) => Ok(OsDisk { root, is_in_memory: is_tmpfs(&locked), locked, pinned: None }),
-            Err(TryLockError::Error(error)) => Err(error),
-            Err(TryLockError::WouldBlock) => {
-                let message = format!("{} is in use by another server", root.display());
-                Err(io::Error::new(ErrorKind::ResourceBusy, message))
-            }
-        }
+        let pinned = is_pinned.then_some(id_of(&locked.metadata()?));
+        let files = Arc::new(OpenFiles::new(&root, pinned));
+        Ok(OsDisk { files, is_in_memory: is_tmpfs(&locked), locked, claimed: Mutex::default() })
     }
 
-    fn file(&self, path: &str, options: &mut OpenOptions) -> io::Result<Arc<dyn File>> {
-        let file = options.read(true).write(true).open(self.locate(path)?)?;
-        Ok(Arc::new(OsFile { file, is_in_memory: self.is_in_memory }))
+    fn file(&self, path: &str, creates: bool) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(OsFile {
+            open: self.files.open(path, creates)?,
+            files: self.files.clone(),
+            has_written: AtomicBool::new(false),
+            is_in_memory: self.is_in_memory,
+        }))
+    }
+}
+
+impl Drop for OsDisk {
+    fn drop(&mut self) {
+        self.files.guard();
+    }
+}
+
+fn lock(dir: &Path, rival: &str) -> io::Result<fs::File> {
+    let locked = fs::File::open(dir)?;
+    match locked.try_lock() {
+        Ok(()) => Ok(locked),
+        Err(TryLockError::Error(error)) => Err(error),
+        Err(TryLockError::WouldBlock) => {
+            let message = format!("{} is in use by {rival}", dir.display());
+            Err(io::Error::new(ErrorKind::ResourceBusy, message))
+        }
     }
 }
 
@@ -88,35 +112,35 @@ fn create_if_absent(dir: &Path) -> io::Result<()> {
 
 impl Disk for OsDisk {
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
-        self.file(path, OpenOptions::new().create(true).truncate(true))
+        self.file(path, true)
     }
 
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
-        self.file(path, &mut OpenOptions::new())
+        self.file(path, false)
     }
 
     /// The stamp uses ctime, because a copying tool can set mtime but not ctime. A change of
     /// permissions also moves ctime.
     fn stamp(&self, path: &str) -> io::Result<Stamp> {
-        let stat = fs::metadata(self.locate(path)?)?;
+        let stat = self.files.stat(path)?;
         let change = stat.ctime().wrapping_mul(1_000_000_000).wrapping_add(stat.ctime_nsec());
         Ok(Stamp { size: stat.len(), change: change as u64 })
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
-        fs::remove_file(self.locate(path)?)
+        self.files.remove(path)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.locate(from)?, self.locate(to)?)
+        self.files.rename(from, to)
     }
 
     fn create_dir(&self, path: &str) -> io::Result<()> {
-        create_if_absent(&self.locate(path)?)
+        create_if_absent(&self.files.locate(path)?)
     }
 
     fn list(&self, path: &str) -> io::Result<Vec<String>> {
-        let mut names = fs::read_dir(self.locate(path)?)?
+        let mut names = fs::read_dir(self.files.locate(path)?)?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect::<io::Result<Vec<_>>>()?;
         names.sort_unstable();
@@ -124,7 +148,7 @@ impl Disk for OsDisk {
     }
 
     fn sync_dir(&self, path: &str) -> io::Result<()> {
-        fs::File::open(self.locate(path)?)?.sync_all()
+        fs::File::open(self.files.locate(path)?)?.sync_all()
     }
 
     fn space(&self) -> io::Result<Space> {
@@ -132,24 +156,56 @@ impl Disk for OsDisk {
         let bytes = |blocks: u64| blocks * stat.f_frsize;
         Ok(Space { total_bytes: bytes(stat.f_blocks), free_bytes: bytes(stat.f_bavail) })
     }
+
+    fn claim_dir(&self, path: &str) -> io::Result<()> {
+        let dir = self.files.locate(path)?;
+        let id = id_of(&fs::metadata(&dir)?);
+        let mut claimed = self.claimed.lock();
+        if claimed.get(path).is_none_or(|(claimed, _)| *claimed != id) {
+            let locked = lock(&dir, "another disk, which reaches it by another path")?;
+            claimed.insert(path.into(), (id, locked));
+        }
+        Ok(())
+    }
+
+    fn guard_names(&self) {
+        self.files.guard();
+    }
 }
 
 struct OsFile {
-    file: fs::File,
+    open: Arc<OpenFile>,
+    files: Arc<OpenFiles>,
+    has_written: AtomicBool,
     is_in_memory: bool,
+}
+
+impl OsFile {
+    fn begin_writing(&self) {
+        if !self.has_written.swap(true, Ordering::Relaxed) {
+            self.open.writers.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+}
+
+impl Drop for OsFile {
+    fn drop(&mut self) {
+        self.files.close(&self.open, *self.has_written.get_mut());
+    }
 }
 
 impl File for OsFile {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.file.metadata()?.len())
+        Ok(self.open.descriptor.read().metadata()?.len())
     }
 
     fn read_at(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
         // Reading into spare capacity saves zeroing it first. One call nearly always does it all.
         let mut bytes = Vec::with_capacity(len);
-        let got = retry_on_intr(|| pread(&self.file, spare_capacity(&mut bytes), offset))?.min(len);
+        let file = self.open.descriptor.read();
+        let got = retry_on_intr(|| pread(&*file, spare_capacity(&mut bytes), offset))?.min(len);
         bytes.resize(len, 0);
-        self.file.read_exact_at(&mut bytes[got..], offset + got as u64)?;
+        file.read_exact_at(&mut bytes[got..], offset + got as u64)?;
         Ok(bytes)
     }
 
@@ -159,99 +215,54 @@ impl File for OsFile {
         if self.is_in_memory {
             return self.read_at(offset, len).map_err(|_| ErrorKind::WouldBlock.into());
         }
+        let file = self.open.descriptor.try_read().ok_or(ErrorKind::WouldBlock)?;
         let mut bytes = vec![0; len];
         let parts = &mut [io::IoSliceMut::new(&mut bytes)];
         // Any real fault will show again in the blocking read that follows.
-        match preadv2(&self.file, parts, offset, ReadWriteFlags::NOWAIT) {
+        match preadv2(&*file, parts, offset, ReadWriteFlags::NOWAIT) {
             Ok(got) if got == len => Ok(bytes),
             _ => Err(ErrorKind::WouldBlock.into()),
         }
     }
 
     fn write_at(&self, mut offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+        self.begin_writing();
+        let (file, start) = (self.open.descriptor.read(), offset);
         let parts = parts.iter().filter(|part| !part.is_empty());
         let mut slices: Vec<_> = parts.map(|part| IoSlice::new(part)).collect();
         let mut left = &mut slices[..];
         while !left.is_empty() {
             let some = &left[..left.len().min(MAX_PARTS)];
-            let written = retry_on_intr(|| pwritev(&self.file, some, offset))?;
+            let written = retry_on_intr(|| pwritev(&*file, some, offset))?;
             if written == 0 {
                 return Err(ErrorKind::WriteZero.into());
             }
             offset += written as u64;
             IoSlice::advance_slices(&mut left, written);
         }
+        *self.open.last_write.lock() = start..offset;
         Ok(())
     }
 
     fn truncate(&self, len: u64) -> io::Result<()> {
-        self.file.set_len(len)
+        self.begin_writing();
+        self.open.descriptor.read().set_len(len)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
+        self.open.descriptor.read().sync_data()?;
+        self.files.check(&self.open)
+    }
+
+    fn has_other_names(&self) -> bool {
+        self.open.descriptor.read().metadata().is_ok_and(|stat| stat.nlink() > 1)
     }
 
     /// Linux marks the pages that it failed to write as clean, and keeps them. The process that saw
     /// the error may be killed before it can act, so the next one has to drop them.
     fn drop_cache(&self) -> io::Result<()> {
         #[cfg(target_os = "linux")]
-        rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed)?;
+        rustix::fs::fadvise(&*self.open.descriptor.read(), 0, None, rustix::fs::Advice::DontNeed)?;
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_directory_has_one_user_at_a_time() {
-        let parent = tempfile::tempdir().unwrap();
-        let dir = parent.path().join("a/b");
-        let first = OsDisk::open(&dir).unwrap();
-        assert_eq!(OsDisk::open(&dir).unwrap_err().kind(), ErrorKind::ResourceBusy);
-        drop(first);
-        OsDisk::open(&dir).unwrap();
-    }
-
-    #[test]
-    fn a_drive_is_never_created_nor_followed_to_another_directory() {
-        let parent = tempfile::tempdir().unwrap();
-        let [dir, away] = ["drive", "away"].map(|name| parent.path().join(name));
-        assert_eq!(OsDisk::open_drive(&dir).unwrap_err().kind(), ErrorKind::NotFound);
-        fs::create_dir(&dir).unwrap();
-        let drive = OsDisk::open_drive(&dir).unwrap();
-        drive.create("file").unwrap();
-        fs::rename(&dir, away).unwrap();
-        fs::create_dir(&dir).unwrap();
-        assert!(drive.create("file").is_err() && drive.list("").is_err());
-        assert_eq!(fs::read_dir(&dir).unwrap().count(), 0);
-    }
-
-    #[test]
-    fn what_is_read_after_the_cache_is_dropped_comes_from_the_device() {
-        let file = tempfile::tempfile().unwrap();
-        let file = OsFile { is_in_memory: is_tmpfs(&file), file };
-        // A non-blocking read starts read-ahead, which now and then finishes in time. So this tries
-        // many times.
-        let was_dropped = (0..100).any(|_| {
-            file.write_at(0, &[&[1; 4096]]).unwrap();
-            file.sync().unwrap();
-            file.drop_cache().unwrap();
-            file.read_cached(0, 4096).is_err()
-        });
-        assert!(was_dropped || file.is_in_memory);
-    }
-
-    #[test]
-    fn many_parts_are_written_end_to_end_and_reads_are_exact() {
-        let dir = tempfile::tempdir().unwrap();
-        let file = OsDisk::open(dir.path()).unwrap().create("file").unwrap();
-        let bytes: Vec<u8> = (0..9000u32).map(|i| (i % 251) as u8).collect();
-        file.write_at(5, &bytes.chunks(3).collect::<Vec<_>>()).unwrap();
-        assert_eq!(file.read_at(5, 9000).unwrap(), bytes);
-        assert_eq!(file.read_at(6, 9000).unwrap_err().kind(), ErrorKind::UnexpectedEof);
-        assert_eq!(file.read_cached(6, 9000).unwrap_err().kind(), ErrorKind::WouldBlock);
     }
 }
