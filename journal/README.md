@@ -29,6 +29,7 @@ In this order, they explain why the system is as it is.
 - [Shares that are lost before their pack commits](retractions.md)
 - [Shares that cannot be read](unreadable-shares.md)
 - [Many drives in one server](drives.md)
+- [What destroys stored bytes, and on what evidence](destroying-bytes.md)
 - Beyond the fault bound: [histories that diverge](divergence.md), [finding the lost values](lost-values.md), and [going on after the first set is lost](losing-the-first-set.md)
 
 **Latency and throughput**
@@ -96,6 +97,13 @@ the README's [known issues](../README.md#known-issues).
 - [Two copies of the directory can give two sets one id](bug-two-sets-with-one-id.md) (open)
 - [`cluster up` deleted the data of a cluster whose creation had been interrupted](bug-cluster-up-deleted-used-directories.md)
 - [A copy of a cluster, configured with other addresses, joined the original](bug-a-copy-joined-the-original.md)
+- [A failed drive that returned made its server delete the good shares that had replaced its own](bug-rotten-drive-displaces-repair.md)
+- [A server deleted the files that an operator copied between its drives](bug-copied-files-deleted.md)
+- [A directory of shares that was reached by two paths was emptied](bug-one-directory-two-stores.md)
+- [Writes were acknowledged into a file that had lost its name](bug-writes-into-nameless-file.md)
+- [A segment that was put back over an older copy of itself was deleted unread](bug-restored-file-deleted.md)
+- [A drive was `retired` while unread files on it held the only copies](bug-retired-with-unread-files.md)
+- [`drive remove` accepted a drive that was in use](bug-working-drive-removed.md)
 - [A failed `get` truncated the target of a link](bug-get-through-link.md)
 - [A put whose `If-None-Match` did not parse overwrote the object](bug-unparsed-if-none-match.md)
 - [`put` stored nothing of a file that has no size](bug-put-of-unsized-file.md)
@@ -157,6 +165,8 @@ the README's [known issues](../README.md#known-issues).
 - [`rotate-ca check` passed keys with which no server could start](bug-check-passed-unusable-keys.md)
 - [Rotating the CA from an old copy of the directory shut out a set](bug-rotation-from-a-stale-directory.md)
 - [A server that lost its disk never recovered once the others had moved](bug-lost-disk-after-moves.md)
+- [A drive that hung while it was opened kept its server down for 60 s](bug-hung-drive-delays-start.md)
+- [A drive that replaced one that hung was never used](bug-hung-drive-never-replaced.md)
 
 ## History
 

@@ -683,7 +683,7 @@ a layout with more than F of a set on one host, rack or zone, and warns above 4.
 **A drive that had moved to another path could be in use at both,** and the server then removed the only file of a share as a second copy. See [drives](drives.md#what-went-wrong-on-the-way).
 Test: `servers_with_drives_pass_and_meet_every_fault_of_drives`.
 
-**A drive that returned displaced the shares that had been repaired in its absence.** If it was damaged, good copies were dropped for bad ones. Test: `a_drive_that_returns_damaged_does_not_displace_the_shares_that_replaced_its_own`.
+**A drive that returned displaced the shares that had been repaired in its absence.** If it was damaged, good copies were dropped for bad ones. The first fix covered [only some cases](bug-rotten-drive-displaces-repair.md). Test: `a_drive_that_returns_damaged_does_not_displace_the_shares_that_replaced_its_own`.
 
 **Packs on drives that were only unmounted were reported as gone,** which invites an operator to delete their values. Test: `nothing_is_lost_if_all_servers_start_before_any_drive_is_mounted`.
 

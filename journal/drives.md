@@ -21,7 +21,7 @@ One process for each drive would need 1,440 sets, and would give a machine's fai
 | How is a running server told of a change? | It reads its configuration and the labels every second. | A request over the network would need a right of its own, and the change would still have to reach the file. |
 | What if no drive works? | The server behaves as one without drives, and moves the volumes later. | Refusing shares would keep it `recovering` until somebody came. |
 
-Second copies need one rule, which serves three cases: a drive that returns after repair, a drive that is retired, and volumes that leave flash. The copy with the highest level is kept. Of equal ones, that on a drive which has been working is.
+Second copies need one rule, which serves three cases: a drive that returns after repair, a drive that is retired, and volumes that leave flash. The copy with the highest level is kept, [once it has been verified](bug-rotten-drive-displaces-repair.md), and [unless an operator made one of the two](bug-copied-files-deleted.md).
 
 ## The trap
 
@@ -68,5 +68,3 @@ Reading a volume in larger pieces is the likely remedy, and has not been tried. 
 - Memory for shares in flight does not grow with the drives: they share the volumes' budget of 144 MiB, and at most eight scrub or copy at once.
 - A drive that is unmounted says nothing of its packs. So while a server has one out of use, `lost` counts every share that it lacks as unreachable, and not as gone. That ends with `drive remove` or `drive add`.
 - Shares are not rebalanced when a drive is added.
-- A server deletes a segment that an operator copies from one of its drives to another while it runs, as a second copy. So moving files by hand on every server lost 10 of 20 objects in a trial. Preferring the newer copy would not be
-  enough, since a file that is still being copied looks damaged, and is deleted too. The runbook forbids it.

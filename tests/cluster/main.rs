@@ -45,6 +45,7 @@ mod order;
 mod outages;
 mod recovery;
 mod repeats;
+mod replaced_files;
 #[cfg(target_os = "linux")]
 mod scarce_room;
 mod security;

@@ -9,6 +9,18 @@ pub fn under(dir: &Path) -> Vec<PathBuf> {
     entries(dir).into_iter().filter(|path| path.is_file()).collect()
 }
 
+/// The segments of shares below `dir`, in order.
+pub fn segments(dir: &Path) -> Vec<PathBuf> {
+    under(dir).into_iter().filter(|path| path.extension() == Some("segment".as_ref())).collect()
+}
+
+/// Writes a file as rsync does: under another name, which it then changes.
+pub fn replace(file: &Path, bytes: &[u8]) {
+    let draft = file.with_file_name(".draft");
+    fs::write(&draft, bytes).unwrap();
+    fs::rename(draft, file).unwrap();
+}
+
 /// What `du` would say: the bytes allocated to `dir` and everything in it.
 pub fn allocated_bytes(dir: &Path) -> u64 {
     let blocks = |path: &PathBuf| fs::metadata(path).map_or(0, |metadata| metadata.blocks());

@@ -189,6 +189,9 @@ pub struct NodeStatus {
     /// Files of shares that it cannot read at present, and keeps in case they are needed.
     #[serde(default)]
     pub unreadable_files: u64,
+    /// Shares that it keeps on two of its disks, because somebody else may have copied them.
+    #[serde(default)]
+    pub copied_shares: u64,
     /// Its drives for volumes, by path. Those in use count in its sizes above.
     #[serde(default)]
     pub drives: Vec<DriveStatus>,
@@ -207,7 +210,7 @@ pub struct DriveStatus {
     pub capacity_bytes: u64,
     /// The free part of that, including the reserve.
     pub free_bytes: u64,
-    /// Why it has failed, if it has.
+    /// Why it has failed, or why it cannot finish retiring.
     pub problem: Option<String>,
 }
 

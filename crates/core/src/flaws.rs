@@ -61,6 +61,8 @@ pub enum Flaw {
     FreeUnreadable,
     /// A restart believes the cached bytes of a file of shares, though their sync may have failed.
     TrustCache,
+    /// One copy of a share is dropped because the index in memory has another, which is not read.
+    TrustSecondCopy,
     /// A restarted voter takes part in Raft at once.
     SkipRecovery,
     /// A restarted voter relies on its own inquiry, and so only on the voters that it can hear
@@ -130,7 +132,7 @@ pub(crate) fn spoils_tables() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 33] = [
+    pub const ALL: [Flaw; 34] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -154,6 +156,7 @@ impl Flaw {
         Flaw::KeepIdleGuests,
         Flaw::FreeUnreadable,
         Flaw::TrustCache,
+        Flaw::TrustSecondCopy,
         Flaw::SkipRecovery,
         Flaw::InquireAlone,
         Flaw::IgnoreFullerLog,

@@ -37,6 +37,10 @@ pub trait Drives: Send + Sync {
     fn paths(&self) -> Vec<String>;
     /// Reads the list again. It may wait for the disk.
     fn reload(&self);
+    /// A number that changes when another drive may have been put at a path, as of the last reading.
+    fn revision(&self, _path: &str) -> u64 {
+        0
+    }
     /// Opens the directory at a path, and creates nothing. It may wait for the drive.
     fn open(&self, path: &str) -> io::Result<Arc<dyn Disk>>;
 }

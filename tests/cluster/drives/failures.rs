@@ -1,10 +1,15 @@
 //! A drive dies, hangs, turns read-only or fills up while its server runs.
 
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::Path;
+
 use rustix::process::Signal;
 use shardwright_client::DriveState::{Failed, Full, Up};
 
-use super::{SEGMENT_BYTES, Scene, VICTIM, states_of};
-use crate::harness::DriveFault;
+use super::still::Still;
+use super::{SEGMENT_BYTES, Scene, VICTIM, add, states_of};
+use crate::harness::{DriveFault, Shim, Values};
 
 /// The drive stays broken to the end, so whatever waited for it would wait for ever.
 async fn lose_a_drive(fault: DriveFault) {
@@ -88,4 +93,41 @@ async fn a_server_whose_drives_have_all_died_repairs_their_shares_onto_flash() {
     scene.shim.break_drive(VICTIM, scene.drive(0).parent().unwrap(), DriveFault::Dead);
     scene.up_with(VICTIM, &[Failed; 3]).await;
     scene.depend_on(&[VICTIM]).await;
+}
+
+/// Starts the only server with a drive that hangs on this file, and waits until it has failed.
+async fn start_hanging_on(still: &mut Still, file: &Path) {
+    let shim = Shim::new(&still.cluster).await;
+    shim.break_drive(0, file, DriveFault::Hang);
+    shim.start_server(&mut still.cluster, 0);
+    still.with_drives(0, &[Failed]).await;
+}
+
+#[tokio::test]
+async fn a_drive_that_hangs_while_it_is_opened_fails_and_does_not_keep_its_server_down() {
+    let mut still = Still::new(1).await;
+    still.cluster.kill(&[0]);
+    let shares = still.cluster.drive(0, 0).join("shares");
+    start_hanging_on(&mut still, &shares).await;
+    still.cluster.serving().await;
+    Values::write(&still.cluster.client(), [SEGMENT_BYTES])
+        .await
+        .check(&still.cluster.client())
+        .await;
+}
+
+#[tokio::test]
+async fn a_drive_that_replaces_one_that_hangs_for_ever_is_used() {
+    let mut still = Still::empty(1).await;
+    still.cluster.kill(&[0]);
+    // The shim knows a drive by its path, so the old one gets a path that the new one has not.
+    let (drive, old) = (still.cluster.drive(0, 0), still.cluster.site.path("old-drive"));
+    fs::rename(&drive, &old).unwrap();
+    symlink(&old, &drive).unwrap();
+    start_hanging_on(&mut still, &old).await;
+    fs::remove_file(&drive).unwrap();
+    add(&still.cluster, 0, 0).await;
+    still.up_with(0, &[Up]).await;
+    still.fill().await;
+    still.check_after_restart().await;
 }

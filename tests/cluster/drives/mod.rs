@@ -3,10 +3,12 @@
 //! Most tests end on the fault bound. As soon as the server that lost a drive says that it is up,
 //! F others are killed, so that every value needs that server's share.
 
+mod copies;
 mod failures;
 mod mounts;
 mod operations;
 mod room;
+mod still;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -15,6 +15,21 @@ fn swap(one: &Path, other: &Path) {
     mount(&other_away, one);
 }
 
+/// Has these drives take new volumes, for which the servers that are down must return. Then every
+/// value must be readable from what the victim finds on its drives after a restart.
+async fn assert_written_correctly(mut scene: Scene, numbers: &[usize]) {
+    scene.start(&scene.cluster.all_but(&scene.cluster.running()));
+    scene.cluster.recovered().await;
+    for &number in numbers {
+        scene.takes_volumes(number).await;
+    }
+    scene.cluster.depend_on(&[VICTIM]);
+    scene.cluster.kill(&[VICTIM]);
+    scene.start(&[VICTIM]);
+    scene.up_with(VICTIM, &[Up, Up, Up]).await;
+    scene.check(&[VICTIM]).await;
+}
+
 #[tokio::test]
 async fn a_servers_drives_may_change_places_while_it_is_stopped_or_running() {
     let mut scene = Scene::new().await;
@@ -35,7 +50,8 @@ async fn a_servers_drives_may_change_places_while_it_is_stopped_or_running() {
     })
     .await;
     scene.up_with(VICTIM, &[Up, Up, Up]).await;
-    scene.check(&[VICTIM]).await;
+    scene.archive.check(&scene.cluster.client()).await;
+    assert_written_correctly(scene, &[0, 1, 2]).await;
 }
 
 #[tokio::test]
@@ -127,5 +143,6 @@ async fn a_drive_that_returns_damaged_does_not_displace_the_shares_that_replaced
     mount(&away, &scene.drive(0));
     scene.up_with(VICTIM, &[Up, Up, Up]).await;
     scene.load.advance(200).await;
-    scene.check(&[VICTIM]).await;
+    scene.archive.check(&scene.cluster.client()).await;
+    assert_written_correctly(scene, &[0]).await;
 }

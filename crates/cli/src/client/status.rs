@@ -177,6 +177,7 @@ impl Overview<'_> {
             (node.incarnation > 1, format!("incarnation {}", node.incarnation)),
             (node.damaged_shares > 0, format!("{} damaged shares found", node.damaged_shares)),
             (node.unreadable_files > 0, format!("{} unreadable files", node.unreadable_files)),
+            (node.copied_shares > 0, format!("{} shares on two disks", node.copied_shares)),
         ];
         let [disk, repair, prune] =
             [node.disk_bytes, node.repair_bytes, node.reclaim_bytes].map(bytes_or_dash);
@@ -352,6 +353,7 @@ fn has_problem(node: &NodeStatus) -> bool {
         || node.slow
         || node.damaged_shares > 0
         || node.unreadable_files > 0
+        || node.copied_shares > 0
         || node.drives.iter().any(|drive| drive.state == DriveState::Failed)
 }
 

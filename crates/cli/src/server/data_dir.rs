@@ -1,7 +1,9 @@
 //! A server's data directory, and `shardwright format`.
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, Weak, mpsc};
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use shardwright_env::Disk;
@@ -13,6 +15,8 @@ use super::drives::{self, MountCheck};
 
 /// While this file is beside the configurations, `cluster up` may delete their data directories.
 pub(super) const UNBORN: &str = "unborn";
+/// How long a server that is ending waits for its disks, which may hang.
+const LAST_GUARD_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The options of `format`.
 #[derive(clap::Args)]
@@ -68,6 +72,33 @@ pub(super) fn format(config: &Config) -> Result<()> {
 fn refusal(config: &Config, stop: Stop) -> anyhow::Error {
     let why = if let Stop::Restart(why) = stop { why } else { stop.to_string() };
     anyhow!("cannot format {}: {why}", config.data_dir.display())
+}
+
+/// The disks that a server has open: its data directory and its drives.
+#[derive(Default)]
+pub(super) struct OpenDisks(Mutex<Vec<Weak<dyn Disk>>>);
+
+impl OpenDisks {
+    pub fn add(&self, disk: &Arc<dyn Disk>) {
+        let mut disks = self.0.lock().expect("nothing panics with the lock");
+        disks.retain(|disk| disk.strong_count() > 0);
+        disks.push(Arc::downgrade(disk));
+    }
+
+    /// Saves the bytes that only descriptors hold, before the end of the process closes those.
+    pub fn guard_names(&self) {
+        let (working, all_done) = mpsc::channel::<()>();
+        let disks = self.0.lock().expect("nothing panics with the lock").clone();
+        for disk in disks.iter().filter_map(Weak::upgrade) {
+            let working = working.clone();
+            _ = thread::Builder::new().spawn(move || {
+                disk.guard_names();
+                drop(working);
+            });
+        }
+        drop(working);
+        _ = all_done.recv_timeout(LAST_GUARD_TIMEOUT);
+    }
 }
 
 /// A data directory that no other process is using.

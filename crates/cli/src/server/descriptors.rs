@@ -1,8 +1,9 @@
 //! How the limit on open files is divided, so that no number of clients can take the descriptors
 //! that the disk and the peers need. A server that cannot open a file has to stop.
 
-/// The share store's cache of open segments, and the index's of open tables.
-const FILES: usize = 192;
+/// The share store's cache of open segments, the index's of open tables, and the files that were
+/// written last.
+const FILES: usize = 200;
 /// A connection for each kind of traffic, and one more while it is being replaced.
 const PER_PEER: usize = 5;
 /// The most descriptors that are reserved for other uses than clients. About 5,000 of them are for

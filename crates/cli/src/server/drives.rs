@@ -1,18 +1,17 @@
-//! A server's drives, and `shardwright drive`.
+//! `shardwright drive`.
 //!
 //! The commands change only files: a drive's label, and the list in the server's configuration. A
 //! running server reads both again every second.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::sync::mpsc;
+use std::time::{Duration, SystemTime};
 use std::{fs, io, thread};
 
 use anyhow::{Context, Result, ensure};
 use shardwright_env::Disk;
-use shardwright_node::Drives;
-use shardwright_store::{OsDisk, ShareStore, drive};
+use shardwright_store::{OsDisk, ShareStore, StoreError, drive};
 
 use super::config::Config;
 use crate::files::read_text;
@@ -20,6 +19,8 @@ use crate::files::read_text;
 /// A server locks a configured directory for a moment whenever it looks for a label there.
 const LOCK_ATTEMPTS: u32 = 50;
 const LOCK_PAUSE: Duration = Duration::from_millis(20);
+/// A drive that takes longer than this to answer a look at it is taken to hang.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The subcommands of `drive`. They run on the server's machine, as the user that it runs as.
 #[derive(clap::Subcommand)]
@@ -49,7 +50,7 @@ pub struct Target {
 /// Guards against labelling the mount point of a drive that is not mounted.
 #[derive(clap::Args)]
 pub struct MountCheck {
-    /// Accept a drive that is on the root file system, or on that of the data directory.
+    /// Accept a drive that does not seem to be a file system of its own.
     #[arg(long)]
     shared_file_system: bool,
 }
@@ -62,6 +63,20 @@ impl MountCheck {
             self.shared_file_system || !is_shared,
             "{} is on the root file system or that of data_dir, so its drive is probably not \
              mounted; mount it, or pass --shared-file-system",
+            path.display()
+        );
+        if self.shared_file_system {
+            return Ok(());
+        }
+        // A drive's directory is its mount point, or is directly below that.
+        let (new, own) = (real(path), device(path));
+        let is_deep = new.ancestors().nth(2).is_some_and(|above| device(above) == own);
+        let mut others = config.drives.iter().map(|it| real(it)).filter(|it| *it != new);
+        let is_beside = others.any(|other| look_at(&other, device).flatten() == own);
+        ensure!(
+            !is_deep && !is_beside,
+            "{} is on the same file system as another drive or as the directories above it, so its \
+             drive is probably not mounted; mount it, or pass --shared-file-system",
             path.display()
         );
         Ok(())
@@ -88,6 +103,10 @@ pub fn run(command: Command) -> Result<()> {
             if place.is_none() {
                 as_written.drives.push(path.clone());
                 save_list(&target.config, &as_written)?;
+            } else {
+                // The server may be waiting for a drive that hung here. This makes it look again.
+                let touch = |file: fs::File| file.set_modified(SystemTime::now());
+                _ = fs::File::open(&target.config).and_then(touch);
             }
             println!(
                 "Added {shown} to server {id}. If that is running, it uses the drive at once."
@@ -104,21 +123,57 @@ pub fn run(command: Command) -> Result<()> {
         }
         Command::Remove(_) => {
             as_written.drives.remove(listed()?);
-            save_list(&target.config, &as_written)?;
-            println!(
-                "Removed {shown} from the configuration of server {id}. If the drive is still in \
-                 use, it stays so until the server restarts."
+            ensure!(
+                !is_needed(&config, &path)?,
+                "{shown} works and holds shares, which may be the only copies; run `drive retire` \
+                 and wait until it is retired, or unmount it first if it is failing"
             );
+            save_list(&target.config, &as_written)?;
+            println!("Removed {shown} from the configuration of server {id}.");
         }
     }
     Ok(())
+}
+
+/// Whether a drive works, is this server's, has segments and has not been retired.
+fn is_needed(config: &Config, path: &Path) -> Result<bool> {
+    let look = |path: &Path| -> io::Result<bool> {
+        // Opening it for writing fails if the file system has turned read-only.
+        let mut label = fs::File::options().read(true).write(true).open(path.join(drive::LABEL))?;
+        io::copy(&mut label, &mut io::sink())?;
+        Ok(!path.join(drive::RETIRED).try_exists()?)
+    };
+    let owner = config.identity()?.owner();
+    match look_at(path, look) {
+        Some(Err(error)) if error.kind() == io::ErrorKind::PermissionDenied => {
+            Err(error).with_context(|| format!("cannot tell what {} holds", path.display()))
+        }
+        Some(Ok(true)) => {
+            let look = move |path: &Path| {
+                let found = OsDisk::peek(path).map(|disk| ShareStore::has_segments(&disk, owner));
+                !matches!(found, Ok(Ok(false) | Err(StoreError::Foreign { .. })))
+            };
+            Ok(look_at(path, look).unwrap_or(false))
+        }
+        _ => Ok(false),
+    }
+}
+
+/// Looks at a drive, or returns `None` if it hangs.
+fn look_at<T: Send + 'static>(
+    path: &Path,
+    look: impl FnOnce(&Path) -> T + Send + 'static,
+) -> Option<T> {
+    let ((answer, answered), path) = (mpsc::channel(), path.to_owned());
+    thread::spawn(move || answer.send(look(&path)));
+    answered.recv_timeout(ANSWER_TIMEOUT).ok()
 }
 
 /// Refuses a directory that is part of one of the server's disks, or a copy of one of its drives.
 fn check_separate(config: &Config, path: &Path) -> Result<()> {
     let (new, shown) = (real(path), path.display());
     ensure!(!new.starts_with(real(&config.data_dir)), "{shown} is inside data_dir");
-    let label_at = |path: &Path| fs::read(path.join(drive::LABEL)).ok();
+    let label_at = |path: &Path| look_at(path, |it| fs::read(it.join(drive::LABEL)).ok()).flatten();
     let label = label_at(&new);
     for other in config.drives.iter().map(|it| real(it)).filter(|it| *it != new) {
         let listed = other.display();
@@ -135,19 +190,28 @@ fn check_separate(config: &Config, path: &Path) -> Result<()> {
 
 /// A path with its symbolic links resolved, as far as it exists.
 fn real(path: &Path) -> PathBuf {
-    let resolve = |part: &Path| Some(part.canonicalize().ok()?.join(path.strip_prefix(part).ok()?));
-    path.ancestors().find_map(resolve).unwrap_or_else(|| path.into())
+    let resolve = |path: &Path| {
+        let from =
+            |part: &Path| Some(part.canonicalize().ok()?.join(path.strip_prefix(part).ok()?));
+        path.ancestors().find_map(from)
+    };
+    look_at(path, resolve).flatten().unwrap_or_else(|| path.into())
 }
 
 /// Makes an empty directory one of a server's drives. A directory that has just been labelled for
-/// the same server passes too, so that an interrupted command can be repeated.
+/// the same server passes too, so that an interrupted command can be repeated. One that has been
+/// retired is taken back if it still has segments.
 pub(super) fn label(config: &Config, path: &Path) -> Result<()> {
     let owner = config.identity()?.owner();
     let label = || {
         let disk = lock(path)?;
         let names = disk.list("")?;
-        if drive::read_label(&disk, owner)?.is_some_and(|label| !label.is_retired) {
-            return Ok(());
+        match drive::read_label(&disk, owner)? {
+            Some(label) if !label.is_retired => return Ok(()),
+            Some(_) if ShareStore::has_segments(&disk, owner)? => {
+                return Ok(drive::take_back(&disk)?);
+            }
+            _ => {}
         }
         let is_leftover = |name: &str| name == "lost+found" || name == "drive.draft";
         if let Some(name) = names.iter().find(|name| !is_leftover(name)) {
@@ -202,37 +266,4 @@ fn save_list(file: &Path, config: &Config) -> Result<()> {
         fs::File::open(file.parent().expect("a file is in a directory"))?.sync_all()
     };
     replace().with_context(|| format!("cannot change the list of drives in {}", file.display()))
-}
-
-/// The drives that a running server's configuration file lists.
-pub(super) struct ConfiguredDrives {
-    file: PathBuf,
-    paths: Mutex<Vec<String>>,
-}
-
-impl ConfiguredDrives {
-    pub fn new(file: &Path, config: &Config) -> ConfiguredDrives {
-        ConfiguredDrives { file: file.into(), paths: Mutex::new(paths_of(config)) }
-    }
-}
-
-fn paths_of(config: &Config) -> Vec<String> {
-    config.drives.iter().map(|path| path.to_string_lossy().into()).collect()
-}
-
-impl Drives for ConfiguredDrives {
-    fn paths(&self) -> Vec<String> {
-        self.paths.lock().expect("nothing panics with the lock").clone()
-    }
-
-    /// A file that cannot be read may be half edited, so the last list stands.
-    fn reload(&self) {
-        if let Ok(config) = Config::load(&self.file) {
-            *self.paths.lock().expect("nothing panics with the lock") = paths_of(&config);
-        }
-    }
-
-    fn open(&self, path: &str) -> io::Result<Arc<dyn Disk>> {
-        Ok(Arc::new(OsDisk::open_drive(Path::new(path))?))
-    }
 }

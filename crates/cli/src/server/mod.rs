@@ -3,6 +3,7 @@
 mod certificates;
 pub mod cluster;
 mod config;
+mod configured_drives;
 pub mod data_dir;
 mod descriptors;
 pub mod drives;

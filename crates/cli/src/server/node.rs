@@ -20,9 +20,9 @@ use tracing::{info, warn};
 
 use super::certificates::Certificates;
 use super::config::Config;
-use super::data_dir::{DataDir, UNBORN};
+use super::configured_drives::ConfiguredDrives;
+use super::data_dir::{DataDir, OpenDisks, UNBORN};
 use super::descriptors::Descriptors;
-use super::drives::ConfiguredDrives;
 use super::port::ReservedPort;
 use super::{logging, metrics};
 use crate::{files, process};
@@ -78,7 +78,10 @@ pub fn run(args: Args) -> Result<()> {
     }
     // Dropping it would wait for disk writes that may never end.
     let runtime = ManuallyDrop::new(runtime.enable_all().build()?);
-    match runtime.block_on(serve(&args.config, &config, mesh_options))? {
+    let disks = Arc::new(OpenDisks::default());
+    let ending = runtime.block_on(serve(&args.config, &config, mesh_options, &disks));
+    disks.guard_names();
+    match ending? {
         None => Ok(()),
         Some(stop @ Stop::Removed) => {
             info!("{stop}");
@@ -117,6 +120,7 @@ async fn serve(
     config_path: &Path,
     config: &Config,
     mut mesh_options: shardwright_net::Options,
+    disks: &Arc<OpenDisks>,
 ) -> Result<Option<Stop>> {
     let mut signals = process::StopSignals::catch()?;
     // The ports come first, so that a server which cannot have them leaves the disk untouched.
@@ -128,13 +132,14 @@ async fn serve(
     let mesh = with_retries(async || Mesh::bind(mesh_options.clone()).await).await?;
     (0..).zip(&config.voters).for_each(|(id, address)| mesh.introduce(ServerId(id), address));
     let DataDir { disk, index } = with_retries(async || DataDir::lock(config)).await?;
+    disks.add(&disk);
 
     let env = Env::new(TokioRuntime::current());
     let surroundings = Surroundings {
         env,
         disk,
         index,
-        drives: Some(Arc::new(ConfiguredDrives::new(config_path, config))),
+        drives: Some(Arc::new(ConfiguredDrives::new(config_path, config, disks))),
         network: mesh.clone(),
         address: config.address()?.into(),
         locations: config.locations()?,

@@ -46,8 +46,10 @@ pub(super) struct Drive {
     pub(super) id: u64,
     pub(super) queue: Queue,
     pub(super) is_retiring: AtomicBool,
-    /// The planner has been told of every share that it had when it was opened.
-    pub(super) is_adopted: AtomicBool,
+    /// It is no longer in the configuration, so the next start would not find a share put there.
+    pub(super) is_unlisted: AtomicBool,
+    /// Why it cannot finish retiring.
+    pub(super) obstacle: Mutex<Option<String>>,
     /// Its standing in [`shardwright_core::policy::drives::choose`].
     pub(super) credit: Mutex<f64>,
     env: Env,
@@ -56,6 +58,7 @@ pub(super) struct Drive {
     space: Mutex<Space>,
     calls: Mutex<Calls>,
     takes_reads: Watch<bool>,
+    is_given_up: Watch<bool>,
     read_threads: Semaphore,
 }
 
@@ -81,13 +84,15 @@ impl Drive {
             id,
             queue: Queue::default(),
             is_retiring: AtomicBool::new(false),
-            is_adopted: AtomicBool::new(false),
+            is_unlisted: AtomicBool::new(false),
+            obstacle: Mutex::default(),
             credit: Mutex::default(),
             env: env.clone(),
             opened: Some(opened),
             space: Mutex::default(),
             calls: Mutex::default(),
             takes_reads: Watch::new(true),
+            is_given_up: Watch::new(false),
             read_threads: Semaphore::new(READ_THREADS),
         })
     }
@@ -102,6 +107,10 @@ impl Drive {
 
     pub(super) fn is_retiring(&self) -> bool {
         self.is_retiring.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn takes_shares(&self) -> bool {
+        !self.is_retiring() && !self.is_unlisted.load(Ordering::Relaxed)
     }
 
     /// Runs work that waits for this drive. It may never end.
@@ -168,9 +177,14 @@ impl Drive {
         }
     }
 
-    /// Ends the reads that are waiting, once the drive has been taken out of use.
-    pub(super) fn refuse_reads(&self) {
+    /// Ends the waits for it, once the drive has been taken out of use.
+    pub(super) fn give_up(&self) {
         self.takes_reads.set(false);
+        self.is_given_up.set(true);
+    }
+
+    pub(super) async fn until_given_up(&self) {
+        self.is_given_up.wait(|is_given_up| is_given_up.then_some(())).await;
     }
 
     /// Its room, as last measured.

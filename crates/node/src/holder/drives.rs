@@ -2,7 +2,7 @@
 //!
 //! Each configured path has a task, [`supervise`], which repeats these steps for ever:
 //!
-//! 1. It waits until a drive with this server's label is mounted there, and opens its share store.
+//! 1. It waits until a drive with this server's label is mounted there, and [opens](super::opening) it.
 //! 2. It runs the drive's writer, scrub and reclaiming, until one fails or hangs, or the label goes.
 //! 3. It takes the drive out of use, and tells the planner that every share on it is damaged. So
 //!    those are repaired, and the server retracts its acknowledgements of uncommitted packs.
@@ -10,7 +10,7 @@
 //! Nothing on a failed drive is changed. If it works again, its shares are held again, as they
 //! would be after a restart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -20,36 +20,34 @@ use shardwright_api::{DriveState, DriveStatus};
 use shardwright_core::model::ids::PackId;
 use shardwright_core::policy::room::Purpose;
 use shardwright_env::Disk;
-use shardwright_runtime::context::Context;
 use shardwright_runtime::surroundings::Drives;
-use shardwright_store::drive::{self as label, Label};
-use shardwright_store::{ShareOptions, ShareStore, StoreError};
+use shardwright_store::StoreError;
+use shardwright_store::drive::Label;
 use tokio::sync::Semaphore;
 
-use super::drive::{Call, Drive, Opened};
-use super::intake::measure;
+use super::drive::{Call, Drive};
+use super::opening::{Bay, hung_limit, measure_drive, read_label};
 use super::stores::Store;
 use super::{Holder, migrate, prune, scrub};
 
 /// How often the list of drives is read again, and each drive's label.
 const POLL: Duration = Duration::from_secs(1);
-/// A starting server waits this long for its drives to answer at all.
+/// A starting server waits this long for its drives, and then serves without those that are not open.
 const MOUNT_WAIT: Duration = Duration::from_secs(2);
-/// It waits this long for those that answer to be opened, or it would begin to repair their shares.
+/// Repair waits this long for those that are being opened, or it would fetch their shares again.
 const OPEN_WAIT: Duration = Duration::from_secs(60);
 const START_POLL: Duration = Duration::from_millis(10);
-/// A drive has failed if a call to it takes this many times as long as a client's request may.
-const HUNG_TIMEOUTS: u32 = 2;
 /// The same drive is tried again after a pause, which doubles up to this while it keeps failing.
 const MAX_RETRY_PAUSE: Duration = Duration::from_secs(600);
 const STEP_PAUSE: Duration = Duration::from_millis(1);
-const OPEN_FILES: usize = 8;
 /// How many drives may scrub or copy at once. Each has a whole share in memory meanwhile.
 const UPKEEP_DRIVES: usize = 8;
 
 /// The state of each configured path.
 pub(super) struct Mounts {
     states: Mutex<BTreeMap<String, State>>,
+    /// The ids of the drives that are being opened, or are in use.
+    labels: Mutex<BTreeSet<u64>>,
     pub(super) upkeep: Semaphore,
 }
 
@@ -65,7 +63,11 @@ enum State {
 
 impl Default for Mounts {
     fn default() -> Mounts {
-        Mounts { states: Mutex::default(), upkeep: Semaphore::new(UPKEEP_DRIVES) }
+        Mounts {
+            states: Mutex::default(),
+            labels: Mutex::default(),
+            upkeep: Semaphore::new(UPKEEP_DRIVES),
+        }
     }
 }
 
@@ -86,6 +88,10 @@ impl Mounts {
         }
     }
 
+    pub(super) fn fail(&self, path: &str, problem: &str) {
+        self.set(path, State::Failed(problem.into()));
+    }
+
     fn any(&self, state: State) -> bool {
         self.states.lock().values().any(|its| *its == state)
     }
@@ -93,7 +99,7 @@ impl Mounts {
 
 impl Holder {
     /// Opens the drives, and from then on follows the list of them. It does not wait for a drive
-    /// that is missing or hangs.
+    /// that is missing, slow or hung.
     pub(crate) async fn open_drives(self: &Arc<Self>) {
         let Some(drives) = self.context.drives.clone() else { return };
         let (env, holder) = (self.env(), self.clone());
@@ -107,10 +113,18 @@ impl Holder {
             }
         });
         let started = env.now();
-        while self.mounts.any(State::Mounting) && env.since(started) < MOUNT_WAIT
-            || self.mounts.any(State::Opening) && env.since(started) < OPEN_WAIT
+        while (self.mounts.any(State::Mounting) || self.mounts.any(State::Opening))
+            && env.since(started) < MOUNT_WAIT
         {
             env.sleep(START_POLL).await;
+        }
+    }
+
+    /// Waits for the drives that are being opened, unless they hang or take very long.
+    pub(super) async fn await_drives(&self) {
+        let started = self.env().now();
+        while self.mounts.any(State::Opening) && self.env().since(started) < OPEN_WAIT {
+            self.env().sleep(START_POLL).await;
         }
     }
 
@@ -132,6 +146,7 @@ impl Holder {
                 status.disk_bytes = drive.shares().usage().disk_bytes;
                 status.capacity_bytes = limit.total_bytes;
                 status.free_bytes = limit.free_bytes();
+                status.problem = drive.obstacle.lock().clone();
                 status.state = if drive.is_retiring() {
                     DriveState::Retiring
                 } else if !limit.takes(Purpose::Upkeep, 0) {
@@ -172,8 +187,12 @@ impl Holder {
             self.shares.detach(drive);
             planner.begin_loss();
         }
-        drive.refuse_reads();
-        self.walk(drive, |packs| self.planner.lock().lose(packs)).await;
+        drive.give_up();
+        let lose = |packs: &[PackId]| {
+            self.planner.lock().lose(packs);
+            packs.iter().for_each(|&pack| self.shares.note_copies(pack));
+        };
+        self.walk(drive, lose).await;
         self.refuse_waiting(drive);
         self.planner.lock().end_loss();
     }
@@ -188,9 +207,9 @@ async fn supervise(holder: Arc<Holder>, drives: Arc<dyn Drives>, path: String) {
     // The id of the drive that failed last, and when it may be tried again.
     let mut failed = None;
     let mut pause = POLL;
-    while drives.paths().contains(&path) {
-        let (context, list, at) = (holder.context.clone(), drives.clone(), path.clone());
-        match probe(&holder, &path, move || mount(&context, &*list, &at)).await {
+    let bay = Bay::new(&holder, &drives, &path);
+    while bay.is_listed() {
+        match bay.mount().await {
             Err(problem) => holder.mounts.set(&path, State::Failed(problem)),
             Ok((disk, label)) => {
                 let is_resting = failed.is_some_and(|(id, due)| id == label.id && env.now() < due);
@@ -198,7 +217,7 @@ async fn supervise(holder: Arc<Holder>, drives: Arc<dyn Drives>, path: String) {
                     holder.mounts.set(&path, State::Retired);
                 } else if !is_resting {
                     let began = env.now();
-                    let outcome = use_drive(&holder, &path, disk, label).await;
+                    let outcome = use_drive(&bay, disk, label).await;
                     holder
                         .mounts
                         .set(&path, outcome.map_or_else(State::Failed, |()| State::Retired));
@@ -214,58 +233,28 @@ async fn supervise(holder: Arc<Holder>, drives: Arc<dyn Drives>, path: String) {
     holder.mounts.states.lock().remove(&path);
 }
 
-fn hung_limit(context: &Context) -> Duration {
-    context.settings.request_timeout() * HUNG_TIMEOUTS
-}
-
-/// Makes a short call to a drive that is not in use. If the call hangs, the drive is reported as
-/// failed. The call is awaited even so, since each further one would block another thread.
-async fn probe<T: Send + 'static>(
-    holder: &Holder,
-    path: &str,
-    call: impl FnOnce() -> T + Send + 'static,
-) -> T {
-    let mut call = std::pin::pin!(holder.env().blocking_on(path, call));
-    if let Some(outcome) = holder.env().timeout(hung_limit(&holder.context), &mut call).await {
-        return outcome;
-    }
-    holder.mounts.set(path, State::Failed("it does not answer".into()));
-    call.await
-}
-
-/// Finds this server's label at a path.
-fn mount(
-    context: &Context,
-    drives: &dyn Drives,
-    path: &str,
-) -> Result<(Arc<dyn Disk>, Label), String> {
-    let disk = drives.open(path).map_err(|error| format!("it cannot be opened: {error}"))?;
-    let label = read_label(context, &*disk)?;
-    Ok((disk, label))
-}
-
-fn read_label(context: &Context, disk: &dyn Disk) -> Result<Label, String> {
-    let label = label::read_label(disk, context.identity.owner()).map_err(explain)?;
-    label.ok_or(
-        "it has no label: mount the drive, or run `shardwright drive add` on a new one".into(),
-    )
-}
-
 fn explain(error: StoreError) -> String {
     error.to_string()
 }
 
 /// Uses a drive until it has been retired, or returns why it has failed.
-async fn use_drive(
-    holder: &Arc<Holder>,
-    path: &str,
-    disk: Arc<dyn Disk>,
-    label: Label,
-) -> Result<(), String> {
-    let drive = open(holder, path, disk, label).await.map_err(explain)?;
-    if !holder.shares.attach(&drive) {
+async fn use_drive(bay: &Bay<'_>, disk: Arc<dyn Disk>, label: Label) -> Result<(), String> {
+    // Two paths with one label may lead to the same files. Opening writes to them, so this comes first.
+    let labels = &bay.holder.mounts.labels;
+    if !labels.lock().insert(label.id) {
         return Err("a drive with the same label is in use at another path".into());
     }
+    let outcome = open_and_run(bay, disk, label).await;
+    labels.lock().remove(&label.id);
+    outcome
+}
+
+async fn open_and_run(bay: &Bay<'_>, disk: Arc<dyn Disk>, label: Label) -> Result<(), String> {
+    let (holder, path) = (bay.holder, bay.path);
+    let disk = bay.test(disk).await?;
+    holder.mounts.set(path, State::Opening);
+    let drive = bay.open(disk, label).await?;
+    holder.shares.attach(&drive);
     holder.mounts.set(path, State::InUse);
 
     let store = Store::Drive(drive.clone());
@@ -274,13 +263,12 @@ async fn use_drive(
         // Until there is a pack table, every share would seem to be an orphan.
         holder.await_table(1).await;
         holder.walk(&drive, |packs| holder.review(packs)).await;
-        drive.is_adopted.store(true, Ordering::Relaxed);
         migrate::retire(holder, &drive).await.map_err(explain)
     };
     let outcome = tokio::select! {
         biased;
         () = drive.until_hung(limit) => Err(format!("a call to it has hung for {limit:?}")),
-        problem = watch_label(&holder.context, &drive) => Err(problem),
+        problem = watch_label(bay, &drive) => Err(problem),
         error = write(holder, &drive) => Err(explain(error)),
         error = prune::reclaim(holder, &store) => Err(explain(error)),
         error = scrub::scrub(holder, &store) => Err(explain(error)),
@@ -291,44 +279,13 @@ async fn use_drive(
     outcome
 }
 
-async fn open(
-    holder: &Holder,
-    path: &str,
-    disk: Arc<dyn Disk>,
-    label: Label,
-) -> Result<Arc<Drive>, StoreError> {
-    let (context, env) = (holder.context.clone(), holder.env());
-    let owner = context.identity.owner();
-    let tested = disk.clone();
-    probe(holder, path, move || label::test_write(&*tested, owner)).await?;
-    holder.mounts.set(path, State::Opening);
-
-    let at = path.to_owned();
-    let open = move || {
-        let total_bytes = measure(&context, &*disk)?.total_bytes;
-        let options =
-            ShareOptions { open_files: OPEN_FILES, ..context.settings.share_options(total_bytes) };
-        let shares = ShareStore::open(disk.clone(), owner, context.env.random(), options)?;
-        let drive = Drive::new(&context.env, &at, label.id, Opened { disk, shares });
-        drive.is_retiring.store(label.is_retiring, Ordering::Relaxed);
-        measure_drive(&context, &drive)?;
-        Ok(drive)
-    };
-    env.blocking_on(path, open).await
-}
-
-fn measure_drive(context: &Context, drive: &Drive) -> Result<(), StoreError> {
-    let store_bytes = drive.shares().usage().disk_bytes;
-    drive.set_limit(measure(context, drive.disk())?, store_bytes);
-    Ok(())
-}
-
 /// Returns once the path no longer leads to this drive. Meanwhile it measures the drive's room, and
 /// notices when an operator retires it.
-async fn watch_label(context: &Arc<Context>, drive: &Arc<Drive>) -> String {
+async fn watch_label(bay: &Bay<'_>, drive: &Arc<Drive>) -> String {
     loop {
-        context.env.tick(POLL).await;
-        let context = context.clone();
+        bay.holder.env().tick(POLL).await;
+        drive.is_unlisted.store(!bay.is_listed(), Ordering::Relaxed);
+        let context = bay.holder.context.clone();
         let check = move |drive: &Drive| {
             let label = read_label(&context, drive.disk())?;
             if label.id != drive.id {

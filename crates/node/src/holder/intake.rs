@@ -159,7 +159,7 @@ impl Holder {
             return if self.fits(&store, purpose, bytes) { Ok(store) } else { Err(Reply::Full) };
         }
         let mut drives = self.shares.drives();
-        drives.retain(|drive| !drive.is_retiring());
+        drives.retain(|drive| drive.takes_shares());
         if drives.is_empty()
             || purpose == Purpose::Write
             || !is_volume && self.fits(&flash, Purpose::Write, bytes)
@@ -212,7 +212,7 @@ impl Holder {
 
     /// This server's room for shares.
     pub(super) fn headroom(&self) -> Headroom {
-        let taking = self.shares.drives().into_iter().filter(|drive| !drive.is_retiring());
+        let taking = self.shares.drives().into_iter().filter(|drive| drive.takes_shares());
         let limits = taking.map(|drive| drive.limit());
         let roomiest = limits.max_by_key(|limit| (Reverse(limit.room()), limit.free_bytes()));
         let drives = roomiest.map(|roomiest| DriveRoom {
@@ -307,7 +307,7 @@ impl Holder {
     /// now, so a drive that has just been given up acknowledges nothing.
     pub(super) fn acknowledge(&self, packs: &[PackId], senders: Vec<Sender>, is_stored: bool) {
         for (&pack, sender) in packs.iter().zip(senders) {
-            self.shares.drop_copies(pack);
+            self.shares.note_copies(pack);
             let level = self.shares.level(pack);
             assert!(
                 level <= Some(self.context.identity.shape.faults()),

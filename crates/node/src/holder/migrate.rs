@@ -2,14 +2,15 @@
 //! the drives if they belong to volumes.
 //!
 //! A share is read and stored again like one from repair. The old copy is dropped only when the new
-//! one is durable, by the rule for all second copies in [`stores`](super::stores).
+//! one has been read back, by the rule for all second copies in [`copies`](super::copies).
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_core::model::ids::PackId;
 use shardwright_core::policy::room::Purpose;
-use shardwright_store::{Delivery, ShareStore, StoreError, drive as label};
+use shardwright_runtime::rpc::message::Reply;
+use shardwright_store::{Delivery, Origin, ShareStore, StoreError, drive as label};
 use tokio::sync::oneshot;
 
 use super::Holder;
@@ -19,7 +20,7 @@ use super::stores::Store;
 
 const INTERVAL: Duration = Duration::from_millis(250);
 
-/// Waits until an operator retires a drive, and returns once it holds nothing.
+/// Waits until an operator retires a drive, and returns once nothing on it can be needed.
 pub(super) async fn retire(holder: &Holder, drive: &Arc<Drive>) -> Result<(), StoreError> {
     let (store, shares) = (Store::Drive(drive.clone()), drive.shares());
     let mut from = PackId::FIRST;
@@ -28,8 +29,16 @@ pub(super) async fn retire(holder: &Holder, drive: &Arc<Drive>) -> Result<(), St
         if !drive.is_retiring() || drive.is_writing() {
             continue;
         }
-        if shares.packs_from(PackId::FIRST, 1).is_empty() && shares.packs_set_aside().is_empty() {
-            return drive.call(Call::Upkeep, |drive| label::mark_retired(drive.disk())).await;
+        shares.expect_no_files();
+        if shares.packs_from(PackId::FIRST, 1).is_empty() {
+            for pack in shares.packs_set_aside() {
+                holder.drop_copies(pack, None).await;
+            }
+            let obstacle = store.run(holder.env(), ShareStore::why_not_vacated).await?;
+            if obstacle.is_none() && !drive.is_writing() {
+                return drive.call(Call::Upkeep, |drive| label::mark_retired(drive.disk())).await;
+            }
+            *drive.obstacle.lock() = obstacle;
         }
         for pack in next_page(holder, shares, &mut from) {
             move_share(holder, &store, pack).await;
@@ -56,6 +65,10 @@ pub(super) async fn volumes_to_drives(holder: Arc<Holder>) {
             let planner = holder.planner.lock();
             packs.retain(|&id| planner.pack(id).is_some_and(|pack| pack.is_volume));
         }
+        // Somebody who has copied a share to flash may be about to take the drives away.
+        packs.retain(|&pack| {
+            flash.shares().origin(pack) == Origin::Own || holder.shares.storing(pack).len() < 2
+        });
         for pack in packs.into_iter().take_while(|_| has_room()) {
             move_share(&holder, &flash, pack).await;
         }
@@ -80,7 +93,9 @@ async fn move_share(holder: &Holder, source: &Store, pack: PackId) {
     let (done, stored) = oneshot::channel();
     let delivery = Delivery { pack, first_layer: 0, layers };
     holder.enqueue(delivery, Purpose::Upkeep, Placement::Moved, |reply| drop(done.send(reply)));
-    _ = stored.await;
+    if let Ok(Reply::Store(_)) = stored.await {
+        holder.drop_copies(pack, Some(source)).await;
+    }
     match source.shares().level(pack) {
         None => tracing::debug!("moved a share to another of this server's disks"),
         Some(_) => env.sleep(INTERVAL).await,

@@ -9,17 +9,19 @@
 //! - [`prune`] drops the layers above each pack's floor, and the shares of dead packs.
 //! - [`repair`] fetches the shares that are missing, and [`scrub`] finds those that are damaged.
 //! - [`inventory`] and [`lost`] find the packs and the values that cannot be rebuilt.
-//! - [`stores`] makes flash and drives look like one store. [`drives`] keeps the drives in use, and
-//!   [`migrate`] moves shares between them.
+//! - [`stores`] makes flash and drives look like one store. [`drives`] keeps the drives in use,
+//!   [`migrate`] moves shares between them, and [`copies`] drops the copies that this leaves.
 //! - [`sparse`] tells the compactor which packs to rewrite.
 
 mod announce;
+mod copies;
 mod drive;
 mod drives;
 mod intake;
 mod inventory;
 mod lost;
 mod migrate;
+mod opening;
 mod prune;
 mod prune_ahead;
 mod queue;
@@ -129,6 +131,7 @@ impl Holder {
         self.spawn_on_flash(|holder, flash| async move { scrub::recheck(&holder, &flash).await });
         if context.drives.is_some() {
             context.env.spawn(migrate::volumes_to_drives(self.clone()));
+            context.env.spawn(copies::run(self.clone()));
         }
         context.env.spawn(announce::retract(self.clone(), order.clone()));
         let (holder, order) = (self.clone(), order.clone());
@@ -138,7 +141,11 @@ impl Holder {
             holder.await_table(order.current().await.applied).await;
             holder.planner.lock().caught_up();
             holder.caught_up.store(true, Ordering::Relaxed);
-            holder.env().spawn(repair::run(holder.clone(), order.clone()));
+            let (repairer, its_order) = (holder.clone(), order.clone());
+            holder.env().spawn(async move {
+                repairer.await_drives().await;
+                repair::run(repairer, its_order).await;
+            });
             announce::run(holder, order).await;
         });
     }
@@ -156,8 +163,8 @@ impl Holder {
     fn review(&self, packs: &[PackId]) {
         let mut planner = self.planner.lock();
         for &pack in packs {
-            self.shares.drop_copies(pack);
             planner.review(pack);
+            self.shares.note_copies(pack);
         }
     }
 
@@ -251,8 +258,10 @@ impl Holder {
             used_bytes: sum.used_bytes.saturating_add(drive.capacity_bytes - drive.free_bytes),
             ..sum
         });
-        let is_moving_shares =
-            drives.iter().any(|it| matches!(it.state, DriveState::Opening | DriveState::Retiring));
+        let is_moving_shares = !self.shares.doubles.is_idle()
+            || drives
+                .iter()
+                .any(|it| matches!(it.state, DriveState::Opening | DriveState::Retiring));
         let limits = [disks, headroom.quota].into_iter().filter(|&it| it != Limit::default());
         let tightest = limits.min_by_key(|limit| limit.free_bytes());
         // Each of the N servers holds 1/K of the dead bytes that this one will compact, and N/K is
@@ -272,6 +281,7 @@ impl Holder {
             written_bytes: usage.written_bytes,
             damaged_shares: self.damaged_shares.load(Ordering::Relaxed),
             unreadable_files: usage.unreadable_files,
+            copied_shares: self.shares.doubles.count_kept(),
             lost_packs: planner.count_postponed(Loss::Gone),
             unreachable_packs: planner.count_postponed(Loss::Unreachable),
             drives,

@@ -52,6 +52,7 @@ impl Holder {
             tracing::debug!(%pack, "a share is damaged, and will be repaired");
             self.damaged_shares.fetch_add(1, Ordering::Relaxed);
             planner.damaged(pack);
+            self.shares.note_copies(pack);
         }
     }
 

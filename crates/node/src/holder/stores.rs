@@ -1,19 +1,20 @@
 //! All of a server's share stores, seen as one: that on flash, and one on each drive in use.
 //!
 //! Nothing records which store has which pack, since each store's own index says so. A share is
-//! read from one store, and its level is that of the best copy. There is a second copy for a moment
-//! when a share is moved, or when a drive returns after its shares have been repaired elsewhere.
+//! read from one store, and its level is that of the best copy. [`copies`](super::copies)
+//! decides what becomes of the others.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use parking_lot::RwLock;
 use shardwright_core::model::ids::PackId;
 use shardwright_core::prune::planner::LocalShares;
 use shardwright_env::Env;
 use shardwright_erasure::Level;
-use shardwright_store::{ShareStore, Usage};
+use shardwright_store::{Origin, ShareStore, Usage};
 
+use super::copies::Doubles;
 use super::drive::{Call, Drive};
 
 /// One share store.
@@ -21,6 +22,12 @@ use super::drive::{Call, Drive};
 pub(super) enum Store {
     Flash(Arc<ShareStore>),
     Drive(Arc<Drive>),
+}
+
+impl PartialEq for Store {
+    fn eq(&self, other: &Store) -> bool {
+        std::ptr::eq(self.shares(), other.shares())
+    }
 }
 
 impl Store {
@@ -44,19 +51,32 @@ impl Store {
         }
     }
 
-    /// Of two equal copies of a share, the one in the store with the higher preference is kept.
-    fn preference(&self) -> u8 {
-        match self {
-            // A drive that has just returned from a failure is the most likely to be damaged.
-            Store::Drive(drive) if !drive.is_adopted.load(Ordering::Relaxed) => 0,
-            Store::Drive(drive) if drive.is_retiring() => 1,
-            Store::Flash(_) => 2,
-            Store::Drive(_) => 3,
+    /// Like [`Store::run`], but it ends with `None` if the drive is taken out of use.
+    pub(super) async fn run_while_in_use<T: Send + 'static>(
+        &self,
+        env: &Env,
+        work: impl FnOnce(&ShareStore) -> T + Send + 'static,
+    ) -> Option<T> {
+        let Store::Drive(drive) = self else { return Some(self.run(env, work).await) };
+        tokio::select! {
+            biased;
+            () = drive.until_given_up() => None,
+            outcome = self.run(env, work) => Some(outcome),
         }
     }
 
+    pub(super) fn is_retiring(&self) -> bool {
+        matches!(self, Store::Drive(drive) if drive.is_retiring())
+    }
+
+    /// Of two copies of a share with the same level, the one with the higher preference is kept.
+    fn preference(&self, pack: PackId) -> (bool, bool, bool) {
+        let is_own = self.shares().origin(pack) == Origin::Own;
+        (!self.is_retiring(), is_own, matches!(self, Store::Drive(_)))
+    }
+
     /// The highest layer of a pack that is on this disk, even if it is quarantined.
-    fn highest_stored(&self, pack: PackId) -> Option<Level> {
+    pub(super) fn highest_stored(&self, pack: PackId) -> Option<Level> {
         self.shares().level(pack).max(self.shares().highest_set_aside(pack))
     }
 }
@@ -65,13 +85,15 @@ impl Store {
 #[derive(Clone)]
 pub(super) struct Stores {
     pub(super) flash: Arc<ShareStore>,
+    pub(super) doubles: Arc<Doubles>,
     all: Arc<RwLock<Vec<Store>>>,
 }
 
 impl Stores {
     pub(super) fn new(flash: ShareStore) -> Stores {
         let flash = Arc::new(flash);
-        Stores { all: Arc::new(RwLock::new(vec![Store::Flash(flash.clone())])), flash }
+        let all = Arc::new(RwLock::new(vec![Store::Flash(flash.clone())]));
+        Stores { all, flash, doubles: Arc::default() }
     }
 
     pub(super) fn on_flash(&self) -> Store {
@@ -86,14 +108,8 @@ impl Stores {
         self.all.read().iter().filter_map(as_drive).collect()
     }
 
-    /// Puts a drive in use and returns `true`, unless one with the same label is in use. That is the
-    /// same drive at its former path, where its loss has not been noticed yet. Each of its shares
-    /// would seem to have two copies, and dropping one would remove the only file.
-    pub(super) fn attach(&self, drive: &Arc<Drive>) -> bool {
-        let mut all = self.all.write();
-        let is_new = !all.iter().any(|it| matches!(it, Store::Drive(it) if it.id == drive.id));
-        all.extend(is_new.then(|| Store::Drive(drive.clone())));
-        is_new
+    pub(super) fn attach(&self, drive: &Arc<Drive>) {
+        self.all.write().push(Store::Drive(drive.clone()));
     }
 
     /// From now on the drive's shares are not held, so they are neither acknowledged nor read.
@@ -101,26 +117,46 @@ impl Stores {
         self.all.write().retain(|it| !matches!(it, Store::Drive(it) if Arc::ptr_eq(it, drive)));
     }
 
-    /// The store with the best copy of a pack's share, if any holds one.
+    /// The store with the best copy of a pack's share, if any holds one. Of equal copies it is the
+    /// one that has been in use the longest, since a drive that has just returned may be damaged.
     pub(super) fn holding(&self, pack: PackId) -> Option<Store> {
         let all = self.all.read();
-        best_copy(&all, pack).map(|(index, _)| all[index].clone())
+        let copies = all.iter().zip(0..).filter_map(|(store, age)| {
+            Some(((store.shares().level(pack)?, store.preference(pack), Reverse(age)), store))
+        });
+        copies.max_by_key(|&(rank, _)| rank).map(|(_, store)| store.clone())
     }
 
-    /// Drops the copies of a share that have nothing which the best copy lacks.
-    pub(super) fn drop_copies(&self, pack: PackId) {
-        let stored = |all: &[Store]| all.iter().filter_map(|it| it.highest_stored(pack)).count();
-        if stored(&self.all.read()) < 2 {
-            return;
-        }
+    /// The stores that have any layer of a pack, even if it is quarantined.
+    pub(super) fn storing(&self, pack: PackId) -> Vec<Store> {
+        self.all.read().iter().filter(|it| it.highest_stored(pack).is_some()).cloned().collect()
+    }
+
+    /// Has a pack judged again after its copies have changed.
+    pub(super) fn note_copies(&self, pack: PackId) {
+        let all = self.all.read();
+        let stored = || all.iter().filter_map(|it| it.highest_stored(pack)).count();
+        self.doubles.note(pack, if all.len() > 1 { stored() } else { 1 });
+    }
+
+    /// Drops those of these copies that have no layer above the `verified` ones of `keeper`.
+    pub(super) fn drop_in_favour_of(
+        &self,
+        keeper: &Store,
+        verified: Level,
+        pack: PackId,
+        others: &[Store],
+    ) {
         // A writer may add a layer to a copy between the comparison and the drop. This lock keeps
         // anyone from seeing that layer, and so from acknowledging it.
         let all = self.all.write();
-        let Some((best, level)) = best_copy(&all, pack) else { return };
-        for (index, store) in all.iter().enumerate() {
-            if index != best && store.highest_stored(pack) <= Some(level) {
-                store.shares().prune_to(pack, None);
-            }
+        let kept = keeper.shares().level(pack).min(Some(verified)).filter(|_| all.contains(keeper));
+        for other in others.iter().filter(|other| other.highest_stored(pack) <= kept) {
+            other.shares().prune_to(pack, None);
+        }
+        drop(all);
+        if self.storing(pack).len() < 2 {
+            self.doubles.note(pack, 1);
         }
     }
 
@@ -135,13 +171,6 @@ impl Stores {
     pub(super) fn usage(&self) -> Usage {
         self.all.read().iter().map(|store| store.shares().usage()).sum()
     }
-}
-
-/// The index of the store with the best copy of a share, and the level of that copy.
-fn best_copy(all: &[Store], pack: PackId) -> Option<(usize, Level)> {
-    let copies =
-        all.iter().enumerate().filter_map(|(index, it)| Some((index, it.shares().level(pack)?)));
-    copies.max_by_key(|&(index, level)| (level, all[index].preference()))
 }
 
 impl LocalShares for Stores {
@@ -165,6 +194,6 @@ impl LocalShares for Stores {
 
     fn prune_to(&self, pack: PackId, level: Option<Level>) {
         self.all.read().iter().for_each(|store| store.shares().prune_to(pack, level));
-        self.drop_copies(pack);
+        self.note_copies(pack);
     }
 }

@@ -1,0 +1,19 @@
+# Writes were acknowledged into a file that had lost its name
+
+**How it showed.** Each segment, or each file of the Raft log, was replaced by an identical copy, as rsync does. The next writes got 200, and were gone after a restart. With the log, positions were given out again.
+
+**Cause.** The writers keep their descriptors, and a restart goes by names. Nothing checked that the two still led to the same file.
+
+**Fix.** The check is in `OsDisk`, below the shares, the Raft log, the index, the archive and the notes. It follows every sync, precedes every open and close, and is made of all open files each second and before the process ends.
+
+- If the file was replaced, its bytes are copied back under the name, and all its handles move to the copy. The other version is kept beside it, unless it is only an earlier state.
+- If it was removed while it was being written, its bytes are saved as `NAME.displaced-1`. The name stays free, since a server should not undo a removal.
+- If it was removed or moved away, or another was mounted over it, the sync fails. The share store begins a new segment, and a voter restarts and checks its directory.
+- A copy may be renamed just after its original was closed. So the last 8 files that were written on each disk stay open.
+
+An older copy that is renamed over a file still destroys the newer bytes if nothing has the file open, or if the process is killed in the second before it looks. That is then damage to one server's disk, like any other.
+
+**Cost.** One `stat` for each sync, open and close, one each second for each open file, and 8 descriptors for each disk. We have not measured the effect on throughput. Writes to a file wait while it is copied.
+
+**Tests.** `no_write_is_acknowledged_into_a_segment_that_has_lost_its_name`, `no_write_is_acknowledged_into_a_raft_log_that_has_lost_its_name`, `writes_outlast_an_older_copy_that_is_renamed_just_before_the_server_stops`,
+`an_idle_server_soon_saves_the_writes_that_an_older_copy_lacks`, and those in `crates/store/src/os_disk/tests.rs`.

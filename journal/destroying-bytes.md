@@ -1,0 +1,37 @@
+# What destroys stored bytes, and on what evidence
+
+Several losses had one cause: bytes were destroyed because of a name, or of an index in memory. This lists each place where a server deletes, truncates, recycles or overwrites what it has stored.
+Add to it when you add such a place. A name, a timer or an index alone is not evidence that another copy exists.
+
+## Shares
+
+Dropping a layer changes only the index. Its bytes go when its segment does.
+
+| what | where | evidence |
+|---|---|---|
+| Layers above a floor are dropped | `core/src/prune/planner` | A committed state, in which the watermarks show a cover. |
+| A dead or unclaimed pack's share is dropped | the same | A committed state in which the pack is absent and its batch decided. The grace period only delays this. |
+| A copy on another disk is dropped | `node/src/holder/copies.rs` | The copy that stays is the server's own, and has just been read from its device. It [was the index](bug-rotten-drive-displaces-repair.md). |
+| A quarantined copy is released | `store/src/shares/quarantine.rs` | The same layers have just been written or read, and not in a file of the same name. It [was the index](bug-copied-files-deleted.md). |
+| Layers are moved out of a segment | `shares/reclaim.rs` | They were verified, and their copies have been synced under a name that leads to them. |
+| A damaged segment is unpinned | `shares/recheck.rs` | All of it was read, its intact layers are held, the server lacks nothing, and nobody may be copying it there. |
+| A dead segment is removed | `shares/reclaim.rs` | Each of its layers went by a rule above, and the file has the length or the stamp with which it was listed. It [was the name](bug-restored-file-deleted.md). |
+| A spare is overwritten or removed | `shares/files.rs` | The same, checked again. To be overwritten it must be the store's own, and have no other link. |
+| An open segment is truncated | `shares/writer.rs` | It is cut through the writer's descriptor, after the last batch that was synced. |
+| A footer is added at a start | `shares/recover.rs` | The scan reached the end, the file is unchanged and was not copied there, and [no other store has the directory](bug-one-directory-two-stores.md). |
+| A drive is called `retired` | `node/src/holder/migrate.rs` | Every file on it has been read, and every share moved by the rule for copies. It [was the index](bug-retired-with-unread-files.md). |
+| Hints and markers are removed | `shares/hints.rs`, `scrub.rs`, `recover.rs` | None is needed: they are never the only record. The count of appends is renamed only upwards. |
+
+## The Raft log, the index and the notes
+
+| what | where | evidence |
+|---|---|---|
+| Any file is closed | `store/src/os_disk` | Its name leads to it, or it has another name, or its bytes have been copied out. A file that somebody removed while nothing wrote to it stays removed. It [was none](bug-writes-into-nameless-file.md). |
+| Log segments are removed | `raft_log/mod.rs`, `recover.rs` | A synced commit says that they are dead, after a durable checkpoint or snapshot. At a start, the whole log has been verified first. |
+| The log's torn end is zeroed | `raft_log/segment.rs` | No sound frame follows it, and the file is as long as its last commit says. |
+| A whole log is replaced | `node/src/startup/directory.rs` | A committed record has given the server a new incarnation, or an operator has asked. |
+| Archive files are removed | `archive.rs` | Their entries are in a checkpoint or in the log. A voter that needed them copies a snapshot. |
+| Tables are removed | `index/shared.rs`, `files.rs` | A synced manifest does not list them, the manifest on the disk has just been read and is that one, and the table's header names this server. |
+| A copied table's receipt is cut | `index/transfer.rs` | The table ends before it, and its header has just been read. |
+| A manifest or a note is replaced | `note.rs`, `index/manifest.rs` | Its successor is synced. The old manifest has just been read; that of a replaced index is renamed. |
+| The ballast is shortened | `ballast.rs` | None is needed: nothing reads it. |

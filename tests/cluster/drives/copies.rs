@@ -1,0 +1,127 @@
+//! A share is on two of a server's disks, and only one of the copies will last.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use shardwright_client::DriveState::{Failed, Up};
+
+use super::still::Still;
+use super::{add, mount, unmount};
+use crate::harness::{KIB, files};
+
+/// The server of these tests that has its drives fail.
+const FIRST: usize = 0;
+
+/// Takes the first drive away until it has been repaired onto a second, and rots it meanwhile.
+async fn repair_and_rot(still: &mut Still) -> std::path::PathBuf {
+    add(&still.cluster, FIRST, 1).await;
+    still.up_with(FIRST, &[Up, Up]).await;
+    let away = unmount(&still.cluster.drive(FIRST, 0));
+    still.up_with(FIRST, &[Failed, Up]).await;
+    for file in files::segments(&away) {
+        let margin = 2 * KIB as u64;
+        files::flip(&file, (margin..files::len(&file).saturating_sub(margin)).step_by(8 * KIB));
+    }
+    away
+}
+
+/// Nothing can be repaired a second time, since F other servers are down before the drives meet.
+async fn assert_good_copies_stay(mut still: Still) {
+    still.up_with(FIRST, &[Up, Up]).await;
+    still.cluster.settled().await;
+    still.check_after_restart().await;
+}
+
+#[tokio::test]
+async fn a_rotten_drive_that_is_mounted_first_does_not_displace_its_repaired_shares() {
+    let mut still = Still::new(3).await;
+    let rotten = repair_and_rot(&mut still).await;
+    still.cluster.settled().await;
+    still.cluster.kill(&[FIRST]);
+    still.cluster.depend_on(&[FIRST]);
+    mount(&rotten, &still.cluster.drive(FIRST, 0));
+    let good = unmount(&still.cluster.drive(FIRST, 1));
+    still.cluster.start(&[FIRST]);
+    still.with_drives(FIRST, &[Up, Failed]).await;
+    still.cluster.serving().await;
+    mount(&good, &still.cluster.drive(FIRST, 1));
+    assert_good_copies_stay(still).await;
+}
+
+#[tokio::test]
+async fn a_rotten_drive_with_more_layers_does_not_displace_its_repaired_shares() {
+    let mut still = Still::empty(5).await;
+    still.cluster.kill(&[4]);
+    still.fill().await;
+    let rotten = repair_and_rot(&mut still).await;
+    still.cluster.start(&[4]);
+    still.cluster.settled().await;
+    still.cluster.depend_on(&[FIRST]);
+    mount(&rotten, &still.cluster.drive(FIRST, 0));
+    assert_good_copies_stay(still).await;
+}
+
+#[tokio::test]
+async fn a_sound_drive_that_returns_leaves_one_copy_of_each_share() {
+    let mut still = Still::new(3).await;
+    add(&still.cluster, FIRST, 1).await;
+    let before = still.cluster.settled().await.nodes[FIRST].disk_bytes;
+    let away = unmount(&still.cluster.drive(FIRST, 0));
+    still.up_with(FIRST, &[Failed, Up]).await;
+    mount(&away, &still.cluster.drive(FIRST, 0));
+    still.up_with(FIRST, &[Up, Up]).await;
+    let after = &still.cluster.settled().await.nodes[FIRST];
+    assert!(after.disk_bytes < before * 5 / 4 && after.copied_shares == 0, "{before}, {after:?}");
+    still.cluster.depend_on(&[FIRST]);
+    still.check_after_restart().await;
+}
+
+/// The operator may go on to remove either the originals or the copies.
+async fn copy_to_another_drive(is_stopped: bool, removed: usize) {
+    let mut still = Still::new(1).await;
+    add(&still.cluster, FIRST, 1).await;
+    still.up_with(FIRST, &[Up, Up]).await;
+    if is_stopped {
+        still.cluster.kill(&[FIRST]);
+    }
+    let shares = [0, 1].map(|number| still.cluster.drive(FIRST, number).join("shares"));
+    for file in files::segments(&shares[0]) {
+        files::replace(&shares[1].join(file.file_name().unwrap()), &fs::read(&file).unwrap());
+    }
+    if is_stopped {
+        still.cluster.start(&[FIRST]);
+    }
+    let has_noticed = |status: &shardwright_client::Status| {
+        let node = &status.nodes[FIRST];
+        node.copied_shares > 0 || files::segments(&shares[1]).is_empty()
+    };
+    still.cluster.until(FIRST, "the copies to be reported", has_noticed).await;
+    still.cluster.settled().await;
+
+    files::segments(&shares[removed]).into_iter().for_each(files::remove);
+    still.check_after_restart().await;
+}
+
+#[tokio::test]
+async fn files_that_are_copied_between_the_drives_of_a_running_server_are_all_kept() {
+    tokio::join!(copy_to_another_drive(false, 0), copy_to_another_drive(false, 1));
+}
+
+#[tokio::test]
+async fn files_that_are_copied_between_the_drives_of_a_stopped_server_are_all_kept() {
+    tokio::join!(copy_to_another_drive(true, 0), copy_to_another_drive(true, 1));
+}
+
+#[tokio::test]
+async fn a_directory_of_shares_that_is_reached_by_two_paths_is_used_once() {
+    let mut still = Still::new(1).await;
+    still.cluster.kill(&[FIRST]);
+    add(&still.cluster, FIRST, 1).await;
+    let shares = [0, 1].map(|number| still.cluster.drive(FIRST, number).join("shares"));
+    symlink(&shares[0], &shares[1]).unwrap();
+    still.cluster.start(&[FIRST]);
+    let status = still.cluster.settled().await;
+    let problems = status.nodes[FIRST].drives.iter().filter_map(|drive| drive.problem.as_ref());
+    assert_eq!(problems.filter(|it| it.contains("by another path")).count(), 1, "{status:#?}");
+    still.check_after_restart().await;
+}

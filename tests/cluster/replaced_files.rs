@@ -1,0 +1,104 @@
+//! A running server's files are replaced by copies of themselves, as rsync does it.
+//!
+//! Each cluster has one server, so that no repair can hide a loss.
+
+use std::fs;
+use std::path::PathBuf;
+
+use rustix::process::Signal;
+
+use crate::harness::{Cluster, KIB, UNCACHED, Values, eventually, files};
+
+const SIZES: [usize; 8] = [20 * KIB; 8];
+
+async fn with_values() -> (Cluster, Values) {
+    let mut cluster =
+        Cluster::tuned(1, &[&[("scrub_bytes_per_s", 0)], &UNCACHED[..]].concat()).await;
+    let values = Values::write(&cluster.client(), SIZES).await;
+    cluster.settled().await;
+    (cluster, values)
+}
+
+/// The files in one part of the data directory.
+fn copy(cluster: &mut Cluster, part: &str) -> Vec<(PathBuf, Vec<u8>)> {
+    cluster.pause(&[0]);
+    let copies = files::contents(&cluster.data_dir(0).join(part));
+    cluster.resume(&[0]);
+    copies
+}
+
+fn put_back(cluster: &mut Cluster, copies: &[(PathBuf, Vec<u8>)]) {
+    cluster.pause(&[0]);
+    copies.iter().for_each(|(path, bytes)| files::replace(path, bytes));
+    cluster.resume(&[0]);
+}
+
+async fn check_after_start(mut cluster: Cluster, values: Values) {
+    cluster.start(&[0]);
+    cluster.serving().await;
+    values.check(&cluster.client()).await;
+}
+
+async fn write_after_replacing(part: &str) {
+    let (mut cluster, mut values) = with_values().await;
+    let copies = copy(&mut cluster, part);
+    put_back(&mut cluster, &copies);
+    values.write_more(&cluster.client(), SIZES).await;
+    cluster.kill(&[0]);
+    check_after_start(cluster, values).await;
+}
+
+#[tokio::test]
+async fn no_write_is_acknowledged_into_a_segment_that_has_lost_its_name() {
+    write_after_replacing("shares").await;
+}
+
+#[tokio::test]
+async fn no_write_is_acknowledged_into_a_raft_log_that_has_lost_its_name() {
+    write_after_replacing("raft").await;
+}
+
+#[tokio::test]
+async fn writes_outlast_an_older_copy_that_is_renamed_just_before_the_server_stops() {
+    for part in ["shares", "raft"] {
+        let (mut cluster, mut values) = with_values().await;
+        let copies = copy(&mut cluster, part);
+        values.write_more(&cluster.client(), SIZES).await;
+        put_back(&mut cluster, &copies);
+        assert!(cluster.release(&[0]).remove(0).stop(Signal::TERM).await.success());
+        check_after_start(cluster, values).await;
+    }
+}
+
+#[tokio::test]
+async fn an_idle_server_soon_saves_the_writes_that_an_older_copy_lacks() {
+    let (mut cluster, mut values) = with_values().await;
+    let copies = copy(&mut cluster, "shares");
+    values.write_more(&cluster.client(), SIZES).await;
+    let (path, _) = copies.iter().max_by_key(|(_, bytes)| bytes.len()).unwrap();
+    let whole = fs::read(path).unwrap();
+    put_back(&mut cluster, &copies);
+    eventually("the file to be whole again", async || {
+        anyhow::ensure!(fs::read(path)?.starts_with(&whole));
+        Ok(())
+    })
+    .await;
+    cluster.kill(&[0]);
+    check_after_start(cluster, values).await;
+}
+
+#[tokio::test]
+async fn a_segment_that_is_put_back_over_an_older_copy_of_itself_is_read_again() {
+    let (mut cluster, mut values) = with_values().await;
+    let old = copy(&mut cluster, "shares");
+    values.write_more(&cluster.client(), SIZES).await;
+    cluster.kill(&[0]);
+    let real = files::contents(&cluster.data_dir(0).join("shares"));
+    old.iter().for_each(|(path, bytes)| files::replace(path, bytes));
+    cluster.start(&[0]);
+    cluster.until(0, "the loss", |status| status.lost_packs > 0).await;
+    put_back(&mut cluster, &real);
+    cluster.settled().await;
+    cluster.kill(&[0]);
+    check_after_start(cluster, values).await;
+}
