@@ -45,6 +45,7 @@ In this order, they explain why the system is as it is.
 
 - [Admission control, and imports beside live video](admission.md)
 - [Slow clients](slow-clients.md), and [clients that try to exhaust a server](exhaustion.md)
+- [What bounds each kind of request](bounded-requests.md)
 - [Refusing requests when cut off](isolation.md)
 
 **Disk space and repair**
@@ -143,6 +144,8 @@ the README's [known issues](../README.md#known-issues).
 
 **Security, and clients that harm others**
 
+- [Each DeleteBucket scanned all of the bucket's deleted uploads on the applier](bug-delete-bucket-rescans-uploads.md)
+- [Abandoned bulk deletes piled up in front of other writes](bug-abandoned-deletes-pile-up.md)
 - [One bucket's many rules held up every other bucket's expiry](bug-rules-starve-expiry.md)
 - [A lifecycle rule could make the leader propose for ever](bug-rule-proposes-for-ever.md)
 - [One bucket's CORS rule took every server out of nginx](bug-cors-rule-downs-nginx.md)

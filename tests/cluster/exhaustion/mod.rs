@@ -2,6 +2,7 @@
 //!
 //! Each test attacks server 0. The honest requests are sent once, so one refusal fails the test.
 
+mod deletes;
 mod fairness;
 mod honest;
 mod listings;

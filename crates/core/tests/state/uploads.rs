@@ -166,6 +166,33 @@ fn a_bucket_with_too_many_uploads_to_abort_at_once_is_not_empty() {
     assert_eq!((story.one(delete_bucket()), story.tables()), (Ok(Position(2)), "hz".into()));
 }
 
+/// A scan also passes the rows of uploads that have ended, of which there may be any number.
+#[test]
+fn deleting_a_bucket_again_and_again_scans_its_uploads_once_and_misses_none() {
+    let mut story = Story::new();
+    let delete_bucket = || Command::DeleteBucket { bucket: "b".into() };
+    let abort = |key, uploads: std::ops::RangeInclusive<u64>| {
+        uploads.map(move |upload| step(key, Step::Abort { upload }))
+    };
+    story.write((0..1100).map(|_| begin("m")));
+    assert_eq!(story.one(delete_bucket()), Err(Refusal::BucketNotEmpty));
+    let scanned_bytes = crate::index::SCANNED_BYTES.get();
+    assert_eq!(story.one(delete_bucket()), Err(Refusal::BucketNotEmpty));
+    assert_eq!(crate::index::SCANNED_BYTES.get(), scanned_bytes);
+
+    // These come before all that was scanned, and are more than can be remembered.
+    story.write((0..1000).map(|_| begin("a")));
+    story.write([begin("z")]);
+    story.write(abort("m", 1..=1076));
+    assert_eq!(story.one(delete_bucket()), Err(Refusal::BucketNotEmpty));
+    story.write(abort("a", 1101..=1101));
+    assert_eq!((story.one(delete_bucket()), story.tables()), (Ok(Position(2)), "hz".into()));
+
+    story.one(Command::CreateBucket { bucket: "b".into(), is_public: false }).unwrap();
+    story.write([begin("a"), begin("zz")]);
+    assert_eq!((story.one(delete_bucket()), story.tables()), (Ok(Position(4)), "hz".into()));
+}
+
 #[test]
 fn a_part_is_moved_before_or_after_completion_but_never_over_its_replacement() {
     let mut story = Story::new();

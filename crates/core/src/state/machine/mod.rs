@@ -16,6 +16,7 @@ mod buffer;
 mod dates;
 mod disaster;
 mod expiry;
+mod known_uploads;
 mod repeats;
 mod sessions;
 mod sets;
@@ -32,6 +33,7 @@ use shardwright_erasure::Shape;
 
 use self::buckets::UsageChange;
 use self::buffer::WriteBuffer;
+use self::known_uploads::KnownUploads;
 use crate::flaws::Flaw;
 use crate::model::catalog::Catalog;
 use crate::model::ids::{Incarnation, PackId, ServerId, SetId};
@@ -72,6 +74,7 @@ pub struct Machine {
     is_batch_timed: bool,
     /// That entry's changes to each bucket's usage, which have not been written to the buffer yet.
     usage_changes: BTreeMap<String, UsageChange>,
+    known_uploads: KnownUploads,
     audit_events: Vec<Event>,
     /// The clients' writes that took effect in the entry that was applied last.
     last_writes: Vec<Op>,
@@ -95,6 +98,7 @@ impl Machine {
             freed_extents: 0,
             is_batch_timed: false,
             usage_changes: BTreeMap::new(),
+            known_uploads: KnownUploads::default(),
             audit_events: Vec::new(),
             last_writes: Vec::new(),
         })

@@ -14,7 +14,7 @@ use super::{Machine, trim};
 use crate::flaws;
 use crate::model::index::{IndexError, Result};
 use crate::model::record::RECORD_EXTENTS;
-use crate::model::rows::{self, ByKey, PartGc, Value};
+use crate::model::rows::{self, PartGc, Value};
 use crate::model::seal::checksum;
 
 /// Deleting a bucket aborts up to this many pending uploads. With more, it counts as not empty.
@@ -50,7 +50,9 @@ impl Machine {
         self.meta.last_upload += 1;
         let upload = self.meta.last_upload;
         let pending = Pending { upload, begun_ms, headers, parts: 0, replaced: 0 };
-        self.buffer.put(rows::upload(key, upload), &pending);
+        let row = rows::upload(key, upload);
+        self.known_uploads.note_begun(&key.bucket, &row);
+        self.buffer.put(row, &pending);
         Verdict::Created(upload)
     }
 
@@ -131,15 +133,15 @@ impl Machine {
 
     /// Aborts all of a bucket's uploads; or none, if they are too many for one record.
     pub(super) fn abort_all(&mut self, bucket: &str) -> Result<bool> {
-        let first = ByKey::Uploads.start(bucket, "");
         let view = self.view();
-        let end = rows::after_all(&first);
-        let uploads = view.scan(&first, &end).take(MOST_ABORTED + 1).collect::<Result<Vec<_>>>()?;
+        let uploads = self.known_uploads.first(&*view, bucket, MOST_ABORTED + 1)?;
         if uploads.len() > MOST_ABORTED {
             return Ok(false);
         }
-        for (key, row) in uploads {
-            self.abort(key.into(), &rows::decode(&row)?);
+        for row in uploads {
+            let missing = || IndexError::Invalid("an upload's row has vanished".into());
+            let pending = self.buffer.get(&row)?.ok_or_else(missing)?;
+            self.abort(row, &pending);
         }
         Ok(true)
     }

@@ -1,0 +1,112 @@
+//! Writes without a value: deletes, the steps of uploads, and administrators' actions.
+//!
+//! They are admitted by a budget in which buckets take turns. A record that has been proposed cannot be
+//! called back, so a write keeps its reservation until it is decided, even if its client has gone.
+
+use std::sync::Arc;
+
+use shardwright_api::{Change, Client, Command, Position, Refusal, Result};
+use shardwright_core::model::record::Action;
+use shardwright_env::{Class, Env};
+use shardwright_runtime::budget::{Budget, Reservation};
+use shardwright_runtime::errors;
+use tokio::sync::oneshot;
+
+use super::Gateway;
+use super::pack::{Packed, PendingWrite};
+use crate::admission::WRITE_OVERHEAD_BYTES;
+
+const MEMORY_BYTES: u64 = 32 << 20;
+/// How much one bucket may have of the memory that the others have left.
+const BUCKET_PERCENT: u64 = 75;
+/// Deleting or configuring a bucket counts as this many writes, for the work that it is to apply.
+const BUCKET_CHANGE_WRITES: usize = 256;
+
+type Results = Arc<[Result<Position, Refusal>]>;
+
+pub(super) fn memory(env: &Env) -> Budget {
+    Budget::with_threshold(env.clone(), MEMORY_BYTES, BUCKET_PERCENT)
+}
+
+impl Gateway {
+    /// Performs a client's command that has no value, such as a delete.
+    pub(crate) async fn execute(self: &Arc<Self>, command: Command) -> Result<Position> {
+        self.order.room().check_write(command.adds_rows())?;
+        let memory = self.admit_valueless(bucket_of(&command), 1).await?;
+        // A multipart command's layout can be tens of kilobytes, so it gets a record of its own.
+        if let Command::Multipart { .. } = command {
+            return Ok(self.commit_alone(vec![Action::Client(command)], memory).await?[0]?);
+        }
+        self.write_valueless(command, memory).await
+    }
+
+    /// Performs a write that has no value, in one batch with whichever others are waiting.
+    pub(super) async fn write_valueless(
+        &self,
+        command: Command,
+        memory: Reservation,
+    ) -> Result<Position> {
+        let pending = PendingWrite::valueless(Action::Client(command));
+        Ok(self.valueless.submit(pending, memory).await?.result?)
+    }
+
+    /// Performs writes without values as one batch.
+    pub(crate) async fn execute_all(
+        self: &Arc<Self>,
+        commands: Vec<Command>,
+    ) -> Result<Vec<Result<Position, Refusal>>> {
+        let Some(first) = commands.first() else { return Ok(Vec::new()) };
+        self.order.room().check_write(commands.iter().any(Command::adds_rows))?;
+        let memory = self.admit_valueless(bucket_of(first), commands.len()).await?;
+        let actions = commands.into_iter().map(Action::Client).collect();
+        Ok(self.commit_alone(actions, memory).await?.to_vec())
+    }
+
+    /// Commits an administrator's action, in a batch of its own.
+    pub(crate) async fn administer(self: &Arc<Self>, action: Action) -> Result<Position> {
+        self.order.room().check_write(action.adds_rows())?;
+        let (bucket, writes) = match &action {
+            Action::Change(_, Change::Configure { bucket, .. }) => {
+                (Some(&**bucket), BUCKET_CHANGE_WRITES)
+            }
+            Action::Administer(_, command) => match &**command {
+                Command::DeleteBucket { bucket } => (Some(&**bucket), BUCKET_CHANGE_WRITES),
+                command => (bucket_of(command), 1),
+            },
+            _ => (None, 1),
+        };
+        let memory = self.admit_valueless(bucket, writes).await?;
+        Ok(self.commit_alone(vec![action], memory).await?[0]?)
+    }
+
+    async fn admit_valueless(&self, bucket: Option<&str>, writes: usize) -> Result<Reservation> {
+        let bytes = writes as u64 * WRITE_OVERHEAD_BYTES;
+        self.valueless_memory.reserve_for(Client::default().with(bucket, None), bytes).await
+    }
+
+    /// Commits actions as one batch, in a task that keeps their memory until it has ended.
+    async fn commit_alone(
+        self: &Arc<Self>,
+        actions: Vec<Action>,
+        memory: Reservation,
+    ) -> Result<Results> {
+        let packed = Packed::new(actions.into_iter().map(PendingWrite::valueless).collect());
+        let (gateway, (client, committed)) = (self.clone(), oneshot::channel());
+        self.context.env.spawn(async move {
+            let batch = gateway.commit_batch(packed, Class::Live, None).await;
+            drop(memory);
+            drop(client.send(batch.map(|(_, results)| results)));
+        });
+        committed.await.unwrap_or_else(|_| Err(errors::stopping()))
+    }
+}
+
+fn bucket_of(command: &Command) -> Option<&str> {
+    match command.plain() {
+        Command::Put { key, .. } | Command::Delete { key, .. } | Command::Multipart { key, .. } => {
+            Some(&key.bucket)
+        }
+        Command::CreateBucket { bucket, .. } | Command::DeleteBucket { bucket } => Some(bucket),
+        _ => None,
+    }
+}
