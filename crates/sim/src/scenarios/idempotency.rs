@@ -16,8 +16,7 @@ const KEYS: u64 = 20;
 fn only_the_newest_idempotency_keys_are_remembered() {
     let settings = Settings { idempotency_keys: KEYS, ..Settings::default() };
     lasting::run(3, settings, |cluster| async move {
-        lasting::end_disk_stalls(&cluster);
-        let mut client = Client::new(&cluster);
+        let mut client = Client::prompt(&cluster);
         let mut append = async |seed: u64| {
             let attributes = Value { seed, size: 10 }.attributes();
             let command = Command::Append { attributes, idempotency_key: Some(seed.to_string()) };
