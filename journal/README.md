@@ -105,6 +105,9 @@ the README's [known issues](../README.md#known-issues).
 - [A segment that was put back over an older copy of itself was deleted unread](bug-restored-file-deleted.md)
 - [A drive was `retired` while unread files on it held the only copies](bug-retired-with-unread-files.md)
 - [`drive remove` accepted a drive that was in use](bug-working-drive-removed.md)
+- [Voters that were still loading were overruled by one old disk](bug-loading-voters-overruled.md)
+- [A log that was restored by copying files overruled a voter that started late](bug-copied-log-overrules-late-voters.md)
+- [A server that was resumed with its memory was trusted as it was](bug-resumed-server-trusted.md)
 - [A failed `get` truncated the target of a link](bug-get-through-link.md)
 - [A put whose `If-None-Match` did not parse overwrote the object](bug-unparsed-if-none-match.md)
 - [`put` stored nothing of a file that has no size](bug-put-of-unsized-file.md)
@@ -170,6 +173,8 @@ the README's [known issues](../README.md#known-issues).
 - [A server that lost its disk never recovered once the others had moved](bug-lost-disk-after-moves.md)
 - [A drive that hung while it was opened kept its server down for 60 s](bug-hung-drive-delays-start.md)
 - [A drive that replaced one that hung was never used](bug-hung-drive-never-replaced.md)
+- [A sound majority never served, because a large tail took no detour](bug-large-tail-without-detour.md)
+- [A leader whose checkpoint was stuck stopped all writes, and never resigned](bug-stuck-checkpoint-keeps-the-lead.md)
 
 ## History
 

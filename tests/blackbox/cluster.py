@@ -262,6 +262,8 @@ class Cluster:
     def restore(self, server):
         shutil.rmtree(self.nodes[server]["data_dir"])
         os.rename(self.directory / f"backup-{server}", self.nodes[server]["data_dir"])
+        # Without this note nothing shows that the files are copies, as with a snapshot of the block device.
+        Path(self.nodes[server]["data_dir"], "raft-births").unlink(missing_ok=True)
 
     def set_aside(self, server, name):
         os.rename(Path(self.nodes[server]["data_dir"], name), self.directory / f"{name}-{server}")

@@ -4,6 +4,8 @@ use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
+use shardwright_store::births;
+
 /// Every file below `dir`, in order. A running server may remove some meanwhile.
 pub fn under(dir: &Path) -> Vec<PathBuf> {
     entries(dir).into_iter().filter(|path| path.is_file()).collect()
@@ -27,8 +29,15 @@ pub fn allocated_bytes(dir: &Path) -> u64 {
     entries(dir).iter().map(blocks).sum::<u64>() * 512
 }
 
-/// Copies a directory that nothing is writing to.
+/// Copies a directory that nothing is writing to, as a snapshot of its block device would: a server
+/// cannot tell that it runs on the copy.
 pub fn copy(from: &Path, to: &Path) {
+    copy_recognisably(from, to);
+    _ = fs::remove_file(to.join(births::NOTE));
+}
+
+/// Copies a directory as `cp` would, which a voter can tell.
+pub fn copy_recognisably(from: &Path, to: &Path) {
     for path in entries(from) {
         let target = to.join(path.strip_prefix(from).unwrap());
         match path.is_dir() {

@@ -135,8 +135,8 @@ impl Shim {
 
     /// Starts a dead server so that the faults below work on it.
     pub fn start_server(&self, cluster: &mut Cluster, id: usize) {
-        let mut command = cluster.command("node", id);
-        command.env("LD_PRELOAD", &self.library).env("SHIM_ERRORS", "1");
+        let mut command = self.command(cluster, id);
+        command.env("SHIM_ERRORS", "1");
         for (variable, fault) in [
             ("SHIM_FAIL_SYNC", "fail-sync"),
             ("SHIM_NO_SPACE", "no-space"),

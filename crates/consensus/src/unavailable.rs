@@ -70,7 +70,8 @@ pub fn problem(context: &Context, order: Option<&Order>) -> Option<String> {
         Some(order) if order.leader().is_some() && !is_cut_off => None,
         Some(Order::Voter(voter)) => {
             let problem = of_set().unwrap_or_else(|| "no leader has been elected".into());
-            Some([problem].into_iter().chain(explain_wait(&voter.awaited())).join("; "))
+            let waits = explain_wait(&voter.awaited()).into_iter().chain(voter.endless_wait());
+            Some([problem].into_iter().chain(waits).join("; "))
         }
         Some(Order::Subscriber(_)) => Some("no voter that knows of a leader can be reached".into()),
         None => Some(match (of_set(), context.startup_status.obstacle()) {

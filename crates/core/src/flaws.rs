@@ -75,6 +75,10 @@ pub enum Flaw {
     InquireWithoutFence,
     /// A candidate wins with a majority of votes, without asking whether they are remembered.
     CountForgottenVote,
+    /// A voter says nothing of its log until it can answer an inquiry in full.
+    KeepCommitsQuiet,
+    /// A server that is resumed from a snapshot with its memory carries on, and is believed.
+    TrustResumedRun,
     /// A server asks to rejoin the first time that it cannot use its directory.
     RejoinInHaste,
     /// A server removes its identity as soon as it finds a file missing or damaged.
@@ -132,7 +136,7 @@ pub(crate) fn spoils_tables() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 34] = [
+    pub const ALL: [Flaw; 36] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -162,6 +166,8 @@ impl Flaw {
         Flaw::IgnoreFullerLog,
         Flaw::InquireWithoutFence,
         Flaw::CountForgottenVote,
+        Flaw::KeepCommitsQuiet,
+        Flaw::TrustResumedRun,
         Flaw::RejoinInHaste,
         Flaw::DiscardIdentity,
         Flaw::DeposeFoundDisk,

@@ -15,6 +15,11 @@ pub trait Disk: Send + Sync + 'static {
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>>;
     /// A file's length and change number, as from `stat`. This reads none of the file's own blocks.
     fn stamp(&self, path: &str) -> io::Result<Stamp>;
+    /// When a file was created, in nanoseconds, if the file system records that. Unlike the other
+    /// times, and unlike an inode number, it changes only if the file is replaced or copied.
+    fn birth(&self, _path: &str) -> io::Result<Option<u64>> {
+        Ok(None)
+    }
     /// Unlinks a file. Whoever has it open can still read it.
     fn remove(&self, path: &str) -> io::Result<()>;
     /// Renames a file within its directory, atomically, in place of any that has the new name.

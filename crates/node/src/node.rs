@@ -6,6 +6,7 @@ use bytes::Bytes;
 use prometheus::proto::MetricFamily;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::meta::ClusterMeta;
+use shardwright_core::recovery::continuity::Verdict;
 use shardwright_env::{Inbox, Lane};
 use shardwright_runtime::context::Context;
 use shardwright_runtime::identity::Identity;
@@ -35,6 +36,7 @@ impl Node {
         let node =
             Arc::new(Node { context: context.clone(), server: Watch::new(None), keyring_cache });
         context.spawn_vital(startup::await_recovery(context.clone()));
+        context.spawn_vital(stop_when_ousted(context.clone()));
         let starting = node.clone();
         context.spawn_vital(async move {
             let context = &starting.context;
@@ -73,6 +75,17 @@ impl Node {
     pub fn applied_meta(&self) -> Option<Arc<ClusterMeta>> {
         Some(self.server.get()?.order.voter()?.state().meta)
     }
+}
+
+/// Stops the server once a peer has shown that it has gone back in time, or has a twin.
+async fn stop_when_ousted(context: Arc<Context>) -> Result<(), Stop> {
+    Err(match context.peers.ousted().await {
+        (peer, Verdict::WentBack) => Stop::Restart(format!(
+            "server {peer} has heard from a later state of this server, so this one has been \
+             resumed from a snapshot, or a copy of it has run"
+        )),
+        (_, Verdict::HasTwin) => Stop::Twin,
+    })
 }
 
 impl Inbox for Node {

@@ -44,6 +44,9 @@ pub struct Settings {
     /// silent one before they count it as one of the F failures. A server also waits this long for
     /// missing files to come back, before it rejoins.
     pub silence_limit_ms: u64,
+    /// Whether a restarted voter that finds no leader waits for every voter, however long that
+    /// takes. No old disk can then lose a write, but one dead voter keeps the rest from starting.
+    pub wait_for_all_voters: bool,
     /// How long a server that is told to stop goes on taking requests, while it fails health
     /// checks.
     pub stop_notice_ms: u64,
@@ -203,6 +206,7 @@ impl Default for Settings {
             request_timeout_ms: 8000,
             election_timeout_ms: 600,
             silence_limit_ms: 5000,
+            wait_for_all_voters: false,
             stop_notice_ms: 500,
             stop_timeout_ms: 10_000,
             link_mbit: 0,
@@ -266,6 +270,7 @@ impl Settings {
         "request_timeout_ms",
         "election_timeout_ms",
         "silence_limit_ms",
+        "wait_for_all_voters",
         "stop_notice_ms",
         "stop_timeout_ms",
         "link_mbit",

@@ -28,6 +28,12 @@ pub enum Stop {
     /// A machine with a later certificate version has taken over its server id.
     #[error("another machine has replaced this one, which stops")]
     Replaced,
+    /// Another machine is running with its server id and its certificate, as a clone does.
+    #[error(
+        "another machine is running as this server, so this one stops; start it again only once \
+         the other has been switched off"
+    )]
+    Twin,
 }
 
 impl From<StoreError> for Stop {

@@ -368,6 +368,7 @@ impl Cluster {
                 (self.is_harmed(id) || may_rejoin, "stop: to rejoin", 20)
             }
             Stop::Fatal(_) | Stop::Full => (self.server(id).may_stop, "stop: fatal", 1000),
+            Stop::Twin => (self.server(id).may_stop, "stop: for a twin", 1000),
             Stop::Removed => return self.retire(id),
             Stop::Replaced => {
                 panic!("stopped: server {id} gave way, but has the latest certificate version")

@@ -19,7 +19,7 @@ mod shares;
 pub use error::{Result, StoreError};
 pub use index::{COPY_OVERHEAD_BYTES, ImportedLevel, IndexSizes, IndexStats, LsmIndex, RowRange};
 pub use os_disk::OsDisk;
-pub use raft_log::{Base, DeadSegments, Entry, HardState, LogWrite, RaftLog, Recovered};
+pub use raft_log::{Base, DeadSegments, Entry, HardState, LogWrite, RaftLog, Recovered, births};
 pub use shares::{
     Delivery, Origin, Rechecked, ScrubPace, ShareOptions, ShareStore, Usage, WouldBlock,
 };

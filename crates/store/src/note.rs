@@ -23,10 +23,20 @@ fn place(owner: Owner, name: &str) -> Place {
 
 /// Replaces the note at `name`, in a directory that exists. One caller at a time for each name.
 pub fn save<T: Serialize>(disk: &dyn Disk, owner: Owner, name: &str, value: &T) -> Result<()> {
-    let body = postcard::to_stdvec(value).expect("a note's value can be encoded");
+    save_made(disk, owner, name, |_| Ok(value))
+}
+
+/// Like [`save`], with a value that depends on the new file. `make` is given that file's path.
+pub(crate) fn save_made<T: Serialize>(
+    disk: &dyn Disk,
+    owner: Owner,
+    name: &str,
+    make: impl FnOnce(&str) -> Result<T>,
+) -> Result<()> {
     let draft = format!("{name}.draft");
     let failed = |error| StoreError::io(&draft, error);
     let file = disk.create(&draft).map_err(failed)?;
+    let body = postcard::to_stdvec(&make(&draft)?).expect("a note's value can be encoded");
     file.write_at(0, &[&frame::encode(place(owner, name), KIND, &body)]).map_err(failed)?;
     file.sync().map_err(|error| StoreError::sync(&draft, error))?;
     disk.rename(&draft, name).map_err(failed)?;

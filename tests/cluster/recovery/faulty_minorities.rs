@@ -2,8 +2,8 @@
 //! crash.
 //!
 //! Promise 4 says that the sound majority serves within 20 s, whatever the others do. The simulator
-//! checks that figure, and 3 s if all come back. It also has one-way links, over which no real
-//! connection can be opened. Here the time limit only tells a busy machine from an outage.
+//! checks that too, and 3 s if all come back. It also has one-way links, over which no real
+//! connection can be opened.
 
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use crate::faults::allow_open_files;
 use crate::faults::proxy::{Proxy, both_ways};
 use crate::harness::{BUCKET, Cluster, KIB, Shim, UNCACHED, Values, eventually};
 
-const LIMIT: Duration = Duration::from_secs(30);
+const LIMIT: Duration = Duration::from_secs(20);
 /// How long a server in a crash loop runs: long enough to be heard, and too short to be of use.
 const UPTIME: Duration = Duration::from_millis(400);
 
@@ -53,7 +53,16 @@ impl Crashed {
     /// Starts the sound servers, and checks that they serve while `afflict` acts on the faulty
     /// ones.
     async fn serves_despite(mut self, afflict: impl AsyncFnOnce(&mut Cluster, &[usize])) {
+        let loads = |cluster: &Cluster, id| cluster.log(id).matches("loaded the data").count();
+        let before = Vec::from_iter(self.sound.iter().map(|&id| (id, loads(&self.cluster, id))));
         self.cluster.start(&self.sound);
+        // The promise counts from when they are running.
+        eventually("the sound servers to load their disks", async || {
+            let are_loaded = before.iter().all(|&(id, count)| loads(&self.cluster, id) > count);
+            anyhow::ensure!(are_loaded, "some have not");
+            Ok(())
+        })
+        .await;
         let client = self.cluster.client_of(&self.sound);
         let serve = async {
             let write = timeout(LIMIT, self.values.write_more(&client, [KIB])).await;

@@ -11,10 +11,16 @@ mod faulty_minorities;
 mod forks;
 mod found_disks;
 mod hidden_logs;
+#[cfg(target_os = "linux")]
+mod late_holders;
 mod late_volumes;
 mod old_disks;
 #[cfg(target_os = "linux")]
 mod one_faulty_server;
+#[cfg(target_os = "linux")]
+mod resumed;
+#[cfg(target_os = "linux")]
+mod stuck_leaders;
 
 use std::fs;
 use std::os::unix::fs::FileExt;

@@ -63,16 +63,23 @@ impl Cluster {
         if self.backup_dir(id).exists() {
             fs::remove_dir_all(self.backup_dir(id)).unwrap();
         }
-        files::copy(self.data_dir(id), &self.backup_dir(id));
+        files::copy_recognisably(self.data_dir(id), &self.backup_dir(id));
     }
 
-    /// Replaces a dead server's directory by its copy.
+    /// Takes a dead server's directory back to its copy, as a snapshot of the block device would:
+    /// nothing in it shows that it has been copied.
     pub fn restore(&self, id: usize) {
         self.wipe(&[id]);
         files::copy(&self.backup_dir(id), self.data_dir(id));
     }
 
-    fn backup_dir(&self, id: usize) -> PathBuf {
+    /// Replaces a dead server's directory by copying the files back, which the server can tell.
+    pub fn restore_files(&self, id: usize) {
+        self.wipe(&[id]);
+        files::copy_recognisably(&self.backup_dir(id), self.data_dir(id));
+    }
+
+    pub fn backup_dir(&self, id: usize) -> PathBuf {
         self.site.path(&format!("backup-{id}"))
     }
 

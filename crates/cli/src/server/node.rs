@@ -87,7 +87,7 @@ pub fn run(args: Args) -> Result<()> {
             info!("{stop}");
             Ok(())
         }
-        Some(stop @ Stop::Replaced) => {
+        Some(stop @ (Stop::Replaced | Stop::Twin)) => {
             warn!("{stop}");
             Ok(())
         }

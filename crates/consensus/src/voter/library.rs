@@ -268,6 +268,7 @@ impl RaftView for RaftNode {
             term: self.term(),
             vote: server(self.0.raft.vote),
             end: self.log_end(),
+            committed: self.last_committed(),
             leader: self.leader().filter(|_| is_heard),
         }
     }

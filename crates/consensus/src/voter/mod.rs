@@ -13,9 +13,11 @@
 
 mod apply;
 mod change_log;
+mod copied;
 mod disk_budget;
 mod driver;
 mod event;
+mod handover;
 mod library;
 mod log;
 mod reads;
@@ -43,7 +45,7 @@ use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::Record;
 use shardwright_core::model::rows::Value;
 use shardwright_core::policy::room::Room;
-use shardwright_core::recovery::restart;
+use shardwright_core::recovery::{Stage, restart};
 use shardwright_core::state::abandon::Interest;
 use shardwright_core::state::query::{AnyQuery, Query, Reach};
 use shardwright_core::state::read::State;
@@ -104,6 +106,7 @@ impl Voter {
         // Even a cached lookup can wait for a lock, so none shares Raft's thread.
         context.env.spawn_alone("raft", Box::pin(context.vital(driver.run(inbox))));
         context.spawn_vital(snapshot::run(shared.clone(), reads.clone()));
+        context.spawn_vital(copied::run(shared.clone()));
         context.spawn_vital(snapshot_source.clone().run());
         context.env.spawn(shared.disk_budget.clone().run());
         context.env.spawn(lookahead.run());
@@ -257,6 +260,18 @@ impl Voter {
     /// While there is no leader, the voters that an election is waiting for.
     pub fn awaited(&self) -> Vec<ServerId> {
         self.shared.awaited.get()
+    }
+
+    /// Why no deadline will end that wait, if none will.
+    pub fn endless_wait(&self) -> Option<String> {
+        let context = &self.shared.context;
+        if context.peers.stage_of(context.identity.me) != Some(Stage::Restarted) {
+            None
+        } else if self.shared.is_copy.load(Ordering::Relaxed) {
+            Some(copied::explain())
+        } else {
+            context.settings.wait_for_all_voters.then(|| "`wait_for_all_voters` is set".into())
+        }
     }
 
     /// The latest Raft term that this voter knows of.

@@ -47,6 +47,9 @@ pub(super) struct Shared {
     pub(super) change_log: Mutex<ChangeLog>,
     /// From the applier or the driver: a later incarnation has taken over this server's id.
     pub(super) is_superseded: AtomicBool,
+    /// The Raft log was restored by copying files. The driver clears this once the log has caught
+    /// up, and so does the task in `copied` at an operator's word.
+    pub(super) is_copy: AtomicBool,
 
     /// From the driver: who leads.
     pub(super) leadership: Watch<Leadership>,
@@ -86,6 +89,7 @@ impl Shared {
             checkpoint,
             change_log: Mutex::new(change_log),
             is_superseded: AtomicBool::new(false),
+            is_copy: AtomicBool::new(storage.is_copy),
             leadership: Watch::new(Leadership::default()),
             awaited: Watch::new(Vec::new()),
             is_electing: AtomicBool::new(true),

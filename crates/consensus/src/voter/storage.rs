@@ -11,7 +11,7 @@ use shardwright_core::voting::disk_budget::Limits;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::stop::Stop;
 use shardwright_store::archive::{self, ArchiveFile};
-use shardwright_store::{Base, LogWrite, RaftLog, Recovered};
+use shardwright_store::{Base, LogWrite, RaftLog, Recovered, births};
 
 use super::disk_budget::limits_for;
 
@@ -26,6 +26,8 @@ pub struct VoterStorage {
     pub(super) machine: Machine,
     pub(super) state: State,
     pub(super) limits: Limits,
+    /// The log was restored by copying files.
+    pub(super) is_copy: bool,
 }
 
 impl VoterStorage {
@@ -33,6 +35,7 @@ impl VoterStorage {
     pub fn load(context: &Context) -> Result<VoterStorage, Stop> {
         let (mut log, mut recovered) =
             RaftLog::open(context.disk.clone(), context.identity.owner())?;
+        let is_copy = births::is_copy(&*context.disk, context.identity.owner())?;
         let limits = limits_for(&context.settings, context.disk.space()?.total_bytes);
         log.limit_segment_bytes(limits.log_bytes / 4);
         let index = context.index_dir.open()?;
@@ -59,7 +62,7 @@ impl VoterStorage {
             (recovered.base, recovered.entries) = (applied, Vec::new());
         }
         let archived = archive::open(&*context.disk, context.identity.owner(), recovered.base)?;
-        Ok(VoterStorage { log, recovered, archived, owed, index, machine, state, limits })
+        Ok(VoterStorage { log, recovered, archived, owed, index, machine, state, limits, is_copy })
     }
 
     /// The incarnation whose votes and entries are in the Raft log.

@@ -122,6 +122,11 @@ impl Inquiry {
         self.answers.get(&voter).is_none_or(|&(term, end)| term < self.term() || end > held)
     }
 
+    /// Whether a voter has answered at all.
+    pub fn has_heard(&self, voter: ServerId) -> bool {
+        self.answers.contains_key(&voter)
+    }
+
     /// Whether a voter has answered with a log that does not reach `held`.
     pub fn is_behind(&self, voter: ServerId, held: LogEnd) -> bool {
         self.answers.get(&voter).is_some_and(|&(_, end)| end < held)

@@ -15,6 +15,8 @@
 //! - [`inquiry`] is how the other voters help it when there is none.
 //! - [`tail`] is the uncommitted end of a log, which voters fetch from each other for both.
 //! - [`election`] keeps a candidate from counting a vote that its voter has forgotten.
+//! - [`continuity`] makes a server recover in the same way if it may have been resumed from a
+//!   snapshot, which is no restart.
 //! - [`lineage`](crate::model::lineage) detects divergent histories, which can arise only beyond
 //!   the fault bound.
 //!
@@ -27,6 +29,7 @@
 //! - [`loss`] tells which packs cannot be rebuilt.
 //! - [`disaster`] plans `cluster recover`, after most of the voters' disks are lost.
 
+pub mod continuity;
 pub mod disaster;
 pub mod election;
 pub mod inquiry;

@@ -64,6 +64,8 @@ pub enum Message {
         runs: Vec<(ServerId, Run)>,
         /// The latest term of any voter that has answered so far.
         term: u64,
+        /// The end of the fullest log that the sender has, or has the tail of.
+        held: LogEnd,
     },
     /// The sender has durably entered the term that [`Message::Inquire`] asked for.
     Answer(Vec<(ServerId, Run)>, Findings),
@@ -73,6 +75,9 @@ pub enum Message {
     Fetch(LogEnd),
     /// The answer to [`Message::Fetch`].
     Tail(Tail),
+    /// The sender knows that this entry is committed. That is a tail with no entries, so it is
+    /// handed over at once, however slow the sender's disk or link.
+    Committed(LogEnd),
     /// A candidate asks whether the receiver still remembers its vote.
     CheckVote(VoteCheck),
     /// The sender still remembers that vote.
@@ -98,8 +103,24 @@ impl Message {
             | Message::Answer(_, findings) => findings.term < COUNTER_LIMIT,
             Message::Inquire { term, .. } => *term < COUNTER_LIMIT,
             Message::Tail(tail) => tail.is_well_formed(),
+            Message::Committed(end) => Tail::empty(*end).is_well_formed(),
             _ => true,
         }
+    }
+}
+
+/// The replies of a voter that has read its log, and is not running yet. It cannot enter a term, so
+/// it gives no [`Message::Answer`]. But nobody need go on without its entries.
+pub fn hand_over(tail: &Tail, message: &Message) -> Vec<Message> {
+    match *message {
+        _ if Flaw::KeepCommitsQuiet.is_planted() => Vec::new(),
+        Message::Inquire { held, .. } => {
+            let committed = (tail.committed > held).then_some(Message::Committed(tail.committed));
+            let has_more = tail.end() > held.max(tail.committed);
+            committed.into_iter().chain(has_more.then_some(Message::Holds(tail.end()))).collect()
+        }
+        Message::Fetch(held) if tail.end() > held => vec![Message::Tail(tail.clone())],
+        _ => Vec::new(),
     }
 }
 
@@ -112,6 +133,8 @@ pub struct RaftState {
     pub vote: Option<ServerId>,
     /// The end of its log.
     pub end: LogEnd,
+    /// The last entry that it knows to be committed.
+    pub committed: LogEnd,
     /// The leader that it has heard from within an election timeout, which may be itself.
     pub leader: Option<ServerId>,
 }
@@ -140,6 +163,8 @@ pub struct Recovery {
     run: Run,
     /// How long an inquiry waits for a voter that cannot be heard.
     deadline: Duration,
+    /// Whether no deadline can end this voter's own recovery.
+    needs_everyone: bool,
     /// What this voter has been told since its restart. It is `None` once that is enough to take
     /// part in Raft.
     told: Option<Told>,
@@ -184,6 +209,7 @@ impl Recovery {
             me,
             run,
             deadline,
+            needs_everyone: false,
             told: (!Flaw::SkipRecovery.is_planted()).then(Told::default),
             tail: None,
             offers: VecDeque::new(),
@@ -191,6 +217,25 @@ impl Recovery {
             inquiries: BTreeMap::new(),
             deferred: None,
         }
+    }
+
+    /// Begins again under a new run, because this voter may have gone back in time without a
+    /// restart. Raft must become a follower with no leader.
+    pub fn doubt(&mut self, run: Run) {
+        let afresh = Recovery::new(self.shape, self.me, run, self.deadline);
+        *self = Recovery { needs_everyone: self.needs_everyone, ..afresh };
+    }
+
+    /// Says whether this voter recovers only through a leader, or once every voter has answered it.
+    /// That is for a disk which is probably old, since silent voters may then be one failure too
+    /// many.
+    pub fn set_needs_everyone(&mut self, needs_everyone: bool) {
+        self.needs_everyone = needs_everyone;
+    }
+
+    /// The run under which this voter recovers and votes.
+    pub fn run(&self) -> Run {
+        self.run
     }
 
     /// Whether this voter may take part in Raft. Until then Raft must be given no message, and must
@@ -261,7 +306,14 @@ impl Recovery {
                 self.note_offer(raft, from, findings.end, &mut actions);
             }
             Message::FromLeader(..) | Message::FromInquiry(..) => {}
-            Message::Inquire { runs, term } => return self.answer(raft, from, runs, term),
+            Message::Inquire { runs, term, held } => {
+                let is_news = raft.committed > held && !Flaw::KeepCommitsQuiet.is_planted();
+                actions.extend(
+                    is_news.then_some(Action::Send(from, Message::Committed(raft.committed))),
+                );
+                actions.extend(self.answer(raft, from, runs, term));
+                return actions;
+            }
             Message::Answer(runs, Findings { term, end }) => {
                 for (asker, run) in runs {
                     let asked = self.inquiries.get_mut(&asker).filter(|inquiry| inquiry.run == run);
@@ -280,13 +332,14 @@ impl Recovery {
                     self.tail = Some(tail);
                 }
             }
+            Message::Committed(end) if end > self.held(raft) => self.tail = Some(Tail::empty(end)),
             Message::CheckVote(check) => {
                 let stands = (check.voter_run, check.term, Some(from))
                     == (self.run, raft.term, raft.vote)
                     && check.end >= self.held(raft);
                 actions.extend(stands.then_some(Action::Send(from, Message::VoteStands(check))));
             }
-            Message::Fetch(_) | Message::VoteStands(_) => {}
+            Message::Fetch(_) | Message::Committed(_) | Message::VoteStands(_) => {}
         }
         self.report_findings(raft, |_, _| false, &mut actions);
         actions.extend(self.recover(raft));
@@ -340,6 +393,9 @@ impl Recovery {
 
     /// The voters that this one is waiting for, before it or another can take part in an election.
     pub fn awaited(&self, raft: RaftState) -> Vec<ServerId> {
+        if self.needs_everyone && !self.is_recovered() {
+            return self.unanswered(raft);
+        }
         let inquiries = self.inquiries.values().filter(|inquiry| !inquiry.has_findings);
         // The oldest is the first to end, and may well be enough for an election.
         let oldest = inquiries.max_by_key(|inquiry| inquiry.waited());
@@ -350,6 +406,25 @@ impl Recovery {
             }
             (None, None) => Vec::new(),
         }
+    }
+
+    /// The voters that have not answered this one's inquiry into its own restart, or have not handed
+    /// over their tails.
+    fn unanswered(&self, raft: RaftState) -> Vec<ServerId> {
+        match self.own_inquiry() {
+            Some(inquiry) => inquiry.awaited(self.shape, self.held(raft)).collect(),
+            None => self.voters().collect(),
+        }
+    }
+
+    /// The voters that this one's own inquiry has given up on, without any answer.
+    pub fn overruled(&self) -> Vec<ServerId> {
+        let ended = self.own_inquiry().filter(|inquiry| inquiry.has_findings);
+        self.voters().filter(|&voter| ended.is_some_and(|it| !it.has_heard(voter))).collect()
+    }
+
+    fn own_inquiry(&self) -> Option<&Inquiry> {
+        self.inquiries.get(&self.me).filter(|inquiry| inquiry.run == self.run)
     }
 
     fn voters(&self) -> impl Iterator<Item = ServerId> + use<> {
@@ -372,6 +447,7 @@ impl Recovery {
         let (term, vote) = match told.by_leader {
             // It may have voted in the leader's term, so it must not vote for another in that term.
             Some((leader, findings)) if is_held(&findings) => (findings.term, Some(leader)),
+            _ if self.needs_everyone && !self.unanswered(raft).is_empty() => return None,
             _ if usable().count() >= self.shape.threshold() || is_alone => {
                 (usable().map(|findings| findings.term).max()?, None)
             }
@@ -461,7 +537,7 @@ impl Recovery {
             let open = self.inquiries.iter().filter(|(_, inquiry)| inquiry.must_ask(voter, held));
             let (runs, terms): (Vec<_>, Vec<_>) =
                 open.map(|(&asker, inquiry)| ((asker, inquiry.run), inquiry.term())).unzip();
-            let inquire = terms.into_iter().max().map(|term| Message::Inquire { runs, term });
+            let inquire = terms.into_iter().max().map(|term| Message::Inquire { runs, term, held });
             actions.extend(inquire.map(|inquire| Action::Send(voter, inquire)));
             if voter != self.me && self.inquiries.values().any(|it| it.is_behind(voter, held)) {
                 actions.push(Action::Send(voter, Message::Holds(held)));

@@ -48,6 +48,11 @@ pub struct Tail {
 }
 
 impl Tail {
+    /// The tail of a log that ends with this committed entry.
+    pub fn empty(committed: LogEnd) -> Tail {
+        Tail { committed, entries: Vec::new() }
+    }
+
     /// The end of the log that this was taken from.
     pub fn end(&self) -> LogEnd {
         let term = self.entries.last().map_or(self.committed.term, |entry| entry.term);

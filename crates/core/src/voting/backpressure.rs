@@ -25,6 +25,8 @@ pub struct Backpressure {
     wrote_at: u64,
     /// The last tick at which the log was within its limits, and the disk was not full.
     fitted_at: u64,
+    /// The last tick at which a checkpoint was made, or none was overdue.
+    checkpointed_at: u64,
 }
 
 impl Backpressure {
@@ -32,7 +34,14 @@ impl Backpressure {
     /// `log_bytes` of its log in memory.
     pub fn new(log_bytes: u64, checkpointed: u64) -> Backpressure {
         let max_memory_bytes = log_bytes * TAIL_OVERDRAFT;
-        Backpressure { max_memory_bytes, checkpointed, ticks: 0, wrote_at: 0, fitted_at: 0 }
+        Backpressure {
+            max_memory_bytes,
+            checkpointed,
+            ticks: 0,
+            wrote_at: 0,
+            fitted_at: 0,
+            checkpointed_at: 0,
+        }
     }
 
     /// Notes that a write to the log has become durable.
@@ -43,6 +52,7 @@ impl Backpressure {
     /// Notes that the index is durable up to this entry.
     pub fn note_checkpoint(&mut self, index: u64) {
         self.checkpointed = self.checkpointed.max(index);
+        self.checkpointed_at = self.ticks;
     }
 
     /// The index is durable up to this entry.
@@ -75,11 +85,22 @@ impl Backpressure {
         if !self.is_over_limit(raft, disks) && disks.own.room != Room::None {
             self.fitted_at = self.ticks;
         }
-        let stalled_ticks = self.ticks - self.wrote_at.min(self.fitted_at);
+        // A follower keeps this time too, so that it gives way at once if it is elected.
+        let backlog_bytes = raft.log_bytes_after(self.checkpointed);
+        let max_backlog_bytes = match disks.majority {
+            Room::Plenty => disks.limits.max_backlog_bytes(),
+            _ => disks.limits.backlog_bytes(),
+        };
+        if backlog_bytes < max_backlog_bytes / 2 || self.expendable(raft) >= raft.committed() {
+            self.checkpointed_at = self.ticks;
+        }
+        let is_held_up = backlog_bytes >= max_backlog_bytes && disks.majority != Room::None;
+        let appended_at = if is_held_up { self.checkpointed_at } else { self.ticks };
+        let stalled_ticks = self.ticks - self.wrote_at.min(self.fitted_at).min(appended_at);
         let must_resign = raft.is_leader() && stalled_ticks >= STALL_TICKS && !is_majority_full();
         if must_resign {
             // If nobody does better, it may be elected again, and must then be given time.
-            self.fitted_at = self.ticks;
+            (self.fitted_at, self.checkpointed_at) = (self.ticks, self.ticks);
         }
         must_resign
     }

@@ -13,12 +13,14 @@
 //! | [`disk_budget`] | Which writes must be refused as the voters' disks fill? |
 //! | [`pacing`] | How fast may the leader's log grow while disks are nearly full? |
 //! | [`backpressure`] | When must a follower drop entries, or a leader resign, for its own disk's sake? |
+//! | [`headway`] | When must a leader that commits nothing give way? |
 //!
 //! `tests/transcripts/failover.txt` is an annotated run of a change of leader.
 
 pub mod backpressure;
 pub mod confirmation;
 pub mod disk_budget;
+pub mod headway;
 pub mod messages;
 pub mod pacing;
 pub mod raft;

@@ -65,7 +65,13 @@ impl RaftView for PlainRaft {
 
     fn recovery_state(&self) -> RaftState {
         let leader = self.is_leader.then(|| server_of(self.id));
-        RaftState { term: self.term, vote: leader, end: self.entry(self.last_index()), leader }
+        RaftState {
+            term: self.term,
+            vote: leader,
+            end: self.entry(self.last_index()),
+            committed: self.entry(self.committed),
+            leader,
+        }
     }
 
     fn last_index(&self) -> u64 {

@@ -59,3 +59,14 @@ fn vote_as_former_self() {
 fn depose_found_disk() {
     assert_found(Flaw::DeposeFoundDisk, hidden_directory().despite(Ailment::ALL));
 }
+
+#[test]
+fn trust_resumed_run() {
+    assert_found(Flaw::TrustResumedRun, one_resumed_server());
+}
+
+#[test]
+fn keep_commits_quiet() {
+    shardwright_core::flaws::plant(Some(Flaw::KeepCommitsQuiet));
+    assert!(crate::late_holders::loses_the_write_to_a_slow_start(true));
+}

@@ -14,7 +14,8 @@
 //! after it has exchanged messages with the other sound ones.
 //!
 //! Read the modules in this order: [`disk`], [`server`], [`world`], [`search`], [`timed`],
-//! [`progress`], [`scenario`], and then the tests in [`scenarios`], [`moving_faults`] and `flaws`.
+//! [`progress`], [`scenario`], and then the tests in [`scenarios`], [`moving_faults`],
+//! [`late_holders`], [`resuming`] and `flaws`.
 //! `journal/model-checking.md` has the results, and says what the model leaves out.
 //!
 //! ```text
@@ -26,8 +27,10 @@
 mod disk;
 #[cfg(feature = "flaws")]
 mod flaws;
+mod late_holders;
 mod moving_faults;
 mod progress;
+mod resuming;
 mod scenario;
 mod scenarios;
 mod search;

@@ -27,6 +27,8 @@ pub enum Ailment {
     Feeble,
     /// Their disks hang, so they send only what needs no write.
     Stuck,
+    /// They restart, hand over their logs, and never finish loading.
+    Loading,
     /// They restart every this many ticks.
     CrashLoop(usize),
     /// They are heard by all, but hear only each other.
@@ -43,6 +45,7 @@ impl Ailment {
         Ailment::Down,
         Ailment::Feeble,
         Ailment::Stuck,
+        Ailment::Loading,
         Ailment::CrashLoop(3),
         Ailment::CrashLoop(45),
         Ailment::Deaf,
@@ -87,6 +90,10 @@ impl SickMinority {
     fn stall(mut self, state: &State) -> Option<Stall> {
         let mut run = TimedRun::new(state.world.clone(), state.late.clone());
         for &server in &self.faulty {
+            if self.ailment == Ailment::Loading {
+                run.world.restart(server);
+                run.world.machine_mut(server).server.is_loading = true;
+            }
             run.world.machine_mut(server).server.is_stuck = self.ailment == Ailment::Stuck;
         }
         while run.now < LIMIT_TICKS && run.world.violation.is_none() {

@@ -32,6 +32,8 @@ pub struct Bounds {
     /// Times that a server restarts on an earlier state of its own disk, from any moment since its
     /// last roll-back.
     pub roll_backs: u8,
+    /// Whether a roll-back takes the server's memory back too, and does not restart it.
+    pub resumes: bool,
     /// Times that a server's files go out of sight, for any time or for good.
     pub hidings: u8,
     /// Times that a voter stops because a later incarnation has superseded it.
@@ -218,7 +220,10 @@ impl Chooser<Scenario> for MostlyCalm {
             let mishaps = fates.iter().filter(|&&fate| fate != Fate::Delivered).count();
             let odds = match step {
                 Step::Crash(_) | Step::Hide(_) | Step::Stand(_) => 0.05,
-                Step::RollBack(_) | Step::Arrive(_) | Step::RecoverAtFormerLeader { .. } => 0.2,
+                Step::RollBack(_)
+                | Step::Resume(_)
+                | Step::Arrive(_)
+                | Step::RecoverAtFormerLeader { .. } => 0.2,
                 _ => 1.0,
             };
             odds * 0.15_f64.powi(mishaps as i32)

@@ -17,6 +17,7 @@ pub const THREE: Bounds = Bounds {
     writes: 0,
     crashes: 0,
     roll_backs: 0,
+    resumes: false,
     hidings: 0,
     retirements: 0,
     late: 0,
@@ -46,6 +47,10 @@ pub fn forget_a_write(victim: usize) -> [Step; 4] {
 
 pub fn one_old_disk() -> Scenario {
     Scenario::new(Bounds { writes: 1, roll_backs: 1, ..THREE })
+}
+
+pub fn one_resumed_server() -> Scenario {
+    Scenario::new(Bounds { resumes: true, ..one_old_disk().bounds })
 }
 
 /// Server 2 misses a write, all three crash, and one of the two holders comes back without it.
@@ -86,6 +91,11 @@ mod safety_on_three {
     #[test]
     fn an_old_disk() {
         holds(one_old_disk());
+    }
+
+    #[test]
+    fn a_server_that_is_resumed_with_its_memory() {
+        holds(one_resumed_server());
     }
 
     #[test]

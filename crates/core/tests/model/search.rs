@@ -24,9 +24,10 @@ use std::time::Duration;
 use itertools::Itertools;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::recovery::restart::{self, RaftState};
-use shardwright_core::recovery::{Stage, startup};
+use shardwright_core::recovery::{Run, Stage, startup};
 
 use crate::disk::{Disk, Payload};
+use crate::resuming;
 use crate::scenario::Bounds;
 use crate::server::{DEADLINE, Envelope, Io, Message, Raft, Role, Server};
 use crate::world::{Violation, World};
@@ -84,6 +85,10 @@ pub enum Step {
     Copy(usize),
     /// A server restarts on that copy.
     RollBack(usize),
+    /// A snapshot is taken of a server's disk and memory.
+    Snapshot(usize),
+    /// A server goes back to that snapshot, and runs on from there.
+    Resume(usize),
     /// A server's files go out of sight, which restarts it.
     Hide(usize),
     Reveal(usize),
@@ -112,6 +117,8 @@ pub struct State {
     inquiries: BTreeSet<(usize, usize)>,
     /// The copy of a disk that the next roll-back will put back.
     copy: Option<Disk>,
+    /// The same, with the server's memory.
+    snapshot: Option<Box<Server>>,
     /// How many more of each event there may be.
     pub writes: u8,
     pub crashes: u8,
@@ -143,6 +150,7 @@ impl State {
             late: Vec::new(),
             inquiries: BTreeSet::new(),
             copy: None,
+            snapshot: None,
             writes: 0,
             crashes: 0,
             roll_backs: 0,
@@ -297,7 +305,16 @@ impl State {
         };
         steps.extend((self.crashes > 0).then_some(Step::Crash(me)));
         let machine = self.world.machine(me);
-        if self.roll_backs > 0 && bounds.victims.contains(&me) {
+        let may_roll_back = self.roll_backs > 0 && bounds.victims.contains(&me);
+        if may_roll_back && bounds.resumes {
+            match &self.snapshot {
+                None => steps.push(Step::Snapshot(me)),
+                Some(snapshot) if snapshot.me() == me && snapshot.disk != machine.server.disk => {
+                    steps.extend(is_affordable().then_some(Step::Resume(me)));
+                }
+                Some(_) => {}
+            }
+        } else if may_roll_back {
             match &self.copy {
                 None => steps.push(Step::Copy(me)),
                 Some(copy) if crate::disk::index_of(copy.id) == me => {
@@ -382,6 +399,18 @@ impl Unfinished {
                 machine.server.disk = state.copy.take().expect("a copy has been made");
                 machine.damage.is_old = true;
                 self.restart(me);
+            }
+            Step::Snapshot(me) => state.snapshot = Some(world.machine(me).server.clone().into()),
+            Step::Resume(me) => {
+                state.roll_backs = state.roll_backs.saturating_sub(1);
+                state.inquiries.retain(|&(inquirer, asker)| inquirer != me && asker != me);
+                let machine = world.machine_mut(me);
+                let next_run = Run(machine.server.run.0 + 1);
+                machine.server = *state.snapshot.take().expect("a snapshot has been taken");
+                machine.damage.is_old = true;
+                if resuming::is_noticed(machine.server.servers) {
+                    machine.server.doubt(next_run);
+                }
             }
             Step::Hide(me) => {
                 state.hidings = state.hidings.saturating_sub(1);

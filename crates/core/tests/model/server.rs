@@ -100,6 +100,8 @@ pub struct Server {
     pub has_seen_successor: bool,
     /// Its disk hangs, so as a leader it cannot count itself towards a commit.
     pub is_stuck: bool,
+    /// It has read its Raft log, and is still opening its shares.
+    pub is_loading: bool,
 }
 
 impl Server {
@@ -108,7 +110,27 @@ impl Server {
         let recovery =
             Recovery::new(Shape::new(servers).unwrap(), server_of(disk.id), run, DEADLINE);
         let role = Role::Follower(None);
-        Server { servers, run, disk, role, recovery, has_seen_successor: false, is_stuck: false }
+        Server {
+            servers,
+            run,
+            disk,
+            role,
+            recovery,
+            has_seen_successor: false,
+            is_stuck: false,
+            is_loading: false,
+        }
+    }
+
+    /// Leaves Raft as a restart would, because it may have gone back in time.
+    pub fn doubt(&mut self, run: Run) {
+        self.run = run;
+        self.recovery.doubt(run);
+        self.role = Role::Follower(None);
+    }
+
+    pub fn stage(&self) -> Stage {
+        if self.is_loading { Stage::Loading } else { self.recovery.stage(self.state()) }
     }
 
     pub fn me(&self) -> usize {
@@ -136,6 +158,7 @@ impl Server {
             term: self.disk.term,
             vote: self.disk.vote.map(server_of),
             end: self.disk.end(),
+            committed: self.disk.end_at(self.disk.commit),
             leader: self.leader().map(|leader| ServerId(leader as u16)),
         }
     }
@@ -155,7 +178,9 @@ impl Server {
     }
 
     pub fn is_current(&self) -> bool {
-        !self.is_superseded() && self.membership().is_settled_voter(self.disk.id)
+        !self.is_loading
+            && !self.is_superseded()
+            && self.membership().is_settled_voter(self.disk.id)
     }
 
     pub fn may_stand(&self) -> bool {
@@ -195,6 +220,9 @@ impl Server {
         stage_of: impl Fn(usize) -> Option<Stage>,
         io: &mut Io,
     ) {
+        if self.is_loading {
+            return;
+        }
         let actions = self.recovery.tick(self.state(), elapsed, |id| stage_of(id.0.into()));
         self.carry_out(actions, io);
     }
@@ -263,6 +291,11 @@ impl Server {
 
     pub fn receive(&mut self, sender: usize, message: Message, io: &mut Io) {
         match message {
+            Message::Recovery(asked) if self.is_loading => {
+                for reply in restart::hand_over(&self.disk.tail(), &asked) {
+                    self.send_recovery(ServerId(sender as u16), reply, io);
+                }
+            }
             Message::Recovery(restart::Message::VoteStands(check)) => {
                 if let Role::Candidate(tally) = &mut self.role {
                     tally.confirm(check);

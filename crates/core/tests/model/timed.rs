@@ -57,8 +57,7 @@ impl TimedRun {
     }
 
     pub fn stage(&self, server: usize) -> Stage {
-        let stage = |server: &Server| server.recovery.stage(server.state());
-        self.world.running(server).map_or(Stage::Diskless, stage)
+        self.world.running(server).map_or(Stage::Diskless, Server::stage)
     }
 
     pub fn tick(&mut self, adversary: &impl Adversary) {

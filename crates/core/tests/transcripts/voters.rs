@@ -62,7 +62,13 @@ impl Voter {
     }
 
     fn raft(&self) -> RaftState {
-        RaftState { term: self.term, vote: self.vote, end: self.tail().end(), leader: self.leader }
+        RaftState {
+            term: self.term,
+            vote: self.vote,
+            end: self.tail().end(),
+            committed: FIRST_ENTRY,
+            leader: self.leader,
+        }
     }
 
     fn append_fetched_tail(&mut self) {

@@ -10,6 +10,7 @@ use shardwright_core::voting::backpressure::{Backpressure, STALL_TICKS};
 use shardwright_core::voting::disk_budget::{
     Configured, DiskState, IndexRoom, Limits, Measurement, majority_room, may_use_last_room,
 };
+use shardwright_core::voting::headway::Headway;
 use shardwright_core::voting::pacing::{Pacing, TIMEOUT_TICKS};
 use shardwright_erasure::Shape;
 
@@ -177,4 +178,36 @@ fn a_leader_whose_disk_is_stuck_or_full_resigns_unless_no_other_could_do_better(
     assert_eq!(resigns_at(Room::Plenty, false, false), Some(STALL_TICKS));
     assert_eq!(resigns_at(Room::None, true, false), Some(STALL_TICKS));
     assert_eq!(resigns_at(Room::None, true, true), None);
+}
+
+#[test]
+fn a_leader_resigns_wherever_its_own_checkpoint_stops_its_log() {
+    for room in [Room::Plenty, Room::Tight, Room::Reserve] {
+        let disks = all(room);
+        let is_stopped = |raft: &PlainRaft| Pacing::default().allowance_bytes(raft, &disks, 0) == 0;
+        let mut raft = (1..).map(|last| leader(3, last)).find(is_stopped).unwrap();
+        // A log that is set to be longer than the disk allows is no excuse.
+        let mut backpressure = Backpressure::new(100 * LOG_BYTES, 0);
+        let mut resigns_at = |raft: &PlainRaft| {
+            (1..3 * STALL_TICKS).find(|_| backpressure.tick(raft, &disks, true, || false))
+        };
+        assert_eq!(resigns_at(&raft), Some(STALL_TICKS), "{room:?}");
+        raft.is_leader = false;
+        assert_eq!(resigns_at(&raft), None);
+        raft.is_leader = true;
+        assert_eq!(resigns_at(&raft), Some(1), "it has been stuck since before its election");
+    }
+}
+
+#[test]
+fn a_leader_that_has_work_and_commits_nothing_resigns_if_it_could_be_replaced() {
+    let resigns_at = |committed, has_proposals, could_be_replaced| {
+        let raft = PlainRaft { committed, ..leader(3, 9) };
+        let mut headway = Headway::default();
+        (0..3 * STALL_TICKS).find(|_| headway.tick(&raft, has_proposals, || could_be_replaced))
+    };
+    assert_eq!(resigns_at(9, false, true), None);
+    assert_eq!(resigns_at(9, true, true), Some(STALL_TICKS));
+    assert_eq!(resigns_at(8, false, true), Some(STALL_TICKS));
+    assert_eq!(resigns_at(8, true, false), None);
 }

@@ -19,6 +19,7 @@ use shardwright_core::model::membership::server_of;
 use shardwright_core::model::record::Rejoin;
 use shardwright_core::model::rows::Pack;
 use shardwright_core::policy::room::Purpose;
+use shardwright_core::recovery::continuity::Greeting;
 use shardwright_core::state::query::{LiveExtentsIn, SearchFor};
 use shardwright_env::{Env, Frame, Inbox, Lane, MemoryDisk, Network, TokioRuntime};
 use shardwright_erasure::Shape;
@@ -26,6 +27,7 @@ use shardwright_runtime::identity::Identity;
 use shardwright_runtime::rpc::message::{
     Body, Envelope, FanOutPlan, Follow, Notice, RelayRequest, Request, SnapshotRequest, StaleRows,
 };
+use shardwright_runtime::rpc::peers::Handler;
 use shardwright_runtime::settings::Settings;
 use shardwright_runtime::surroundings::{LsmDir, Surroundings};
 use tokio::sync::mpsc;
@@ -117,7 +119,7 @@ impl Mutator {
     }
 
     fn meddle(&self, node: &Node, sent: &Sent, random: &mut StdRng) {
-        let Envelope { generation, mut body } = Envelope::decode(&sent.frame).unwrap();
+        let Envelope { generation, origin, mut body } = Envelope::decode(&sent.frame).unwrap();
         if let Body::Request(id, _) = &mut body {
             // Clear the id, or the refusal of a copy would be taken for the answer, and no write
             // would succeed.
@@ -128,18 +130,31 @@ impl Mutator {
         let mut examples = vec![postcard::to_stdvec(&body).unwrap(); count];
         examples.extend(rare_requests(&body).map(|body| postcard::to_stdvec(&body).unwrap()));
         for example in examples {
-            let head = postcard::to_stdvec(&generation).unwrap();
+            let head = postcard::to_stdvec(&(generation, origin)).unwrap();
             let frame = Bytes::from(match random.random_range(0..8) {
                 0 => mutate(random, &[head, example, NO_BULK.into()].concat()),
                 _ => [head, mutate(random, &example), NO_BULK.into()].concat(),
             });
-            let mutant = Envelope::decode(&frame).map(|envelope| envelope.body);
+            let envelope = Envelope::decode(&frame);
+            let is_same_run = envelope.as_ref().is_some_and(|envelope| envelope.origin == origin);
+            let mutant = envelope.map(|envelope| envelope.body);
             let from = match &mutant {
+                // A server that makes up what it has heard is lying, and rightly restarts another.
+                Some(Body::Ping { clock, .. })
+                    if !is_same_run || greeting_of(&body) != Some(clock.greeting) =>
+                {
+                    continue;
+                }
                 Some(Body::Notice(Notice::Propose(_) | Notice::ProposeOnce(_))) => continue,
                 Some(Body::Request(_, Request::Relay(RelayRequest::Propose(_)))) => continue,
                 Some(Body::Notice(Notice::Raft(message))) => {
                     if server_of(message.from) == UNTRUSTED {
                         continue;
+                    }
+                    // A server that has never pinged is not listened to, so this goes past that.
+                    let copy = Envelope::decode(&frame).map(|envelope| envelope.body);
+                    if let (Some(server), Some(Body::Notice(notice))) = (node.server.get(), copy) {
+                        server.notice(UNTRUSTED, notice);
                     }
                     UNTRUSTED
                 }
@@ -165,6 +180,10 @@ impl Mutator {
             node.receive(from, sent.lane, frame);
         }
     }
+}
+
+fn greeting_of(body: &Body) -> Option<Greeting> {
+    if let Body::Ping { clock, .. } = body { Some(clock.greeting) } else { None }
 }
 
 /// The requests that a healthy cluster never makes, about the pack that is being dispersed.

@@ -9,10 +9,12 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use shardwright_consensus::order::Order;
+use shardwright_core::flaws::Flaw;
 use shardwright_core::model::effect::Effect;
 use shardwright_core::model::record::Record;
 use shardwright_core::model::watermarks::Watermarks;
 use shardwright_core::prune::planner::PrunePlanner;
+use shardwright_runtime::stop::Stop;
 
 use super::{Holder, Stores};
 
@@ -25,6 +27,24 @@ impl Holder {
         let watermarks = planner.watermarks();
         let me = planner.set_view().member(self.context.identity.me);
         (me.incarnation != self.incarnation || me.watermarks != watermarks).then_some(watermarks)
+    }
+
+    /// Calls for a retraction if this run has doubted its memory since the last call, since a later
+    /// self may have acknowledged shares. Returns the number of doubts so far.
+    pub(super) fn pass_on_doubts(&self, planner: &mut PrunePlanner<Stores>) -> u64 {
+        let doubts = self.context.peers.doubts();
+        let is_excused = !self.context.identity.is_voter() && Flaw::TrustOldShares.is_planted();
+        if self.doubts.swap(doubts, Ordering::Relaxed) != doubts && !is_excused {
+            planner.doubt_acknowledgements();
+        }
+        doubts
+    }
+
+    /// The Raft index of this incarnation's last retraction, unless it has been superseded.
+    fn retracted_at(&self) -> Option<u64> {
+        let planner = self.planner.lock();
+        let me = planner.set_view().member(self.context.identity.me);
+        (me.incarnation == self.incarnation).then_some(me.since)
     }
 }
 
@@ -46,9 +66,20 @@ pub(super) async fn run(holder: Arc<Holder>, order: Order) {
 
 /// Retracts this server's acknowledgements whenever it may have lost the share of an uncommitted
 /// pack. That takes one record, so the server never waits for a slow upload to end.
-pub(super) async fn retract(holder: Arc<Holder>, order: Order) {
+///
+/// A retraction that it has not made shows that another machine has run with its id, and has taken
+/// shares. So it retracts too. If the other then does so again, that one is still running.
+pub(super) async fn retract(holder: Arc<Holder>, order: Order) -> Result<(), Stop> {
     let (server, incarnation) = (holder.context.identity.me, holder.incarnation);
+    let (mut own, mut has_met_twin) = (None, false);
     loop {
+        if own.is_some() && holder.retracted_at() > own && !Flaw::TrustResumedRun.is_planted() {
+            if std::mem::replace(&mut has_met_twin, true) {
+                return Err(Stop::Twin);
+            }
+            tracing::warn!("another machine has run as this server, which may lack its shares");
+            holder.planner.lock().doubt_acknowledgements();
+        }
         if holder.planner.lock().begin_retraction() {
             let record =
                 Record::Retract { server, incarnation, seen: order.current().await.applied };
@@ -56,6 +87,7 @@ pub(super) async fn retract(holder: Arc<Holder>, order: Order) {
                 holder.env().sleep(RETRACT_INTERVAL).await;
             }
             holder.await_table(order.current().await.applied).await;
+            own = holder.retracted_at();
             holder.planner.lock().end_retraction();
         }
         holder.env().tick(RETRACT_INTERVAL).await;

@@ -80,6 +80,8 @@ pub(crate) struct Holder {
     read_threads: Arc<Semaphore>,
     /// Whether the planner has been current at least once since the start.
     caught_up: AtomicBool,
+    /// How many of this run's doubts about its memory the planner has been told of.
+    doubts: AtomicU64,
     compaction: Mutex<sparse::Compaction>,
     /// When the log last grew by a write or a pack.
     last_write: Mutex<Moment>,
@@ -113,6 +115,7 @@ impl Holder {
             reads: Arc::new(Semaphore::new(READS_IN_FLIGHT)),
             read_threads: Arc::new(Semaphore::new(READ_THREADS)),
             caught_up: AtomicBool::new(false),
+            doubts: AtomicU64::new(context.peers.doubts()),
             last_write: Mutex::new(context.env.now()),
             pace: Mutex::default(),
             compaction: Mutex::default(),
@@ -133,7 +136,7 @@ impl Holder {
             context.env.spawn(migrate::volumes_to_drives(self.clone()));
             context.env.spawn(copies::run(self.clone()));
         }
-        context.env.spawn(announce::retract(self.clone(), order.clone()));
+        context.spawn_vital(announce::retract(self.clone(), order.clone()));
         let (holder, order) = (self.clone(), order.clone());
         context.env.spawn(async move {
             // An old checkpoint lists packs that have since died and floors that have since
@@ -248,7 +251,8 @@ impl Holder {
         let compaction = self.compaction.lock().progress;
         // Read the store's usage under this lock, so that a share which has just been pruned shows
         // as space to reclaim.
-        let planner = self.planner.lock();
+        let mut planner = self.planner.lock();
+        let doubts = self.pass_on_doubts(&mut planner);
         let usage = self.shares.usage();
         let is_measured = self.is_measured();
         let drives = self.drive_statuses();
@@ -311,6 +315,7 @@ impl Holder {
         Report {
             status,
             serving: true,
+            doubts,
             headroom,
             has_refused,
             balanced_at,

@@ -242,11 +242,13 @@ pub(super) fn load(context: &Context) -> Result<Contents, Stop> {
     let mut incarnation = stored.incarnation;
     let mut durable = None;
     if identity.is_voter() {
+        VoterStorage::offer_commit(context, |of_log| stored.incarnation_with(of_log).is_ok());
         let loaded = VoterStorage::load(context)?;
         if exists(disk, SUSPECT)? {
             loaded.verify()?;
         }
         incarnation = stored.incarnation_with(loaded.incarnation()).map_err(Stop::Restart)?;
+        loaded.offer_tail(context);
         durable = Some(loaded);
     }
     let options = context.settings.share_options(disk.space()?.total_bytes);

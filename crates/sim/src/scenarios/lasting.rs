@@ -188,7 +188,11 @@ fn too_many_lost_disks_are_reported_though_a_leader_is_still_believed_in() {
         let [add_to_fingerprint, lost @ ..] = [1, 2, 3, 4].map(|step| (leader + step) % 5);
         let status = || cluster.process(add_to_fingerprint).expect("it runs").1.status();
         until(&cluster, || status().leader.is_some()).await;
-        lost.into_iter().for_each(|id| wipe(&cluster, id));
+        // If all three went at once, the other two would doubt themselves and forget their leader.
+        for id in lost {
+            wipe(&cluster, id);
+            cluster.sleep(Duration::from_millis(300)).await;
+        }
         until(&cluster, || status().problem.is_some_and(|it| it.contains("lost their disks")))
             .await;
         assert_eq!(status().leader, Some(leader as u16), "it spoke only once the leader was gone");

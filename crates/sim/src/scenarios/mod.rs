@@ -23,6 +23,7 @@ mod lost_shares;
 mod old_disks;
 mod relays;
 mod restarts;
+mod resumed;
 mod sets;
 mod slow_servers;
 mod snapshots;

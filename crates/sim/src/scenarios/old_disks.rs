@@ -35,11 +35,11 @@ enum Rollback {
     Brief,
 }
 
-fn key(name: &str) -> Key {
+pub(super) fn key(name: &str) -> Key {
     Key { bucket: PERMANENT_BUCKET.into(), key: name.into() }
 }
 
-async fn write(cluster: &Arc<Cluster>, gateway: usize, name: &str) -> (Value, Position) {
+pub(super) async fn write(cluster: &Arc<Cluster>, gateway: usize, name: &str) -> (Value, Position) {
     let value = Value { seed: cluster.world.with_rng(SimRng::bits), size: 100 };
     let put = Command::Put {
         key: key(name),
@@ -51,7 +51,7 @@ async fn write(cluster: &Arc<Cluster>, gateway: usize, name: &str) -> (Value, Po
     (value, position)
 }
 
-fn last_answer(cluster: &Cluster) -> Answer {
+pub(super) fn last_answer(cluster: &Cluster) -> Answer {
     cluster.history.lock().last().expect("a request has been made").answer.clone()
 }
 

@@ -127,6 +127,12 @@ impl Disk for OsDisk {
         Ok(Stamp { size: stat.len(), change: change as u64 })
     }
 
+    fn birth(&self, path: &str) -> io::Result<Option<u64>> {
+        let born = fs::metadata(self.files.locate(path)?)?.created().ok();
+        let since_epoch = born.and_then(|born| born.duration_since(std::time::UNIX_EPOCH).ok());
+        Ok(since_epoch.map(|time| time.as_nanos() as u64).filter(|&time| time > 0))
+    }
+
     fn remove(&self, path: &str) -> io::Result<()> {
         self.files.remove(path)
     }

@@ -16,6 +16,7 @@
 //! A loss that escapes all three looks like an old copy of the disk, which
 //! `shardwright_core::recovery` allows for.
 
+pub mod births;
 mod commit;
 mod recover;
 mod segment;
@@ -145,6 +146,7 @@ impl RaftLog {
         base: Base,
     ) -> Result<RaftLog> {
         disk.create_dir(DIR).map_err(|error| StoreError::io(DIR, error))?;
+        births::forget(&*disk)?;
         segment::sync_dir(&*disk, "")?;
         for number in segment::list(&*disk)? {
             segment::remove(&*disk, number)?;

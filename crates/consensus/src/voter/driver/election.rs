@@ -25,6 +25,9 @@ const TURN_TICKS: usize = 2;
 /// After granting a pre-vote, a voter does not stand for this long. It is what the candidate needs:
 /// two round trips and two syncs.
 const HOLD_BACK_TICKS: usize = 15;
+/// A leader that has resigned leaves the next election to the others for this many timeouts. Its
+/// log is the longest, so it would otherwise be likely to win.
+const RESIGNED_TIMEOUTS: usize = 3;
 /// A failed transfer of leadership blocks writes for an election timeout. So a slow leader waits
 /// this many timeouts between attempts.
 const HAND_OVER_TIMEOUTS: usize = 8;
@@ -78,6 +81,12 @@ impl Election {
         }
     }
 
+    /// Gives up the lead, and lets the others stand first.
+    pub(super) fn resign(&mut self, raft: &mut RaftNode) {
+        raft.step_down();
+        self.hold_back = raft.election_timeout() * RESIGNED_TIMEOUTS;
+    }
+
     /// Every request waits for the leader, so a leader that is slow or stopping transfers
     /// leadership to the quickest voter.
     pub(super) fn hand_over_if_slow_or_leaving(&mut self, raft: &mut RaftNode) {
@@ -113,7 +122,7 @@ impl Election {
         if message.msg_type == MessageType::MsgRequestPreVoteResponse && !message.reject {
             // It is less than a timeout, or a candidate that cannot hear this voter could hold it
             // back for ever.
-            self.hold_back = HOLD_BACK_TICKS.min(raft.election_timeout() / 2);
+            self.hold_back = self.hold_back.max(HOLD_BACK_TICKS.min(raft.election_timeout() / 2));
         }
     }
 

@@ -117,6 +117,10 @@ impl Leading {
         }
     }
 
+    pub(super) fn has_proposals(&self) -> bool {
+        !self.proposals.is_empty()
+    }
+
     pub(super) fn drop_proposals(&mut self) {
         self.proposals.clear();
         self.held_back = None;

@@ -22,6 +22,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use itertools::Itertools;
 use raft::Ready;
 use raft::eraftpb::{Message, MessageType};
 use shardwright_core::model::ids::ServerId;
@@ -33,9 +34,9 @@ use shardwright_core::recovery::restart::{self, Action, Recovery};
 use shardwright_core::recovery::startup::should_retire;
 use shardwright_core::recovery::tail::LogEnd;
 use shardwright_core::voting::backpressure::Backpressure;
+use shardwright_core::voting::headway::Headway;
 use shardwright_core::voting::pacing::Pacing;
 use shardwright_core::voting::raft::RaftView;
-use shardwright_env::Lane;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Commit, Notice, Reply};
 use shardwright_runtime::stop::Stop;
@@ -69,15 +70,16 @@ const EVENTS_PER_ROUND: usize = 1024;
 const HOUSEKEEPING_TICKS: u64 = 10;
 /// Unanswered messages about a restart are repeated every this many ticks.
 const RECOVERY_TICKS: u64 = 5;
-/// A log tail larger than this is not sent on the ordering lane. There it would delay the pings and
-/// answers by which the other voters judge its sender to be healthy.
-const LARGE_TAIL_BYTES: usize = 256 << 10;
 
 pub(super) struct Driver {
     shared: Arc<Shared>,
     raft: RaftNode,
     election: Election,
     recovery: Recovery,
+    /// How many of this run's doubts about its memory have been acted on.
+    doubts: u64,
+    /// A log that was restored from a copy has caught up once this entry is durable.
+    caught_up_at: Option<u64>,
     /// Answers to restarted voters' inquiries, which must wait until Raft's pending writes are
     /// durable.
     answers: BTreeMap<ServerId, restart::Message>,
@@ -92,6 +94,7 @@ pub(super) struct Driver {
     handoff: Handoff,
     persistence: Persistence,
     backpressure: Backpressure,
+    headway: Headway,
     compressor: Compressor,
     lookahead: Arc<Lookahead>,
     ticks: u64,
@@ -116,7 +119,8 @@ impl Driver {
         let persistence = Persistence::new(writes, recovered.hard_state.commit);
         let log = Log::new(recovered, archived, &meta.membership, context.env.now());
         let identity = context.identity;
-        let run = context.peers.run();
+        let doubts = context.peers.doubts();
+        let run = context.peers.voting_run();
 
         Driver {
             raft: RaftNode::new(id, log, meta.applied, election_ticks),
@@ -127,6 +131,8 @@ impl Driver {
                 run,
                 context.settings.silence_limit(),
             ),
+            doubts,
+            caught_up_at: None,
             answers: BTreeMap::new(),
             votes: Votes::new(run),
             history: History::new(context.clone(), meta.lineage.clone()),
@@ -139,6 +145,7 @@ impl Driver {
             handoff: Handoff::new(applies, meta.applied),
             persistence,
             backpressure: Backpressure::new(context.settings.log_tail_bytes(), meta.applied),
+            headway: Headway::default(),
             compressor: Compressor::default(),
             lookahead: lookahead.clone(),
             ticks: 0,
@@ -184,6 +191,7 @@ impl Driver {
     }
 
     fn handle(&mut self, event: Event) -> Result<(), Stop> {
+        self.recover_if_in_doubt();
         match event {
             Event::Tick => self.tick()?,
             Event::Message(received) => self.receive(*received),
@@ -298,16 +306,43 @@ impl Driver {
         Ok(())
     }
 
-    /// Resigns if this leader's disk has held it up for too long.
+    /// Resigns if this leader's disk has held it up for too long, or if it commits nothing.
     fn tick_backpressure(&mut self) {
         let disk_budget = &self.shared.disk_budget;
         let is_writer_idle = self.persistence.unpersisted.is_empty();
         let is_majority_full = || disk_budget.is_majority_waiting_for_room();
+        let Context { identity, peers, .. } = &*self.shared.context;
+        let could_be_replaced = || {
+            let is_alive = |&peer: &ServerId| {
+                peers.stage_of(peer).is_some() || peers.is_heard_only_by_others(peer)
+            };
+            identity.peers().filter(is_alive).count() >= identity.shape.threshold()
+                && !is_majority_full()
+        };
         if self.backpressure.tick(&self.raft, &disk_budget.now(), is_writer_idle, is_majority_full)
         {
             tracing::warn!("this server's disk is not keeping up, so it resigns as leader");
-            self.raft.step_down();
+        } else if self.headway.tick(&self.raft, self.leading.has_proposals(), could_be_replaced) {
+            tracing::warn!("this server has committed nothing for 10 s, so it resigns as leader");
+        } else {
+            return;
         }
+        self.election.resign(&mut self.raft);
+    }
+
+    /// Leaves Raft as a restart would, if this run may have been resumed from a snapshot.
+    fn recover_if_in_doubt(&mut self) {
+        let peers = &self.shared.context.peers;
+        let doubts = peers.doubts();
+        if std::mem::replace(&mut self.doubts, doubts) == doubts {
+            return;
+        }
+        if self.recovery.is_recovered() {
+            tracing::info!("this voter has been out of contact, and recovers as after a restart");
+        }
+        self.recovery.doubt(peers.voting_run());
+        self.votes = Votes::new(self.recovery.run());
+        self.raft.step_down();
     }
 
     fn tick_recovery(&mut self) {
@@ -318,6 +353,7 @@ impl Driver {
         if self.ticks % RECOVERY_TICKS != 1 {
             return;
         }
+        self.note_catching_up();
         let elapsed = TICK * RECOVERY_TICKS as u32;
         let actions = self.recovery.tick(state, elapsed, |voter| peers.stage_of(voter));
         self.carry_out(actions);
@@ -331,17 +367,45 @@ impl Driver {
         shared.awaited.set(awaited);
     }
 
+    /// Ends the suspicion of a copied log, once it durably has all that its voter may have
+    /// acknowledged.
+    fn note_catching_up(&mut self) {
+        let state = self.raft.recovery_state();
+        let has_all = self.recovery.is_recovered()
+            && state.leader.is_some()
+            && self.raft.has_committed_in_term()
+            && self.recovery.tail(state).is_none();
+        self.caught_up_at = has_all.then(|| self.caught_up_at.unwrap_or(state.end.index));
+        if self.caught_up_at.is_some_and(|index| index <= self.raft.persisted()) {
+            self.shared.is_copy.store(false, Ordering::Relaxed);
+        }
+    }
+
     fn receive_recovery(&mut self, from: ServerId, message: restart::Message) {
         if let restart::Message::VoteStands(check) = message {
             let votes = self.votes.confirm(&self.raft, check);
             return votes.into_iter().for_each(|vote| self.raft.step(vote));
         }
         let was_recovered = self.recovery.is_recovered();
+        self.recovery.set_needs_everyone(
+            self.shared.is_copy.load(Ordering::Relaxed)
+                || self.shared.context.settings.wait_for_all_voters,
+        );
+        let is_by_leader = matches!(message, restart::Message::FromLeader(..));
         let actions = self.recovery.receive(self.raft.recovery_state(), from, message);
         self.carry_out(actions);
         if self.recovery.is_recovered() && !was_recovered {
             tracing::info!(term = self.raft.term(), "this voter takes part in Raft again");
             self.election.begin(&mut self.raft);
+            let overruled = self.recovery.overruled();
+            if !is_by_leader && !overruled.is_empty() {
+                tracing::warn!(
+                    event = "voters_overruled",
+                    "going on without an answer from {}; if any voter's disk is an old snapshot, \
+                     writes that only they have may be lost",
+                    overruled.iter().map(|voter| format!("server {voter}")).join(", ")
+                );
+            }
         }
     }
 
@@ -398,12 +462,7 @@ impl Driver {
 
     fn send_recovery(&mut self, to: ServerId, message: restart::Message) {
         self.history.follow(&self.raft);
-        let lane = match &message {
-            restart::Message::Tail(tail) if tail.bytes() > LARGE_TAIL_BYTES => Lane::Read,
-            _ => Lane::Order,
-        };
-        let notice = Notice::Recovery(message, self.history.summary_to(to));
-        self.shared.context.peers.notify_on(lane, to, notice);
+        self.shared.context.peers.send_recovery(to, message, self.history.summary_to(to));
     }
 
     fn judge_room(&mut self) {
@@ -524,6 +583,9 @@ impl Driver {
     }
 
     fn send(&mut self, messages: Vec<Message>) {
+        if self.doubts != self.shared.context.peers.doubts() || !self.recovery.is_recovered() {
+            return;
+        }
         for message in messages {
             let is_behind = || self.handoff.is_applier_behind(&self.shared, self.raft.log());
             let Some(mut message) = self.throttle.pass(message, is_behind) else { continue };
@@ -537,7 +599,7 @@ impl Driver {
             let to = message.to;
             let history = self.history.summary_for(&message);
             let is_vote = message.msg_type == MessageType::MsgRequestVoteResponse;
-            let run = is_vote.then(|| self.shared.context.peers.run());
+            let run = is_vote.then(|| self.recovery.run());
             let round = confirmation::round_for(&self.confirmation, &message);
             let message = wire::encode(message, round, history, run);
             let notice = Notice::Raft(self.compressor.compress(message));

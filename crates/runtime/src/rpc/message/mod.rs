@@ -27,6 +27,7 @@ use shardwright_core::model::seal::Sealed;
 use shardwright_core::model::watermarks::Watermarks;
 use shardwright_core::policy::placement::Fitness;
 use shardwright_core::policy::room::{Headroom, Purpose};
+use shardwright_core::recovery::continuity::{Greeting, Origin};
 use shardwright_core::recovery::snapshot::Summary;
 use shardwright_core::recovery::{Run, Stage, restart};
 use shardwright_core::voting::disk_budget::IndexRoom;
@@ -58,6 +59,7 @@ pub type Moves = BTreeMap<ServerId, Address>;
 pub struct Envelope {
     /// The sender's generation. A server drops frames of any other generation than its own.
     pub generation: Generation,
+    pub origin: Origin,
     pub body: Body,
 }
 
@@ -66,8 +68,6 @@ pub struct Envelope {
 pub enum Body {
     /// A heartbeat, which each server sends to the others in its set.
     Ping {
-        /// A random number that the sender drew when it started.
-        run: Run,
         stage: Stage,
         clock: Clock,
         report: Box<Report>,
@@ -107,6 +107,8 @@ pub struct Clock {
     /// has held that ping. The receiver subtracts this from its own clock to get the round trip. It
     /// is `None` if no ping has come lately.
     pub echo_us: Option<(Run, u64)>,
+    /// Whether the two have kept in contact.
+    pub greeting: Greeting,
 }
 
 /// A server's state, which it sends in every ping.
@@ -115,6 +117,8 @@ pub struct Report {
     pub status: NodeStatus,
     /// It has loaded its data directory, and accepts shares.
     pub serving: bool,
+    /// How many of its [doubts](crate::rpc::peers::Peers::doubts) its state allows for.
+    pub doubts: u64,
     /// It is a voter, and no change of membership that concerns it is under way.
     pub is_settled_voter: bool,
     /// The leader that a voter follows, or that a subscriber has lately been told of.

@@ -79,6 +79,9 @@ impl Peers {
         body: Body,
         dropped: impl FnOnce() + Send + 'static,
     ) -> bool {
+        if !self.may_transmit(to, &body) {
+            return false;
+        }
         let link = &self.outbound;
         let is_probe = body.is_probe();
         let connection = if self.is_express(to, lane, &body) { Lane::Order } else { lane };

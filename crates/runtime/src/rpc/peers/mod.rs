@@ -9,10 +9,13 @@
 //! - `contacts` chooses servers in other sets, and `detour` routes around a broken link to the
 //!   leader.
 //! - `moves` has the servers that are not where the configuration says.
+//! - `continuity` holds back Raft's messages after a break in contact.
+//! - `restarts` carries the messages by which voters recover.
 //! - `fence` drops frames of another generation, and `halt` nearly all frames after a divergence.
 
 mod calls;
 mod contacts;
+mod continuity;
 mod detour;
 mod distance;
 mod fence;
@@ -21,6 +24,7 @@ mod link;
 mod majority;
 mod moves;
 mod pings;
+mod restarts;
 mod time;
 
 use std::collections::BTreeMap;
@@ -32,12 +36,15 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use shardwright_core::clocks::Clocks;
 use shardwright_core::model::ids::{Generation, ServerId};
+use shardwright_core::model::lineage::Lineage;
+use shardwright_core::recovery::tail::Tail;
 use shardwright_core::recovery::{Run, Stage};
 use shardwright_env::{Env, Frame, Lane, LinkQueue, Moment, Network, Rank};
 
 use self::calls::Calls;
 pub use self::calls::Responder;
 use self::contacts::Contacts;
+use self::continuity::Doubts;
 use self::distance::Distance;
 pub use self::halt::Divergence;
 pub use self::link::SMALL_BYTES;
@@ -72,6 +79,7 @@ pub struct Peers {
     /// The total size of the frames received.
     received_bytes: AtomicU64,
     run: Run,
+    doubts: Doubts,
     /// Every frame is dropped until the server has read from its disk which machines have been
     /// replaced.
     is_listening: AtomicBool,
@@ -92,6 +100,8 @@ pub struct Peers {
     ping_timeout: Duration,
     calls: Calls,
     handler: OnceLock<Weak<dyn Handler>>,
+    /// While a voter is loading, the end of its Raft log and its committed history.
+    loaded_tail: Mutex<Option<(Tail, Lineage)>>,
     /// Why this server has halted, if it has.
     divergence: Watch<Option<Arc<Divergence>>>,
     /// The last voter to say that it has halted, and when.
@@ -114,13 +124,16 @@ impl Peers {
         let [outbound, inbound] = [(); 2].map(|()| LinkQueue::new(env.clone()));
         env.spawn(outbound.clone().run());
         env.spawn(inbound.clone().run());
+        let run = Run(env.random());
+        let ping_timeout = pings::ping_timeout(identity, settings);
         Peers {
             identity,
             network,
             outbound,
             inbound,
             received_bytes: AtomicU64::new(0),
-            run: Run(env.random()),
+            run,
+            doubts: Doubts::new(identity, run, ping_timeout),
             is_listening: AtomicBool::new(false),
             stage: Mutex::default(),
             report: Mutex::default(),
@@ -131,11 +144,12 @@ impl Peers {
             majority: MajorityContact::new(identity),
             contacts: Mutex::default(),
             moves: Mutex::default(),
-            ping_timeout: pings::ping_timeout(identity, settings),
+            ping_timeout,
             max_contacts: settings.other_set_connections as usize,
             contact_idle: Duration::from_millis(settings.other_set_idle_ms),
             calls: Calls::new(env.random()),
             handler: OnceLock::new(),
+            loaded_tail: Mutex::new(None),
             divergence: Watch::new(None),
             halted_peer: Mutex::new(None),
             is_shut_down: AtomicBool::new(false),
@@ -143,11 +157,6 @@ impl Peers {
             later_generation: Watch::new(None),
             env,
         }
-    }
-
-    /// The random number that tells this run of the server from earlier ones.
-    pub fn run(&self) -> Run {
-        self.run
     }
 
     /// All the bytes that have come from other servers.
@@ -164,6 +173,7 @@ impl Peers {
     /// notices dropped.
     pub fn serve(&self, handler: Weak<dyn Handler>) {
         self.handler.get_or_init(|| handler);
+        *self.loaded_tail.lock() = None;
     }
 
     /// Stops sending and receiving for good. Returns `false` if that had been done already.
@@ -186,7 +196,7 @@ impl Peers {
         if !self.is_listening.load(Ordering::SeqCst) {
             return;
         }
-        let Some(Envelope { generation, body }) = Envelope::decode(&frame) else {
+        let Some(Envelope { generation, origin, body }) = Envelope::decode(&frame) else {
             tracing::warn!(%from, "dropped a malformed frame");
             return;
         };
@@ -204,10 +214,13 @@ impl Peers {
         if self.identity.is_foreign(from) {
             return self.receive_foreign(from, lane, body);
         }
+        if !self.admits(from, origin, &body) {
+            return;
+        }
         self.note_direct_contact(from, &body);
         match body {
-            Body::Ping { run, stage, clock, report } => {
-                self.pinged(from, run, stage, clock, *report)
+            Body::Ping { stage, clock, report } => {
+                self.pinged(from, origin.run, stage, clock, *report)
             }
             Body::Halted(_) | Body::Recovered(_) | Body::Moves(_) => {}
             Body::PassOn { to, frame } => self.pass_on(from, to, frame),
@@ -238,6 +251,7 @@ impl Peers {
         self.calls.fail_all(peer, lane);
         if lane == Lane::Order {
             self.lost(peer);
+            self.note_lost_connection(peer);
         }
         if let Some(handler) = self.handler() {
             handler.broken(peer, lane);
@@ -276,7 +290,7 @@ impl Peers {
     }
 
     fn frame(&self, body: Body) -> Frame {
-        Envelope { generation: self.generation(), body }.encode()
+        Envelope { generation: self.generation(), origin: self.origin(), body }.encode()
     }
 
     fn deliver(&self, from: ServerId, body: Body) {
@@ -284,6 +298,7 @@ impl Peers {
             (Body::Reply(_, Reply::MajorityAge(age)), _) => self.note_majority_age(age),
             (Body::Reply(id, reply), _) => self.calls.complete(from, id, reply),
             (Body::Notice(notice), Some(handler)) => handler.notice(from, notice),
+            (Body::Notice(Notice::Recovery(asked, _)), None) => self.hand_over(from, &asked),
             _ => {}
         }
     }

@@ -1,5 +1,5 @@
 //! Which servers of this set seem to be alive, and how they are doing. That is only a guess, which
-//! saves time and bytes. Safety does not depend on it.
+//! saves time and bytes. Safety depends only on the greeting that each ping carries.
 //!
 //! Voters ping each other in every interval, which is 250 ms by default. There are only N voters,
 //! but the pings of the other sets grow with the cluster, and wake processes that have nothing else
@@ -8,6 +8,7 @@
 
 use std::time::Duration;
 
+use parking_lot::MutexGuard;
 use shardwright_api::{NodeState, RoomFor};
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::policy::health::{PeerHealth, SetHealth, Work};
@@ -35,6 +36,14 @@ fn intervals_between_pings(identity: Identity) -> u32 {
 }
 
 impl Report {
+    /// Takes back the claim that the server holds all that it should.
+    fn cast_doubt(&mut self) {
+        if self.status.state == NodeState::Up {
+            self.status.state = NodeState::Recovering;
+        }
+        (self.balanced_at, self.settled_at) = (None, None);
+    }
+
     /// The fields whose changes peers must learn of at once. The others may be a second old.
     fn urgent_fields(&self) -> impl PartialEq + use<> {
         let Report { status, serving, leaving, headroom, settled_at, .. } = self;
@@ -257,8 +266,12 @@ impl Peers {
         run: Run,
         stage: Stage,
         clock: Clock,
-        report: Report,
+        mut report: Report,
     ) {
+        let (mut to_ping, is_believed) = self.greeted(from, run, clock);
+        if !is_believed {
+            report.cast_doubt();
+        }
         let phase = Phase { run, serving: report.serving, hears_us: clock.echo_us.is_some() };
         let now = self.env.now();
         let echo = clock.echo_us.filter(|&(run, _)| run == self.run);
@@ -272,9 +285,10 @@ impl Peers {
         let heard = LastPing { at: Some(now), since, phase, stage, sent_us, round_trip, report };
         let before = all.insert(from, heard);
         drop(all);
-        if before.is_none_or(|before| before.phase != phase) {
-            self.ping(from);
+        if before.is_none_or(|before| before.phase != phase) && !to_ping.contains(&from) {
+            to_ping.push(from);
         }
+        to_ping.into_iter().for_each(|peer| self.ping(peer));
     }
 
     pub(super) fn lost(&self, peer: ServerId) {
@@ -284,20 +298,26 @@ impl Peers {
     }
 
     fn ping(&self, peer: ServerId) {
-        let report = self.report.lock().clone();
+        let greeting = self.greet(peer);
+        let report = self.own_report().clone();
         let echo = |heard: &LastPing| {
             let held = Some(self.env.since(heard.at?)).filter(|&held| held < self.ping_timeout)?;
             Some((heard.phase.run, heard.sent_us.checked_add(held.as_micros() as u64)?))
         };
         let echo_us = self.heard.lock().get(&peer).and_then(echo);
         let sent_us = self.env.now().as_micros() as u64;
-        let clock = Clock { sent_us, wall_ms: self.env.wall_ms(), echo_us };
+        let clock = Clock { sent_us, wall_ms: self.env.wall_ms(), echo_us, greeting };
         let stage = *self.stage.lock();
-        self.send(
-            peer,
-            Lane::Order,
-            Body::Ping { run: self.run, stage, clock, report: Box::new(report) },
-        );
+        self.send(peer, Lane::Order, Body::Ping { stage, clock, report: Box::new(report) });
+    }
+
+    /// This server's last report, which does not call it `up` if it has doubted itself since.
+    fn own_report(&self) -> MutexGuard<'_, Report> {
+        let mut report = self.report.lock();
+        if report.doubts != self.doubts() {
+            report.cast_doubt();
+        }
+        report
     }
 
     fn is_alive(&self, heard: &LastPing) -> bool {
@@ -306,7 +326,7 @@ impl Peers {
 
     fn with_report<T>(&self, server: ServerId, at: impl FnOnce(&Report, bool) -> T) -> Option<T> {
         if server == self.identity.me {
-            return Some(at(&self.report.lock(), true));
+            return Some(at(&self.own_report(), true));
         }
         let all = self.heard.lock();
         let heard = all.get(&server)?;

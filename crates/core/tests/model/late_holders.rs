@@ -1,0 +1,110 @@
+//! One old disk, beside a holder of its lost write that starts late. That is F+1 failures.
+//!
+//! Servers 0 and 1 have committed a write that server 2 has missed. All have restarted, and server 1
+//! has come back without the write.
+
+use shardwright_core::recovery::restart::Message::Tail;
+
+use crate::scenario::Scenario;
+use crate::scenarios::{THREE, forget_a_write};
+use crate::search::{State, Step};
+use crate::server::{Envelope, Message};
+use crate::timed::{Adversary, TimedRun};
+
+const HOLDER: usize = 0;
+const OLD: usize = 1;
+/// Promise 4 allows this long.
+const LIMIT_TICKS: usize = 200;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Holder {
+    Silent,
+    /// It is heard, but its tail is too large to arrive.
+    Slow,
+    Heard,
+}
+
+impl Adversary for Holder {
+    fn has_link(&self, from: usize, to: usize) -> bool {
+        *self != Holder::Silent || from != HOLDER && to != HOLDER
+    }
+
+    fn passes(&self, envelope: &Envelope) -> bool {
+        *self != Holder::Slow || !matches!(envelope.message, Message::Recovery(Tail(_)))
+    }
+
+    fn lets_stand(&self, _: usize) -> bool {
+        true
+    }
+}
+
+fn restart_after(steps: impl IntoIterator<Item = Step>) -> TimedRun {
+    let take = |state: State, step| state.take(&step, &[], &Scenario::new(THREE).bounds).0;
+    let mut world = steps.into_iter().fold(State::new(3), take).world;
+    world.servers().for_each(|server| world.restart(server));
+    TimedRun::new(world, Vec::new())
+}
+
+fn with_an_old_disk() -> TimedRun {
+    restart_after(forget_a_write(OLD))
+}
+
+/// No write was made, and no disk is old.
+fn plain_restart() -> TimedRun {
+    let mut run = restart_after([Step::Crash(OLD)]);
+    run.goal = with_an_old_disk().goal;
+    run
+}
+
+/// Runs for 20 s, and returns whether the old disk's server then knows of a new commit.
+fn serves(run: &mut TimedRun, holder: Holder) -> bool {
+    (0..LIMIT_TICKS).for_each(|_| run.tick(&holder));
+    run.world.machine(OLD).server.disk.commit >= run.goal
+}
+
+pub fn loses_the_write_to_a_slow_start(knows_of_commit: bool) -> bool {
+    let mut run = with_an_old_disk();
+    let holder = &mut run.world.machine_mut(HOLDER).server;
+    holder.is_loading = true;
+    holder.disk.commit -= usize::from(!knows_of_commit);
+    serves(&mut run, if knows_of_commit { Holder::Slow } else { Holder::Heard });
+    run.world.machine_mut(HOLDER).server.is_loading = false;
+    !serves(&mut run, Holder::Heard) || run.world.violation.is_some()
+}
+
+#[test]
+fn a_loading_holder_is_not_overruled() {
+    assert!(!loses_the_write_to_a_slow_start(true));
+    assert!(!loses_the_write_to_a_slow_start(false));
+}
+
+/// The two running servers are in the same state at every tick, whether one disk is old and the
+/// holder is late, or no disk is old and the third server is dead. So whatever rule they follow,
+/// they serve in both runs or in neither. Promise 4 needs the one, and promise 1 the other.
+#[test]
+fn no_rule_can_tell_an_old_snapshot_beside_a_silent_holder_from_a_plain_restart() {
+    for needs_everyone in [false, true] {
+        let [mut old, mut plain] = [with_an_old_disk(), plain_restart()];
+        for run in [&mut old, &mut plain] {
+            run.world.machine_mut(OLD).server.recovery.set_needs_everyone(needs_everyone);
+        }
+        for _ in 0..LIMIT_TICKS {
+            for server in [1, 2] {
+                assert_eq!(old.world.machine(server).server, plain.world.machine(server).server);
+            }
+            old.tick(&Holder::Silent);
+            plain.tick(&Holder::Silent);
+        }
+        assert_eq!(serves(&mut plain, Holder::Silent), !needs_everyone);
+        assert_eq!(old.world.violation.is_some(), !needs_everyone);
+    }
+}
+
+#[test]
+fn a_disk_that_is_known_to_be_a_copy_waits_for_the_holder() {
+    let mut run = with_an_old_disk();
+    run.world.machine_mut(OLD).server.recovery.set_needs_everyone(true);
+    assert!(!serves(&mut run, Holder::Silent));
+    assert!(serves(&mut run, Holder::Heard));
+    assert_eq!(run.world.violation, None);
+}

@@ -1,0 +1,122 @@
+//! One disk is old, and the only other holder of its last writes is late to start.
+//!
+//! The old disk and the server that was away are a majority that knows nothing of those writes. They
+//! must not go on by themselves wherever there is a way to know better.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
+
+use shardwright_client::Status;
+use shardwright_store::births;
+use tokio::time::sleep;
+
+use super::{SIZES, write_in_turn};
+use crate::harness::{Cluster, KIB, SHARES, Shim, UNCACHED, Values, eventually, files, within};
+
+/// The voters give up on a silent peer after 1 s, and on one that they hear after 2 s.
+const IMPATIENT: [(&str, usize); 1] = [("silence_limit_ms", 1000)];
+const LATENESS: Duration = Duration::from_secs(5);
+const AWAY: usize = 0;
+const OLD: usize = 1;
+const HOLDER: usize = 2;
+
+/// A cluster whose servers are all dead. The copy of [`OLD`] lacks the last writes.
+async fn crashed() -> (Cluster, Values) {
+    let mut cluster = Cluster::tuned(3, &[&IMPATIENT[..], &UNCACHED].concat()).await;
+    let mut values = Values::write(&cluster.client(), SIZES).await;
+    cluster.settled().await;
+    cluster.kill(&[AWAY]);
+    let note = cluster.data_dir(OLD).join(births::NOTE);
+    // The note is made at once, unless the binary is too old to know of it.
+    _ = within(LATENESS, async || Ok(fs::metadata(&note)?)).await;
+    cluster.pause(&[OLD]);
+    cluster.back_up(OLD);
+    cluster.resume(&[OLD]);
+    write_in_turn(&cluster, HOLDER, &mut values, 3).await;
+    cluster.kill(&[OLD, HOLDER]);
+    (cluster, values)
+}
+
+/// Starts the two that lack the writes, and reads through them while `arrive` is put off.
+async fn loses_nothing(cluster: &mut Cluster, values: &Values, arrive: impl FnOnce(&mut Cluster)) {
+    cluster.start(&[AWAY, OLD]);
+    let client = cluster.client_of(&[AWAY]);
+    tokio::join!(values.check(&client), async {
+        sleep(LATENESS).await;
+        arrive(cluster);
+    });
+    cluster.settled().await;
+    values.check(&cluster.client()).await;
+}
+
+#[tokio::test]
+async fn a_holder_whose_shares_are_slow_to_open_is_not_overruled() {
+    let (mut cluster, values) = crashed().await;
+    cluster.restore(OLD);
+    let shim = Shim::new(&cluster).await;
+    let stall = shim.stall(&[HOLDER], SHARES);
+    shim.start_stallable(&mut cluster, &[HOLDER]);
+    cluster.until(HOLDER, "the holder to listen", |status| status.problem.is_some()).await;
+    loses_nothing(&mut cluster, &values, |_| drop(stall)).await;
+}
+
+#[tokio::test]
+async fn a_directory_that_was_copied_back_waits_for_the_holder_until_it_has_caught_up() {
+    let (mut cluster, mut values) = crashed().await;
+    cluster.restore_files(OLD);
+    loses_nothing(&mut cluster, &values, |cluster| cluster.start(&[HOLDER])).await;
+
+    let dir = cluster.data_dir(OLD).to_owned();
+    let note = dir.join(births::NOTE);
+    let restored = fs::read(cluster.backup_dir(OLD).join(births::NOTE)).unwrap();
+    eventually("a new note", async || {
+        anyhow::ensure!(fs::read(&note)? != restored, "it is still the restored one");
+        Ok(())
+    })
+    .await;
+    cluster.kill(&cluster.all());
+    // This changes every file's ctime, as a change of owner does.
+    let permit = |file| fs::set_permissions(file, fs::Permissions::from_mode(0o640)).unwrap();
+    files::under(&dir).into_iter().for_each(permit);
+    cluster.start(&[AWAY, OLD]);
+    values.write_more(&cluster.client(), [KIB]).await;
+}
+
+#[tokio::test]
+async fn a_raft_log_that_was_copied_back_by_itself_waits_for_the_holder() {
+    let (mut cluster, values) = crashed().await;
+    for part in ["raft", "index"] {
+        files::remove(cluster.data_dir(OLD).join(part));
+        files::copy(&cluster.backup_dir(OLD).join(part), &cluster.data_dir(OLD).join(part));
+    }
+    loses_nothing(&mut cluster, &values, |cluster| cluster.start(&[HOLDER])).await;
+}
+
+#[tokio::test]
+async fn a_copied_log_says_why_it_waits_and_goes_on_at_an_operators_word() {
+    let (mut cluster, _) = crashed().await;
+    cluster.restore_files(OLD);
+    cluster.start(&[AWAY, OLD]);
+    let explains = |status: &Status| {
+        let problem = status.problem.as_deref().unwrap_or("");
+        problem.contains("waits for server 2") && problem.contains(births::NOTE)
+    };
+    cluster.until(OLD, "an explanation", explains).await;
+    fs::remove_file(cluster.data_dir(OLD).join(births::NOTE)).unwrap();
+    Values::write(&cluster.client(), [KIB]).await;
+    let warns = |id| cluster.log(id).contains("going on without an answer from server 2");
+    assert!(warns(AWAY) || warns(OLD));
+}
+
+#[tokio::test]
+async fn voters_that_are_set_to_wait_for_all_lose_nothing_to_an_old_snapshot() {
+    let (mut cluster, values) = crashed().await;
+    cluster.restore(OLD);
+    for id in cluster.all() {
+        let config = fs::read_to_string(cluster.config(id)).unwrap();
+        let config = config.replace("[tuning]", "[tuning]\nwait_for_all_voters = true");
+        fs::write(cluster.config(id), config).unwrap();
+    }
+    loses_nothing(&mut cluster, &values, |cluster| cluster.start(&[HOLDER])).await;
+}
