@@ -228,7 +228,7 @@ impl Mirror {
         let catch_up = async {
             feed.run().await?;
             self.check_none_given_up()?;
-            sample::check_every_bucket(self, &sampler).await
+            sample::check_every_bucket(self, &sampler, true).await
         };
         let outcome = tokio::select! {
             outcome = catch_up => outcome,
@@ -280,7 +280,7 @@ impl Mirror {
                 None => stores.check_beginning(options).await?,
             }
             if has_same_buckets {
-                sample::check_every_bucket(self, &self.copier(&stores)?).await?;
+                sample::check_every_bucket(self, &self.copier(&stores)?, false).await?;
             }
             anyhow::Ok(())
         };

@@ -4,7 +4,7 @@
 //! destination has been replaced or emptied, or something else writes there.
 
 use anyhow::{Context, Result};
-use shardwright_client::{Listed, Position};
+use shardwright_client::{Error, Listed, Position};
 
 use crate::Mirror;
 use crate::copier::Copier;
@@ -16,19 +16,31 @@ use crate::stores::Doubt;
 /// Of the keys that differ in a page, only the oldest are looked into. The rest are newer writes.
 const MAX_SUSPECTS: usize = 16;
 
-/// Checks the start of every bucket, and the page whose turn it is.
-pub async fn check_every_bucket(mirror: &Mirror, copier: &Copier) -> Result<()> {
+/// Checks the start of every bucket, and the page whose turn it is. Unless `is_strict`, it passes
+/// over a bucket that a store refuses to list, so that the others can be copied.
+pub async fn check_every_bucket(mirror: &Mirror, copier: &Copier, is_strict: bool) -> Result<()> {
+    let judge = |outcome: Result<()>| match outcome {
+        Err(error) if !is_strict && matches!(error.downcast_ref(), Some(Error::Refused(_))) => {
+            Ok(())
+        }
+        outcome => outcome,
+    };
     let buckets: Vec<_> = mirror.state.known.lock().buckets.keys().cloned().collect();
     for bucket in buckets {
-        let mut cursor = Cursor { bucket, after: String::new() };
-        // Keys that are too new to have been copied show nothing, so go on until one is found there.
-        while let Checked { has_match: false, end: Some(after) } =
-            check_page(mirror, copier, &cursor).await?
-        {
-            cursor.after = after;
-        }
+        judge(check_start(mirror, copier, bucket).await)?;
     }
-    check_next_page(mirror, copier).await
+    judge(check_next_page(mirror, copier).await)
+}
+
+/// Keys that are too new to have been copied show nothing, so this goes on until it finds one there.
+async fn check_start(mirror: &Mirror, copier: &Copier, bucket: String) -> Result<()> {
+    let mut cursor = Cursor { bucket, after: String::new() };
+    while let Checked { has_match: false, end: Some(after) } =
+        check_page(mirror, copier, &cursor).await?
+    {
+        cursor.after = after;
+    }
+    Ok(())
 }
 
 /// Over time this goes through all keys. It stays at a page that is wrong, so later runs stop too.
@@ -90,24 +102,25 @@ async fn check_page(mirror: &Mirror, copier: &Copier, cursor: &Cursor) -> Result
 
     for suspect in suspects.into_iter().take(MAX_SUSPECTS) {
         let key = Key { bucket: bucket.clone(), key: suspect.key.clone() };
-        // In this order, the source shows that the key had not changed when the copy was read.
-        let copy = copier.head_copy(&key, name).await?;
+        // This comes after the copy's listing, so it shows that the key had not changed by then.
         let Some((original, _)) = copier.head_original(&key).await? else { continue };
-        let found = match &copy {
+        if original.position > copied_up_to(&progress, bucket, &key.key) {
+            continue;
+        }
+        // A store may list a key under another name than it was given.
+        let found = match copier.head_copy(&key, name).await? {
             None => "lacks",
             Some((it, _)) if is_alike((&original.etag, original.size), (&it.etag, it.size)) => {
                 continue;
             }
             Some(_) => "has another value for",
         };
-        if original.position <= copied_up_to(&progress, bucket, &key.key) {
-            return Err(Doubt(format!(
-                "the bucket {name} of the destination {found} {:?}, which had been copied. It has \
-                 been replaced or emptied, or something else writes to it",
-                key.key
-            ))
-            .into());
-        }
+        return Err(Doubt(format!(
+            "the bucket {name} of the destination {found} {:?}, which had been copied. It has been \
+             replaced or emptied, or something else writes to it",
+            key.key
+        ))
+        .into());
     }
     Ok(Checked { has_match: !alike.is_empty(), end })
 }

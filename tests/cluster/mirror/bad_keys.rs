@@ -6,11 +6,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::ensure;
+use shardwright_client::{Config, CredentialKind, Grant, NewCredential, Right};
 use tokio::time::sleep;
 
 use super::proxy::{refusal, refusing, serve};
 use super::{assert_copied, command, command_through, put, value};
-use crate::harness::mirror::{caught_up, progress, put_raw, start, write_odd_objects};
+use crate::harness::mirror::{self, caught_up, progress, put_raw, start, write_odd_objects};
 use crate::harness::{BUCKET, Cluster, eventually, fails, shardwright, succeeds};
 
 #[tokio::test]
@@ -131,4 +132,30 @@ async fn a_bucket_that_the_destination_refuses_holds_back_no_other_and_is_copied
     is_taken.store(false, Ordering::Relaxed);
     caught_up(&source).await;
     assert!(copy.client().head("a-taken", "key").await.unwrap().is_some());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_or_a_bucket_that_has_become_forbidden_does_not_keep_a_run_from_starting() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    source.client().create_bucket("closed").await.unwrap();
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    put(&source, "forbidden good", "value").await;
+    let is_refused = |head: &str| head.contains("/forbidden HTTP") || head.contains(" /closed");
+    let proxy = refusing(&copy, 403, is_refused).await;
+    let complaint = fails(&mut command_through(&source, (&proxy, &copy), "--once")).await;
+    assert!(complaint.contains("\"forbidden\""), "{complaint}");
+    assert!(value(&copy, "good").await.is_some());
+}
+
+#[tokio::test]
+async fn a_key_that_may_only_write_one_bucket_is_enough_for_the_destination() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "key", "value").await;
+    let grant = Grant { buckets: Some([BUCKET.into()].into()), ..Grant::everywhere(Right::Write) };
+    let key =
+        copy.client().create_credential(&NewCredential::new(CredentialKind::Key, grant)).await;
+    let key = key.map(|key| Config::new(key.id, key.secret.0)).unwrap();
+    succeeds(&mut mirror::command(&source, (copy.endpoint(0), &key), "--once")).await;
+    assert_copied(&source, &copy).await;
+    assert_eq!(progress(&source).unwrap()["has_leases"], true);
 }

@@ -89,7 +89,11 @@ impl Restore<'_> {
     }
 
     async fn bucket(&mut self, bucket: &str, name: &str) -> Result<()> {
-        let prepared = OnceCell::new();
+        // An earlier restore's writes are called off in any case, but a bucket is made only if needed.
+        let (prepared, cluster) = (OnceCell::new(), &self.copiers[0].destination);
+        if cluster.ask(|| cluster.client.has_bucket(bucket)).await? {
+            prepared.get_or_try_init(|| cluster.prepare(bucket)).await?;
+        }
         let mut after = Some(String::new());
         while let Some(start) = after {
             let Copier { source, destination, .. } = &self.copiers[0];
