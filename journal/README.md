@@ -128,6 +128,8 @@ the README's [known issues](../README.md#known-issues).
 - [`mirror --once` exited with 0 when it was stopped](bug-mirror-stopped-exits-0.md)
 - [The mirror did not check an object that it copied in parts](bug-mirror-unchecked-parts.md)
 - [The mirror skipped a value that had the MD5 of the one before](bug-mirror-trusts-md5.md)
+- [After a fork, another set acknowledged values and dropped them](bug-fork-drops-guest-values.md)
+- [One voter's index from before a recovery halted the whole cluster](bug-old-index-after-recovery.md)
 
 **Wrong answers**
 

@@ -29,7 +29,7 @@ pub fn allocated_bytes(dir: &Path) -> u64 {
     entries(dir).iter().map(blocks).sum::<u64>() * 512
 }
 
-/// Copies a directory that nothing is writing to, as a snapshot of its block device would: a server
+/// Copies a file or a directory that nothing is writing to, as a snapshot of its block device would: a server
 /// cannot tell that it runs on the copy.
 pub fn copy(from: &Path, to: &Path) {
     copy_recognisably(from, to);
@@ -39,7 +39,7 @@ pub fn copy(from: &Path, to: &Path) {
 /// Copies a directory as `cp` would, which a voter can tell.
 pub fn copy_recognisably(from: &Path, to: &Path) {
     for path in entries(from) {
-        let target = to.join(path.strip_prefix(from).unwrap());
+        let target = PathBuf::from_iter(to.join(path.strip_prefix(from).unwrap()).components());
         match path.is_dir() {
             true => fs::create_dir_all(target).unwrap(),
             false => drop(fs::copy(path, target).unwrap()),

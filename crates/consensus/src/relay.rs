@@ -51,6 +51,8 @@ pub struct Relay {
     voter: Arc<Voter>,
     relay_requests: Arc<Semaphore>,
     records: Budget,
+    /// Lets one subscriber at a time be checked for a fork.
+    fork_check: Arc<Semaphore>,
 }
 
 impl Relay {
@@ -64,6 +66,7 @@ impl Relay {
             context,
             voter,
             relay_requests,
+            fork_check: Arc::new(Semaphore::new(1)),
         })
     }
 
@@ -75,6 +78,9 @@ impl Relay {
         self.context.counters.relay_requests.inc();
         let relay = self.clone();
         let asker = responder.asker;
+        if let Some(followed) = request.followed() {
+            self.check_for_fork(asker, followed);
+        }
         let limit = self.context.settings.request_timeout();
         self.context.env.spawn(async move {
             let done = relay.context.env.timeout(limit, relay.perform(asker, request)).await;
@@ -83,11 +89,35 @@ impl Relay {
         });
     }
 
+    /// Halts this voter if the asker has followed another history. An asker that is ahead may only
+    /// show that this voter lags, so a linearizable read decides, beside the request.
+    fn check_for_fork(self: &Arc<Self>, asker: ServerId, followed: &Lineage) {
+        let state = self.voter.state();
+        let ours = &state.meta.lineage;
+        if divergence::compare(&self.context, ours, asker, followed) != Relation::Unknown {
+            return;
+        }
+        let Ok(permit) = self.fork_check.clone().try_acquire_owned() else { return };
+        let (relay, followed) = (self.clone(), followed.clone());
+        self.context.env.spawn(async move {
+            relay.current_after(asker, &followed).await;
+            drop(permit);
+        });
+    }
+
+    /// A linearizable state, if it continues the history that the asker has followed.
+    async fn current_after(&self, asker: ServerId, followed: &Lineage) -> Option<State> {
+        let state = self.voter.current().await;
+        let ours = &state.meta.lineage;
+        let relation = divergence::compare_with_current(&self.context, ours, asker, followed);
+        (relation == Relation::Consistent).then_some(state)
+    }
+
     async fn perform(&self, asker: ServerId, request: RelayRequest) -> Option<RelayReply> {
         let set = asker.set(self.context.identity.shape);
         Some(match request {
-            RelayRequest::Probe { since, stale } => {
-                self.catch_up(since).await?;
+            RelayRequest::Probe { followed, stale } => {
+                self.catch_up(followed.last_index()).await?;
                 RelayReply::Probe(self.status(stale).await)
             }
             RelayRequest::Propose(record) => {
@@ -95,7 +125,13 @@ impl Relay {
                 let _memory = self.records.try_reserve(bytes as u64)?;
                 RelayReply::Propose(self.voter.propose(&record, |meta| record.effect(meta)).await)
             }
-            RelayRequest::Ask(queries) => RelayReply::Ask(self.answer(queries).await?),
+            RelayRequest::Ask(queries, followed) => {
+                let state = match Flaw::RelayStale.is_planted() {
+                    true => self.voter.state(),
+                    false => self.current_after(asker, &followed).await?,
+                };
+                RelayReply::Ask(self.answer(queries, state).await?)
+            }
             RelayRequest::Follow(follow) => {
                 let reply = self.follow(asker, follow).await?;
                 let stale =
@@ -153,14 +189,10 @@ impl Relay {
         self.context.env.timeout(CATCH_UP, caught_up).await
     }
 
-    async fn answer(&self, queries: Vec<AnyQuery>) -> Option<Vec<Bytes>> {
+    async fn answer(&self, queries: Vec<AnyQuery>, state: State) -> Option<Vec<Bytes>> {
         let reach = reach(&queries);
         let is_inline = reach == Reach::Row && queries.len() <= INLINE_ROWS;
         let bucket = queries.iter().find_map(AnyQuery::listed_bucket).map(str::to_owned);
-        let state = match Flaw::RelayStale.is_planted() {
-            true => self.voter.state(),
-            false => self.voter.current().await,
-        };
         let answer = move |state: &State| {
             let mut answers = Vec::new();
             let mut bytes = 0;

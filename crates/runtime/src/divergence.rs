@@ -12,6 +12,7 @@ use std::time::Duration;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::lineage::{Lineage, Relation};
+use shardwright_core::recovery::disaster::predates;
 
 use crate::context::Context;
 use crate::notes;
@@ -35,9 +36,31 @@ pub fn compare(context: &Context, ours: &Lineage, peer: ServerId, theirs: &Linea
     relation
 }
 
+/// Like [`compare`], where `ours` is from a linearizable read that began after `theirs` arrived. It
+/// then has all that this history had committed, so one that goes further is another history.
+pub fn compare_with_current(
+    context: &Context,
+    ours: &Lineage,
+    peer: ServerId,
+    theirs: &Lineage,
+) -> Relation {
+    match theirs.last_index() > ours.last_index() {
+        true => compare(context, ours, peer, &theirs.as_rival_of(ours)),
+        false => compare(context, ours, peer, theirs),
+    }
+}
+
+/// Whether this server or a voter that it hears has halted. No share may be dropped then, since
+/// either history may be the one that is kept.
+pub fn is_known(context: &Context) -> bool {
+    context.peers.is_halted() || context.peers.halted_peer().is_some()
+}
+
 /// Halts again if an earlier run halted, and returns whether it did. It blocks on the disk.
 pub fn recall(context: &Context) -> Result<bool, Stop> {
-    let divergence: Option<Divergence> = notes::recall(context, DIVERGED)?;
+    // A recovery settles the forks that came before it.
+    let divergence = notes::recall::<Divergence>(context, DIVERGED)?
+        .filter(|divergence| !predates(divergence.index, context.peers.generation()));
     if divergence.is_some() {
         context.has_recorded_divergence.set(true);
     }

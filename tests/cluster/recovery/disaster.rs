@@ -207,6 +207,44 @@ async fn shares_that_outlived_their_raft_logs_are_used_and_the_longest_log_is_ke
     assert!(shorter_log == bytes_in(&cluster, 0, "raft.generation-0"));
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_mixture_of_a_voters_old_and_new_files_halts_a_recovered_cluster() {
+    let mut cluster =
+        Cluster::tuned(3, &[("checkpoint_bytes", KIB), ("silence_limit_ms", 1000)]).await;
+    let survivor = cluster.leader().await;
+    let lost = cluster.all_but(&[survivor]);
+    let found = lost[0];
+    cluster.settled().await;
+    // The lost history has an election, and checkpoints after that.
+    cluster.kill(&[survivor]);
+    write_in_turn(&cluster, found, &mut Values::default(), 100).await;
+    cluster.kill(&lost);
+    let old = cluster.site.path("found");
+    files::copy(cluster.data_dir(found), &old);
+    cluster.wipe(&lost);
+    succeeds(&mut recover(&cluster, "--yes")).await;
+    cluster.start(&cluster.all());
+    let mut values = Values::write(&cluster.client(), SIZES).await;
+
+    let mixtures: [&[&str]; 4] = [&["index"], &["raft"], &["raft", "index"], &["identity", "raft"]];
+    for (parts, incarnation) in mixtures.into_iter().zip(3..) {
+        cluster.settled().await;
+        cluster.kill(&[found]);
+        for part in parts {
+            files::remove(cluster.data_dir(found).join(part));
+            files::copy(&old.join(part), &cluster.data_dir(found).join(part));
+        }
+        cluster.start(&[found]);
+        cluster.rejoined(found, incarnation).await;
+        cluster.settled().await;
+        values.write_more(&cluster.client(), SIZES).await;
+    }
+    values.check(&cluster.client()).await;
+    let old_index: Vec<_> =
+        files::contents(&old.join("index")).into_iter().map(|it| it.1).collect();
+    assert!(old_index == bytes_in(&cluster, found, "index.generation-0"));
+}
+
 /// These are the runbook's steps for real machines. No configuration file names the new generation
 /// here, so only the servers' own messages keep the old voters out.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

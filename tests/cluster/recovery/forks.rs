@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use shardwright_client::Status;
 
-use super::{DiskRollback, SIZES, write_in_turn};
+use super::{DiskRollback, SIZES, two_sets_with_values_in_the_second, write_in_turn};
 use crate::faults::proxy::{Proxy, both_ways};
 use crate::harness::monitoring::watch;
 use crate::harness::{
@@ -35,12 +35,19 @@ struct Plan {
     writes: [usize; 2],
     /// Whether the holders are dead while the second history is written, or run behind a partition.
     holders_are_dead: bool,
+    /// Whether the other sets follow the first history and are then paused, or are dead throughout.
+    is_first_followed: bool,
 }
 
 const FEW: usize = 10;
 const MANY: usize = 400;
-const USUAL: Plan =
-    Plan { sets: 1, rollback: DiskRollback::OldCopy, writes: [FEW, FEW], holders_are_dead: false };
+const USUAL: Plan = Plan {
+    sets: 1,
+    rollback: DiskRollback::OldCopy,
+    writes: [FEW, FEW],
+    holders_are_dead: false,
+    is_first_followed: false,
+};
 
 /// A cluster with two histories.
 struct Fork {
@@ -75,9 +82,18 @@ impl Fork {
         cluster.pause(&AWAY);
         let prepared = plan.rollback.prepare(&mut cluster, HARMED);
         let subscribers = cluster.all_but(&cluster.set(0));
-        cluster.kill(&subscribers);
+        if !plan.is_first_followed {
+            cluster.kill(&subscribers);
+        }
         cluster.kill(&AWAY);
         write_in_turn(&cluster, HOLDERS[0], &mut first, plan.writes[0]).await;
+        if plan.is_first_followed {
+            for &id in &subscribers {
+                write_in_turn(&cluster, id, &mut first, 1).await;
+            }
+            cluster.settled().await;
+            cluster.pause(&subscribers);
+        }
         proxy.cut(both_ways(&HOLDERS, &cluster.all_but(&HOLDERS)));
         cluster.kill(&[HARMED]);
         if plan.holders_are_dead {
@@ -232,6 +248,54 @@ async fn cluster_recover_keeps_the_side_of_a_fork_that_it_is_told_to() {
     fork.cluster.settled().await;
     fork.first.check(&fork.cluster.client()).await;
     fork.earlier.check(&fork.cluster.client()).await;
+}
+
+/// The second history is the shorter one, so the other set takes its sessions for closed ones.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn voters_halt_on_meeting_a_set_that_followed_a_longer_history_and_lose_no_value_to_it() {
+    let plan = Plan { sets: 2, writes: [MANY, FEW], holders_are_dead: true, ..USUAL };
+    let mut fork = Fork::prepare(Plan { is_first_followed: true, ..plan }).await;
+    write_in_turn(&fork.cluster, AWAY[0], &mut fork.second, FEW).await;
+    fork.cluster.resume(&fork.cluster.set(1));
+    for number in 0..FEW {
+        let (key, value) = (format!("late-{number}"), Value::fresh(100 * KIB));
+        let Ok(_) = fork.cluster.at(AWAY[0]).put(BUCKET, &key, value.bytes()).await else { break };
+        fork.second.acknowledged(&key, Some(value));
+    }
+    for id in SECOND_SIDE {
+        fork.cluster.until(id, "the fork to be reported", has_diverged).await;
+    }
+
+    fork.cluster.kill(&fork.cluster.running());
+    fork.proxy.cut([]);
+    fork.keep(&SECOND_SIDE, None).await;
+    fork.cluster.serving().await;
+    fork.second.check(&fork.cluster.client()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn voters_that_were_formatted_by_mistake_halt_on_meeting_a_set_that_has_data() {
+    let (mut cluster, mut values) = two_sets_with_values_in_the_second(3).await;
+    write_in_turn(&cluster, 3, &mut values, MANY).await;
+    let voters = cluster.set(0);
+    cluster.kill(&voters);
+    for &id in &voters {
+        cluster.back_up(id);
+        cluster.wipe(&[id]);
+        succeeds(&mut cluster.command("format", id)).await;
+    }
+    cluster.start(&voters);
+    let answer = cluster.at(3).get(BUCKET, values.keys().next().unwrap()).await;
+    assert!(answer.is_err_and(|error| error.is_transient()), "the empty cluster has answered");
+    for &id in &voters {
+        cluster.until(id, "the fork to be reported", has_diverged).await;
+    }
+
+    cluster.kill(&voters);
+    voters.iter().for_each(|&id| cluster.restore(id));
+    cluster.start(&voters);
+    cluster.settled().await;
+    values.check(&cluster.client()).await;
 }
 
 /// Each row makes a test.

@@ -78,7 +78,7 @@ impl Feed {
     async fn step(&mut self, is_urgent: bool) -> Result<Step, Stop> {
         let env = self.context.env.clone();
         let since = self.set_view.as_ref().map_or(0, |last| last.applied);
-        let followed = self.context.followed.lock().clone();
+        let followed = self.uplink.followed();
         let request =
             RelayRequest::Follow(Follow { since, followed, is_urgent, stale: self.stale });
         let asked_at = env.now();

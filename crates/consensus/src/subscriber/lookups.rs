@@ -58,8 +58,10 @@ impl Subscriber {
         lookups.retain(|(_, caller)| !caller.is_closed());
         lookups.truncate(MAX_LOOKUPS);
         while !lookups.is_empty() {
-            let request =
-                || RelayRequest::Ask(lookups.iter().map(|(query, _)| query.clone()).collect());
+            let request = || {
+                let queries = lookups.iter().map(|(query, _)| query.clone()).collect();
+                RelayRequest::Ask(queries, self.uplink.followed())
+            };
             let reply = tokio::select! {
                 biased;
                 reply = self.uplink.try_once(Lane::Order, request(), &mut timeout) => reply,

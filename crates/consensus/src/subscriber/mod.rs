@@ -133,7 +133,7 @@ impl Subscriber {
         self.context.env.spawn(async move {
             let (_turn, mut timeout) = (turn, PAGE_TIMEOUT);
             while !caller.is_closed() {
-                let request = RelayRequest::Ask(vec![query.clone()]);
+                let request = RelayRequest::Ask(vec![query.clone()], uplink.followed());
                 if let Some(reply) = uplink.try_once(Lane::Background, request, &mut timeout).await
                 {
                     return drop(caller.send(reply));

@@ -13,6 +13,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shardwright_core::model::ids::{ServerId, SetId};
+use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::record::Record;
 use shardwright_core::policy::room::Room;
 use shardwright_env::{Lane, Moment, MovingAverage};
@@ -64,9 +65,7 @@ struct Observed {
     /// Since when requests that need a leader have been outstanding, without any of them
     /// completing.
     waiting_since: Option<Moment>,
-    /// The Raft index that this server has followed up to.
-    applied: u64,
-    /// The part of its pack table that is older than that.
+    /// The part of this server's pack table that is older than the state that it has followed.
     stale: Option<StaleRows>,
     /// The voters' free space, as a relay last reported it.
     room: Room,
@@ -122,9 +121,7 @@ impl Uplink {
         let sent_at = self.context.env.now();
         let mut needs_leader = lane == Lane::Order;
         if let RelayRequest::Follow(follow) = &request {
-            let mut observed = self.observed.lock();
-            observed.applied = follow.since.max(follow.followed.last_index());
-            observed.stale = follow.stale;
+            self.observed.lock().stale = follow.stale;
             needs_leader = follow.is_urgent;
         }
         if needs_leader {
@@ -168,6 +165,11 @@ impl Uplink {
 
     pub(super) fn propose_once(&self, record: Record) {
         self.context.peers.notify(self.relay.get(), Notice::ProposeOnce(record));
+    }
+
+    /// The history that this server has followed.
+    pub(super) fn followed(&self) -> Lineage {
+        self.context.followed.lock().clone()
     }
 
     pub(super) fn relay(&self) -> ServerId {
@@ -309,8 +311,9 @@ impl Uplink {
         wait: Duration,
     ) -> Option<(RelayStatus, ServerId)> {
         let probe = async |voter| {
-            let Observed { applied: since, stale, .. } = *self.observed.lock();
-            let request = || Request::Relay(RelayRequest::Probe { since, stale });
+            let stale = self.observed.lock().stale;
+            let request =
+                || Request::Relay(RelayRequest::Probe { followed: self.followed(), stale });
             let on = |lane| self.context.peers.call(voter, lane, request());
             // Requests use both lanes, and one lane's connection can fail while the other's works.
             let (reply, _) = tokio::join!(on(Lane::Order), on(Lane::Background));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use shardwright_core::model::ids::Incarnation;
 use shardwright_core::model::index::Index;
+use shardwright_core::recovery::disaster::predates;
 use shardwright_core::state::machine::Machine;
 use shardwright_core::state::read::State;
 use shardwright_core::voting::disk_budget::Limits;
@@ -42,6 +43,13 @@ impl VoterStorage {
         let mut machine = Machine::open(index.clone(), context.identity.shape)?;
         let (state, _) = machine.publish();
         let applied = Base { index: state.meta.applied, term: state.meta.term };
+        let logged = recovered.entries.last().map_or(recovered.base.index, |entry| entry.index);
+        for (part, end) in [("index", applied.index), ("Raft log", logged)] {
+            if predates(end, context.peers.generation()) {
+                let why = format!("the {part} is from before the cluster was recovered");
+                return Err(Stop::Restart(why));
+            }
+        }
         let Some(offset) = applied.index.checked_sub(recovered.base.index) else {
             return Err(Stop::Restart("the index is older than the start of the Raft log".into()));
         };

@@ -109,6 +109,15 @@ impl Lineage {
         Lineage { earlier: Arc::new(self.earlier[first..].to_vec()), ..*self }
     }
 
+    /// A summary that stands for this history, once it is known not to continue `other`. It conflicts
+    /// with every history that has reached the last epoch of `other`, however short that is.
+    pub fn as_rival_of(&self, other: &Lineage) -> Lineage {
+        let start = other.current.start;
+        // The two may end in one epoch, if its leader has gone back in time.
+        let id = self.current.id ^ u64::from(self.current.id == other.current.id);
+        Lineage::ending(self.last_index, Epoch { start, id, ..self.current })
+    }
+
     /// Compares this history, which is summarised in full, with another.
     pub fn compare(&self, other: &Lineage) -> Relation {
         let index = self.last_index.min(other.last_index);

@@ -37,6 +37,12 @@ pub(crate) fn skip_ahead(counter: u64, generations: u32) -> u64 {
     (counter / SKIP + 2 * u64::from(generations)) * SKIP
 }
 
+/// Whether the Raft entry with this index was written before `generation` began. Index 0 stands for
+/// an empty history, which belongs to every generation.
+pub fn predates(index: u64, generation: Generation) -> bool {
+    (1..skip_ahead(0, generation.0)).contains(&index)
+}
+
 /// What one stopped voter has on its disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskReport {

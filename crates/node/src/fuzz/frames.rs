@@ -159,15 +159,9 @@ impl Mutator {
                     UNTRUSTED
                 }
                 // A server that shows a made-up history is lying, and rightly halts a voter.
-                Some(Body::Request(_, Request::Relay(RelayRequest::Follow(follow))))
-                    if follow.followed != Lineage::default() =>
+                Some(Body::Request(_, Request::Relay(request)))
+                    if request.followed().is_some_and(|it| *it != Lineage::default()) =>
                 {
-                    continue;
-                }
-                Some(Body::Request(
-                    _,
-                    Request::Relay(RelayRequest::PackTable { followed, .. }),
-                )) if *followed != Lineage::default() => {
                     continue;
                 }
                 Some(
@@ -223,15 +217,18 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
             },
             Request::SetReport,
             Request::Probe,
-            Request::Relay(RelayRequest::Ask(vec![
-                Name::Position(Position(1)).into(),
-                LiveExtentsIn {
-                    set: SetId::FIRST,
-                    tables: vec![(*id, vec![(Name::Position(Position(1)), 0)])],
-                }
-                .into(),
-                SearchFor { packs: [*id].into(), from: vec![b'm'] }.into(),
-            ])),
+            Request::Relay(RelayRequest::Ask(
+                vec![
+                    Name::Position(Position(1)).into(),
+                    LiveExtentsIn {
+                        set: SetId::FIRST,
+                        tables: vec![(*id, vec![(Name::Position(Position(1)), 0)])],
+                    }
+                    .into(),
+                    SearchFor { packs: [*id].into(), from: vec![b'm'] }.into(),
+                ],
+                Lineage::default(),
+            )),
             Request::Relay(RelayRequest::PackTable { from: *id, followed: Lineage::default() }),
             Request::Relay(RelayRequest::Follow(Follow {
                 since: 1,

@@ -114,6 +114,10 @@ impl Holder {
         purpose: Purpose,
         reply: impl FnOnce(Reply) + Send + 'static,
     ) {
+        // If its gateway follows another history, it could still commit the pack.
+        if self.planner.lock().is_orphan(delivery.pack) {
+            return reply(Reply::Refused);
+        }
         self.enqueue(delivery, purpose, Placement::BySize, reply);
     }
 

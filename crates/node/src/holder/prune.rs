@@ -28,6 +28,7 @@ use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::Serial;
 use shardwright_core::policy::room::Room;
 use shardwright_core::prune::planner::PrunePlanner;
+use shardwright_runtime::divergence;
 use shardwright_store::{ShareStore, StoreError};
 
 use super::{Holder, Store, Stores, prune_ahead};
@@ -62,6 +63,9 @@ impl Holder {
     /// beyond the position and serial in `written`, which is how the holder knows that clients are
     /// writing.
     fn prune(&self, written: &mut (Position, Serial)) -> bool {
+        if divergence::is_known(&self.context) {
+            return false;
+        }
         let mut planner = self.planner.lock();
         self.note_damage(&mut planner);
         if self.caught_up.load(Ordering::Relaxed) && !planner.is_recovering() {
@@ -106,6 +110,10 @@ pub(super) async fn reclaim(holder: &Holder, store: &Store) -> StoreError {
     let steady_pause = Duration::from_millis(segment_bytes * 1000 / STEADY_BYTES_PER_S);
     let mut last_steady = env.now();
     loop {
+        if divergence::is_known(&holder.context) {
+            env.tick(RECLAIM_INTERVAL).await;
+            continue;
+        }
         let usage = store.shares().usage();
         let is_steady_due = env.since(last_steady) >= steady_pause
             && usage.waste_bytes > usage.held_bytes / STEADY_WASTE_DIVISOR + 4 * segment_bytes;

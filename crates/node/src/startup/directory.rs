@@ -14,6 +14,7 @@ use shardwright_consensus::voter::VoterStorage;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::model::ids::{Generation, Incarnation};
 use shardwright_core::model::index::IndexError;
+use shardwright_core::recovery::disaster::predates;
 use shardwright_core::state::machine::Machine;
 use shardwright_env::Disk;
 use shardwright_runtime::context::{Context, on_disk};
@@ -126,7 +127,7 @@ pub(super) fn create(
 ) -> Result<(), Stop> {
     if identity.is_voter()
         && generation > Generation(0)
-        && let Some(earlier) = generation_of_voter(identity, &**disk, index)?
+        && let Some(earlier) = generation_of_voter(identity, generation, &**disk, index)?
         && earlier < generation
     {
         generation::retire_voter(&**disk, earlier)?;
@@ -143,20 +144,26 @@ pub(super) fn create(
     seal(identity, generation, incarnation, &**disk)
 }
 
-/// The generation of a voter's Raft log and index, by its identity or else by the index itself.
+/// The earliest generation that any of a voter's identity, index and Raft log belongs to. Each is
+/// asked, since each may be a volume of its own, and may have been put back by itself.
 fn generation_of_voter(
     identity: Identity,
+    current: Generation,
     disk: &dyn Disk,
     index: &dyn IndexDir,
 ) -> Result<Option<Generation>, Stop> {
-    match read_identity(identity, disk) {
-        Err(Stop::Restart(_)) => {
-            let machine = index.open().and_then(|index| Machine::open(index, identity.shape));
-            let meta = machine.ok().map(|mut machine| machine.publish().0.meta);
-            Ok(meta.filter(|meta| meta.applied > 0).map(|meta| meta.generation()))
-        }
-        stored => Ok(Some(stored?.generation)),
-    }
+    let of_identity = match read_identity(identity, disk) {
+        Err(Stop::Restart(_)) => None,
+        stored => Some(stored?.generation),
+    };
+    let machine = index.open().and_then(|index| Machine::open(index, identity.shape));
+    let meta = machine.ok().map(|mut machine| machine.publish().0.meta);
+    let of_index = meta.filter(|meta| meta.applied > 0).map(|meta| meta.generation());
+    let of_log = RaftLog::read(disk, identity.owner()).ok().and_then(|(_, log)| {
+        let end = log.entries.last().map_or(log.base.index, |entry| entry.index);
+        (0..current.0).map(Generation).find(|earlier| predates(end, Generation(earlier.0 + 1)))
+    });
+    Ok([of_identity, of_index, of_log].into_iter().flatten().min())
 }
 
 /// Writes the identity, which makes a directory usable. All else must be durable by now.

@@ -7,12 +7,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_core::model::lineage::Lineage;
+use shardwright_core::recovery::disaster::predates;
 use shardwright_runtime::context::Context;
-use shardwright_runtime::notes::save_note;
+use shardwright_runtime::notes::{self, save_note};
 use shardwright_runtime::stop::Stop;
 
 pub(super) const FOLLOWED: &str = "followed";
 const INTERVAL: Duration = Duration::from_secs(1);
+
+/// What earlier runs have followed, unless a recovery has abandoned it. It blocks on the disk.
+pub(super) fn recall(context: &Context) -> Result<Lineage, Stop> {
+    let followed: Option<Lineage> = notes::recall(context, FOLLOWED)?;
+    let is_current = |it: &Lineage| !predates(it.last_index(), context.peers.generation());
+    Ok(followed.filter(is_current).unwrap_or_default())
+}
 
 pub(super) async fn keep(context: Arc<Context>) -> Result<(), Stop> {
     let mut saved = Lineage::default();

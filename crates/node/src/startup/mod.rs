@@ -21,13 +21,11 @@ use shardwright_core::recovery::Stage;
 use shardwright_core::recovery::startup::{Action, Event, Startup};
 use shardwright_runtime::context::{Context, on_disk};
 use shardwright_runtime::divergence;
-use shardwright_runtime::notes::recall;
 use shardwright_runtime::rpc::message::Report;
 use shardwright_runtime::stop::Stop;
 
 use self::directory::{Contents, retry_while_full};
 pub use self::directory::{abandon_history, format};
-use self::followed::FOLLOWED;
 pub(crate) use self::generation::await_recovery;
 use self::launch::Loaded;
 pub(crate) use self::launch::launch;
@@ -109,8 +107,8 @@ async fn start(context: &Arc<Context>) -> Result<Loaded, Stop> {
 /// Reads what earlier runs have learned of the others, and starts to listen to them. If this server
 /// has halted for a diverged history, it never returns.
 async fn recall_notes(context: &Arc<Context>) -> Result<(), Stop> {
-    let followed = on_disk(context, |context| recall(context, FOLLOWED)).await?;
-    *context.followed.lock() = followed.unwrap_or_default();
+    let followed = on_disk(context, followed::recall).await?;
+    *context.followed.lock() = followed;
     let has_diverged = on_disk(context, divergence::recall).await?;
     context.peers.listen();
     if has_diverged {

@@ -90,6 +90,14 @@ impl Sessions {
         opening.wait(Clone::clone).await?.ticket()
     }
 
+    /// Ends a guest session that its set has closed, so that later batches use a new one.
+    pub(super) fn guest_is_fenced(&self, set: SetId, id: SessionId) {
+        let guest = self.guests.lock().get(&set).and_then(|opening| opening.get().flatten());
+        if let Some(guest) = guest.filter(|guest| guest.id == id) {
+            guest.batches.lock().is_over = true;
+        }
+    }
+
     async fn keep_resident_session(self: Arc<Self>) {
         loop {
             match self.open(self.context.identity.set()).await {

@@ -368,6 +368,11 @@ impl<S: LocalShares> PrunePlanner<S> {
         self.short.count(loss)
     }
 
+    /// Whether a pack is not live and never will be, so that a share of it would be dropped.
+    pub fn is_orphan(&self, id: PackId) -> bool {
+        !self.is_live(id) && self.set_view.is_decided(id.batch)
+    }
+
     /// Whether a pack is live, and held below its floor.
     pub fn is_short(&self, id: PackId) -> bool {
         self.packs.get(id).is_some_and(|pack| self.short.contains(pack.serial))

@@ -383,6 +383,8 @@ pub enum Reply {
     },
     /// The server was reached, but it could not reach enough of its own set.
     Short,
+    /// The asker's session in the server's set has been closed.
+    Fenced,
     /// The server is overloaded.
     Busy,
     Relay(RelayReply),

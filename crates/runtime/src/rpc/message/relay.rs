@@ -21,12 +21,12 @@ pub type Changes = Vec<(PackId, Option<Pack>)>;
 /// What a relay is asked to do. Each gets the [`RelayReply`] of the same name, or a refusal.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RelayRequest {
-    /// Would this voter be a good relay for a server that has followed the log up to `since`?
-    Probe { since: u64, stale: Option<StaleRows> },
+    /// Would this voter be a good relay for a server that has followed this history?
+    Probe { followed: Lineage, stale: Option<StaleRows> },
     /// Propose this record until it has taken effect.
     Propose(Record),
-    /// Answer these queries linearizably.
-    Ask(Vec<AnyQuery>),
+    /// Answer these queries linearizably, from a state that continues this history.
+    Ask(Vec<AnyQuery>, Lineage),
     /// Send the changes to the asker's set.
     Follow(Follow),
     /// Has the asker's set been removed? Even a server that cannot start may ask.
@@ -34,6 +34,19 @@ pub enum RelayRequest {
     /// Send a page of the asker's pack table, from a state that continues the history `followed`. A
     /// voter asks this when it has no room to catch up.
     PackTable { from: PackId, followed: Lineage },
+}
+
+impl RelayRequest {
+    /// The history that the asker has followed, if the request names it.
+    pub fn followed(&self) -> Option<&Lineage> {
+        match self {
+            RelayRequest::Probe { followed, .. }
+            | RelayRequest::Ask(_, followed)
+            | RelayRequest::Follow(Follow { followed, .. })
+            | RelayRequest::PackTable { followed, .. } => Some(followed),
+            RelayRequest::Propose(_) | RelayRequest::IsRemoved => None,
+        }
+    }
 }
 
 /// A subscriber's request for the changes to its set.
