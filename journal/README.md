@@ -115,6 +115,7 @@ the README's [known issues](../README.md#known-issues).
 - [Behind a balancer, one paused server undid later writes](bug-balancer-repeats-write.md)
 - [One wrong clock deleted objects that were seconds old](bug-wrong-clock-expires-early.md)
 - [`status --wait-up` vouched for the machine that was being replaced](bug-wait-up-vouches-for-the-old-machine.md)
+- [A set that started before its disks were mounted acknowledged writes that the mounts then hid](bug-late-mount-hides-writes.md)
 
 **Backups and disaster recovery**
 
@@ -128,6 +129,8 @@ the README's [known issues](../README.md#known-issues).
 - [`mirror --once` exited with 0 when it was stopped](bug-mirror-stopped-exits-0.md)
 - [The mirror did not check an object that it copied in parts](bug-mirror-unchecked-parts.md)
 - [The mirror skipped a value that had the MD5 of the one before](bug-mirror-trusts-md5.md)
+- [A recovery destroyed an intact value, by applying a write that never committed](bug-recovery-applies-dead-entry.md)
+- [A recovery freed the shares of every write that its source had missed](bug-recovery-frees-lost-history.md)
 - [After a fork, another set acknowledged values and dropped them](bug-fork-drops-guest-values.md)
 - [One voter's index from before a recovery halted the whole cluster](bug-old-index-after-recovery.md)
 

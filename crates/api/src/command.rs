@@ -189,4 +189,8 @@ pub enum Change {
     IssueToken { token: Box<TokenRecord>, signing_key: Secret },
     /// Revokes a token.
     RevokeToken(TokenSerial),
+    /// Lets a set take new values again, after more than F of its servers have lost their shares.
+    Reopen { set: u16 },
+    /// Lets the servers free the shares that they have kept since `cluster recover`.
+    GiveUpLostWrites,
 }

@@ -40,6 +40,9 @@ pub struct Status {
     /// The sum of the sets' [`SetStatus::lost_packs`].
     #[serde(default)]
     pub lost_packs: u64,
+    /// Whether the servers keep the shares of the writes that `cluster recover` has lost.
+    #[serde(default)]
+    pub keeps_lost_writes: bool,
     /// The disk space of the running voter whose index will fill first. If no index is growing,
     /// this is the voter with the least space.
     #[serde(default)]
@@ -192,6 +195,9 @@ pub struct NodeStatus {
     /// Shares that it keeps on two of its disks, because somebody else may have copied them.
     #[serde(default)]
     pub copied_shares: u64,
+    /// Whether it has found its `shares/` empty or replaced, and has yet to accept the present one.
+    #[serde(default)]
+    pub has_lost_shares: bool,
     /// Its drives for volumes, by path. Those in use count in its sizes above.
     #[serde(default)]
     pub drives: Vec<DriveStatus>,

@@ -1,9 +1,9 @@
-//! Listing the values whose bytes cannot be rebuilt. It takes an administrator's key.
+//! Listing the values whose bytes cannot be rebuilt, and accepting such losses. Each takes an administrator's key.
 
 use futures::{Stream, TryStreamExt, stream};
 use hyper::Method;
 
-use crate::request::{Request, Route};
+use crate::request::{Effect, Request, Route};
 use crate::{Client, Error, LostPage, LostValue, Result};
 
 impl<R: Route> Client<R> {
@@ -23,5 +23,20 @@ impl<R: Route> Client<R> {
     pub async fn lost_page(&self, after: Option<&str>) -> Result<LostPage> {
         let request = Request::new(Method::GET, "/shardwright/lost").param_if("after", after);
         self.route.exchange(&request).await?.json()
+    }
+
+    /// Lets a set take new values again, after more than F of its servers have lost their shares.
+    pub async fn reopen_set(&self, set: u16) -> Result<()> {
+        self.decide(&format!("/shardwright/sets/{set}/reopen")).await
+    }
+
+    /// Lets the servers free the shares that they have kept since `cluster recover`.
+    pub async fn give_up_lost_writes(&self) -> Result<()> {
+        self.decide("/shardwright/lost/give-up").await
+    }
+
+    async fn decide(&self, path: &str) -> Result<()> {
+        let request = Request::new(Method::POST, path).effect(Effect::Overwrite);
+        self.route.exchange(&request).await.map(drop)
     }
 }

@@ -209,12 +209,18 @@ fn own_route(method: &str, path: &str) -> S3Result<Route> {
     if let Some(set) = path.strip_prefix("sets/").and_then(|rest| rest.strip_suffix("/drain")) {
         return Ok((Operation::Change(drain_route(method, set)?), &[]));
     }
+    if let Some(set) = path.strip_prefix("sets/").and_then(|rest| rest.strip_suffix("/reopen"))
+        && method == "POST"
+    {
+        return Ok((Operation::Change(Change::Reopen { set: set_id(set)? }), &[]));
+    }
     Ok(match (method, path, path.strip_prefix("log/")) {
         ("POST", "log", _) => (Operation::Append, &[]),
         ("GET", "log", _) => (Operation::ReadLog, &["from", "limit", "follow", "op"]),
         ("DELETE", "log", _) => (Operation::Trim, &["before"]),
         ("GET", "status", _) => (Operation::Status, &[]),
         ("GET", "lost", _) => (Operation::ListLost, &["after"]),
+        ("POST", "lost/give-up", _) => (Operation::Change(Change::GiveUpLostWrites), &[]),
         ("POST", "keys", _) => (Operation::Keys(KeyOperation::Create), &[]),
         ("GET", "keys", _) => (Operation::Keys(KeyOperation::List), &["after"]),
         ("DELETE", ..) if let Some(id) = path.strip_prefix("keys/") => {
@@ -234,8 +240,12 @@ fn own_route(method: &str, path: &str) -> S3Result<Route> {
     })
 }
 
+fn set_id(text: &str) -> S3Result<u16> {
+    text.parse().map_err(|_| s3_error!(InvalidArgument, "{text:?} is not a set's id"))
+}
+
 fn drain_route(method: &str, set: &str) -> S3Result<Change> {
-    let set = set.parse().map_err(|_| s3_error!(InvalidArgument, "{set:?} is not a set's id"))?;
+    let set = set_id(set)?;
     match method {
         "PUT" => Ok(Change::Drain { set }),
         "DELETE" => Ok(Change::Keep { set }),

@@ -8,6 +8,7 @@ mod runbooks;
 mod stopping;
 #[cfg(target_os = "linux")]
 mod terminal;
+mod upgrade;
 mod versions;
 
 use std::process::Command;

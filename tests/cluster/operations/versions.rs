@@ -1,4 +1,4 @@
-//! Files and messages of a later release are refused, and are never mistaken for damage.
+//! Files and messages of another release are refused, and are never mistaken for damage.
 
 use std::fs;
 
@@ -68,7 +68,7 @@ async fn a_directory_of_another_version_is_left_alone_even_if_one_note_is_lost()
     let (cluster, values) = used_cluster().await;
     let dir = cluster.data_dir(0);
     let sound = files::contents(dir);
-    for (kept, lost, version) in [("version", "identity", 8u8), ("identity", "version", 6)] {
+    for (kept, lost, version) in [("version", "identity", 9u8), ("identity", "version", 6)] {
         note::save(&OsDisk::open(dir).unwrap(), cluster.owner(0), kept, &version).unwrap();
         fs::remove_file(dir.join(lost)).unwrap();
         let (before, complaint) =
@@ -86,12 +86,12 @@ async fn a_peer_of_another_version_is_refused_and_named() {
     let config: toml::Table = fs::read_to_string(cluster.config(0)).unwrap().parse().unwrap();
     let address = config["peer_listen"].as_str().unwrap();
     let mut client = tls::trusting(&cluster.site.path("tls/ca.pem"));
-    client.alpn_protocols = vec![b"shardwright/8/order".into()];
+    client.alpn_protocols = vec![b"shardwright/7/order".into()];
     let stream = TcpStream::connect(address).await.unwrap();
     let answer = tls::handshake(stream, client, "any").await.unwrap_err().to_string();
     assert!(answer.contains("NoApplicationProtocol"), "{answer}");
     eventually("a line in the log", async || {
-        ensure!(cluster.log(0).contains("speaks version 8 of the wire format"));
+        ensure!(cluster.log(0).contains("speaks version 7 of the wire format"));
         Ok(())
     })
     .await;

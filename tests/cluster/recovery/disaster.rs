@@ -14,7 +14,7 @@ use crate::harness::{
     shardwright, succeeds,
 };
 
-fn recover(cluster: &Cluster, options: &str) -> Command {
+pub(super) fn recover(cluster: &Cluster, options: &str) -> Command {
     let mut command = shardwright(&format!("cluster recover {options}"));
     command.arg("--dir").arg(cluster.site.dir());
     command
@@ -41,7 +41,7 @@ fn bytes_in(cluster: &Cluster, id: usize, name: &str) -> Vec<Vec<u8>> {
 }
 
 /// Two sets with no caches, whose voters hold no values.
-async fn with_dedicated_voters(set_size: usize) -> (Cluster, Values) {
+pub(super) async fn with_dedicated_voters(set_size: usize) -> (Cluster, Values) {
     let mut cluster = Cluster::formatted_sets(2, set_size).await;
     cluster.tune(&cluster.all(), &UNCACHED);
     cluster.open().await;

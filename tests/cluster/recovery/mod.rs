@@ -5,6 +5,7 @@
 //! failures whether or not anyone has noticed it, and a server that is reachable again does not count.
 
 mod disaster;
+mod doubtful_writes;
 #[cfg(target_os = "linux")]
 mod faulty_minorities;
 #[cfg(target_os = "linux")]
@@ -13,6 +14,7 @@ mod found_disks;
 mod hidden_logs;
 #[cfg(target_os = "linux")]
 mod late_holders;
+mod late_mounts;
 mod late_volumes;
 mod old_disks;
 #[cfg(target_os = "linux")]

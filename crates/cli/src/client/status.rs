@@ -173,6 +173,7 @@ impl Overview<'_> {
             ),
             (node.snapshot.is_some(), node.snapshot.map(copying).unwrap_or_default()),
             (node.slow, "slow".to_owned()),
+            (node.has_lost_shares, "has lost its shares".to_owned()),
             (!node.drives.is_empty(), count_drives(node)),
             (node.incarnation > 1, format!("incarnation {}", node.incarnation)),
             (node.damaged_shares > 0, format!("{} damaged shares found", node.damaged_shares)),
@@ -384,6 +385,13 @@ impl fmt::Display for Overview<'_> {
         writeln!(f, "leader    {leader}")?;
         writeln!(f, "position  {}", self.status.position)?;
         writeln!(f, "disk      {}", self.disk())?;
+        if self.status.keeps_lost_writes {
+            let advice = "`shardwright cluster give-up` frees them";
+            writeln!(
+                f,
+                "          the shares of the writes that a recovery lost are kept; {advice}"
+            )?;
+        }
         if self.status.capacity_bytes > 0 {
             let (free, total) = (bytes(self.status.free_bytes), bytes(self.status.capacity_bytes));
             writeln!(f, "room      {free} free of {total}")?;

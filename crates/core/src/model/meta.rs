@@ -15,6 +15,7 @@ use crate::model::catalog::Catalog;
 use crate::model::ids::{COUNTER_LIMIT, Generation, Incarnation, ServerId, SetId};
 use crate::model::index::{IndexError, Result};
 use crate::model::lineage::Lineage;
+use crate::model::losses::Losses;
 use crate::model::membership::{Membership, RaftId, raft_id};
 use crate::model::retained::Retained;
 use crate::model::rows;
@@ -74,13 +75,16 @@ pub struct Additions {
     pub write_ids: Range<u64>,
     /// The latest time at which a write whose id has been forgotten was sent, with any token.
     pub forgotten_ms: u64,
+    /// What remains of losses beyond the fault bound.
+    pub losses: Arc<Losses>,
 }
 
 impl Additions {
     /// Whether records could have led to these counters.
     pub(crate) fn is_valid(&self) -> bool {
         let Range { start, end } = self.write_ids;
-        start <= end && end < COUNTER_LIMIT && self.tombstones < COUNTER_LIMIT
+        let counters = [end, self.tombstones, self.losses.fallbacks, self.losses.fallbacks_made];
+        start <= end && counters.iter().all(|&counter| counter < COUNTER_LIMIT)
     }
 }
 
@@ -160,6 +164,7 @@ impl ClusterMeta {
             position,
             retained,
             set: self.sets.get(&set)?.clone(),
+            losses: self.additions.losses.clone(),
             catalog: self.catalog.clone(),
         })
     }

@@ -19,6 +19,7 @@ pub mod effect;
 pub mod ids;
 pub mod index;
 pub mod lineage;
+pub mod losses;
 pub mod membership;
 pub mod meta;
 pub mod record;

@@ -8,6 +8,7 @@ use shardwright_api::{Author, Change, Command, Name, Time};
 use shardwright_erasure::Level;
 
 use crate::model::ids::{BatchId, Incarnation, PackId, Place, ServerId, SessionId, SetId};
+use crate::model::losses::Settlement;
 use crate::model::retained::Caps;
 use crate::model::rows::{MAX_PACK_BYTES, MAX_VOLUME_BYTES};
 use crate::model::schedule::ExpiryRule;
@@ -79,6 +80,8 @@ pub enum Record {
     /// Like `SetAddress`, which only earlier releases write. It also confirms the address, and if
     /// that is another than before, it makes all other servers' unconfirmed.
     Announce(ServerId, Incarnation, String, u64),
+    /// Keeps or undoes some of the writes that `cluster recover` applied in doubt.
+    Settle(Vec<Settlement>),
 }
 
 /// The writes that reached one gateway together.

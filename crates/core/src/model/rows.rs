@@ -3,6 +3,7 @@
 //! | key | value |
 //! |---|---|
 //! | `a` position | an appended [`Value`] |
+//! | `b` number, inverted | a [`Fallback`](super::losses::Fallback), after a recovery |
 //! | `c` bucket | its [`Usage`], if it has any objects |
 //! | `d` the key of an object's row | a tombstone: the date of a deleted object, until that has passed |
 //! | `e` rule, first key | when to scan a run of keys for [expiry](crate::maintenance::expiry) |
@@ -285,6 +286,15 @@ pub(crate) fn forgotten_writes(token: TokenSerial) -> Vec<u8> {
 
 pub(crate) fn part_gc(number: u64) -> Vec<u8> {
     [b"s", &number.to_be_bytes()[..]].concat()
+}
+
+/// The newest fallback sorts first.
+pub(crate) fn fallback(number: u64) -> Vec<u8> {
+    [b"b", &(!number).to_be_bytes()[..]].concat()
+}
+
+pub(crate) fn fallback_in(key: &[u8]) -> Result<u64> {
+    Ok(!u64::from_be_bytes(tail(key)?))
 }
 
 pub(crate) fn token(serial: TokenSerial) -> Vec<u8> {

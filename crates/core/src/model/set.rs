@@ -19,6 +19,7 @@ use crate::model::ids::{
 use crate::model::retained::Retained;
 
 use crate::model::lineage::{Epoch, Lineage};
+use crate::model::losses::Losses;
 use crate::model::record::Cover;
 use crate::model::session::Session;
 use crate::model::watermarks::{Floors, Watermarks};
@@ -148,6 +149,8 @@ pub struct SetView {
     pub retained: Retained,
     /// The set.
     pub set: Arc<Set>,
+    /// What remains of losses beyond the fault bound.
+    pub losses: Arc<Losses>,
     /// The catalog. It seldom changes, so it is sent separately.
     #[serde(skip)]
     pub catalog: Arc<Catalog>,

@@ -4,6 +4,7 @@ use serde::de::DeserializeOwned;
 use shardwright_api::{Etag, Op, Pending, Position, Refusal, TokenRecord, UploadId, WriteId};
 
 use crate::model::ids::SetId;
+use crate::model::losses::Fallback;
 use crate::model::rows::{self, Pack, PartGc, Unlisted, Usage, Value};
 use crate::model::schedule;
 
@@ -18,6 +19,7 @@ pub(crate) fn is_well_formed(key: &[u8], row: &[u8]) -> bool {
     let is_number = name.len() == size_of::<u64>();
     match table {
         b'a' => is_number && exactly::<Value>(row).is_some(),
+        b'b' => is_number && exactly::<Fallback>(row).is_some(),
         b'c' => exactly::<Usage>(row).is_some(),
         b'd' | b'l' => exactly::<u64>(row).is_some(),
         b'e' | b'f' => schedule::is_well_formed(key, row),

@@ -80,7 +80,8 @@ impl DiskReport {
 /// The end of a voter's history, once all of its Raft log is applied.
 ///
 /// That includes entries which it does not know to be committed, since any of them may have been
-/// acknowledged. Shares are stored before their record is proposed, so applying one is safe.
+/// acknowledged. Any may also have been replaced, and its shares freed, so each of their writes leaves
+/// a [`Fallback`](crate::model::losses::Fallback).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
     /// The generation that wrote it.

@@ -3,6 +3,7 @@
 //! A pack's table of contents is lost with the pack, so its values can be found only by reading the
 //! whole index. That takes one pass, however many packs are lost.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
@@ -10,6 +11,7 @@ use shardwright_api::{Key, Name, Pending, Position, UploadId, ValueName, upload_
 
 use crate::model::ids::{PackId, SetId};
 use crate::model::index::Result;
+use crate::model::losses::Fallback;
 use crate::model::rows::{self, Value};
 use crate::state::read::State;
 
@@ -37,6 +39,16 @@ enum Owner {
     Object(Key, Position),
     Part(Key, UploadId, u16),
     Append(Position),
+}
+
+/// A write that has a [`Fallback`].
+pub struct DoubtfulWrite {
+    /// The fallback's number.
+    pub number: u64,
+    /// The value that it wrote or moved.
+    pub name: Name,
+    /// The packs that it needs. There are none if it has been replaced since.
+    pub packs: Vec<(SetId, PackId)>,
 }
 
 /// What one page of a search has found, and the row at which the next page begins.
@@ -76,7 +88,33 @@ impl State {
         Ok((search.found, None))
     }
 
-    fn search_value(&self, search: &mut Search, row_key: &[u8], value: &Value) -> Result<()> {
+    /// The writes that a recovery has left in doubt. Of several to one row this has only the last,
+    /// since the earlier ones matter only if that is undone. There are no more than a Raft log's
+    /// uncommitted tail can hold.
+    pub fn doubtful_writes(&self) -> Result<Vec<DoubtfulWrite>> {
+        let all = PackId::FIRST..=PackId::END;
+        let mut search = Search { packs: &all, found: Vec::new(), seen_extents: 0 };
+        let (mut rows_seen, mut writes) = (BTreeSet::new(), Vec::new());
+        for row in self.view.scan(b"b", b"c") {
+            let (key, row) = row?;
+            let fallback: Fallback = rows::decode(&row)?;
+            let row_key = fallback.row();
+            if !rows_seen.insert(row_key.clone()) {
+                continue;
+            }
+            let value = self.view.get(&row_key)?.map(|row| rows::decode(&row)).transpose()?;
+            let packs = match (value.filter(|value| fallback.applies_to(value)), fallback) {
+                (None, _) => Vec::new(),
+                (Some(_), Fallback::Move { copy, .. }) => vec![(copy.set, copy.pack)],
+                (Some(value), _) => self.packs_with_parts(&mut search, &value)?,
+            };
+            let (number, name) = (rows::fallback_in(&key)?, rows::name_in(&row_key)?);
+            writes.push(DoubtfulWrite { number, name, packs });
+        }
+        Ok(writes)
+    }
+
+    fn packs_with_parts(&self, search: &mut Search, value: &Value) -> Result<Vec<(SetId, PackId)>> {
         let mut packs = search.packs_of(value);
         if let Some(layout) = &value.layout {
             for part in self.parts_of(layout.upload) {
@@ -86,6 +124,11 @@ impl State {
                 }
             }
         }
+        Ok(packs)
+    }
+
+    fn search_value(&self, search: &mut Search, row_key: &[u8], value: &Value) -> Result<()> {
+        let packs = self.packs_with_parts(search, value)?;
         if !packs.is_empty() {
             let owner = match rows::name_in(row_key)? {
                 Name::Key(key) => Owner::Object(key, value.info.position),

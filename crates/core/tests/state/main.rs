@@ -3,6 +3,7 @@
 mod bounds;
 mod contents;
 mod dates;
+mod fallbacks;
 mod formats;
 #[path = "../common/index.rs"]
 mod index;

@@ -41,7 +41,7 @@ impl Story {
     }
 
     /// An upload to `k` with these parts, in one pack.
-    fn upload(&mut self, numbers: impl IntoIterator<Item = u16>) -> UploadId {
+    pub fn upload(&mut self, numbers: impl IntoIterator<Item = u16>) -> UploadId {
         let upload = self.one(begin("k")).unwrap();
         let results = self.write(numbers.into_iter().map(|number| part(upload.0, number)));
         assert!(results.iter().all(Result::is_ok));
@@ -49,7 +49,7 @@ impl Story {
     }
 
     /// How many values and parts are left after all trimming.
-    fn trimmed(&mut self) -> u64 {
+    pub fn trimmed(&mut self) -> u64 {
         while self.state.meta.retained.needs_trim(ROOMY) {
             self.apply(Record::Trim(ROOMY));
         }

@@ -7,6 +7,7 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -114,8 +115,14 @@ impl Holder {
         purpose: Purpose,
         reply: impl FnOnce(Reply) + Send + 'static,
     ) {
-        // If its gateway follows another history, it could still commit the pack.
-        if self.planner.lock().is_orphan(delivery.pack) {
+        let is_closed =
+            !self.has_label.load(Ordering::Relaxed) && self.context.peers.set_health().is_closed();
+        let is_unwanted = {
+            let planner = self.planner.lock();
+            // An orphan could still commit, if its gateway follows another history.
+            planner.is_orphan(delivery.pack) || is_closed && !planner.is_live(delivery.pack)
+        };
+        if is_unwanted {
             return reply(Reply::Refused);
         }
         self.enqueue(delivery, purpose, Placement::BySize, reply);

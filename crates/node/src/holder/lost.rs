@@ -111,21 +111,28 @@ impl LossSearch {
 
     /// Those of these values that have a pack which cannot be rebuilt.
     async fn keep_lost(&self, suspects: Vec<Suspect>) -> Result<Vec<LostValue>> {
+        let lost = self.lost_among_sets(suspects.iter().flat_map(|it| &it.packs).collect()).await?;
+        let describe = |suspect: Suspect| {
+            let state = *suspect.packs.iter().filter_map(|(_, pack)| lost.get(pack)).max()?;
+            Some(LostValue { state, size: suspect.size, name: suspect.name() })
+        };
+        Ok(suspects.into_iter().filter_map(describe).collect())
+    }
+
+    /// Those of these packs, of any sets, that cannot be rebuilt.
+    pub(crate) async fn lost_among_sets(
+        &self,
+        packs: Vec<&(SetId, PackId)>,
+    ) -> Result<BTreeMap<PackId, Loss>> {
         let mut by_set: BTreeMap<SetId, BTreeSet<PackId>> = BTreeMap::new();
-        for &(set, pack) in suspects.iter().flat_map(|suspect| &suspect.packs) {
+        for &(set, pack) in packs {
             if !set.exists_in(self.context.identity.shape) {
                 return Err(errors::invalid_peer_reply());
             }
             by_set.entry(set).or_default().insert(pack);
         }
         let asked = by_set.into_iter().map(|(set, packs)| self.lost_among(set, packs));
-        let lost: BTreeMap<_, _> =
-            futures::future::join_all(asked).await.into_iter().flatten().collect();
-        let describe = |suspect: Suspect| {
-            let state = *suspect.packs.iter().filter_map(|(_, pack)| lost.get(pack)).max()?;
-            Some(LostValue { state, size: suspect.size, name: suspect.name() })
-        };
-        Ok(suspects.into_iter().filter_map(describe).collect())
+        Ok(futures::future::join_all(asked).await.into_iter().flatten().collect())
     }
 
     async fn lost_among(&self, set: SetId, packs: BTreeSet<PackId>) -> BTreeMap<PackId, Loss> {

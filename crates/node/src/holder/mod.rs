@@ -11,6 +11,7 @@
 //! - [`inventory`] and [`lost`] find the packs and the values that cannot be rebuilt.
 //! - [`stores`] makes flash and drives look like one store. [`drives`] keeps the drives in use,
 //!   [`migrate`] moves shares between them, and [`copies`] drops the copies that this leaves.
+//! - [`label`] keeps a set from writing beneath the mount points of disks that are late.
 //! - [`sparse`] tells the compactor which packs to rewrite.
 
 mod announce;
@@ -19,6 +20,7 @@ mod drive;
 mod drives;
 mod intake;
 mod inventory;
+pub(crate) mod label;
 mod lost;
 mod migrate;
 mod opening;
@@ -82,6 +84,7 @@ pub(crate) struct Holder {
     caught_up: AtomicBool,
     /// How many of this run's doubts about its memory the planner has been told of.
     doubts: AtomicU64,
+    has_label: AtomicBool,
     compaction: Mutex<sparse::Compaction>,
     /// When the log last grew by a write or a pack.
     last_write: Mutex<Moment>,
@@ -97,6 +100,7 @@ impl Holder {
         context: &Arc<Context>,
         incarnation: Incarnation,
         shares: ShareStore,
+        has_label: bool,
     ) -> Arc<Holder> {
         let shares = Stores::new(shares);
         let step_packs = context.settings.upkeep_packs as usize;
@@ -116,6 +120,7 @@ impl Holder {
             read_threads: Arc::new(Semaphore::new(READ_THREADS)),
             caught_up: AtomicBool::new(false),
             doubts: AtomicU64::new(context.peers.doubts()),
+            has_label: AtomicBool::new(has_label),
             last_write: Mutex::new(context.env.now()),
             pace: Mutex::default(),
             compaction: Mutex::default(),
@@ -137,6 +142,7 @@ impl Holder {
             context.env.spawn(copies::run(self.clone()));
         }
         context.spawn_vital(announce::retract(self.clone(), order.clone()));
+        context.spawn_vital(label::keep(self.clone(), order.clone()));
         let (holder, order) = (self.clone(), order.clone());
         context.env.spawn(async move {
             // An old checkpoint lists packs that have since died and floors that have since
@@ -271,7 +277,9 @@ impl Holder {
         // Each of the N servers holds 1/K of the dead bytes that this one will compact, and N/K is
         // about 2.
         let due_on_disk = 2 * compaction.due_bytes;
-        let recovering = !self.caught_up.load(Ordering::Relaxed) || planner.is_recovering();
+        let has_lost_shares = !self.has_label.load(Ordering::Relaxed);
+        let recovering =
+            !self.caught_up.load(Ordering::Relaxed) || planner.is_recovering() || has_lost_shares;
         let mut status = NodeStatus {
             state: if recovering { NodeState::Recovering } else { NodeState::Up },
             incarnation: self.incarnation.0,
@@ -288,6 +296,7 @@ impl Holder {
             copied_shares: self.shares.doubles.count_kept(),
             lost_packs: planner.count_postponed(Loss::Gone),
             unreachable_packs: planner.count_postponed(Loss::Unreachable),
+            has_lost_shares,
             drives,
             ..self.context.blank_status()
         };

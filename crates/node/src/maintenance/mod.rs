@@ -4,4 +4,5 @@
 pub(crate) mod addresses;
 pub(crate) mod compactor;
 pub(crate) mod expiry;
+pub(crate) mod fallbacks;
 pub(crate) mod tasks;

@@ -25,10 +25,13 @@ use shardwright_runtime::surroundings::IndexDir;
 use shardwright_store::{Base, RaftLog, ShareStore, StoreError, archive, note};
 
 use super::generation;
+use crate::holder::label::Unlabelled;
 
 pub(super) const IDENTITY: &str = "identity";
 /// The directory's format version. It is raised whenever any stored format or rule changes.
-const VERSION: u8 = 7;
+const VERSION: u8 = 8;
+/// A directory of this version is read too, and is marked as [`VERSION`] at its first start.
+const PREVIOUS_VERSION: u8 = 7;
 /// Holds [`VERSION`] by itself, since shares outlive an identity.
 pub(super) const VERSION_NOTE: &str = "version";
 /// This empty file says that the last run stopped because it met damage.
@@ -84,6 +87,7 @@ pub fn format(
         let advice = "only an empty directory can be formatted";
         return Err(Stop::Fatal(format!("the data directory already holds `{name}`; {advice}")));
     }
+    Unlabelled::Founded.save(&**disk, identity.owner())?;
     create(identity, generation, Incarnation::FIRST, disk, index)
 }
 
@@ -193,7 +197,9 @@ fn create_log(
 /// the server to the same generation. This comes before all else.
 pub(super) fn check_origin(context: &Context) -> Result<(), Stop> {
     let (identity, disk) = (context.identity, &*context.disk);
-    check_format(identity, disk)?;
+    if check_format(identity, disk)? == Some(PREVIOUS_VERSION) {
+        upgrade(identity, disk)?;
+    }
     let of_identity = match read_identity(identity, disk) {
         Err(Stop::Restart(_)) => Generation(0),
         stored => stored?.generation,
@@ -208,23 +214,39 @@ pub(super) fn check_origin(context: &Context) -> Result<(), Stop> {
     generation::enter(disk, identity.owner(), context.peers.generation())
 }
 
+/// Marks a directory of the previous version as this one's, so that the previous release refuses it
+/// before it holds anything that that release could not read. No other file needs to change.
+fn upgrade(identity: Identity, disk: &dyn Disk) -> Result<(), Stop> {
+    let stored = match read_identity(identity, disk) {
+        Err(Stop::Restart(_)) => None,
+        stored => Some(IdentityFile { version: VERSION, ..stored? }),
+    };
+    Unlabelled::Upgraded.save(disk, identity.owner())?;
+    note::save(disk, identity.owner(), VERSION_NOTE, &VERSION)?;
+    Ok(stored.iter().try_for_each(|stored| note::save(disk, identity.owner(), IDENTITY, stored))?)
+}
+
 /// Refuses the files of another format version or another server. They would otherwise look like
-/// damage, and be overwritten by a rejoin.
-pub(super) fn check_format(identity: Identity, disk: &dyn Disk) -> Result<(), Stop> {
+/// damage, and be overwritten by a rejoin. Returns the directory's version, if it says.
+pub(super) fn check_format(identity: Identity, disk: &dyn Disk) -> Result<Option<u8>, Stop> {
+    let mut version = None;
     // Either note will do, if the other is lost.
     for name in [VERSION_NOTE, IDENTITY] {
         let found = match note::load::<u8>(disk, identity.owner(), name) {
             Err(StoreError::Damaged(_)) => None,
             found => found?,
         };
-        if let Some(found) = found.filter(|&found| found != VERSION) {
+        if let Some(found) = found.filter(|found| !(PREVIOUS_VERSION..=VERSION).contains(found)) {
             return Err(Stop::Fatal(format!(
                 "the data directory is in format version {found}, and this program knows only \
-                 version {VERSION}; nothing was changed, so run the release that wrote it"
+                 versions {PREVIOUS_VERSION} and {VERSION}; nothing was changed, so run the release \
+                 that wrote it"
             )));
         }
+        version = found.or(version);
     }
-    Ok(ShareStore::check_owner(disk, identity.owner())?)
+    ShareStore::check_owner(disk, identity.owner())?;
+    Ok(version)
 }
 
 /// Refuses an index of another server or version. A rejoin could not replace it, so the server must

@@ -12,11 +12,11 @@ use shardwright_runtime::link_rate;
 use shardwright_runtime::rpc::peers::Handler;
 use shardwright_runtime::stop::Stop;
 
-use super::directory::Contents;
-use crate::holder::Holder;
+use super::directory::{Contents, retry_while_full};
+use crate::holder::{Holder, label};
 use crate::keyring::KeyringCache;
 use crate::maintenance::addresses::{self, Moves};
-use crate::maintenance::{compactor, expiry, tasks};
+use crate::maintenance::{compactor, expiry, fallbacks, tasks};
 use crate::read::{Reader, Waiting};
 use crate::server::Server;
 use crate::telemetry::heartbeat;
@@ -36,7 +36,8 @@ pub(crate) async fn launch(
 ) -> Result<Arc<Server>, Stop> {
     let Loaded { contents, moves } = loaded;
     let Contents { incarnation, durable, shares } = contents;
-    let holder = Holder::new(context, incarnation, shares);
+    let has_label = retry_while_full(context, label::examine).await?;
+    let holder = Holder::new(context, incarnation, shares, has_label);
     holder.open_drives().await;
     let order = match durable {
         Some(durable) => {
@@ -79,6 +80,9 @@ pub(crate) async fn launch(
         server.reader.clone(),
         server.gateway.clone(),
     ));
+    if let Some(voter) = server.order.voter() {
+        context.env.spawn(fallbacks::run(server.loss_search(), voter.clone()));
+    }
     context.env.spawn(tasks::fence(context.clone(), server.order.clone()));
     context.spawn_vital(addresses::learn(
         context.clone(),

@@ -18,6 +18,7 @@ use shardwright_store::{Base, HardState, LogWrite, RaftLog, ShareStore, archive}
 
 use super::directory::{self, exists, read_identity, remove};
 use super::generation;
+use crate::holder::label::Unlabelled;
 use crate::maintenance::addresses::MOVES;
 
 /// An index with the Raft log applied to it, in memory only.
@@ -100,6 +101,7 @@ pub fn refound(
     } else {
         generation::enter(&**disk, identity.owner(), plan.generation)?;
         remove(&**disk, MOVES)?;
+        Unlabelled::Founded.save(&**disk, identity.owner())?;
         directory::create(identity, plan.generation, plan.incarnation, disk, index)?;
     }
     Ok(true)
@@ -137,6 +139,7 @@ fn continue_history(
     let mut log = RaftLog::create(disk.clone(), identity.owner(), plan.incarnation, base)?;
     log.commit(&[LogWrite::HardState(HardState { term: base.term, vote: 0, commit: base.index })])?;
     remove(&**disk, MOVES)?;
+    Unlabelled::Founded.save(&**disk, identity.owner())?;
     directory::seal(identity, plan.generation, plan.incarnation, &**disk)
 }
 
@@ -160,6 +163,9 @@ fn replay(identity: Identity, disk: &dyn Disk, index: &dyn IndexDir) -> Result<R
         }
         if let Payload::Record(Record::Batch(batch)) = &payload {
             written_ms = Some(batch.ordered.map_or(batch.time_ms, |time| time.latest_ms));
+        }
+        if entry.index > log.hard_state.commit {
+            machine.doubt_further_entries();
         }
         if continues {
             machine.apply(entry.index, entry.term, payload)?;

@@ -128,18 +128,26 @@ fn all_problems(set_report: &SetReport, shape: Shape) -> Option<String> {
     [of_servers, gone, unreachable].into_iter().flatten().reduce(|a, b| format!("{a}; {b}"))
 }
 
-/// Outside the first set, any number of empty disks can rejoin. What shows that too many were
-/// lost is that they cannot be refilled.
+/// Whether more than F servers have lost their shares, or cannot be refilled.
 fn loss(set_report: &SetReport, shape: Shape) -> Option<String> {
+    let is_unlabelled = |node: &&NodeStatus| node.state != NodeState::Down && node.has_lost_shares;
+    let unlabelled = set_report.nodes.iter().filter(is_unlabelled).count();
     let is_refilling = |node: &&NodeStatus| {
         node.state == NodeState::Recovering && node.incarnation > 1 && node.repair_packs > 0
     };
-    let lost = set_report.nodes.iter().filter(is_refilling).count();
+    let lost = set_report.nodes.iter().filter(is_refilling).count().max(unlabelled);
     let faults = shape.faults();
+    let advice = match unlabelled > faults.into() {
+        true => format!(
+            "; the set takes no new values until then, or until `shardwright cluster reopen {}`",
+            set_report.nodes[0].set
+        ),
+        false => String::new(),
+    };
     (lost > faults.into()).then(|| {
         format!(
             "{lost} of {} servers have lost their disks, and at most {faults} may; values may \
-                 be lost unless a disk is put back",
+                 be lost unless a disk is put back{advice}",
             shape.servers()
         )
     })

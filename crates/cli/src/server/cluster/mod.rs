@@ -15,6 +15,7 @@ mod init;
 mod layout;
 mod listing;
 mod loopback;
+mod losses;
 mod overrides;
 mod recover;
 mod replace;
@@ -47,6 +48,10 @@ pub enum Command {
     Replace(replace::Args),
     /// Rebuild the first set from a surviving voter, after most of its disks are lost.
     Recover(recover::Args),
+    /// Free the shares that the servers have kept since `recover`, of the writes that it lost.
+    GiveUp(losses::GiveUpArgs),
+    /// Let a set take new values again, after most of its servers have lost their shares.
+    Reopen(losses::ReopenArgs),
     /// Give every server new keys and certificates, before the present ones expire.
     Renew(certificates::Args),
     /// Replace the authority by which servers know each other, in three steps and with no outage.
@@ -66,6 +71,8 @@ pub fn run(command: Command) -> Result<()> {
         Command::Drain(args) => block_on(drain::run(args)),
         Command::Replace(args) => block_on(replace::run(args)),
         Command::Recover(args) => recover::run(args),
+        Command::GiveUp(args) => block_on(losses::give_up(args)),
+        Command::Reopen(args) => block_on(losses::reopen(args)),
         Command::Renew(args) => block_on(certificates::renew(args)),
         Command::RotateCa(step) => block_on(certificates::rotate(step)),
     }

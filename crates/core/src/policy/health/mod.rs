@@ -53,6 +53,8 @@ pub struct PeerHealth {
     /// Its file system has recently refused a share. A user quota or a lack of inodes does not show
     /// in the free space, so the server may seem to have room, but no move should depend on it.
     pub has_refused: bool,
+    /// Its `shares/` has no label, so a disk that is mounted late may hide what it stores.
+    pub has_lost_shares: bool,
     /// Its room for shares.
     pub headroom: Headroom,
     /// The Raft index at which it has no share left to repair, prune or drop, if it has reached
@@ -161,8 +163,21 @@ impl SetHealth {
         self.roomy() >= self.shape.threshold()
     }
 
+    /// Whether more than F servers have lost their shares, so that no new pack may be stored here.
+    pub fn is_closed(&self) -> bool {
+        self.count(|server| server.is_serving && server.has_lost_shares) > self.shape.faults()
+    }
+
+    /// Whether more than F servers are up that have not lost their shares.
+    pub fn has_labelled_majority(&self) -> bool {
+        self.count(|server| server.is_serving && !server.has_lost_shares) > self.shape.faults()
+    }
+
     /// How suitable the set is for new packs.
     pub fn fitness(&self, phase: Phase) -> Fitness {
+        if self.is_closed() {
+            return Fitness::Unable;
+        }
         let taking = self.shape.servers() - usize::from(self.absent(Purpose::Write));
         Fitness::of(self.shape, phase, taking, self.roomy())
     }
@@ -193,6 +208,9 @@ impl SetHealth {
         slack: Level,
         most_left_out: Level,
     ) -> Dispersal {
+        if self.is_closed() {
+            return Dispersal::new(self.shape, vec![true; absent.len()], slack);
+        }
         let count = |servers: &[bool]| servers.iter().filter(|&&is_out| is_out).count() as Level;
         let left_out: Vec<_> = self
             .servers

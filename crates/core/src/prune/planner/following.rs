@@ -22,6 +22,10 @@ impl<S: LocalShares> PrunePlanner<S> {
         changes: impl Iterator<Item = (PackId, Option<Pack>)> + Clone,
     ) -> Result<(), Contradiction> {
         self.absorb(&set_view, changes)?;
+        if set_view.losses.recovered_at < self.set_view.losses.recovered_at {
+            // The shares that were kept have been given up, and are listed nowhere.
+            self.search_cursor = Some(PackId::FIRST);
+        }
         self.set_view = set_view;
         Ok(())
     }
@@ -97,7 +101,9 @@ impl<S: LocalShares> PrunePlanner<S> {
                     check_row(later, &pack)?;
                     self.shares.prune_to(id, Some(later.set.floors.floor(pack.serial, pack.level)));
                 }
-                Err(_) if later.is_decided(id.batch) => self.shares.prune_to(id, None),
+                Err(_) if later.is_decided(id.batch) && !later.losses.keeps(id) => {
+                    self.shares.prune_to(id, None)
+                }
                 Err(_) => {}
             }
         }

@@ -23,6 +23,9 @@
 //! acknowledgements with a record. Packs that commit before that record are in the table, and the
 //! server repairs them. Packs that commit after it do not count the earlier acknowledgements.
 //!
+//! **Recovery.** After `cluster recover`, an unclaimed share may be the last of an acknowledged value.
+//! It is kept until an operator gives those up, unless the planner has seen a client delete its pack.
+//!
 //! **Scale.** There may be tens of millions of packs, so no call visits more than `step_packs` of
 //! them, beyond those in its arguments. Longer work keeps a cursor, and [`PrunePlanner::step`]
 //! continues it. After a start the table is loaded in pages. The planner keeps its old state until
@@ -102,6 +105,15 @@ enum Acknowledgements {
     Retracting,
 }
 
+/// A share whose pack is not in the table.
+#[derive(Clone, Copy)]
+struct Unclaimed {
+    /// When its batch was first seen to be decided, which starts its grace period.
+    decided_at: Option<Duration>,
+    /// Whether its pack was seen to die in a state that no recovery has left in doubt.
+    is_surely_dead: bool,
+}
+
 /// Decides what one server prunes, drops, repairs and announces.
 pub struct PrunePlanner<S> {
     shares: S,
@@ -120,9 +132,7 @@ pub struct PrunePlanner<S> {
     short: Shortfall,
     /// The packs in the orders that compaction and merging need.
     candidates: Candidates,
-    /// The shares whose packs are not in the table. Each has the time at which its batch was first
-    /// seen to be decided, which starts its grace period.
-    unclaimed: DenseMap<PackId, Option<Duration>>,
+    unclaimed: DenseMap<PackId, Unclaimed>,
     /// Where the next step of `drop_unclaimed` begins.
     unclaimed_cursor: PackId,
     /// Where the next step of `search_local_shares` begins, or `None` once that has finished.
@@ -169,13 +179,14 @@ impl<S: LocalShares> PrunePlanner<S> {
     pub fn review(&mut self, id: PackId) {
         match self.packs.get(id) {
             Some(pack) => self.review_live(id, &pack),
-            None => {
-                let is_stored =
-                    self.shares.level(id).or(self.shares.highest_set_aside(id)).is_some();
-                if is_stored && self.unclaimed.get(id).is_none() {
-                    self.unclaimed.insert(id, None);
-                }
-            }
+            None => self.review_unclaimed(id, false),
+        }
+    }
+
+    fn review_unclaimed(&mut self, id: PackId, is_surely_dead: bool) {
+        let is_stored = self.shares.level(id).or(self.shares.highest_set_aside(id)).is_some();
+        if is_stored && self.unclaimed.get(id).is_none() {
+            self.unclaimed.insert(id, Unclaimed { decided_at: None, is_surely_dead });
         }
     }
 
@@ -303,7 +314,13 @@ impl<S: LocalShares> PrunePlanner<S> {
         let next = if visited.len() > self.step_packs { visited.pop() } else { None };
         self.unclaimed_cursor = next.map_or(PackId::FIRST, |(id, _)| id);
         let mut has_worked = false;
-        for (id, decided) in visited {
+        for (id, share) in visited {
+            if !share.is_surely_dead && self.set_view.losses.keeps(id) {
+                self.unclaimed.remove(id);
+                has_worked = true;
+                continue;
+            }
+            let decided = share.decided_at;
             let is_fenced = self.set_view.is_decided(id.batch) || Flaw::DropUnfenced.is_planted();
             let Some(since) = decided.or(is_fenced.then_some(now)) else { continue };
             if now >= since + grace {
@@ -312,7 +329,7 @@ impl<S: LocalShares> PrunePlanner<S> {
                 self.unclaimed.remove(id);
                 has_worked = true;
             } else if decided.is_none() {
-                self.unclaimed.insert(id, Some(since));
+                self.unclaimed.insert(id, Unclaimed { decided_at: Some(since), ..share });
                 has_worked = true;
             }
         }
@@ -406,12 +423,14 @@ impl<S: LocalShares> PrunePlanner<S> {
 
     /// Removes a dead pack's row, which leaves its share unclaimed.
     fn forget(&mut self, id: PackId) {
-        if let Some(pack) = self.packs.remove(id) {
+        let row = self.packs.remove(id);
+        if let Some(pack) = row {
             self.ids.remove(pack.serial);
             self.candidates.update(Some(&pack), None);
             self.short.remove(pack.serial, pack.len);
         }
-        self.review(id);
+        let is_in_no_doubt = self.set_view.applied > 0 && self.set_view.losses.fallbacks == 0;
+        self.review_unclaimed(id, row.is_some() && is_in_no_doubt);
     }
 
     fn row(&self, serial: Serial) -> (PackId, Pack) {

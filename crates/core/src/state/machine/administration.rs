@@ -11,6 +11,7 @@ use shardwright_api::{Author, Change, Command, Keyring, Refusal};
 
 use super::Machine;
 use super::writes::{Incoming, Verdict};
+use crate::model::ids::SetId;
 use crate::model::index::Result;
 use crate::state::audit::{self, Event};
 use crate::state::read::Answer;
@@ -65,6 +66,8 @@ impl Machine {
         Ok(match change {
             Change::Drain { set } => self.drain(set),
             Change::Keep { set } => self.stop_draining(set),
+            Change::Reopen { set } => self.reopen(SetId(set)),
+            Change::GiveUpLostWrites => Ok(self.give_up_lost_writes()),
             Change::Issue(key) => self.change_keys(|keyring| keyring.issue(key)),
             Change::Revoke { id, founder } => {
                 self.change_keys(|keyring| keyring.revoke(&id, &founder))

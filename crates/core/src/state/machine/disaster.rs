@@ -1,9 +1,9 @@
-//! The state with which `cluster recover` begins a new generation. See
-//! [`crate::recovery::disaster`].
+//! Losses beyond the fault bound: the state with which `cluster recover` begins a new generation (see
+//! [`crate::recovery::disaster`]), and what an operator decides afterwards.
 
 use std::sync::Arc;
 
-use shardwright_api::{Op, Position};
+use shardwright_api::{Op, Position, Refusal};
 
 use super::Machine;
 use crate::model::catalog::{Address, Recovery, Standing};
@@ -47,6 +47,8 @@ impl Machine {
         let voters = meta.newest_voters();
         meta.membership = Arc::new(Membership { voters, ..Membership::default() });
 
+        Arc::make_mut(&mut meta.additions.losses).recovered_at = meta.applied;
+
         let shape = meta.shape;
         let position = meta.position;
         self.revoke_lost_tokens(generations);
@@ -60,5 +62,19 @@ impl Machine {
             }
         }
         self.add_history(&[Op::Recover { lost_from }]);
+    }
+
+    /// Lets the servers free the shares that they have kept since a recovery. Returns whether there
+    /// may be any.
+    pub(super) fn give_up_lost_writes(&mut self) -> bool {
+        std::mem::take(&mut self.losses().recovered_at) > 0
+    }
+
+    /// Has the set's servers that have lost their shares accept the disks that they have now.
+    pub(super) fn reopen(&mut self, set: SetId) -> Result<bool, Refusal> {
+        self.meta.sets.get(&set).ok_or(Refusal::NoSuchSet)?;
+        let applied = self.meta.applied;
+        self.losses().reopened_at.insert(set, applied);
+        Ok(true)
     }
 }

@@ -16,6 +16,7 @@ mod buffer;
 mod dates;
 mod disaster;
 mod expiry;
+mod fallbacks;
 mod known_uploads;
 mod repeats;
 mod sessions;
@@ -33,11 +34,13 @@ use shardwright_erasure::Shape;
 
 use self::buckets::UsageChange;
 use self::buffer::WriteBuffer;
+use self::fallbacks::Certainty;
 use self::known_uploads::KnownUploads;
 use crate::flaws::Flaw;
 use crate::model::catalog::Catalog;
 use crate::model::ids::{Incarnation, PackId, ServerId, SetId};
 use crate::model::index::{Index, Result, View};
+use crate::model::losses::Losses;
 use crate::model::membership::Membership;
 use crate::model::meta::ClusterMeta;
 use crate::model::record::{Batch, Record, Rejoin};
@@ -78,6 +81,7 @@ pub struct Machine {
     audit_events: Vec<Event>,
     /// The clients' writes that took effect in the entry that was applied last.
     last_writes: Vec<Op>,
+    certainty: Certainty,
 }
 
 impl Machine {
@@ -101,6 +105,7 @@ impl Machine {
             known_uploads: KnownUploads::default(),
             audit_events: Vec::new(),
             last_writes: Vec::new(),
+            certainty: Certainty::default(),
         })
     }
 
@@ -179,6 +184,7 @@ impl Machine {
             Record::Retract { server, incarnation, seen } => {
                 self.retract(server, incarnation, seen)
             }
+            Record::Settle(all) => all.into_iter().try_for_each(|one| self.settle(one))?,
         }
         Ok(())
     }
@@ -258,6 +264,10 @@ impl Machine {
         let catalog = Arc::make_mut(&mut self.meta.catalog);
         catalog.changed_at = self.meta.applied;
         catalog
+    }
+
+    fn losses(&mut self) -> &mut Losses {
+        Arc::make_mut(&mut self.meta.additions.losses)
     }
 
     /// A server's state, if `incarnation` is its current one.

@@ -70,7 +70,7 @@ impl Machine {
         };
         match self.buffer.get::<Value>(&row)? {
             Some(old) => {
-                self.discard(&old)?;
+                self.free_value(&old)?;
                 pending.replaced = pending.replaced.wrapping_add(1);
             }
             None => pending.parts = pending.parts.saturating_add(1),

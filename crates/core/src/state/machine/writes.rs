@@ -7,6 +7,7 @@ use shardwright_api::{
 };
 
 use super::Machine;
+use super::fallbacks::Certainty;
 use crate::flaws::Flaw;
 use crate::model::ids::{PackId, ServerId, SetId};
 use crate::model::index::{IndexError, Result};
@@ -30,7 +31,7 @@ pub(super) enum Verdict {
 
 /// A write's value, before it has a position.
 pub(super) struct Incoming {
-    extents: Vec<Extent>,
+    pub(super) extents: Vec<Extent>,
     pub(super) time_ms: u64,
     pub(super) gateway: ServerId,
 }
@@ -60,7 +61,10 @@ impl Machine {
         for write in batch.writes {
             let extents = write.slices.iter().map(extent).collect();
             let mut incoming = Incoming { extents, time_ms: batch.time_ms, gateway };
-            results.push(self.apply_action(write.action, &mut incoming, &mut ops)?);
+            results.push(match self.certainty {
+                Certainty::Committed => self.apply_action(write.action, &mut incoming, &mut ops)?,
+                _ => self.apply_doubtful(write.action, &mut incoming, &mut ops)?,
+            });
             self.free(&incoming.extents)?;
         }
         let taken = self.meta.position - first_position;
@@ -75,7 +79,7 @@ impl Machine {
     }
 
     /// Applies one write. If it takes a position, it is added to `ops`.
-    fn apply_action(
+    pub(super) fn apply_action(
         &mut self,
         action: Action,
         incoming: &mut Incoming,
@@ -194,11 +198,17 @@ impl Machine {
         }
         let Some(old) = old else { return Ok(Ok(None)) };
         self.count_removed(bucket, old.info.size);
-        self.discard(&old)?;
-        if let Some(layout) = old.layout {
-            self.free_parts(layout.upload);
-        }
+        self.free_value(&old)?;
         Ok(Ok(Some(old.info.modified_ms)))
+    }
+
+    /// Frees a value that is being deleted or replaced, with its parts.
+    pub(super) fn free_value(&mut self, value: &Value) -> Result<()> {
+        if self.certainty != Certainty::Replacing {
+            self.discard(value)?;
+            value.layout.iter().for_each(|layout| self.free_parts(layout.upload));
+        }
+        Ok(())
     }
 
     fn append(

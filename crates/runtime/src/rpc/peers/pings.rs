@@ -48,7 +48,8 @@ impl Report {
     fn urgent_fields(&self) -> impl PartialEq + use<> {
         let Report { status, serving, leaving, headroom, settled_at, .. } = self;
         let room = (headroom.room(), headroom.admits(Purpose::Write));
-        (status.state, status.slow, *serving, *leaving, room, *settled_at, self.unheard.clone())
+        let state = (status.state, status.slow, status.has_lost_shares);
+        (state, *serving, *leaving, room, *settled_at, self.unheard.clone())
     }
 }
 
@@ -146,6 +147,7 @@ impl Peers {
             is_lagging: report.is_lagging,
             is_stranded: report.status.waits_for_room == Some(RoomFor::Snapshot),
             has_refused: report.has_refused,
+            has_lost_shares: report.status.has_lost_shares,
             headroom: report.headroom,
             balanced_at: report.balanced_at,
         };

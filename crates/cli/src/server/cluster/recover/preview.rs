@@ -67,7 +67,8 @@ pub fn show_losses(shape: Shape, reports: &[DiskReport], plan: &Plan) {
 What may be lost:
 
 - Every write after position {position}, in every set, even if it was acknowledged. No surviving disk
-  says whether there were any. Their shares are freed once the servers start.
+  says whether there were any. Their shares are kept until `shardwright cluster give-up`.
+- Any of the last few writes whose bytes are gone. Its key keeps the value that it had before.
 - Older values that those writes deleted, overwrote or moved. Their keys come back, but their bytes
   may not.
 - Changes to access keys and buckets made since then. Revoke again any key that was revoked.",

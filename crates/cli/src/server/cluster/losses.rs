@@ -1,0 +1,60 @@
+//! The two decisions that only an operator can take after more than F disks of a set are lost.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use shardwright_client::{NodeState, NodeStatus};
+use tokio::time::sleep;
+
+use super::terminal::say;
+use crate::client::connect::Connect;
+
+const POLL_PAUSE: Duration = Duration::from_millis(250);
+/// How long the servers may take to act on a reopening.
+const REOPEN_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct ReopenArgs {
+    /// The set. Make sure first that each of its servers has the disks that it is to keep: a disk that
+    /// is mounted later hides whatever has been written beneath it.
+    set: u16,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+#[derive(clap::Args)]
+pub struct GiveUpArgs {
+    /// Do it. It cannot be undone.
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+pub async fn reopen(ReopenArgs { set, connect }: ReopenArgs) -> Result<()> {
+    let client = connect.client()?;
+    let is_waiting = |node: &NodeStatus| {
+        node.set == set && node.state != NodeState::Down && node.has_lost_shares
+    };
+    let started = Instant::now();
+    loop {
+        // A server that is still starting does not take the word as meant for it, so it is repeated.
+        client.reopen_set(set).await.with_context(|| format!("cannot reopen set {set}"))?;
+        sleep(POLL_PAUSE).await;
+        let Some(node) = client.status().await?.nodes.into_iter().find(is_waiting) else { break };
+        ensure!(started.elapsed() < REOPEN_TIMEOUT, "server {} has not accepted its disk", node.id);
+    }
+    say!("Set {set} takes new values, on the disks that its servers have now.");
+    Ok(())
+}
+
+pub async fn give_up(GiveUpArgs { yes, connect }: GiveUpArgs) -> Result<()> {
+    ensure!(
+        yes,
+        "this frees the shares of the writes that `cluster recover` lost, which a recovery from a \
+         better disk could still use; if no such disk will be found, add --yes"
+    );
+    connect.client()?.give_up_lost_writes().await.context("cannot give up the lost writes")?;
+    say!("The servers now free the shares of the lost writes.");
+    Ok(())
+}

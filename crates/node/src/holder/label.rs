@@ -1,0 +1,118 @@
+//! The label that tells this server's `shares/` from the empty mount point of a disk that is late.
+//!
+//! The two look alike when a disk has been replaced, so a server with no label takes shares and is
+//! repaired. But a mount may yet hide all of that, so it counts as one of the F failures. If more than F
+//! of a set have no label, a cover could rest on them, and the set takes no new values.
+//!
+//! A server writes its label when it has been repaired while F+1 others have theirs, or when an
+//! operator reopens its set. So once more than F have none, only their disks or an operator can end that.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shardwright_consensus::order::Order;
+use shardwright_core::model::ids::Owner;
+use shardwright_env::Disk;
+use shardwright_runtime::context::{Context, on_disk};
+use shardwright_runtime::notes;
+use shardwright_runtime::stop::Stop;
+use shardwright_store::{ShareStore, StoreError, note};
+
+use super::Holder;
+
+const INTERVAL: Duration = Duration::from_millis(250);
+/// The note in the data directory that holds an [`Unlabelled`].
+const UNLABELLED: &str = "unlabelled";
+
+/// Why a `shares/` has no label yet, although nothing has happened to it.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Unlabelled {
+    /// An operator has just founded the server, and so vouches for whatever is there.
+    Founded,
+    /// Format version 7 had no labels. It is adopted if it has segments, or once it lacks no share.
+    Upgraded,
+}
+
+impl Unlabelled {
+    /// Leaves this for the next start. It blocks on the disk.
+    pub(crate) fn save(self, disk: &dyn Disk, owner: Owner) -> Result<(), Stop> {
+        Ok(note::save(disk, owner, UNLABELLED, &self)?)
+    }
+}
+
+/// The label is an empty file, so that it can neither rot nor fail to fit.
+fn path(context: &Context) -> String {
+    let Owner { cluster, server } = context.identity.owner();
+    format!("shares/{cluster:016x}-{server}.label")
+}
+
+/// Whether the label is there. An error other than its absence says nothing.
+fn find(context: &Context) -> Option<bool> {
+    match context.disk.stamp(&path(context)) {
+        Ok(_) => Some(true),
+        Err(error) => (error.kind() == ErrorKind::NotFound).then_some(false),
+    }
+}
+
+fn write(context: &Context) -> Result<(), StoreError> {
+    let (disk, path) = (&context.disk, path(context));
+    disk.create(&path).map_err(|error| StoreError::io(&path, error))?;
+    disk.sync_dir("shares").map_err(|error| StoreError::sync(&path, error))?;
+    if disk.remove(UNLABELLED).is_ok() {
+        disk.sync_dir("").map_err(|error| StoreError::sync(UNLABELLED, error))?;
+    }
+    Ok(())
+}
+
+/// Whether `shares/` has its label, which it gets now if it is to be adopted. The share store must be
+/// open. It blocks on the disk.
+pub(crate) fn examine(context: &Context) -> Result<bool, Stop> {
+    let is_adopted = match notes::recall(context, UNLABELLED)? {
+        None => return Ok(find(context) == Some(true)),
+        Some(Unlabelled::Founded) => true,
+        Some(Unlabelled::Upgraded) => {
+            find(context) == Some(true)
+                || ShareStore::has_segments(&*context.disk, context.identity.owner())?
+        }
+    };
+    if is_adopted {
+        write(context)?;
+    }
+    Ok(is_adopted)
+}
+
+/// Writes the label when that is due. If it comes or goes by itself, another file system is at
+/// `shares/`, so the server restarts to load that one.
+pub(super) async fn keep(holder: Arc<Holder>, order: Order) -> Result<(), Stop> {
+    let context = &holder.context;
+    let recall = |context: &Context| notes::recall(context, UNLABELLED);
+    let is_upgraded = on_disk(context, recall).await? == Some(Unlabelled::Upgraded);
+    // An operator's word counts only if it is given after this start.
+    let mut started_at = None;
+    loop {
+        context.env.tick(INTERVAL).await;
+        let has_label = holder.has_label.load(Ordering::Relaxed);
+        if on_disk(context, find).await == Some(!has_label) {
+            let change = if has_label { "gone" } else { "come back" };
+            return Err(Stop::Restart(format!("the label in shares/ has {change}")));
+        }
+        if has_label || !holder.caught_up.load(Ordering::Relaxed) {
+            continue;
+        }
+        let set_view = order.set_view();
+        let started_at = *started_at.get_or_insert(set_view.applied);
+        let reopened_at = set_view.losses.reopened_at.get(&context.identity.set());
+        let is_due = reopened_at.is_some_and(|&at| at > started_at)
+            || !holder.planner.lock().is_recovering()
+                && (is_upgraded || context.peers.set_health().has_labelled_majority());
+        if is_due {
+            match on_disk(context, write).await {
+                Ok(()) => holder.has_label.store(true, Ordering::Relaxed),
+                Err(error) => tracing::debug!("shares/ cannot be labelled yet: {error}"),
+            }
+        }
+    }
+}

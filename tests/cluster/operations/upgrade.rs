@@ -1,0 +1,80 @@
+//! The data directories of the previous release, as it left them when all its servers were killed.
+//! `tests/fixtures/version-7/make` says what they hold.
+
+use std::fs;
+use std::path::Path;
+
+use shardwright_client::{Client, LogOp, LogQuery};
+use shardwright_store::{OsDisk, note};
+
+use crate::harness::{BUCKET, Cluster, KIB, UNCACHED, Values, files};
+
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/version-7");
+const BUCKETS: [&str; 2] = ["indexed", "logged"];
+
+async fn on_old_directories() -> Cluster {
+    let cluster = Cluster::formatted_sets(2, 3).await;
+    let id = fs::read_to_string(Path::new(FIXTURE).join("cluster-id")).unwrap();
+    for server in cluster.all() {
+        let own_id = format!("{:016x}", cluster.owner(server).cluster);
+        let config = fs::read_to_string(cluster.config(server)).unwrap();
+        fs::write(cluster.config(server), config.replace(&own_id, id.trim())).unwrap();
+        cluster.wipe(&[server]);
+        files::copy(&Path::new(FIXTURE).join(format!("node-{server}")), cluster.data_dir(server));
+    }
+    cluster.tune(&cluster.all(), &UNCACHED);
+    cluster
+}
+
+async fn check_old_data(client: &Client) {
+    let get = async |bucket, key: &str| client.get(bucket, key).await.unwrap().map(|it| it.bytes);
+    for bucket in BUCKETS {
+        for (id, len) in [0, 3].into_iter().flat_map(|id| [0, 1, 20_000].map(|len| (id, len))) {
+            let key = format!("key-{id}-{len}");
+            let expected = Vec::from_iter(format!("{key}\n").bytes().cycle().take(len));
+            assert!(get(bucket, &key).await.unwrap() == expected, "{bucket}/{key} differs");
+        }
+        assert_eq!(get(bucket, "replaced").await.unwrap(), "new\n");
+        assert_eq!(get(bucket, "deleted").await, None);
+    }
+    let lines = client.read_log(LogQuery::from(1)).await.unwrap();
+    let appends = Vec::from_iter(lines.iter().filter(|line| line.op == LogOp::Append));
+    assert_eq!(appends.len(), BUCKETS.len());
+    for (line, bucket) in appends.into_iter().zip(BUCKETS) {
+        assert_eq!(client.value_at(line.position).await.unwrap(), bucket);
+        assert_eq!(client.append_once(bucket, bucket).await.unwrap(), line.position);
+    }
+    let credentials = client.credentials().await.unwrap();
+    assert_eq!(
+        credentials.len(),
+        1 + BUCKETS.len(),
+        "the founding key, and a token for each bucket"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_directories_of_the_previous_release_are_adopted_with_all_that_they_hold() {
+    let mut cluster = on_old_directories().await;
+    cluster.start(&cluster.all());
+    let status = cluster.settled().await;
+    assert!(status.nodes.iter().all(|node| node.incarnation == 1), "a server has rejoined");
+    check_old_data(&cluster.client()).await;
+    cluster.client().create_bucket(BUCKET).await.unwrap();
+    let mut values = Values::default();
+    for id in cluster.all() {
+        values.write_more(&cluster.client_of(&[id]), [20 * KIB]).await;
+    }
+
+    // The previous release would refuse them now, and this one repairs the old values from them.
+    cluster.settled().await;
+    cluster.kill(&cluster.all());
+    let disk = OsDisk::open(cluster.data_dir(1)).unwrap();
+    assert_eq!(note::load(&disk, cluster.owner(1), "version"), Ok(Some(8u8)));
+    drop(disk);
+    cluster.wipe(&[0, 3]);
+    cluster.start(&cluster.all());
+    cluster.settled().await;
+    cluster.kill(&[1, 4]);
+    check_old_data(&cluster.client()).await;
+    values.check(&cluster.client()).await;
+}

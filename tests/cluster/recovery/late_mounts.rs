@@ -1,0 +1,113 @@
+//! A whole set starts before its disks are mounted. Whatever it stored meanwhile would be hidden by them.
+
+use std::fs;
+use std::path::PathBuf;
+
+use shardwright_client::{ClusterFile, Status};
+
+use super::{SIZES, two_sets_with_values_in_the_second, write_in_turn};
+use crate::harness::{BUCKET, Cluster, KIB, Value, Values, files, refusal, shardwright, succeeds};
+
+/// A directory that is a disk of its own, and is not mounted.
+struct Unmounted {
+    point: PathBuf,
+    disk: PathBuf,
+}
+
+impl Unmounted {
+    fn new(cluster: &Cluster, id: usize, point: PathBuf) -> Unmounted {
+        let disk = cluster.site.path(&format!("disk-{id}"));
+        fs::rename(&point, &disk).unwrap();
+        fs::create_dir(&point).unwrap();
+        Unmounted { point, disk }
+    }
+
+    fn mount(self) {
+        files::remove(self.point.clone());
+        fs::rename(self.disk, self.point).unwrap();
+    }
+}
+
+/// Restarts a set with an empty directory at `path` in each data directory, until it says so.
+async fn start_early(cluster: &mut Cluster, set: usize, path: &str) -> Vec<Unmounted> {
+    let ids = cluster.set(set);
+    cluster.kill(&ids);
+    let point = |id| cluster.data_dir(id).join(path).components().collect();
+    let disks = ids.iter().map(|&id| Unmounted::new(cluster, id, point(id))).collect();
+    cluster.start(&ids);
+    cluster.serving().await;
+    disks
+}
+
+async fn mount(cluster: &mut Cluster, set: usize, disks: Vec<Unmounted>) {
+    cluster.kill(&cluster.set(set));
+    disks.into_iter().for_each(Unmounted::mount);
+    cluster.start(&cluster.set(set));
+    cluster.serving().await;
+}
+
+fn is_closed(status: &Status) -> bool {
+    let mut problems = status.sets.iter().filter_map(|set| set.problem.as_ref());
+    problems.any(|problem| problem.contains("cluster reopen"))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_values_avoid_a_set_that_started_before_its_data_directories_were_mounted() {
+    let (mut cluster, mut values) = two_sets_with_values_in_the_second(3).await;
+    let disks = start_early(&mut cluster, 1, "").await;
+    for id in cluster.all() {
+        write_in_turn(&cluster, id, &mut values, 3).await;
+    }
+    mount(&mut cluster, 1, disks).await;
+    values.check(&cluster.client()).await;
+    cluster.settled().await;
+}
+
+/// With no values to repair, nothing but the label shows that the disks are missing.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_set_whose_shares_are_not_mounted_refuses_values_even_if_it_had_none() {
+    let mut cluster = Cluster::uncached(3).await;
+    cluster.client().put(BUCKET, "empty", "").await.unwrap();
+    let disks = start_early(&mut cluster, 0, "shares").await;
+    for _ in 0..2 {
+        for id in cluster.all() {
+            assert_eq!(refusal(cluster.at(id).put(BUCKET, "new", "value").await), 503);
+        }
+        cluster.until(0, "the reason to be given", is_closed).await;
+        cluster.kill(&cluster.all());
+        cluster.start(&cluster.all());
+        cluster.serving().await;
+    }
+    assert!(cluster.client().get(BUCKET, "empty").await.unwrap().is_some());
+    cluster.client().delete(BUCKET, "empty").await.unwrap();
+
+    // The servers notice the mount by themselves.
+    cluster.pause(&cluster.all());
+    disks.into_iter().for_each(Unmounted::mount);
+    cluster.resume(&cluster.all());
+    cluster.settled().await;
+    Values::write(&cluster.client(), SIZES).await.check(&cluster.client()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_set_that_has_lost_its_shares_takes_values_again_once_it_is_reopened() {
+    let mut cluster = Cluster::uncached(3).await;
+    let mut lost = Values::write(&cluster.client(), [100 * KIB; 3]).await;
+    start_early(&mut cluster, 0, "shares").await;
+    lost.delete_all(&cluster.client()).await;
+    assert_eq!(refusal(cluster.at(0).put(BUCKET, "new", Value::fresh(KIB).bytes()).await), 503);
+
+    let cluster_file = cluster.site.path(ClusterFile::NAME);
+    succeeds(shardwright("cluster reopen 0 --cluster").arg(cluster_file)).await;
+    let values = Values::write(&cluster.client(), SIZES).await;
+    cluster.settled().await;
+    values.check(&cluster.client()).await;
+
+    // The operator's word was for that loss alone.
+    cluster.kill(&cluster.all());
+    cluster.all().into_iter().for_each(|id| files::remove(cluster.data_dir(id).join("shares")));
+    cluster.start(&cluster.all());
+    cluster.serving().await;
+    cluster.until(0, "the set to close", is_closed).await;
+    assert_eq!(refusal(cluster.at(0).put(BUCKET, "new", "value").await), 503);
+}
