@@ -14,7 +14,7 @@ An empty directory was taken for a new disk. That is safe on up to F servers, wh
 ## The fix
 
 `shares/` has a label (`node/src/holder/label.rs`). A server without one says so in its pings, and is `recovering`. While more than F of a set say so, no pack is dispersed there, whether of new values or of moved ones, and
-those servers take no shares but repairs. Writes go to another set, or get 503 at once. A server restarts when its label comes or goes, since another file system is then at that path.
+those servers take no shares but repairs. Writes go to another set, or get 503 at once. A server that started without a label restarts when one turns up, since a disk has then been mounted.
 
 A server labels its `shares/` when it has been repaired **while F+1 others have labels**. Repair alone would not do: an empty set has nothing to repair, and a pack that was written with F down
 can be repaired from one server. So when more than F have no label, none can get one, until disks come back or an operator runs `cluster reopen`. `format` and `cluster recover --yes` count as that word.

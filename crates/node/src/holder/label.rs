@@ -24,6 +24,9 @@ use shardwright_store::{ShareStore, StoreError, note};
 use super::Holder;
 
 const INTERVAL: Duration = Duration::from_millis(250);
+/// Disks are unmounted on many servers at once. So one that misses its label while it runs gives the
+/// others this long to miss theirs and say so, before it counts their labels.
+const PEERS_NOTICE: Duration = Duration::from_secs(2);
 /// The note in the data directory that holds an [`Unlabelled`].
 const UNLABELLED: &str = "unlabelled";
 
@@ -59,6 +62,7 @@ fn find(context: &Context) -> Option<bool> {
 
 fn write(context: &Context) -> Result<(), StoreError> {
     let (disk, path) = (&context.disk, path(context));
+    disk.create_dir("shares").map_err(|error| StoreError::io(&path, error))?;
     disk.create(&path).map_err(|error| StoreError::io(&path, error))?;
     disk.sync_dir("shares").map_err(|error| StoreError::sync(&path, error))?;
     if disk.remove(UNLABELLED).is_ok() {
@@ -84,35 +88,44 @@ pub(crate) fn examine(context: &Context) -> Result<bool, Stop> {
     Ok(is_adopted)
 }
 
-/// Writes the label when that is due. If it comes or goes by itself, another file system is at
-/// `shares/`, so the server restarts to load that one.
+/// Watches the label, and writes it when that is due. If one turns up that was not there at the start,
+/// a disk has been mounted, and the server restarts to load it.
 pub(super) async fn keep(holder: Arc<Holder>, order: Order) -> Result<(), Stop> {
-    let context = &holder.context;
+    let (context, has_label) = (&holder.context, &holder.has_label);
     let recall = |context: &Context| notes::recall(context, UNLABELLED);
     let is_upgraded = on_disk(context, recall).await? == Some(Unlabelled::Upgraded);
-    // An operator's word counts only if it is given after this start.
-    let mut started_at = None;
+    let mut has_had_label = has_label.load(Ordering::Relaxed);
+    // The Raft index at which the label was missed. An operator's word counts only after that.
+    let mut missed_at = None;
     loop {
         context.env.tick(INTERVAL).await;
-        let has_label = holder.has_label.load(Ordering::Relaxed);
-        if on_disk(context, find).await == Some(!has_label) {
-            let change = if has_label { "gone" } else { "come back" };
-            return Err(Stop::Restart(format!("the label in shares/ has {change}")));
-        }
-        if has_label || !holder.caught_up.load(Ordering::Relaxed) {
-            continue;
-        }
-        let set_view = order.set_view();
-        let started_at = *started_at.get_or_insert(set_view.applied);
-        let reopened_at = set_view.losses.reopened_at.get(&context.identity.set());
-        let is_due = reopened_at.is_some_and(|&at| at > started_at)
-            || !holder.planner.lock().is_recovering()
-                && (is_upgraded || context.peers.set_health().has_labelled_majority());
-        if is_due {
-            match on_disk(context, write).await {
-                Ok(()) => holder.has_label.store(true, Ordering::Relaxed),
-                Err(error) => tracing::debug!("shares/ cannot be labelled yet: {error}"),
+        match (on_disk(context, find).await, has_label.load(Ordering::Relaxed)) {
+            (Some(true), _) if !has_had_label => {
+                return Err(Stop::Restart("the disk of shares/ has been mounted".into()));
             }
+            (Some(true), _) => {
+                has_label.store(true, Ordering::Relaxed);
+                missed_at = None;
+            }
+            (Some(false), true) => {
+                has_label.store(false, Ordering::Relaxed);
+                context.env.sleep(PEERS_NOTICE).await;
+            }
+            (Some(false), false) if holder.caught_up.load(Ordering::Relaxed) => {
+                let set_view = order.set_view();
+                let since = *missed_at.get_or_insert(set_view.applied);
+                let reopened_at = set_view.losses.reopened_at.get(&context.identity.set());
+                let is_due = reopened_at.is_some_and(|&at| at > since)
+                    || !holder.planner.lock().is_recovering()
+                        && (is_upgraded && !has_had_label
+                            || context.peers.set_health().has_labelled_majority());
+                // If this fails, as on a full disk, it is tried again.
+                if is_due && on_disk(context, write).await.is_ok() {
+                    (has_had_label, missed_at) = (true, None);
+                    has_label.store(true, Ordering::Relaxed);
+                }
+            }
+            _ => {}
         }
     }
 }

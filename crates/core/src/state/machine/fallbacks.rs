@@ -1,7 +1,7 @@
 //! Applying the entries that a recovery's source did not know to be committed, so that each write can
 //! still be undone. See [`Fallback`].
 
-use shardwright_api::{Command, Op, Pending, Position, Step};
+use shardwright_api::{Command, Key, Op, Pending, Position, Step, UploadId};
 
 use super::Machine;
 use super::writes::Incoming;
@@ -45,13 +45,9 @@ impl Machine {
                 }
                 return Ok(result);
             }
-            Action::Client(command) => match command {
-                Command::Put { key, .. } => (key.clone(), None),
-                Command::Multipart { key, step } => match **step {
-                    Step::Part { upload, number, .. } => (key.clone(), Some((upload, number))),
-                    _ => (key.clone(), None),
-                },
-                _ => return self.apply_action(action, incoming, ops),
+            Action::Client(command) => match target_of(command) {
+                Some(target) => target,
+                None => return self.apply_action(action, incoming, ops),
             },
             Action::NoRoom | Action::Change(..) | Action::Administer(..) => {
                 return self.apply_action(action, incoming, ops);
@@ -129,5 +125,23 @@ impl Machine {
                 self.free(&[copy])
             }
         }
+    }
+}
+
+/// The key that a command may write a value to, and the part if it is that.
+fn target_of(command: &Command) -> Option<(Key, Option<(UploadId, u16)>)> {
+    match command {
+        Command::Put { key, .. } => Some((key.clone(), None)),
+        Command::Multipart { key, step } => match **step {
+            Step::Part { upload, number, .. } => Some((key.clone(), Some((upload, number)))),
+            Step::Complete { .. } => Some((key.clone(), None)),
+            Step::Begin { .. } | Step::Abort { .. } => None,
+        },
+        Command::Once { command, .. } => target_of(command),
+        Command::CreateBucket { .. }
+        | Command::DeleteBucket { .. }
+        | Command::Delete { .. }
+        | Command::Append { .. }
+        | Command::Trim { .. } => None,
     }
 }
