@@ -29,11 +29,11 @@ Servers whose disks go missing one at a time are each repaired, as after any los
 
 ## The cost
 
-- A set that has really lost more than F servers' shares takes no values until an operator says so. The test of the runbook for lost values has that step now.
+- A set that has really lost more than F servers' shares takes no values until an operator says so. Three tests of such losses have that step now.
 - A server that was repaired while F others were down stays `recovering` until one of them is back.
 - Each server looks for its label four times a second. The data directory's version is now 8.
 
 ## The tests
 
 `new_values_avoid_a_set_that_started_before_its_data_directories_were_mounted`, `a_set_whose_shares_are_not_mounted_refuses_values_even_if_it_had_none`,
-`a_set_that_has_lost_its_shares_takes_values_again_once_it_is_reopened`, and for version 7 `the_directories_of_the_previous_release_are_adopted_with_all_that_they_hold`.
+`a_set_whose_shares_are_unmounted_while_it_runs_refuses_values_until_they_are_back`, `a_set_that_has_lost_its_shares_takes_values_again_once_it_is_reopened`, and for version 7 `the_directories_of_the_previous_release_are_adopted_with_all_that_they_hold`.

@@ -236,7 +236,8 @@ async fn a_value_with_too_few_fragments_left_is_unavailable_and_not_absent() {
         assert!(error.contains("503") && error.contains("fragments"), "{error}");
     }
     assert_eq!(cluster.client().head(BUCKET, key).await.unwrap().unwrap().size, MIB as u64);
-    // The cluster can settle again once the lost value has been deleted.
+    // The cluster can settle again once the lost value has been deleted, and the set reopened.
     cluster.client().delete(BUCKET, key).await.unwrap();
+    cluster.reopen(0).await;
     cluster.settled().await;
 }

@@ -53,7 +53,7 @@ async fn lost_values_are_a_problem_and_are_listed_until_they_are_deleted() {
 
     lose_shares(&mut cluster, &[0, 1, 2]);
     cluster.serving().await;
-    run(&cluster, "cluster reopen 0").await;
+    cluster.reopen(0).await;
     let later = Values::write(&client, [KIB; 20]).await;
     let lost = listed(&cluster).await;
     let expected: BTreeSet<_> = doomed.keys().chain(["completed"]).collect();

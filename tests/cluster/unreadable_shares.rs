@@ -85,9 +85,10 @@ async fn wrong_permissions_on_every_server_lose_nothing() {
     assert_whole(cluster, values).await;
 }
 
+/// The label stays. Without it the disk would seem to be unmounted, and the set would take no writes.
 fn move_files(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
-    for file in files::under(from) {
+    for file in files::under(from).into_iter().filter(|it| it.extension().unwrap() != "label") {
         fs::rename(&file, to.join(file.file_name().unwrap())).unwrap();
     }
 }

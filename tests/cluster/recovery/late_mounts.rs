@@ -3,10 +3,10 @@
 use std::fs;
 use std::path::PathBuf;
 
-use shardwright_client::{ClusterFile, Status};
+use shardwright_client::Status;
 
 use super::{SIZES, two_sets_with_values_in_the_second, write_in_turn};
-use crate::harness::{BUCKET, Cluster, KIB, Value, Values, files, refusal, shardwright, succeeds};
+use crate::harness::{BUCKET, Cluster, KIB, Values, files};
 
 /// A directory that is a disk of its own, and is not mounted.
 struct Unmounted {
@@ -46,6 +46,11 @@ async fn mount(cluster: &mut Cluster, set: usize, disks: Vec<Unmounted>) {
     cluster.serving().await;
 }
 
+async fn assert_refuses_values(cluster: &Cluster, id: usize) {
+    let answer = cluster.at(id).put(BUCKET, "new", "value").await;
+    assert!(answer.is_err_and(|error| error.is_transient()), "server {id} has taken a value");
+}
+
 fn is_closed(status: &Status) -> bool {
     let mut problems = status.sets.iter().filter_map(|set| set.problem.as_ref());
     problems.any(|problem| problem.contains("cluster reopen"))
@@ -71,7 +76,7 @@ async fn a_set_whose_shares_are_not_mounted_refuses_values_even_if_it_had_none()
     let disks = start_early(&mut cluster, 0, "shares").await;
     for _ in 0..2 {
         for id in cluster.all() {
-            assert_eq!(refusal(cluster.at(id).put(BUCKET, "new", "value").await), 503);
+            assert_refuses_values(&cluster, id).await;
         }
         cluster.until(0, "the reason to be given", is_closed).await;
         cluster.kill(&cluster.all());
@@ -95,10 +100,9 @@ async fn a_set_that_has_lost_its_shares_takes_values_again_once_it_is_reopened()
     let mut lost = Values::write(&cluster.client(), [100 * KIB; 3]).await;
     start_early(&mut cluster, 0, "shares").await;
     lost.delete_all(&cluster.client()).await;
-    assert_eq!(refusal(cluster.at(0).put(BUCKET, "new", Value::fresh(KIB).bytes()).await), 503);
+    assert_refuses_values(&cluster, 0).await;
 
-    let cluster_file = cluster.site.path(ClusterFile::NAME);
-    succeeds(shardwright("cluster reopen 0 --cluster").arg(cluster_file)).await;
+    cluster.reopen(0).await;
     let values = Values::write(&cluster.client(), SIZES).await;
     cluster.settled().await;
     values.check(&cluster.client()).await;
@@ -109,5 +113,22 @@ async fn a_set_that_has_lost_its_shares_takes_values_again_once_it_is_reopened()
     cluster.start(&cluster.all());
     cluster.serving().await;
     cluster.until(0, "the set to close", is_closed).await;
-    assert_eq!(refusal(cluster.at(0).put(BUCKET, "new", "value").await), 503);
+    assert_refuses_values(&cluster, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_set_whose_shares_are_unmounted_while_it_runs_refuses_values_until_they_are_back() {
+    let mut cluster = Cluster::uncached(3).await;
+    let mut values = Values::write(&cluster.client(), SIZES).await;
+    cluster.settled().await;
+    cluster.pause(&cluster.all());
+    let unmount = |id| Unmounted::new(&cluster, id, cluster.data_dir(id).join("shares"));
+    let disks = Vec::from_iter(cluster.all().into_iter().map(unmount));
+    cluster.resume(&cluster.all());
+    cluster.until(0, "the set to close", is_closed).await;
+    assert_refuses_values(&cluster, 0).await;
+
+    mount(&mut cluster, 0, disks).await;
+    values.write_more(&cluster.client(), SIZES).await;
+    values.check(&cluster.client()).await;
 }

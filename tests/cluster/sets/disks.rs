@@ -91,6 +91,7 @@ async fn a_set_that_has_lost_too_many_disks_says_so_until_its_values_are_given_u
     for object in client.list_all(BUCKET, "").await.unwrap() {
         client.delete(BUCKET, &object.key).await.unwrap();
     }
+    scene.cluster.reopen(1).await;
     scene.cluster.recovered().await;
     scene.cluster.until(0, "the problem to go", |status| status.sets[1].problem.is_none()).await;
 }

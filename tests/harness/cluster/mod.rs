@@ -94,6 +94,13 @@ impl Cluster {
         self.client().create_bucket(BUCKET).await.unwrap();
     }
 
+    /// Has a set take new values again, after more than F of its servers have lost their shares.
+    pub async fn reopen(&mut self, set: usize) {
+        self.serving().await;
+        let mut reopen = shardwright(&format!("cluster reopen {set} --cluster"));
+        succeeds(reopen.arg(self.site.path(ClusterFile::NAME))).await;
+    }
+
     /// Changes settings, from these servers' next start.
     pub fn tune(&self, ids: &[usize], tuning: &[(&str, usize)]) {
         for path in ids.iter().map(|&id| self.config(id)) {

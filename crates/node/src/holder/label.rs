@@ -49,7 +49,7 @@ impl Unlabelled {
 /// The label is an empty file, so that it can neither rot nor fail to fit.
 fn path(context: &Context) -> String {
     let Owner { cluster, server } = context.identity.owner();
-    format!("shares/{cluster:016x}-{server}.label")
+    format!("shares/{cluster:016x}-{server}-shares.label")
 }
 
 /// Whether the label is there. An error other than its absence says nothing.
