@@ -20,7 +20,9 @@ pub(crate) fn status(context: &Context, server: Option<&Server>) -> Status {
         status.position = set_view.position.0;
         status.live_bytes =
             order.sizes().values().map(|size| size.live_bytes).fold(0, u64::saturating_add);
-        status.settled = status.problem.is_none() && set_view.losses.fallbacks == 0 && set_report.is_settled_at(&set_view);
+        status.settled = status.problem.is_none()
+            && set_view.losses.fallbacks == 0
+            && set_report.is_settled_at(&set_view);
     }
     status.spare_failures = set_report.spare_failures(context.identity.shape);
     status.lost_packs = set_report.lost_packs();
