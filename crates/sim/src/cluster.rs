@@ -364,6 +364,9 @@ impl Cluster {
         let seems_old = self.set_of(id) > 0 && self.server(id).missed_shares;
         let may_rejoin = seems_old || self.server(id).may_rejoin;
         let (justified, what, max_delay_ms) = match stop {
+            Stop::Restart(ref why) if why.contains("shares/ has been mounted") => {
+                (self.server(id).missed_shares, "stop: for a late mount", 20)
+            }
             Stop::Restart(_) | Stop::Superseded => {
                 (self.is_harmed(id) || may_rejoin, "stop: to rejoin", 20)
             }
