@@ -116,6 +116,7 @@ the README's [known issues](../README.md#known-issues).
 - [One wrong clock deleted objects that were seconds old](bug-wrong-clock-expires-early.md)
 - [`status --wait-up` vouched for the machine that was being replaced](bug-wait-up-vouches-for-the-old-machine.md)
 - [A set that started before its disks were mounted acknowledged writes that the mounts then hid](bug-late-mount-hides-writes.md)
+- [One miscoded share gave wrong bytes, and a copy made them permanent](bug-miscoded-share.md)
 
 **Backups and disaster recovery**
 

@@ -61,13 +61,7 @@ A helper reads a volume in steps of 4 MiB into one buffer, so that it can verify
 
 ## A miscoded share
 
-A share that was wrong before its checksums were made passes every check but that of a whole value. The reader that meets one decodes from
-other shares, counts it in `miscoded_reads_total`, and logs its holder, for [an operator to rebuild](../docs/operations.md#a-miscoded-share).
-
-For a time the holder replaced such a share by itself, if two helpers agreed on other bytes for it. We removed that. It was the only code that replaced
-stored bytes which pass their checksums, and the simulator had no such fault, so one test with real servers was all that checked it. We could have simulated
-the fault instead. But the scrub cannot see such a share, so the repair never covered more than those that a read happened to meet. And the cause is a faulty
-machine, which needs an operator in any case. The cost is that the pack survives one failure fewer until somebody acts.
+A share that was wrong before its checksums were made passes every check but that of a whole extent. [Its own entry](bug-miscoded-share.md) says how it is read around and replaced.
 
 ## What went wrong
 

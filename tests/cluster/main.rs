@@ -36,6 +36,7 @@ mod lost_disks;
 mod lost_shares;
 mod lost_values;
 mod mirror;
+mod miscoded;
 mod monitoring;
 mod multipart;
 mod objects;

@@ -59,6 +59,8 @@ pub enum Flaw {
     KeepIdleGuests,
     /// A share that cannot be read is taken to be lost, and its blocks are freed.
     FreeUnreadable,
+    /// A read of a range checks its blocks' checksums, and not that of the value as it was written.
+    TrustBlocksOfRanges,
     /// A restart believes the cached bytes of a file of shares, though their sync may have failed.
     TrustCache,
     /// One copy of a share is dropped because the index in memory has another, which is not read.
@@ -136,7 +138,7 @@ pub(crate) fn spoils_tables() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 36] = [
+    pub const ALL: [Flaw; 37] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -159,6 +161,7 @@ impl Flaw {
         Flaw::TrustOldShares,
         Flaw::KeepIdleGuests,
         Flaw::FreeUnreadable,
+        Flaw::TrustBlocksOfRanges,
         Flaw::TrustCache,
         Flaw::TrustSecondCopy,
         Flaw::SkipRecovery,

@@ -162,6 +162,11 @@ fn freeing_a_share_that_cannot_be_read_is_caught() {
 }
 
 #[test]
+fn trusting_the_blocks_of_a_range_is_caught() {
+    is_caught(Flaw::TrustBlocksOfRanges, "altered");
+}
+
+#[test]
 fn believing_the_cache_after_a_failed_sync_is_caught() {
     is_caught(Flaw::TrustCache, "not durable");
 }

@@ -21,7 +21,7 @@ pub use index::{COPY_OVERHEAD_BYTES, ImportedLevel, IndexSizes, IndexStats, LsmI
 pub use os_disk::OsDisk;
 pub use raft_log::{Base, DeadSegments, Entry, HardState, LogWrite, RaftLog, Recovered, births};
 pub use shares::{
-    Delivery, Origin, Rechecked, ScrubPace, ShareOptions, ShareStore, Usage, WouldBlock,
+    Correction, Delivery, Origin, Rechecked, ScrubPace, ShareOptions, ShareStore, Usage, WouldBlock,
 };
 
 #[cfg(test)]

@@ -126,7 +126,7 @@ async fn a_full_volume_is_read_and_refilled_with_twelve_of_twenty_five_down() {
 }
 
 #[tokio::test]
-async fn a_miscoded_share_of_a_volume_is_read_around_and_reported() {
+async fn a_miscoded_share_of_a_volume_is_read_around_and_then_replaced() {
     // Each of the three fragments has four values and a little of the table of contents: 512 blocks.
     const VALUE_BYTES: usize = SEGMENT_BYTES - KIB;
     let mut cluster = Cluster::tuned(5, &tuning()).await;
@@ -165,9 +165,9 @@ async fn a_miscoded_share_of_a_volume_is_read_around_and_reported() {
     let names_the_holder = |report: &&str| report.ends_with(&format!("server={id}"));
     assert!(!reports.is_empty() && reports.iter().all(names_the_holder), "{reports:?}");
 
-    // The runbook's remedy gives that server a share that the cluster can depend on.
+    // That server gets a share that the cluster can depend on, with no help.
+    cluster.until(id, "a correction", |status| status.nodes[id].damaged_shares > 0).await;
     cluster.kill(&[id]);
-    cluster.wipe(&[id]);
     cluster.start(&[id]);
     cluster.recovered().await;
     cluster.depend_on(&[id]);

@@ -215,6 +215,8 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
                     sources: vec![ServerId(0); 3],
                 },
             },
+            Request::Checksums { pack: *id, start: 0, steps: vec![1, len] },
+            Request::Miscoded(*id),
             Request::SetReport,
             Request::Probe,
             Request::Relay(RelayRequest::Ask(

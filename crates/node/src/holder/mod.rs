@@ -8,6 +8,7 @@
 //! - [`announce`] tells the other servers, through the log, what this one holds.
 //! - [`prune`] drops the layers above each pack's floor, and the shares of dead packs.
 //! - [`repair`] fetches the shares that are missing, and [`scrub`] finds those that are damaged.
+//! - [`miscoded`] keeps track of the shares that pass their checksums but are wrong.
 //! - [`inventory`] and [`lost`] find the packs and the values that cannot be rebuilt.
 //! - [`stores`] makes flash and drives look like one store. [`drives`] keeps the drives in use,
 //!   [`migrate`] moves shares between them, and [`copies`] drops the copies that this leaves.
@@ -23,6 +24,7 @@ mod inventory;
 pub(crate) mod label;
 mod lost;
 mod migrate;
+mod miscoded;
 mod opening;
 mod prune;
 mod prune_ahead;
@@ -44,6 +46,7 @@ use shardwright_consensus::pack_table::PackTableObserver;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::model::ids::{Incarnation, PackId};
 use shardwright_core::model::rows::PackPage;
+use shardwright_core::model::seal::{BLOCK_BYTES, checksum};
 use shardwright_core::model::set::SetView;
 use shardwright_core::policy::room::{Limit, Purpose};
 use shardwright_core::prune::planner::{Backlog, Contradiction, PrunePlanner};
@@ -78,6 +81,7 @@ pub(crate) struct Holder {
     mounts: Mounts,
     planner: Mutex<PrunePlanner<Stores>>,
     intake: Intake,
+    accused: miscoded::Accused,
     reads: Arc<Semaphore>,
     read_threads: Arc<Semaphore>,
     /// Whether the planner has been current at least once since the start.
@@ -116,6 +120,7 @@ impl Holder {
             mounts: Mounts::default(),
             planner: Mutex::new(planner),
             intake: Intake::new(context),
+            accused: miscoded::Accused::default(),
             reads: Arc::new(Semaphore::new(READS_IN_FLIGHT)),
             read_threads: Arc::new(Semaphore::new(READ_THREADS)),
             caught_up: AtomicBool::new(false),
@@ -206,6 +211,24 @@ impl Holder {
         }
     }
 
+    /// Serves a reader the checksums of consecutive pieces of layer 0, which have these lengths.
+    pub(crate) fn serve_checksums(
+        &self,
+        pack: PackId,
+        start: usize,
+        steps: Vec<u32>,
+        responder: Responder,
+    ) {
+        let len: usize = steps.iter().map(|&step| step as usize).sum();
+        let Some(store) = self.shares.holding(pack) else { return responder.reply(Reply::Refused) };
+        self.serve(store, responder, move |shares| {
+            let blocks = shares.read(pack, 0, start..start + len)?.bytes;
+            let mut rest = blocks.get(start % BLOCK_BYTES..)?;
+            let sum = |&step: &u32| rest.split_off(..step as usize).map(checksum);
+            Some(Reply::Checksums(steps.iter().map(sum).collect::<Option<_>>()?))
+        });
+    }
+
     /// Serves a reader the parts of all its layers that these columns depend on.
     pub(crate) fn serve_share(
         &self,
@@ -278,8 +301,10 @@ impl Holder {
         // about 2.
         let due_on_disk = 2 * compaction.due_bytes;
         let has_lost_shares = !self.has_label.load(Ordering::Relaxed);
-        let recovering =
-            !self.caught_up.load(Ordering::Relaxed) || planner.is_recovering() || has_lost_shares;
+        let recovering = !self.caught_up.load(Ordering::Relaxed)
+            || planner.is_recovering()
+            || has_lost_shares
+            || !self.accused.is_empty();
         let mut status = NodeStatus {
             state: if recovering { NodeState::Recovering } else { NodeState::Up },
             incarnation: self.incarnation.0,

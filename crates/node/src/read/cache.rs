@@ -22,9 +22,9 @@ const BYTES_PER_MISS: u64 = 64 << 10;
 
 /// An extent's pack, offset, length and checksum. With all four in the key, a peer's wrong request
 /// cannot poison the entry for a correct one.
-type Key = (PackId, u32, u32, u32);
+pub(super) type Key = (PackId, u32, u32, u32);
 
-fn key(extent: &Extent) -> Key {
+pub(super) fn key(extent: &Extent) -> Key {
     (extent.pack, extent.offset, extent.len, extent.checksum)
 }
 

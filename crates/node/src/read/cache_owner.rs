@@ -102,8 +102,9 @@ impl Reader {
         if let Some(bytes) = self.cache.get(&extent) {
             return responder.reply(Reply::Extent { bytes: bytes.slice(range), was_cached: true });
         }
-        let memory = self.read_ahead.memory.try_reserve(range.len() as u64);
-        let Some((memory, permit)) = memory.zip(self.limiter.try_admit(range.len())) else {
+        let bytes = self.bytes_to_fetch(&extent, &range);
+        let memory = self.read_ahead.memory.try_reserve(bytes as u64);
+        let Some((memory, permit)) = memory.zip(self.limiter.try_admit(bytes)) else {
             return responder.reply(Reply::Busy);
         };
         let reader = self.clone();

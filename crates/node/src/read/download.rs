@@ -202,7 +202,13 @@ async fn fetch_with_retries(
     max_bytes: usize,
     rank: Rank,
 ) -> Fetched {
-    let range = chunk.range.start..chunk.range.end.min(chunk.range.start + max_bytes);
+    // A fetch that stops at the end of a step can be verified without fetching more.
+    let step_bytes = reader.read_ahead.copy_bytes();
+    let end = match chunk.range.start + max_bytes {
+        end if end >= chunk.range.end => chunk.range.end,
+        end => end / step_bytes * step_bytes,
+    };
+    let range = chunk.range.start..end;
     loop {
         let source = chunk.source(&range);
         let read = reader.read_chunk(client, &chunk.extent, range.clone(), source, rank);

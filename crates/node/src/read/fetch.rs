@@ -19,7 +19,7 @@ use shardwright_api::{Client, Result};
 use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::rows::Extent;
-use shardwright_core::model::seal::{Label, Sealed, checksum_of, whole_blocks};
+use shardwright_core::model::seal::{Label, Sealed, whole_blocks};
 use shardwright_env::{Class, Lane, MovingAverage, Rank};
 use shardwright_erasure::Level;
 use shardwright_runtime::budget::{Budget, Reservation};
@@ -28,9 +28,11 @@ use shardwright_runtime::hedges::HedgeBudget;
 
 use super::cache::Cache;
 use super::cache_owner::HitRate;
+use super::miscoded::Suspicions;
 use super::read_ahead::{BufferHandle, ReadAhead};
 use super::rebuild::REBUILD_BYTES;
 use super::stripe::{Stripe, StripeRead, TooFew};
+use super::verify::Verified;
 use crate::admission::Limiter;
 
 /// The minimum time to wait for the servers that have been asked, once no others are left to ask.
@@ -48,6 +50,8 @@ pub(crate) struct Reader {
     pub(super) context: Arc<Context>,
     pub(super) order: Order,
     pub(super) cache: Cache,
+    pub(super) verified: Verified,
+    pub(crate) suspicions: Suspicions,
     pub(super) owner_hits: HitRate,
     pub(super) limiter: Arc<Limiter>,
     pub(crate) read_ahead: Arc<ReadAhead>,
@@ -77,6 +81,8 @@ impl Reader {
     pub(crate) fn new(context: Arc<Context>, order: Order) -> Reader {
         Reader {
             cache: Cache::new(context.settings.cache_bytes),
+            verified: Verified::new(&context.env),
+            suspicions: Suspicions::default(),
             owner_hits: HitRate::default(),
             limiter: Limiter::new(&context, context.settings.read_memory_bytes),
             read_ahead: ReadAhead::new(&context),
@@ -112,7 +118,8 @@ impl Reader {
             "an extent is checked before it is read"
         );
         assert!(range.end <= extent.len as usize, "a read stays inside its extent");
-        let memory = self.read_ahead.reserve(client, range.len() as u64).await?;
+        let bytes = self.bytes_to_fetch(extent, &range);
+        let memory = self.read_ahead.reserve(client, bytes as u64).await?;
         if let Some(value) = self.cache.get(extent) {
             self.context.counters.cache_hits.inc();
             // Copy a short range. A slice would keep the whole value in memory, uncounted, after
@@ -136,10 +143,10 @@ impl Reader {
         rank: Rank,
         memory: Reservation,
     ) -> Result<Option<BufferHandle>> {
-        let len = range.len();
+        let (len, fetched_bytes) = (range.len(), self.bytes_to_fetch(extent, &range));
         self.limiter.fit_link();
-        let _permit = self.limiter.admit(client, len).await?.start();
-        self.context.hedges.earn(len as u64);
+        let _permit = self.limiter.admit(client, fetched_bytes).await?.start();
+        self.context.hedges.earn(fetched_bytes as u64);
         let pieces = match source {
             Source::Fragments => self.fetch_from_set(extent, range, rank).await?,
             Source::Value { gateway } if self.is_worth_caching(extent, gateway) => {
@@ -220,7 +227,7 @@ impl Reader {
         rank: Rank,
     ) -> Fetched {
         if extent.set == self.context.identity.set() {
-            Ok(self.fetch_stripes(extent, range, rank).await)
+            Ok(self.fetch_verified(extent, range, rank).await)
         } else {
             Ok(self.ask_foreign_set(extent, range, rank).await?.map(|bytes| vec![bytes]))
         }
@@ -231,20 +238,16 @@ impl Reader {
         self.context.env.sleep(RETRY_WAIT).await;
     }
 
-    /// A range of an extent of this server's set.
+    /// A range of an extent of this server's set. Only its blocks' checksums have been checked.
     pub(super) async fn fetch_stripes(
         &self,
         extent: &Extent,
         range: Range<usize>,
         rank: Rank,
     ) -> Option<Vec<Bytes>> {
-        let stripes = Stripe::across(&self.context.code, extent, range.clone());
+        let stripes = Stripe::across(&self.context.code, extent, range);
         let reads = stripes.iter().map(|stripe| self.read_stripe(extent, stripe, rank));
-        let pieces = futures::future::try_join_all(reads).await.ok()?.concat();
-        if range.len() == extent.len as usize && checksum_of(&pieces) != extent.checksum {
-            return Some(vec![self.search_shares(extent, lane_of(rank)).await?]);
-        }
-        Some(pieces)
+        Some(futures::future::try_join_all(reads).await.ok()?.concat())
     }
 
     async fn read_stripe(

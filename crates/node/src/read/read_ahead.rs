@@ -105,7 +105,10 @@ impl ReadAhead {
 
     pub(super) fn put(self: &Arc<Self>, pieces: Vec<Bytes>, memory: Reservation) -> BufferHandle {
         let mut entry = Entry { pieces: pieces.into(), memory };
-        if entry.pieces.iter().map(Bytes::len).sum::<usize>() <= self.copy_bytes {
+        let bytes: usize = entry.pieces.iter().map(Bytes::len).sum();
+        // More may have been fetched, in order to verify these.
+        entry.memory.resize(entry.bytes().min(bytes as u64));
+        if bytes <= self.copy_bytes {
             return BufferHandle { state: State::Copied(entry.copy(self.copy_bytes)) };
         }
         let number = self.entries.lock().add(entry);

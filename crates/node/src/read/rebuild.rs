@@ -39,7 +39,7 @@ impl Reader {
         let stripes = Stripe::across(code, extent, 0..len);
         let ([stripe], true) = (&stripes[..], self.is_large(extent.len)) else {
             return Some(
-                self.fetch_stripes(extent, 0..len, self.background_rank()).await?.concat().into(),
+                self.fetch_verified(extent, 0..len, self.background_rank()).await?.concat().into(),
             );
         };
         let bytes = match self.read_in_steps(extent, stripe).await {
@@ -57,7 +57,8 @@ impl Reader {
         }
     }
 
-    /// The table of contents of a pack in this set, if it has one and that can be read.
+    /// The table of contents of a pack in this set, if it has one and that can be read. It is only a
+    /// hint, so it is not worth reading the whole pack to verify it.
     pub(crate) async fn read_contents(&self, id: PackId, pack: &Pack) -> Option<Vec<u8>> {
         let range = pack.value_bytes as usize..pack.len as usize;
         if !(1..=MAX_TABLE_BYTES as usize).contains(&range.len()) {

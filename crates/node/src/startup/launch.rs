@@ -16,7 +16,7 @@ use super::directory::{Contents, retry_while_full};
 use crate::holder::{Holder, label};
 use crate::keyring::KeyringCache;
 use crate::maintenance::addresses::{self, Moves};
-use crate::maintenance::{compactor, expiry, fallbacks, tasks};
+use crate::maintenance::{compactor, expiry, fallbacks, miscoded, tasks};
 use crate::read::{Reader, Waiting};
 use crate::server::Server;
 use crate::telemetry::heartbeat;
@@ -38,6 +38,7 @@ pub(crate) async fn launch(
     let Contents { incarnation, durable, shares } = contents;
     let has_label = retry_while_full(context, label::examine).await?;
     let holder = Holder::new(context, incarnation, shares, has_label);
+    holder.recall_accusations().await?;
     holder.open_drives().await;
     let order = match durable {
         Some(durable) => {

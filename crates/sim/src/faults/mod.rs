@@ -17,6 +17,7 @@ mod gray;
 mod index;
 mod lasting;
 mod lost_voters;
+mod miscoding;
 mod rollbacks;
 mod shares;
 mod snapshots;
@@ -43,6 +44,8 @@ pub use self::index::IndexFiles;
 pub use self::lasting::crash_with_longest_logs_on;
 pub use self::lasting::{Disabled, lose_too_many_disks, outlast_gray_minorities};
 pub use self::lost_voters::lose_voters_and_recover;
+#[cfg(test)]
+pub use self::miscoding::miscode;
 #[cfg(test)]
 pub use self::rollbacks::{Backup, hide, reveal};
 #[cfg(test)]
@@ -82,6 +85,7 @@ enum Fault {
     FoundDisk,
     VanishedFiles,
     Rot,
+    Miscoding,
 }
 
 /// Which faults one run has, and how often.
@@ -121,6 +125,7 @@ impl FaultMix {
             (FoundDisk, 2),
             (VanishedFiles, 2),
             (Rot, 2),
+            (Miscoding, 2),
         ];
         let mix = usual.map(|(fault, weight)| (fault, weight * rng.pick(&[0, 1, 1, 3])));
         FaultMix {
@@ -260,6 +265,7 @@ impl Injector {
             Fault::LostTail => self.lose_tails(victims).await,
             Fault::FoundDisk => self.lose_and_find(victims).await,
             Fault::VanishedFiles => self.hide_files(victims).await,
+            Fault::Miscoding => self.miscode_shares(victims),
             Fault::Rot => {
                 self.keep_to_budget(&mut victims);
                 victims.iter().for_each(|&id| self.rot(id));

@@ -20,6 +20,7 @@ mod keys;
 mod lasting;
 mod links;
 mod lost_shares;
+mod miscoded;
 mod old_disks;
 mod relays;
 mod restarts;

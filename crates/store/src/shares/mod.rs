@@ -11,14 +11,15 @@
 //! - [`copies`] and [`origin`] say when one copy of a share may be dropped because of another.
 //! - [`recover`] rebuilds the index after a restart, from the footers or their copies in [`hints`].
 //!
-//! A pack's id always means the same bytes, so all intact copies of a layer are equal. That is why
-//! there are no tombstones or versions: a pruned layer that reappears after a restart only wastes
-//! space until it is pruned again.
+//! A pack's id always means the same bytes, so all intact copies of a layer are equal, unless one
+//! was miscoded ([`correct`]). That is why there are no tombstones or versions: a pruned layer that
+//! reappears after a restart only wastes space until it is pruned again.
 //!
 //! The index's lock is never held across I/O. The other locks are, and they are taken in the order
 //! in which [`ShareStore`] lists them.
 
 mod copies;
+mod correct;
 mod files;
 mod hints;
 mod names;
@@ -45,6 +46,7 @@ use shardwright_core::model::seal::Sealed;
 use shardwright_env::Disk;
 use shardwright_erasure::Level;
 
+pub use self::correct::Correction;
 use self::files::Files;
 pub use self::origin::Origin;
 use self::progress::ProgressMark;

@@ -94,13 +94,25 @@ impl Writer {
     /// full until it has overwritten the whole file, since truncating it would make an append wait
     /// for blocks to be freed.
     pub fn close_spent(&mut self, store: &ShareStore) -> Result<()> {
-        let is_spent = |open: &mut OpenSegment| {
+        self.close_if(store, |open| {
             let account = store.index.lock().space.account(open.segment.id);
             account.is_some_and(|it| it.evacuating)
                 || open.size >= store.options.segment_bytes && open.covers_its_file(store)
-        };
+        })
+    }
+
+    /// Closes the open segments, so that the next commit goes into the newest of all.
+    pub fn close_all(&mut self, store: &ShareStore) -> Result<()> {
+        self.close_if(store, |_| true)
+    }
+
+    fn close_if(
+        &mut self,
+        store: &ShareStore,
+        is_due: impl Fn(&OpenSegment) -> bool,
+    ) -> Result<()> {
         for stream in &mut self.streams {
-            if let Some(open) = stream.take_if(is_spent) {
+            if let Some(open) = stream.take_if(|open| is_due(open)) {
                 if !open.covers_its_file(store) {
                     open.cut(store)?;
                 }

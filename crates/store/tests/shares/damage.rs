@@ -196,3 +196,27 @@ fn mangled_files_never_yield_wrong_bytes_and_are_mended() {
         (0..20).for_each(|number| assert_holds(&store, number, 3));
     }
 }
+
+#[test]
+fn a_miscoded_layer_that_has_been_replaced_does_not_return_after_a_crash() {
+    for is_reclaimed in [false, true] {
+        let (disk, right) = (MemoryDisk::new(0), [layer(pack(1), 0, 300)]);
+        let store = open(&disk);
+        // The segment for volumes is older than the one with the wrong layer.
+        store.append_volumes(&[delivery(2, 0, &[100])]).unwrap();
+        let label = Label { pack: pack(1), owner: OWNER, layer: 0 };
+        let layers = vec![Sealed::new(label, vec![7; 300].into())];
+        store.append(&[Delivery { pack: pack(1), first_layer: 0, layers }]).unwrap();
+        assert_eq!(store.correct(pack(1), &right), Ok(shardwright_store::Correction::Replaced));
+        assert_eq!(store.correct(pack(1), &right), Ok(shardwright_store::Correction::Needless));
+        if is_reclaimed {
+            reclaim_all(&store, false);
+        }
+        disk.crash();
+        let has_wrong = |(path, _): &(String, u64)| {
+            contents(&disk, path).windows(300).any(|window| window == [7; 300])
+        };
+        assert_eq!(segments(&disk).iter().any(has_wrong), !is_reclaimed);
+        assert_eq!(open(&disk).read(pack(1), 0, ALL).as_ref(), right.first());
+    }
+}

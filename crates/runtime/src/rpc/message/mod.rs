@@ -220,6 +220,10 @@ pub enum Request {
     Recent { pack: PackId, start: u32, end: u32, priority: Priority },
     /// Send the blocks of every layer held that are needed to decode these columns of layer 0.
     Share { pack: PackId, pack_len: u32, start: u32, end: u32 },
+    /// Send the checksums of consecutive pieces of layer 0, which have these lengths.
+    Checksums { pack: PackId, start: u32, steps: Vec<u32> },
+    /// The receiver's share of this pack differs from what was written.
+    Miscoded(PackId),
     /// Decode this pack, and code these layers of the asker's share.
     Rebuild { id: PackId, pack: Pack, first_layer: Level, level: Level },
     /// To the leader: how far must a voter have applied the log before it serves a linearizable
@@ -366,6 +370,8 @@ pub enum Reply {
     Fragment(Sealed),
     Recent(Bytes),
     Share(Vec<Sealed>),
+    Checksums(Vec<u32>),
+    Miscoded,
     Rebuild(Vec<Sealed>),
     ReadIndex(Commit),
     Tables {

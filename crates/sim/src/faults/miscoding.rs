@@ -1,0 +1,55 @@
+//! Shares that pass their checksums but are wrong, as if a faulty server had coded them.
+
+use shardwright_core::model::ids::PackId;
+use shardwright_core::model::seal::{Label, Sealed};
+use shardwright_erasure::Level;
+
+use super::Injector;
+use super::files::is_own_share_file;
+use crate::check::open_shares;
+use crate::cluster::{Cluster, owner};
+use crate::trace::{count, say};
+
+/// Flips a bit of one stored layer, at `offset` modulo its length, and mends its block's checksum.
+/// Nothing shows that until a value is read from there, so the server counts as rotten.
+pub fn miscode(cluster: &Cluster, id: usize, pack: PackId, layer: Level, offset: usize) {
+    let disk = cluster.disk(id);
+    let right = open_shares(disk.copy(), id).read(pack, layer, 0..usize::MAX);
+    let Some(right) = right.filter(|right| !right.bytes.is_empty()) else { return };
+    let mut bytes = right.bytes.to_vec();
+    bytes[offset % right.bytes.len()] ^= 1;
+    let wrong = Sealed::new(Label { pack, owner: owner(id), layer }, bytes.into());
+    let [right, wrong] = [right, wrong].map(|it| [it.sums, it.bytes].concat());
+    for (path, _) in disk.files().into_iter().filter(|(path, _)| is_own_share_file(path, id)) {
+        let contents = disk.contents(&path).expect("it is listed");
+        let Some(start) = contents.windows(right.len()).position(|it| it == right) else {
+            continue;
+        };
+        say(format_args!("s{id} has layer {layer} of {pack} miscoded, in {path}"));
+        count("fault: miscoded share");
+        cluster.server(id).rotten = true;
+        for (at, (right, wrong)) in (start as u64..).zip(right.iter().zip(&wrong)) {
+            let bits = (0..8).filter(|bit| (right ^ wrong) >> bit & 1 == 1);
+            bits.for_each(|bit| disk.flip_bit(&path, at, bit));
+        }
+    }
+}
+
+impl Injector {
+    pub(super) fn miscode_shares(&mut self, mut victims: Vec<usize>) {
+        // A share could move to a drive, and so outlast the disk that counts as rotten.
+        if self.cluster.has_drives() {
+            return;
+        }
+        self.keep_to_budget(&mut victims);
+        for id in victims {
+            let shares = open_shares(self.cluster.disk(id).copy(), id);
+            let count = self.rng.pick(&[1, 4, 32]);
+            for pack in self.rng.sample(shares.packs(), count) {
+                let layers = usize::from(shares.level(pack).expect("it is held")) + 1;
+                let layer = self.rng.below(layers) as Level;
+                miscode(&self.cluster, id, pack, layer, self.rng.below(1 << 24));
+            }
+        }
+    }
+}

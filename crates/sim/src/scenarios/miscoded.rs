@@ -1,0 +1,108 @@
+//! Scenarios of shares that pass their checksums but are wrong.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_api::{Key, Name, NodeState, Service, Span};
+use shardwright_core::model::ids::PackId;
+use shardwright_core::model::seal::Sealed;
+use shardwright_erasure::CodeRow;
+use shardwright_node::Settings;
+
+use super::admission::put;
+use super::lasting::run_on_sizes;
+use super::until;
+use crate::check::{self, open_shares};
+use crate::client::{Client, PERMANENT_BUCKET};
+use crate::cluster::{Cluster, End};
+use crate::faults::miscode;
+use crate::history::{Request, Value};
+
+const VALUE: Value = Value { seed: 1, size: 100_000 };
+
+fn settings() -> Settings {
+    Settings { cache_bytes: 0, recent_bytes: 0, ..Settings::default() }
+}
+
+/// Writes the value, and returns its pack and that pack's holders, by row.
+async fn write(cluster: &Arc<Cluster>) -> (PackId, Vec<usize>) {
+    check::recovers(cluster).await;
+    put(cluster, 0, VALUE, false).await.unwrap();
+    cluster.sleep(Duration::from_secs(10)).await;
+    let oracle = cluster.oracle.lock();
+    let pack = oracle.extents.values().flatten().max_by_key(|it| it.len).expect("it is there").pack;
+    let holder = |row| usize::from(pack.place(cluster.shape, CodeRow(row)).0);
+    (pack, (0..cluster.shape.servers()).map(holder).collect())
+}
+
+/// Reads a range. The client checks its bytes.
+async fn read(cluster: &Arc<Cluster>, through: usize, first: u64, last: u64) {
+    let key = Key { bucket: PERMANENT_BUCKET.into(), key: VALUE.seed.to_string() };
+    let get = || Request::Get(Name::Key(key.clone()), Some(Span::From { first, last: Some(last) }));
+    Client::new(cluster).retry(through, get).await;
+}
+
+fn fragments(cluster: &Cluster, pack: PackId) -> Vec<Option<Sealed>> {
+    let durable = |id| open_shares(cluster.disk(id).durable_copy(), id);
+    cluster.ids().map(|id| durable(id).read(pack, 0, 0..usize::MAX)).collect()
+}
+
+async fn are_replaced(cluster: &Arc<Cluster>, pack: PackId, right: &[Option<Sealed>]) {
+    for _ in 0..60 {
+        if fragments(cluster, pack) == right {
+            return;
+        }
+        cluster.sleep(Duration::from_secs(1)).await;
+    }
+    panic!("a miscoded share has not been replaced");
+}
+
+#[test]
+fn as_many_miscoded_shares_as_a_set_tolerates_are_read_around_and_replaced() {
+    run_on_sizes(&[(3, 5), (5, 10), (25, 2)], settings(), |cluster| async move {
+        let (pack, holders) = write(&cluster).await;
+        let right = fragments(&cluster, pack);
+        // The first read leaves checksums with which the second is checked.
+        read(&cluster, 0, 0, 50).await;
+        for (number, &id) in holders.iter().step_by(2).take(holders.len() / 2).enumerate() {
+            miscode(&cluster, id, pack, 0, number / 2);
+        }
+        read(&cluster, 0, 0, 50).await;
+        are_replaced(&cluster, pack, &right).await;
+        check::recovers(&cluster).await;
+    });
+}
+
+#[test]
+fn miscoded_parity_is_replaced_once_a_read_has_decoded_from_it() {
+    run_on_sizes(&[(5, 10)], settings(), |cluster| async move {
+        let (pack, holders) = write(&cluster).await;
+        let right = fragments(&cluster, pack);
+        miscode(&cluster, holders[3], pack, 0, 7);
+        cluster.stop(holders[0], End::Kill);
+        cluster.server(holders[0]).holds += 1;
+        read(&cluster, holders[1], 0, 50).await;
+        are_replaced(&cluster, pack, &right).await;
+    });
+}
+
+#[test]
+fn the_holder_of_a_miscoded_share_is_not_up_until_it_is_replaced_even_after_a_restart() {
+    run_on_sizes(&[(5, 10)], settings(), |cluster| async move {
+        let (pack, holders) = write(&cluster).await;
+        let (right, holder) = (fragments(&cluster, pack), holders[0]);
+        let is_up = || {
+            let status = cluster.process(holder).map(|(_, node)| node.status());
+            status.is_some_and(|status| status.nodes[holder].state == NodeState::Up)
+        };
+        miscode(&cluster, holder, pack, 0, 7);
+        read(&cluster, holders[1], 0, 50).await;
+        let is_noted = || cluster.disk(holder).durable_copy().contents("miscoded").is_some();
+        until(&cluster, || !is_up() && is_noted()).await;
+
+        cluster.ids().for_each(|id| cluster.stop(id, End::PowerCut));
+        cluster.ids().for_each(|id| cluster.start(id));
+        until(&cluster, is_up).await;
+        assert!(fragments(&cluster, pack) == right, "it is up too soon");
+    });
+}
