@@ -108,6 +108,8 @@ the README's [known issues](../README.md#known-issues).
 - [Voters that were still loading were overruled by one old disk](bug-loading-voters-overruled.md)
 - [A log that was restored by copying files overruled a voter that started late](bug-copied-log-overrules-late-voters.md)
 - [A server that was resumed with its memory was trusted as it was](bug-resumed-server-trusted.md)
+- [`lost` called values `gone` that an absent server might rebuild](bug-gone-while-a-server-is-silent.md)
+- [`lost` called values `gone` that could be read](bug-readable-values-listed-as-gone.md)
 - [A failed `get` truncated the target of a link](bug-get-through-link.md)
 - [A put whose `If-None-Match` did not parse overwrote the object](bug-unparsed-if-none-match.md)
 - [`put` stored nothing of a file that has no size](bug-put-of-unsized-file.md)

@@ -19,9 +19,7 @@ last step of the runbook for a fork, `status --wait-up`, often never returned. T
 
 Each server counts only the packs that it lacks itself, so the set's figure is a lower bound, and `status` says "at least".
 
-A pack is *gone* if it could not be rebuilt even if every silent server still held the level in its record. Waiting for every server to answer
-would let one dead machine hide a loss for good. The price is a rare mistake: an absent server may hold more than the recorded level. So the
-runbook has the operator start every server before deleting anything.
+A pack is *gone* only once every server has answered. We first assumed that a silent server holds no more than the level in the pack's record, [which was wrong](bug-gone-while-a-server-is-silent.md).
 
 ## Listing
 

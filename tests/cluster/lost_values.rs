@@ -1,16 +1,16 @@
 //! Beyond the fault bound, the cluster says which values it has lost, and which are only out of reach.
 
-use std::collections::BTreeSet;
-
+use anyhow::ensure;
 use futures::TryStreamExt;
+use futures::future::join_all;
 use shardwright_client::{ClusterFile, Loss, LostValue, Status, ValueName};
 
 use crate::harness::monitoring::watch;
 use crate::harness::{
-    BUCKET, Cluster, KIB, MIB, UNCACHED, Value, Values, files, shardwright, succeeds,
+    BUCKET, Cluster, KIB, MIB, UNCACHED, Value, Values, eventually, files, shardwright, succeeds,
 };
 
-fn lose_shares(cluster: &mut Cluster, ids: &[usize]) {
+pub fn lose_shares(cluster: &mut Cluster, ids: &[usize]) {
     cluster.kill(ids);
     ids.iter().for_each(|&id| files::remove(cluster.data_dir(id).join("shares")));
     cluster.start(ids);
@@ -26,8 +26,31 @@ async fn listed(cluster: &Cluster) -> Vec<LostValue> {
     lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
 }
 
+/// The lost values, once every server has answered.
+pub async fn listed_as_gone(cluster: &Cluster) -> Vec<LostValue> {
+    eventually("every server to answer", async || {
+        let lost = listed(cluster).await;
+        ensure!(!lost.is_empty() && lost.iter().all(|value| value.state == Loss::Gone), "{lost:?}");
+        Ok(lost)
+    })
+    .await
+}
+
+/// Checks that those of `values` with these keys cannot be read, and that all others can. Returns
+/// how many cannot.
+pub async fn only_these_are_unreadable(cluster: &Cluster, values: &Values, keys: &[&str]) -> usize {
+    let (listed, others): (Vec<_>, Vec<_>) = values.keys().partition(|key| keys.contains(key));
+    let (client, server) = (cluster.client(), cluster.at(0));
+    for key in others {
+        values.read(&client, key).await.unwrap();
+    }
+    let answers = join_all(listed.iter().map(|key| values.read(&server, key))).await;
+    assert!(answers.iter().all(Result::is_err), "a value that is listed can be read");
+    listed.len()
+}
+
 /// The keys of the objects among some lost values, all of which must be in this state.
-fn object_keys(values: &[LostValue], state: Loss) -> Vec<&str> {
+pub fn object_keys(values: &[LostValue], state: Loss) -> Vec<&str> {
     assert!(values.iter().all(|value| value.state == state), "{values:?}");
     let keys = values.iter().filter_map(|value| match &value.name {
         ValueName::Object { key, .. } => Some(key.as_str()),
@@ -55,13 +78,14 @@ async fn lost_values_are_a_problem_and_are_listed_until_they_are_deleted() {
     cluster.serving().await;
     cluster.reopen(0).await;
     let later = Values::write(&client, [KIB; 20]).await;
-    let lost = listed(&cluster).await;
-    let expected: BTreeSet<_> = doomed.keys().chain(["completed"]).collect();
-    assert_eq!(object_keys(&lost, Loss::Gone), Vec::from_iter(expected));
+    let lost = listed_as_gone(&cluster).await;
+    let keys = object_keys(&lost, Loss::Gone);
+    assert!(keys.is_sorted() && keys.contains(&"completed"), "{keys:?}");
+    let unreadable = only_these_are_unreadable(&cluster, &doomed, &keys).await;
     assert_eq!(lost[0].name, ValueName::Append { position });
     let last = &lost.last().unwrap().name;
     assert!(matches!(last, ValueName::Part { key, number: 7, .. } if key == "pending"), "{last:?}");
-    assert_eq!(lost.len(), doomed.keys().count() + 3);
+    assert_eq!(lost.len(), unreadable + 3);
     assert!(
         run(&cluster, "lost").await.contains("gone         object     1.0 kB  test/completed\n")
     );
@@ -93,7 +117,11 @@ async fn values_that_need_an_absent_server_are_unreachable_and_not_gone() {
     cluster.tune(&cluster.all(), &UNCACHED);
     cluster.open().await;
     let of_voters = Values::write(&cluster.client_of(&[0]), [KIB; 10]).await;
-    let values = Values::write(&cluster.client_of(&[5]), [KIB; 10]).await;
+    // Each gets a pack of its own, and so lies in more fragments than will be left.
+    let mut values = Values::default();
+    for _ in 0..10 {
+        values.write_more(&cluster.client_of(&[5]), [KIB]).await;
+    }
     let keys = Vec::from_iter(values.keys());
     cluster.settled().await;
     let listed_at_voter = async |cluster: &Cluster| -> Vec<LostValue> {
@@ -117,4 +145,20 @@ async fn values_that_need_an_absent_server_are_unreachable_and_not_gone() {
     assert_eq!(listed_at_voter(&cluster).await, []);
     values.check(&cluster.client()).await;
     of_voters.check(&cluster.client()).await;
+}
+
+#[tokio::test]
+async fn nothing_is_gone_while_a_server_is_silent() {
+    let mut cluster = Cluster::uncached(5).await;
+    let values = Values::write(&cluster.client(), [KIB]).await;
+    cluster.settled().await;
+    cluster.kill(&[4]);
+    lose_shares(&mut cluster, &[0, 1, 2]);
+    cluster.serving().await;
+    assert_eq!(
+        object_keys(&listed(&cluster).await, Loss::Unreachable),
+        Vec::from_iter(values.keys())
+    );
+    cluster.start(&[4]);
+    assert_eq!(listed_as_gone(&cluster).await.len(), 1);
 }

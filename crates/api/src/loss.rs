@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub enum Loss {
     /// The servers that answer hold too little, but those that do not answer may hold the rest.
     Unreachable,
-    /// Too little is left, even if every server that does not answer still has its share.
+    /// Every server has answered, and too little is left.
     Gone,
 }
 

@@ -5,11 +5,13 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use anyhow::ensure;
+use shardwright_client::Loss;
 use shardwright_core::model::seal::{BLOCK_BYTES, Sealed, checksum};
 use tokio::time::Instant;
 
 use crate::harness::monitoring::total;
 use crate::harness::{BUCKET, Cluster, KIB, MIB, UNCACHED, Values, eventually, files};
+use crate::lost_values::{listed_as_gone, lose_shares, object_keys, only_these_are_unreadable};
 
 const SEGMENT_BYTES: usize = 512 * KIB;
 /// Until a value is this old, a reader may ask the gateway that wrote it instead of the holders.
@@ -171,5 +173,37 @@ async fn a_miscoded_share_of_a_volume_is_read_around_and_then_replaced() {
     cluster.start(&[id]);
     cluster.recovered().await;
     cluster.depend_on(&[id]);
+    values.check(&cluster.client()).await;
+}
+
+#[tokio::test]
+async fn values_that_can_be_read_from_a_lost_volume_are_not_listed_and_are_moved_to_safety() {
+    let mut cluster = Cluster::uncached(3).await;
+    let mut values = write_volume(&mut cluster, 8, 64 * KIB).await;
+    let mut survivor = None;
+    for key in values.keys() {
+        let value = cluster.client().get(BUCKET, key).await.unwrap().unwrap().bytes;
+        let has_it = |&id: &usize| {
+            let contents = files::contents(&cluster.data_dir(id).join("shares"));
+            contents.iter().any(|(_, bytes)| bytes.windows(value.len()).any(|it| it == value))
+        };
+        survivor = survivor.or_else(|| cluster.all().into_iter().find(has_it));
+    }
+    let survivor = survivor.expect("a plain fragment holds a whole value");
+    let others = cluster.all_but(&[survivor]);
+    lose_shares(&mut cluster, &others);
+    cluster.serving().await;
+
+    let lost = listed_as_gone(&cluster).await;
+    let keys = object_keys(&lost, Loss::Gone);
+    assert!(only_these_are_unreadable(&cluster, &values, &keys).await < 8);
+
+    // Deleting what is listed ends the loss, and the rest no longer depend on one server.
+    for key in keys {
+        cluster.client().delete(BUCKET, key).await.unwrap();
+        values.acknowledged(key, None);
+    }
+    cluster.settled().await;
+    cluster.kill(&[survivor]);
     values.check(&cluster.client()).await;
 }

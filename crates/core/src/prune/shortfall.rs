@@ -126,6 +126,16 @@ impl Shortfall {
         groups.map(|(_, group)| group.packs).sum()
     }
 
+    /// The first `limit` packs from a serial on that were last found to be gone.
+    pub(crate) fn gone_from(&self, first: Serial, limit: usize) -> Vec<Serial> {
+        let groups = self.groups.iter().filter(|(group_key, _)| group_key.loss == Some(Loss::Gone));
+        let gone = groups.flat_map(|(_, group)| group.serials.range(first..).take(limit));
+        let mut serials: Vec<_> = gone.map(|(serial, ())| serial).collect();
+        serials.sort_unstable();
+        serials.truncate(limit);
+        serials
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.groups.is_empty()
     }

@@ -2,36 +2,60 @@
 
 use std::ops::RangeInclusive;
 
+use serde::{Deserialize, Serialize};
 use shardwright_api::Loss;
-use shardwright_erasure::{Level, Shape};
+use shardwright_erasure::{Code, Level, Shape};
 
-use crate::model::ids::Serial;
+use crate::model::ids::{PackId, Place, Serial};
+use crate::model::rows::Extent;
 use crate::model::set::Holding;
 use crate::model::watermarks::{self, Watermarks};
 
-/// Whether the servers that answered can rebuild a pack by themselves.
-pub fn can_rebuild(shape: Shape, holdings: &[Holding]) -> bool {
-    can_rebuild_assuming(shape, holdings, None)
+/// A pack that cannot be rebuilt whole.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostPack {
+    /// Why not.
+    pub loss: Loss,
+    /// The rows whose fragments are left. The code is systematic, so a value that lies within
+    /// those can still be read.
+    pub rows: Vec<usize>,
 }
 
-/// Whether a pack that was committed at level `recorded` is lost. It is `Unreachable` if the
-/// servers that did not answer could hold enough to rebuild it, and `Gone` if they could not.
-pub fn judge(shape: Shape, recorded: Level, holdings: &[Holding]) -> Option<Loss> {
-    if can_rebuild(shape, holdings) {
-        None
-    } else if can_rebuild_assuming(shape, holdings, Some(recorded)) {
-        Some(Loss::Unreachable)
-    } else {
-        Some(Loss::Gone)
+impl LostPack {
+    /// Why an extent of this pack cannot be read, or `None` if it can.
+    pub fn loss_of(&self, code: &Code, extent: &Extent) -> Option<Loss> {
+        let in_pack = extent.offset as usize..(extent.offset + extent.len) as usize;
+        let mut pieces = code.locate(extent.pack_len as usize, in_pack);
+        pieces.any(|(row, _)| !self.rows.contains(&row.0)).then_some(self.loss)
     }
 }
 
-fn can_rebuild_assuming(shape: Shape, holdings: &[Holding], unknown: Option<Level>) -> bool {
-    let level = |holding: &Holding| match *holding {
-        Holding::Unknown => unknown,
+/// Whether the servers that answered can rebuild a pack by themselves.
+pub fn can_rebuild(shape: Shape, holdings: &[Holding]) -> bool {
+    shape.rebuild_level(&holdings.iter().map(known_level).collect::<Vec<_>>()).is_some()
+}
+
+/// Whether a pack is lost, given what each place holds of it. It is `Gone` only if every server has
+/// answered. One that has not may have been sent more layers than the pack's record says, up to a
+/// whole copy.
+pub fn judge(shape: Shape, pack: PackId, holdings: &[Holding]) -> Option<LostPack> {
+    if can_rebuild(shape, holdings) {
+        return None;
+    }
+    let is_any_silent = holdings.iter().any(|holding| matches!(holding, Holding::Unknown));
+    let holders =
+        Place::all(shape).filter(|&place| known_level(&holdings[usize::from(place.0)]).is_some());
+    Some(LostPack {
+        loss: if is_any_silent { Loss::Unreachable } else { Loss::Gone },
+        rows: holders.map(|place| pack.row(shape, place).0).collect(),
+    })
+}
+
+fn known_level(holding: &Holding) -> Option<Level> {
+    match *holding {
+        Holding::Unknown => None,
         Holding::Known(level) => level,
-    };
-    shape.rebuild_level(&holdings.iter().map(level).collect::<Vec<_>>()).is_some()
+    }
 }
 
 /// The runs of serials up to `last` that fewer than K of these watermarks vouch for. Every other
@@ -59,12 +83,13 @@ mod tests {
     fn a_pack_is_gone_only_if_the_silent_servers_could_not_make_up_for_it() {
         let shape = Shape::new(5).unwrap();
         let (has, lacks) = (Known(Some(0)), Known(None));
-        assert_eq!(judge(shape, 0, &[has, has, has, lacks, Unknown]), None);
-        assert_eq!(judge(shape, 0, &[has, has, lacks, lacks, Unknown]), Some(Loss::Unreachable));
-        assert_eq!(judge(shape, 0, &[has, lacks, lacks, lacks, Unknown]), Some(Loss::Gone));
-        // A share of level F is enough by itself.
-        assert_eq!(judge(shape, 2, &[has, lacks, lacks, lacks, Unknown]), Some(Loss::Unreachable));
-        assert_eq!(judge(shape, 2, &[Known(Some(2)), lacks, lacks, lacks, lacks]), None);
+        let judge = |holdings: [_; 5]| judge(shape, PackId::FIRST, &holdings).map(|it| it.loss);
+        assert_eq!(judge([has, has, has, lacks, Unknown]), None);
+        assert_eq!(judge([has, has, lacks, lacks, Unknown]), Some(Loss::Unreachable));
+        assert_eq!(judge([has, has, lacks, lacks, lacks]), Some(Loss::Gone));
+        // A share of level F is enough by itself, and a silent server may have one.
+        assert_eq!(judge([Known(Some(2)), lacks, lacks, lacks, lacks]), None);
+        assert_eq!(judge([lacks, lacks, lacks, lacks, Unknown]), Some(Loss::Unreachable));
     }
 
     #[test]

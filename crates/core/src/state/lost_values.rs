@@ -12,7 +12,7 @@ use shardwright_api::{Key, Name, Pending, Position, UploadId, ValueName, upload_
 use crate::model::ids::{PackId, SetId};
 use crate::model::index::Result;
 use crate::model::losses::Fallback;
-use crate::model::rows::{self, Value};
+use crate::model::rows::{self, Extent, Value};
 use crate::state::read::State;
 
 /// A page of the search ends once it has looked at this many extents, or found this many values.
@@ -29,8 +29,8 @@ pub struct Suspect {
     owner: Owner,
     /// Its length in bytes.
     pub size: u64,
-    /// Which of those packs it has bytes in.
-    pub packs: Vec<(SetId, PackId)>,
+    /// Its extents in those packs.
+    pub extents: Vec<Extent>,
 }
 
 /// A [`ValueName`] in a form that postcard can carry.
@@ -106,7 +106,10 @@ impl State {
             let packs = match (value.filter(|value| fallback.applies_to(value)), fallback) {
                 (None, _) => Vec::new(),
                 (Some(_), Fallback::Move { copy, .. }) => vec![(copy.set, copy.pack)],
-                (Some(value), _) => self.packs_with_parts(&mut search, &value)?,
+                (Some(value), _) => {
+                    let extents = self.extents_with_parts(&mut search, &value)?;
+                    extents.iter().map(|extent| (extent.set, extent.pack)).collect()
+                }
             };
             let (number, name) = (rows::fallback_in(&key)?, rows::name_in(&row_key)?);
             writes.push(DoubtfulWrite { number, name, packs });
@@ -114,27 +117,27 @@ impl State {
         Ok(writes)
     }
 
-    fn packs_with_parts(&self, search: &mut Search, value: &Value) -> Result<Vec<(SetId, PackId)>> {
-        let mut packs = search.packs_of(value);
+    fn extents_with_parts(&self, search: &mut Search, value: &Value) -> Result<Vec<Extent>> {
+        let mut extents = search.extents_of(value);
         if let Some(layout) = &value.layout {
             for part in self.parts_of(layout.upload) {
                 let (number, part) = part?;
                 if layout.contains(number) {
-                    packs.extend(search.packs_of(&part));
+                    extents.extend(search.extents_of(&part));
                 }
             }
         }
-        Ok(packs)
+        Ok(extents)
     }
 
     fn search_value(&self, search: &mut Search, row_key: &[u8], value: &Value) -> Result<()> {
-        let packs = self.packs_with_parts(search, value)?;
-        if !packs.is_empty() {
+        let extents = self.extents_with_parts(search, value)?;
+        if !extents.is_empty() {
             let owner = match rows::name_in(row_key)? {
                 Name::Key(key) => Owner::Object(key, value.info.position),
                 _ => Owner::Append(value.info.position),
             };
-            search.found.push(Suspect { owner, size: value.info.size, packs });
+            search.found.push(Suspect { owner, size: value.info.size, extents });
         }
         Ok(())
     }
@@ -143,10 +146,10 @@ impl State {
         search.seen_extents += 1;
         for part in self.parts_of(pending.upload) {
             let (number, part) = part?;
-            let packs = search.packs_of(&part);
-            if !packs.is_empty() {
+            let extents = search.extents_of(&part);
+            if !extents.is_empty() {
                 let owner = Owner::Part(key.clone(), pending.upload, number);
-                search.found.push(Suspect { owner, size: part.info.size, packs });
+                search.found.push(Suspect { owner, size: part.info.size, extents });
             }
         }
         Ok(())
@@ -167,9 +170,9 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
-    fn packs_of(&mut self, value: &Value) -> Vec<(SetId, PackId)> {
+    fn extents_of(&mut self, value: &Value) -> Vec<Extent> {
         self.seen_extents += value.extents.len().max(1);
         let wanted = value.extents.iter().filter(|extent| self.packs.contains(&extent.pack));
-        wanted.map(|extent| (extent.set, extent.pack)).collect()
+        wanted.copied().collect()
     }
 }

@@ -6,13 +6,13 @@
 use std::collections::BTreeMap;
 
 use futures::StreamExt;
-use shardwright_api::{DriveState, DriveStatus, Loss};
+use shardwright_api::{DriveState, DriveStatus};
 use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::{PackId, Serial};
 use shardwright_core::model::set::Holding;
 use shardwright_core::model::watermarks::Watermarks;
 use shardwright_core::prune::planner::LocalShares;
-use shardwright_core::recovery::loss;
+use shardwright_core::recovery::loss::{self, LostPack};
 use shardwright_runtime::rpc::message::{MAX_LISTED_PACKS, Reply, Request};
 
 use super::Holder;
@@ -41,7 +41,7 @@ impl Holder {
         &self,
         order: &Order,
         packs: &[PackId],
-    ) -> BTreeMap<PackId, Loss> {
+    ) -> BTreeMap<PackId, LostPack> {
         assert!(packs.len() <= MAX_LISTED_PACKS, "a request about packs stays small");
         let shape = self.context.identity.shape;
         let mut holdings = vec![vec![Holding::Unknown; shape.servers()]; packs.len()];
@@ -63,7 +63,7 @@ impl Holder {
         self.await_table(order.current().await.applied).await;
         let planner = self.planner.lock();
         let judge = |(&id, of_pack): (&PackId, &Vec<Holding>)| {
-            Some((id, loss::judge(shape, planner.pack(id)?.level, of_pack)?))
+            Some((id, loss::judge(shape, id, of_pack).filter(|_| planner.is_live(id))?))
         };
         packs.iter().zip(&holdings).filter_map(judge).collect()
     }
@@ -74,7 +74,7 @@ impl Holder {
         &self,
         order: &Order,
         from: Serial,
-    ) -> (BTreeMap<PackId, Loss>, Option<Serial>) {
+    ) -> (BTreeMap<PackId, LostPack>, Option<Serial>) {
         let set_view = order.current().await;
         self.await_table(set_view.applied).await;
         let take = |(_, reply)| {

@@ -3,7 +3,8 @@
 //! 1. One server of each set looks for such packs, among those that too few servers vouch for. If
 //!    there are none, the search ends here, and its cost does not depend on the size of the cluster.
 //! 2. Otherwise the index is read once, for the values in the range of pack ids that step 1 found.
-//!    Each of their packs is checked again, since the range may include packs that are sound.
+//!    Each of their packs is checked again, since the range may include packs that are sound. A
+//!    value that lies wholly in fragments that are left can be read, and is not listed.
 //!
 //! All the state is in the cursor, so any server can take the next page. The search needs a leader,
 //! but it does not need any server to be `up`.
@@ -17,6 +18,8 @@ use serde::{Deserialize, Serialize};
 use shardwright_api::{Error, Loss, LostPage, LostValue, Phase, Refusal, Result};
 use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::{PackId, Serial, SetId};
+use shardwright_core::model::rows::Extent;
+use shardwright_core::recovery::loss::LostPack;
 use shardwright_core::state::lost_values::Suspect;
 use shardwright_core::state::query::ValuesIn;
 use shardwright_env::Lane;
@@ -109,11 +112,18 @@ impl LossSearch {
         })
     }
 
-    /// Those of these values that have a pack which cannot be rebuilt.
+    /// Those of these values that have an extent which cannot be read.
     async fn keep_lost(&self, suspects: Vec<Suspect>) -> Result<Vec<LostValue>> {
-        let lost = self.lost_among_sets(suspects.iter().flat_map(|it| &it.packs).collect()).await?;
+        let extents = || suspects.iter().flat_map(|suspect| &suspect.extents);
+        if !extents().all(|extent| extent.is_valid(self.context.identity.shape)) {
+            return Err(errors::invalid_peer_reply());
+        }
+        let packs: Vec<_> = extents().map(|extent| (extent.set, extent.pack)).collect();
+        let lost = self.lost_among_sets(packs.iter().collect()).await?;
         let describe = |suspect: Suspect| {
-            let state = *suspect.packs.iter().filter_map(|(_, pack)| lost.get(pack)).max()?;
+            let loss =
+                |extent: &Extent| lost.get(&extent.pack)?.loss_of(&self.context.code, extent);
+            let state = suspect.extents.iter().filter_map(loss).max()?;
             Some(LostValue { state, size: suspect.size, name: suspect.name() })
         };
         Ok(suspects.into_iter().filter_map(describe).collect())
@@ -123,7 +133,7 @@ impl LossSearch {
     pub(crate) async fn lost_among_sets(
         &self,
         packs: Vec<&(SetId, PackId)>,
-    ) -> Result<BTreeMap<PackId, Loss>> {
+    ) -> Result<BTreeMap<PackId, LostPack>> {
         let mut by_set: BTreeMap<SetId, BTreeSet<PackId>> = BTreeMap::new();
         for &(set, pack) in packs {
             if !set.exists_in(self.context.identity.shape) {
@@ -135,13 +145,16 @@ impl LossSearch {
         Ok(futures::future::join_all(asked).await.into_iter().flatten().collect())
     }
 
-    async fn lost_among(&self, set: SetId, packs: BTreeSet<PackId>) -> BTreeMap<PackId, Loss> {
+    async fn lost_among(&self, set: SetId, packs: BTreeSet<PackId>) -> BTreeMap<PackId, LostPack> {
         let packs = Vec::from_iter(packs);
         let mut lost = BTreeMap::new();
         for chunk in packs.chunks(MAX_LISTED_PACKS) {
             match self.ask_set(set, LossQuery::Among(chunk.to_vec())).await {
                 Some(answer) => lost.extend(answer.packs),
-                None => return packs.iter().map(|&pack| (pack, Loss::Unreachable)).collect(),
+                None => {
+                    let silent = LostPack { loss: Loss::Unreachable, rows: Vec::new() };
+                    return packs.iter().map(|&pack| (pack, silent.clone())).collect();
+                }
             }
         }
         lost

@@ -141,7 +141,7 @@ impl Holder {
             let mut planner = self.planner.lock();
             for want in wants {
                 // Without an answer, as when there is no leader, the last verdict stands.
-                let loss = lost.as_ref().map_or(want.loss(), |lost| lost.get(&want.id).copied());
+                let loss = lost.as_ref().map_or(want.loss(), |lost| Some(lost.get(&want.id)?.loss));
                 if loss.is_some() {
                     planner.postpone(want, loss);
                     postponed.insert(want.id);

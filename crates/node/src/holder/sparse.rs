@@ -89,6 +89,10 @@ impl Holder {
         self.planner.lock().packs_from(first).take(limit).collect()
     }
 
+    pub(crate) fn gone_from(&self, first: Serial, limit: usize) -> Vec<(PackId, Pack)> {
+        self.planner.lock().gone_from(first, limit)
+    }
+
     pub(crate) fn is_live(&self, id: PackId) -> bool {
         self.planner.lock().is_live(id)
     }

@@ -37,15 +37,15 @@ async fn settle(search: &LossSearch, voter: &Voter) -> Option<()> {
         let lost = search.lost_among_sets(packs).await.ok()?;
         let mut settlements = Vec::new();
         for write in writes {
-            let loss = write.packs.iter().filter_map(|(_, pack)| lost.get(pack)).max();
-            if loss == Some(&Loss::Gone) {
+            let loss = write.packs.iter().filter_map(|(_, pack)| Some(lost.get(pack)?.loss)).max();
+            if loss == Some(Loss::Gone) {
                 let name = &write.name;
                 tracing::warn!(
                     event = "write_undone",
                     "the bytes of a doubtful write are gone: {name:?}"
                 );
             }
-            if loss != Some(&Loss::Unreachable) {
+            if loss != Some(Loss::Unreachable) {
                 settlements.push(Settlement { number: write.number, is_gone: loss.is_some() });
             }
         }

@@ -29,6 +29,11 @@ impl<S: LocalShares> PrunePlanner<S> {
         self.ids.range(first..).map(|(_, id)| (id, self.packs.get(id).expect("it is live")))
     }
 
+    /// The first `limit` packs from a serial on that repair has found to be gone.
+    pub fn gone_from(&self, first: Serial, limit: usize) -> Vec<(PackId, Pack)> {
+        self.short.gone_from(first, limit).into_iter().map(|serial| self.row(serial)).collect()
+    }
+
     /// The sparse packs of some partitions, emptiest first, starting at the rank `from`.
     pub fn emptiest(
         &self,

@@ -42,6 +42,11 @@ pub(super) struct Search {
 }
 
 impl Search {
+    /// Whether it could not take on another page of packs.
+    pub(super) fn is_full(&self) -> bool {
+        self.waiting.len() + PAGE_PACKS > ROUND_PACKS
+    }
+
     pub(super) fn note(&mut self, found: &Found) {
         for &(id, is_complete) in &found.packs {
             if is_complete {

@@ -8,11 +8,14 @@
 //! 2. [`find`] reads their tables of contents, and asks the index which of those values are live.
 //! 3. The values are read, written again as volumes, and *moved*.
 //!
+//! [`salvage`] does the same with what can still be read of packs that cannot be rebuilt.
+//!
 //! A move takes effect only if the value still lies where it was read from. So a crash, an overwrite
 //! or two servers at the same pack can only waste work.
 
 mod find;
 mod plan;
+mod salvage;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,6 +35,7 @@ use shardwright_runtime::context::Context;
 
 use self::find::Search;
 use self::plan::Round;
+use self::salvage::Salvage;
 use crate::holder::Holder;
 use crate::read::Reader;
 use crate::write::Gateway;
@@ -52,6 +56,7 @@ struct Compactor {
     reader: Arc<Reader>,
     gateway: Arc<Gateway>,
     search: Search,
+    salvage: Salvage,
     /// Where the next round of compaction begins.
     scan: Scan,
     /// The Raft index at which that scan began, unless some server's room was still changing then; and
@@ -79,6 +84,7 @@ pub(crate) async fn run(
         reader,
         gateway,
         search: Search::default(),
+        salvage: Salvage::default(),
         scan: Scan::default(),
         scanned: (None, 0),
         drain_from: Serial(0),
@@ -101,6 +107,7 @@ pub(crate) async fn run(
             let round = compactor.plan_compaction();
             has_more(compactor.empty(round).await) | has_more(compactor.merge().await)
         };
+        has_more(compactor.salvage().await.map(|()| false));
         if has_more(compactor.move_unlisted().await) || is_busy {
             wait = MIN_WAIT;
         } else {

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Loss, NodeStatus, Tally};
+use shardwright_api::{NodeStatus, Tally};
 use shardwright_core::model::catalog::Address;
 use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{Generation, Incarnation, PackId, Serial, ServerId};
@@ -28,6 +28,7 @@ use shardwright_core::model::watermarks::Watermarks;
 use shardwright_core::policy::placement::Fitness;
 use shardwright_core::policy::room::{Headroom, Purpose};
 use shardwright_core::recovery::continuity::{Greeting, Origin};
+use shardwright_core::recovery::loss::LostPack;
 use shardwright_core::recovery::snapshot::Summary;
 use shardwright_core::recovery::{Run, Stage, restart};
 use shardwright_core::voting::disk_budget::IndexRoom;
@@ -291,7 +292,7 @@ pub enum LossQuery {
 /// The answer to a [`LossQuery`].
 #[derive(Debug, Serialize, Deserialize)]
 pub struct LostPacks {
-    pub packs: BTreeMap<PackId, Loss>,
+    pub packs: BTreeMap<PackId, LostPack>,
     /// The serial at which the next page begins, if there is one.
     pub next: Option<Serial>,
 }
