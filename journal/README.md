@@ -169,6 +169,7 @@ the README's [known issues](../README.md#known-issues).
 - [A follower of the log outlived its presigned URL](bug-follow-outlives-url.md)
 - [A waiting read returned what was put after its token was revoked](bug-waiting-read-outlasts-revocation.md)
 - [One token made a server stop accepting connections](bug-woken-reads-stop-accepting.md)
+- [Each open download kept hundreds of KiB that no budget counted](bug-download-memory.md)
 - [Listings queued without bound, in front of the Raft log's writes](bug-abandoned-listings-stall-voters.md)
 - [The runbooks sent private keys to the wrong machines](bug-runbooks-sent-keys-to-wrong-machines.md)
 - [One key's downloads took all the memory for reads](bug-read-memory-taken-by-one-key.md)
@@ -183,6 +184,7 @@ the README's [known issues](../README.md#known-issues).
 - [A drive that replaced one that hung was never used](bug-hung-drive-never-replaced.md)
 - [A sound majority never served, because a large tail took no detour](bug-large-tail-without-detour.md)
 - [A leader whose checkpoint was stuck stopped all writes, and never resigned](bug-stuck-checkpoint-keeps-the-lead.md)
+- [A download hung, and was cut short, if its key was overwritten or deleted](bug-download-cut-by-overwrite.md)
 
 ## History
 

@@ -1,5 +1,7 @@
 //! Clients that are slow, or have stopped, do not keep memory from the others, and lose no bytes.
 
+use std::time::Duration;
+
 use anyhow::ensure;
 use futures::future::join_all;
 use shardwright_client::{Download, Result, SingleClient, Span};
@@ -7,7 +9,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::bad_input::signed_put;
-use crate::harness::{BUCKET, Cluster, KIB, MIB, UNCACHED, Value, eventually};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, UNCACHED, Value, eventually, long_key};
 
 async fn rest_of(mut download: Download) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
@@ -43,6 +45,69 @@ async fn stalled_downloads_keep_nobody_waiting_and_then_get_every_byte() {
         assert!(rest_of(download).await.unwrap() == film[first..]);
     };
     join_all(stalled.into_iter().map(resume)).await;
+}
+
+#[tokio::test]
+async fn a_download_is_finished_through_any_set_after_its_object_has_died() {
+    let mut cluster = Cluster::formatted_sets(2, 3).await;
+    cluster.tune(&cluster.all(), &[&UNCACHED[..], &[("pack_bytes", MIB)]].concat());
+    cluster.open().await;
+    cluster.recovered().await;
+    let (client, film) = (cluster.client_of(&[0]), Value::fresh(24 * MIB).bytes());
+    client.put(BUCKET, "whole", film.clone()).await.unwrap();
+    let upload = client.begin_upload(BUCKET, "parts", None).await.unwrap();
+    let first = client.put_part(&upload, 1, film.slice(..20 * MIB)).await.unwrap();
+    let second = client.put_part(&upload, 2, film.slice(20 * MIB..)).await.unwrap();
+    client.complete_upload(&upload, &[first, second], Default::default()).await.unwrap();
+    client.put(BUCKET, "unread", film.clone()).await.unwrap();
+    cluster.settled().await;
+
+    let mut downloads = Vec::new();
+    for (key, through) in [("whole", 1), ("parts", 4)] {
+        downloads.push(cluster.at(through).download(BUCKET, key, None).await.unwrap().unwrap());
+    }
+    // Freeing this takes a second, in which the downloads get their leases.
+    let disk_bytes = cluster.disk_bytes();
+    let is_freed = async |films: u64| {
+        let bytes = cluster.disk_bytes();
+        ensure!(bytes + films * film.len() as u64 <= disk_bytes, "{bytes} bytes are left");
+        Ok(())
+    };
+    client.delete(BUCKET, "unread").await.unwrap();
+    eventually("the first to be freed", async || is_freed(1).await).await;
+    client.put(BUCKET, "whole", "new").await.unwrap();
+    client.delete(BUCKET, "parts").await.unwrap();
+    // Without leases, the shares are dropped after a second.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    for download in downloads {
+        assert!(rest_of(download).await.unwrap() == film);
+    }
+    eventually("all to be freed", async || is_freed(4).await).await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn the_memory_of_a_stalled_download_does_not_grow_with_its_object() {
+    const DOWNLOADS: usize = 200;
+    let tuning = [("pack_bytes", 4 * KIB), ("read_memory_bytes", 4 * MIB)];
+    let cluster = Cluster::tuned(1, &[&UNCACHED[..], &tuning].concat()).await;
+    let (client, key, film) = (cluster.client(), long_key(1000), Value::fresh(8 * MIB).bytes());
+    client.put(BUCKET, &key, film.clone()).await.unwrap();
+    let resident_bytes = || {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.pid(0))).unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
+        line.trim().trim_end_matches(" kB").parse::<usize>().unwrap() * KIB
+    };
+    let (before, mut stalled) = (resident_bytes(), Vec::new());
+    for _ in 0..DOWNLOADS {
+        stalled.push(client.download(BUCKET, &key, None).await.unwrap().unwrap());
+    }
+    // A list of its 2,048 extents, each with the key, would take over 2 MiB.
+    let each_bytes = resident_bytes().saturating_sub(before) / DOWNLOADS;
+    assert!(each_bytes < 512 * KIB, "each download takes {each_bytes} bytes");
+    let last = stalled.pop().unwrap();
+    drop(stalled);
+    assert!(rest_of(last).await.unwrap() == film);
 }
 
 /// Sends a request's head, and returns once the server has asked for its body.

@@ -216,6 +216,7 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
                 },
             },
             Request::Checksums { pack: *id, start: 0, steps: vec![1, len] },
+            Request::Lease(vec![(*id, len)]),
             Request::Miscoded(*id),
             Request::SetReport,
             Request::Probe,

@@ -6,7 +6,8 @@
 //! - [`intake`] syncs the shares that gateways send, and [`Holder::serve_fragment`] reads them
 //!   back.
 //! - [`announce`] tells the other servers, through the log, what this one holds.
-//! - [`prune`] drops the layers above each pack's floor, and the shares of dead packs.
+//! - [`prune`] drops the layers above each pack's floor, and the shares of dead packs on which
+//!   no download has [`leases`].
 //! - [`repair`] fetches the shares that are missing, and [`scrub`] finds those that are damaged.
 //! - [`miscoded`] keeps track of the shares that pass their checksums but are wrong.
 //! - [`inventory`] and [`lost`] find the packs and the values that cannot be rebuilt.
@@ -22,6 +23,7 @@ mod drives;
 mod intake;
 mod inventory;
 pub(crate) mod label;
+mod leases;
 mod lost;
 mod migrate;
 mod miscoded;

@@ -94,6 +94,7 @@ async fn prune_by_own_table(holder: &Holder) {
     let env = holder.env();
     let mut written = (Position(0), Serial(0));
     loop {
+        holder.expire_leases();
         while holder.prune(&mut written) {
             tracing::debug!("pruning takes a further step");
             env.sleep(STEP_PAUSE).await;

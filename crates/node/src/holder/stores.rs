@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use shardwright_core::model::ids::PackId;
 use shardwright_core::prune::planner::LocalShares;
 use shardwright_env::Env;
@@ -16,6 +16,7 @@ use shardwright_store::{Origin, ShareStore, Usage};
 
 use super::copies::Doubles;
 use super::drive::{Call, Drive};
+use super::leases::Leases;
 
 /// One share store.
 #[derive(Clone)]
@@ -86,6 +87,7 @@ impl Store {
 pub(super) struct Stores {
     pub(super) flash: Arc<ShareStore>,
     pub(super) doubles: Arc<Doubles>,
+    pub(super) leases: Arc<Mutex<Leases>>,
     all: Arc<RwLock<Vec<Store>>>,
 }
 
@@ -93,7 +95,7 @@ impl Stores {
     pub(super) fn new(flash: ShareStore) -> Stores {
         let flash = Arc::new(flash);
         let all = Arc::new(RwLock::new(vec![Store::Flash(flash.clone())]));
-        Stores { all, flash, doubles: Arc::default() }
+        Stores { all, flash, doubles: Arc::default(), leases: Arc::default() }
     }
 
     pub(super) fn on_flash(&self) -> Store {
@@ -190,6 +192,10 @@ impl LocalShares for Stores {
         packs.dedup();
         packs.truncate(limit);
         packs
+    }
+
+    fn is_being_read(&self, pack: PackId) -> bool {
+        self.leases.lock().keeps(pack)
     }
 
     fn prune_to(&self, pack: PackId, level: Option<Level>) {

@@ -1,26 +1,38 @@
 //! Dividing a download into chunks, each of which lies in one extent.
 //!
-//! An object that was uploaded in parts has a layout in place of extents. Its parts are looked up
-//! a page at a time, for the range that is wanted and as the download gets there.
+//! An object that was uploaded in parts has a layout in place of extents, and only the parts in the
+//! wanted range are looked up.
+//!
+//! A download lists its chunks far ahead, since it can no longer look them up once its value has
+//! been overwritten. But the lists of all downloads share a budget. One that finds it spent lists
+//! only a few chunks, and looks its value up again when it gets to their end.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use shardwright_api::{Layout, Name, Position, Refusal, Result, UploadId};
+use shardwright_api::{Layout, Name, Position, Refusal, Result};
 use shardwright_core::model::rows::{Extent, Value};
 use shardwright_core::state::query::PartValues;
+use shardwright_runtime::budget::Reservation;
 use shardwright_runtime::errors;
 
 use super::Reader;
 use super::fetch::Source;
+use super::leases::Lease;
 
 const PAGE_PARTS: usize = 256;
+/// Every download may list this many chunks, outside the budget.
+const FREE_CHUNKS: usize = 16;
+/// That is 16 GiB, in packs of the default size.
+const MAX_CHUNKS: usize = 4096;
+/// The memory for one chunk, its lease, and the name of its part.
+const CHUNK_BYTES: u64 = 256;
 
 /// A range of one of a value's extents.
 pub(super) struct Chunk {
     /// The value, and the write that made it.
-    pub(super) name: Name,
+    pub(super) name: Arc<Name>,
     pub(super) position: Position,
     /// The extent's index in the value. Compaction may move the extent, but the index stays.
     pub(super) number: usize,
@@ -38,47 +50,42 @@ impl Chunk {
 }
 
 /// What is left to fetch.
-#[derive(Default)]
 pub(super) struct Remaining {
+    name: Arc<Name>,
+    position: Position,
+    source: Source,
     chunks: VecDeque<Chunk>,
-    /// The parts after those, which have not been looked up.
-    parts: VecDeque<WantedPart>,
-}
-
-struct WantedPart {
-    upload: UploadId,
-    number: u16,
-    size: u64,
-    range: Range<u64>,
+    /// The wanted bytes of the value that come after those chunks.
+    unlisted: Range<u64>,
+    memory: Option<Reservation>,
+    /// Keeps the packs of the listed chunks, until those have been sent.
+    pub(super) lease: Lease,
 }
 
 impl Remaining {
-    pub(super) fn add_chunks(
-        &mut self,
+    /// Lists the first chunks of a range of a value. It fails with a refusal if the object has been
+    /// deleted, and its parts with it.
+    pub(super) async fn new(
+        reader: &Arc<Reader>,
         name: &Name,
         value: &Value,
-        wanted: &Range<u64>,
-        source: Source,
-    ) {
-        let position = value.info.position;
-        let mut start = 0;
-        for (number, &extent) in value.extents.iter().enumerate() {
-            let held = start..start + u64::from(extent.len);
-            if let Some(range) = overlap(&held, wanted) {
-                let name = name.clone();
-                let range = range.start as usize..range.end as usize;
-                self.chunks.push_back(Chunk { name, position, number, extent, range, source });
-            }
-            start = held.end;
-        }
-    }
-
-    pub(super) fn add_parts(&mut self, layout: &Layout, wanted: &Range<u64>) {
-        self.parts.extend(layout.parts().filter_map(|(number, held)| {
-            let size = held.end - held.start;
-            let range = overlap(&held, wanted)?;
-            Some(WantedPart { upload: layout.upload, number, size, range })
-        }));
+        wanted: Range<u64>,
+    ) -> Result<Remaining> {
+        let mut remaining = Remaining {
+            name: Arc::new(name.clone()),
+            position: value.info.position,
+            source: if value.layout.is_some() {
+                Source::Fragments
+            } else {
+                reader.source_of(value)
+            },
+            chunks: VecDeque::new(),
+            lease: reader.lease(wanted.end - wanted.start),
+            unlisted: wanted,
+            memory: None,
+        };
+        remaining.list(reader, value).await?;
+        Ok(remaining)
     }
 
     /// The next chunk, if it needs no lookup and is no longer than `bytes`.
@@ -86,25 +93,95 @@ impl Remaining {
         self.chunks.pop_front_if(|chunk| chunk.range.len() <= bytes)
     }
 
-    /// The next chunk. It fails with a refusal if the object has been deleted, and its parts with
-    /// it.
+    /// The next chunk. It fails with a refusal if that is not listed, and the value has died.
     pub(super) async fn next(&mut self, reader: &Arc<Reader>) -> Result<Option<Chunk>> {
-        while self.chunks.is_empty()
-            && let Some(&WantedPart { upload, .. }) = self.parts.front()
-        {
-            let numbers = self.parts.iter().take(PAGE_PARTS).map(|part| part.number).collect();
+        if self.chunks.is_empty() && !self.unlisted.is_empty() {
+            let (order, name) = (reader.order.clone(), Name::clone(&self.name));
+            let value = reader.spawn_for_request(async move { order.ask(name).await }).await?;
+            if value.info.position != self.position {
+                return Err(Refusal::Gone.into());
+            }
+            if !value.is_valid(reader.context.identity.shape) || value.info.size < self.unlisted.end
+            {
+                return Err(errors::invalid_peer_reply());
+            }
+            self.memory = None;
+            self.list(reader, &value).await?;
+        }
+        Ok(self.chunks.pop_front())
+    }
+
+    async fn list(&mut self, reader: &Arc<Reader>, value: &Value) -> Result<()> {
+        match &value.layout {
+            Some(layout) => self.list_parts(reader, layout).await?,
+            None => _ = self.list_extents(reader, self.name.clone(), value, 0),
+        }
+        self.chunks.shrink_to_fit();
+        Ok(())
+    }
+
+    async fn list_parts(&mut self, reader: &Arc<Reader>, layout: &Layout) -> Result<()> {
+        let upload = layout.upload;
+        while !self.unlisted.is_empty() {
+            let wanted = layout.parts().filter(|(_, held)| overlap(held, &self.unlisted).is_some());
+            let parts: Vec<_> = wanted.take(PAGE_PARTS).collect();
             let order = reader.order.clone();
-            let page = PartValues { upload, numbers };
-            for value in reader.spawn_for_request(async move { order.ask(page).await }).await? {
+            let page = PartValues { upload, numbers: parts.iter().map(|part| part.0).collect() };
+            let values = reader.spawn_for_request(async move { order.ask(page).await }).await?;
+            if values.is_empty() {
+                return Err(errors::invalid_peer_reply());
+            }
+            for ((number, held), value) in parts.into_iter().zip(values) {
                 if value.layout.is_some() || !value.is_valid(reader.context.identity.shape) {
                     return Err(errors::invalid_peer_reply());
                 }
-                let part = self.parts.pop_front().filter(|part| part.size == value.info.size);
-                let WantedPart { number, range, .. } = part.ok_or(Refusal::Gone)?;
-                self.add_chunks(&Name::Part { upload, number }, &value, &range, Source::Fragments);
+                if value.info.size != held.end - held.start {
+                    return Err(Refusal::Gone.into());
+                }
+                let name = Arc::new(Name::Part { upload, number });
+                if !self.list_extents(reader, name, &value, held.start) {
+                    return Ok(());
+                }
             }
         }
-        Ok(self.chunks.pop_front())
+        Ok(())
+    }
+
+    /// Lists the wanted chunks of a value or a part, which begins at `start`. Returns whether there
+    /// was room for all.
+    fn list_extents(
+        &mut self,
+        reader: &Reader,
+        name: Arc<Name>,
+        value: &Value,
+        mut start: u64,
+    ) -> bool {
+        let (position, source) = (value.info.position, self.source);
+        for (number, &extent) in value.extents.iter().enumerate() {
+            let held = start..start + u64::from(extent.len);
+            start = held.end;
+            let Some(range) = overlap(&held, &self.unlisted) else { continue };
+            if !self.make_room(reader) {
+                return false;
+            }
+            self.unlisted.start = held.start + range.end;
+            self.lease.push(&extent);
+            let (name, range) = (name.clone(), range.start as usize..range.end as usize);
+            self.chunks.push_back(Chunk { name, position, number, extent, range, source });
+        }
+        true
+    }
+
+    fn make_room(&mut self, reader: &Reader) -> bool {
+        match (self.chunks.len(), &mut self.memory) {
+            (..FREE_CHUNKS, _) => true,
+            (MAX_CHUNKS.., _) => false,
+            (_, Some(memory)) => memory.try_grow(CHUNK_BYTES),
+            (_, None) => {
+                self.memory = reader.lists.try_reserve(CHUNK_BYTES);
+                self.memory.is_some()
+            }
+        }
     }
 }
 

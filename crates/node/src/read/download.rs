@@ -17,7 +17,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
-use shardwright_api::{Client, Error, Result};
+use shardwright_api::{Client, Error, Name, Refusal, Result};
 use shardwright_env::{LinkQueue, Rank, Transfer};
 use shardwright_runtime::rpc::peers::SMALL_BYTES;
 use shardwright_runtime::settings::PACKS_IN_SEGMENT;
@@ -29,6 +29,8 @@ use super::read_ahead::{BufferHandle, Taken};
 /// How long a retry waits to learn whether its extent has moved. It is short, because a download
 /// that has begun must be able to go on without a majority.
 const MOVED_WAIT: Duration = Duration::from_secs(1);
+/// How many reads of a dead value may find too few fragments. One may only have been unlucky.
+const DEAD_ATTEMPTS: usize = 3;
 const CHUNKS_IN_FLIGHT: usize = 2;
 
 /// The unread range of a chunk, and the buffer that holds the start of that range.
@@ -61,10 +63,7 @@ impl DownloadStream {
         bytes: u64,
         rank: Rank,
     ) -> Result<Option<DownloadStream>> {
-        let first = match remaining.next(&reader).await {
-            Err(Error::Refused(_)) => return Ok(None),
-            first => first?,
-        };
+        let first = remaining.next_within(usize::MAX);
         let mut download = DownloadStream {
             reader: reader.clone(),
             client,
@@ -125,6 +124,7 @@ impl DownloadStream {
                     assert!(bytes as u64 <= self.owed_bytes, "a download stays inside its range");
                     self.owed_bytes -= bytes as u64;
                     chunk.range.start += bytes;
+                    self.remaining.lease.note_progress(self.reader.context.env.now());
                     self.streak_bytes = self.streak_bytes.saturating_add(bytes as u64);
                     self.current = Some((chunk, handle));
                     return Ok(Some(pieces));
@@ -135,7 +135,9 @@ impl DownloadStream {
                 }
                 Taken::Exhausted => {}
             }
-            if !chunk.range.is_empty() {
+            if chunk.range.is_empty() {
+                self.remaining.lease.pop();
+            } else {
                 self.ahead.push_front(self.spawn_fetch(chunk));
             }
             self.current = self.fetch_on().await?;
@@ -165,7 +167,7 @@ impl DownloadStream {
         let earned_bytes = (self.streak_bytes / 2).min(chunk.range.len() as u64) as usize;
         let bytes = earned_bytes.max(self.reader.read_ahead.copy_bytes());
         let fetch = fetch_with_retries(self.reader.clone(), self.client, chunk, bytes, self.rank());
-        self.reader.spawn_for_request(fetch.map(Ok)).boxed()
+        self.reader.spawn_for_request(fetch).boxed()
     }
 }
 
@@ -194,14 +196,15 @@ fn paced(
 }
 
 /// Fetches the start of a chunk. The response has begun and cannot be refused any more, so this
-/// retries until the request times out, and follows the extent if compaction has moved it.
+/// retries until the request times out, and follows the extent if compaction has moved it. If the
+/// value has died and its shares have not been kept, it fails at once.
 async fn fetch_with_retries(
     reader: Arc<Reader>,
     client: Client,
     mut chunk: Chunk,
     max_bytes: usize,
     rank: Rank,
-) -> Fetched {
+) -> Result<Fetched> {
     // A fetch that stops at the end of a step can be verified without fetching more.
     let step_bytes = reader.read_ahead.copy_bytes();
     let end = match chunk.range.start + max_bytes {
@@ -209,16 +212,27 @@ async fn fetch_with_retries(
         end => end / step_bytes * step_bytes,
     };
     let range = chunk.range.start..end;
+    let mut misses = 0;
     loop {
         let source = chunk.source(&range);
         let read = reader.read_chunk(client, &chunk.extent, range.clone(), source, rank);
-        if let Ok(Some(handle)) = read.await {
-            return (chunk, handle);
-        }
+        let is_miss = match read.await {
+            Ok(Some(handle)) => return Ok((chunk, handle)),
+            outcome => outcome.is_ok(),
+        };
         reader.back_off().await;
-        let found = reader.order.ask(chunk.name.clone());
-        if let Some(Ok(value)) = reader.context.env.timeout(MOVED_WAIT, found).await
-            && value.info.position == chunk.position
+        let found = reader.order.ask(Name::clone(&chunk.name));
+        let found = reader.context.env.timeout(MOVED_WAIT, found).await;
+        let has_died = match &found {
+            Some(Ok(value)) => value.info.position != chunk.position,
+            found => matches!(found, Some(Err(Error::Refused(_)))),
+        };
+        misses += usize::from(is_miss && has_died);
+        if misses == DEAD_ATTEMPTS {
+            return Err(Refusal::Gone.into());
+        }
+        if let Some(Ok(value)) = found
+            && !has_died
             && let Some(&extent) = value.extents.get(chunk.number)
             && (extent.len, extent.checksum) == (chunk.extent.len, chunk.extent.checksum)
             && extent.is_valid(reader.context.identity.shape)

@@ -28,6 +28,7 @@ use shardwright_runtime::hedges::HedgeBudget;
 
 use super::cache::Cache;
 use super::cache_owner::HitRate;
+use super::leases::Leases;
 use super::miscoded::Suspicions;
 use super::read_ahead::{BufferHandle, ReadAhead};
 use super::rebuild::REBUILD_BYTES;
@@ -55,6 +56,9 @@ pub(crate) struct Reader {
     pub(super) owner_hits: HitRate,
     pub(super) limiter: Arc<Limiter>,
     pub(crate) read_ahead: Arc<ReadAhead>,
+    /// The memory for downloads' lists of chunks.
+    pub(super) lists: Budget,
+    pub(super) leases: Leases,
     pub(super) rebuilds: Budget,
     pub(super) decodes: Budget,
     /// A moving average of the time that a fragment takes to come.
@@ -86,6 +90,8 @@ impl Reader {
             owner_hits: HitRate::default(),
             limiter: Limiter::new(&context, context.settings.read_memory_bytes),
             read_ahead: ReadAhead::new(&context),
+            lists: Budget::new(context.env.clone(), context.settings.read_memory_bytes / 4),
+            leases: Leases::default(),
             rebuilds: Budget::new(context.env.clone(), REBUILD_BYTES),
             decodes: Budget::new(context.env.clone(), DECODE_BYTES),
             usual_wait: MovingAverage::default(),

@@ -84,6 +84,8 @@ pub(crate) async fn launch(
     if let Some(voter) = server.order.voter() {
         context.env.spawn(fallbacks::run(server.loss_search(), voter.clone()));
     }
+    context.env.spawn(server.reader.clone().renew_leases());
+    context.env.spawn(miscoded::run(server.clone()));
     context.env.spawn(tasks::fence(context.clone(), server.order.clone()));
     context.spawn_vital(addresses::learn(
         context.clone(),

@@ -61,13 +61,17 @@ async fn put_in_parts(node: &Arc<Node>, bytes: &[u8]) {
 
 #[test]
 fn a_download_that_pauses_while_its_next_parts_are_looked_up_goes_on() {
-    run(3, Settings { request_timeout_ms: 1000, ..Settings::default() }, |cluster| async move {
+    // There is memory for listing only about 25 parts at a time.
+    let (pack_bytes, read_memory_bytes) = (PACK_BYTES, 8 * PACK_BYTES);
+    let settings =
+        Settings { pack_bytes, read_memory_bytes, request_timeout_ms: 1000, ..Settings::default() };
+    run(3, settings, |cluster| async move {
         check::recovers(&cluster).await;
         let node = cluster.process(0).expect("it runs").1;
         let film: Vec<u8> = (0..260).map(|at| at as u8).collect();
         put_in_parts(&node, &film).await;
         let (mut body, mut received) = (open(&node).await, Vec::new());
-        for bytes in 250..=film.len() {
+        for bytes in 230..=film.len() {
             receive(&mut body, &mut received, bytes).await;
             cluster.sleep(Duration::from_secs(2)).await;
         }
@@ -116,8 +120,11 @@ fn a_download_whose_bytes_were_evicted_fetches_them_again_unless_they_have_died(
             assert_eq!(received, SEGMENT.bytes());
         }
         node.execute(Command::Delete { key: key(), condition: Condition::Always }).await.unwrap();
-        cluster.sleep(Duration::from_secs(10)).await;
+        // A download that does not move keeps a dead value for a minute, and then fails at once.
+        cluster.sleep(Duration::from_secs(70)).await;
+        let resumed = cluster.world.now();
         assert!(first.len() < PACK_BYTES as usize && wiped.try_next().await.is_err());
+        assert!(cluster.world.now() - resumed < Duration::from_secs(2), "it hangs");
     });
 }
 

@@ -64,6 +64,10 @@ pub trait LocalShares {
     fn highest_set_aside(&self, pack: PackId) -> Option<Level>;
     /// The first `limit` packs, from the id `first` onwards, of which any layer is stored.
     fn packs_from(&self, first: PackId, limit: usize) -> Vec<PackId>;
+    /// Whether a download still needs this pack, which has died.
+    fn is_being_read(&self, _pack: PackId) -> bool {
+        false
+    }
     /// Drops the layers above `level`, or the whole share if that is `None`.
     fn prune_to(&self, pack: PackId, level: Option<Level>);
 }
@@ -323,7 +327,7 @@ impl<S: LocalShares> PrunePlanner<S> {
             let decided = share.decided_at;
             let is_fenced = self.set_view.is_decided(id.batch) || Flaw::DropUnfenced.is_planted();
             let Some(since) = decided.or(is_fenced.then_some(now)) else { continue };
-            if now >= since + grace {
+            if now >= since + grace && !self.shares.is_being_read(id) {
                 assert!(!self.is_live(id), "the share of a live pack is never dropped");
                 self.shares.prune_to(id, None);
                 self.unclaimed.remove(id);

@@ -51,6 +51,8 @@ const _: () = assert!(2 * MAX_PACK_BYTES as usize <= MAX_FRAME_BYTES);
 
 /// The most packs that one request asks about.
 pub const MAX_LISTED_PACKS: usize = 4096;
+/// The most packs in a [`Request::Lease`].
+pub const MAX_LEASED_PACKS: usize = 16_384;
 
 /// The servers that may not be where a configuration says.
 pub type Moves = BTreeMap<ServerId, Address>;
@@ -223,6 +225,9 @@ pub enum Request {
     Share { pack: PackId, pack_len: u32, start: u32, end: u32 },
     /// Send the checksums of consecutive pieces of layer 0, which have these lengths.
     Checksums { pack: PackId, start: u32, steps: Vec<u32> },
+    /// Downloads are reading these packs, of these lengths, so keep them for a while if they die.
+    /// One from another set is passed on to all of the receiver's.
+    Lease(Vec<(PackId, u32)>),
     /// The receiver's share of this pack differs from what was written.
     Miscoded(PackId),
     /// Decode this pack, and code these layers of the asker's share.
@@ -338,6 +343,7 @@ impl Request {
                 | Fitness
                 | SetReport
                 | Request::Confirm(_)
+                | Request::Lease(_)
                 | Request::LostPacks(_)
                 | Request::MajorityAge
                 | Request::Watch(_)
@@ -372,6 +378,7 @@ pub enum Reply {
     Recent(Bytes),
     Share(Vec<Sealed>),
     Checksums(Vec<u32>),
+    Lease,
     Miscoded,
     Rebuild(Vec<Sealed>),
     ReadIndex(Commit),
