@@ -152,6 +152,10 @@ the README's [known issues](../README.md#known-issues).
 - [A server whose data directory hung was `up`](bug-a-hung-disk-was-up.md)
 - [`may-stop` and `status` did not count broken links](bug-broken-links-were-not-counted.md)
 - [`status --wait-up` passed although a whole set had never started](bug-wait-up-ignores-an-unstarted-set.md)
+- [After a pause, an encoder's older playlist replaced a newer one](bug-encoder-writes-reordered.md)
+- [An encoder's pipelined writes were dropped when it hung up](bug-pipelined-writes-dropped.md)
+- [HAProxy made no second attempt for an encoder that hung up at once](bug-haproxy-skips-retry.md)
+- [A balancer drops an encoder's pipelined writes when it hangs up](bug-balancer-drops-pipelined-writes.md) (open)
 
 **Security, and clients that harm others**
 

@@ -59,4 +59,4 @@ no segment. Without the bounds, both programs sent all 200 requests of a crowd t
 
 A test of the second attempt failed once under load. With stand-in servers that fail every first attempt, HAProxy 2.6.12 made no second one for 0.2 to 3% of the requests whose client hung up within
 half a millisecond of its last byte, and logged them as `CH`. With a hang-up 20 ms later it retried all 90. One thread, `http-reuse never`, `http-buffer-request`, `independent-streams`,
-`tcp-smart-connect`, `http-no-delay` and a filter made no difference. So this is a documented limit, and the test no longer requires that second attempt of HAProxy. It still does of nginx, and of both when the encoder hangs up a little later.
+`tcp-smart-connect`, `http-no-delay` and a filter made no difference. It was a documented limit until [a second hop within HAProxy](bug-haproxy-skips-retry.md) cured it.

@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use futures::{StreamExt, stream};
-use shardwright_client::{LogOp, LogQuery};
+use shardwright_client::{LogLine, LogOp, LogQuery};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -159,5 +159,82 @@ async fn an_encoders_write_is_made_though_it_hung_up_before_the_server_looked() 
     cluster.resume(&[0]);
     for key in &keys {
         fetched(&cluster, 1, key, 200).await;
+    }
+}
+
+/// A whole write, as ffmpeg sends it.
+fn whole_put(token: &str, name: &str, value: &str) -> String {
+    put_with_token(token, name, &format!("\r\n{:x}\r\n{value}\r\n0\r\n\r\n", value.len()))
+}
+
+/// The keys under `live/` in the log, without that prefix, and their sizes, once there are so many.
+async fn logged_puts(cluster: &Cluster, count: usize) -> Vec<(String, u64)> {
+    eventually("all the writes", async || {
+        let lines = cluster.client().read_log(LogQuery::from(1)).await?;
+        let put = |line: LogLine| Some((line.key?.strip_prefix("live/")?.to_owned(), line.size?));
+        let puts: Vec<_> = lines.into_iter().filter_map(put).collect();
+        ensure!(puts.len() == count, "{} are stored", puts.len());
+        Ok(puts)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn an_encoders_writes_keep_their_order_through_a_pause_on_new_and_on_idle_connections() {
+    const VERSIONS: usize = 20;
+    let mut cluster = Cluster::new(3).await;
+    let token = run(&cluster, "token create --bucket test --prefix live/").await;
+    for (round, are_idle) in [false, true].into_iter().enumerate() {
+        // Those that were opened last are used first.
+        let mut idle = Vec::new();
+        for _ in 0..2 * VERSIONS * usize::from(are_idle) {
+            let mut stream = send(&cluster, 0, "HEAD / HTTP/1.1\r\nhost: h\r\n\r\n").await;
+            assert!(stream.read(&mut [0; 4096]).await.unwrap() > 0);
+            idle.push(stream);
+        }
+        cluster.pause(&[0]);
+        // The signal takes a moment to stop every thread.
+        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+        let mut sent = Vec::new();
+        for version in 1..=VERSIONS {
+            for name in [format!("{version}.ts"), "index.m3u8".into()] {
+                let request = whole_put(&token, &name, &"x".repeat(version));
+                match idle.pop() {
+                    Some(mut stream) => stream.write_all(request.as_bytes()).await.unwrap(),
+                    None => drop(send(&cluster, 0, &request).await),
+                }
+                sent.push(name);
+            }
+        }
+        cluster.resume(&[0]);
+        let puts = logged_puts(&cluster, (round + 1) * sent.len()).await;
+        assert_playlists_are_in_order(&puts[round * sent.len()..]);
+    }
+}
+
+#[tokio::test]
+async fn an_encoders_pipelined_writes_are_all_made_in_order_though_it_has_hung_up() {
+    const VERSIONS: usize = 10;
+    let mut cluster = Cluster::new(3).await;
+    let token = run(&cluster, "token create --bucket test --prefix live/").await;
+    let put = |name: &str, version: usize| whole_put(&token, name, &"x".repeat(version));
+    let playlists: String = (1..VERSIONS).map(|version| put("index.m3u8", version)).collect();
+    let segments: String = (1..=VERSIONS).map(|n| put(&format!("{n}.ts"), n)).collect();
+    cluster.pause(&[0]);
+    for requests in [segments, playlists, put("index.m3u8", VERSIONS)] {
+        drop(send(&cluster, 0, &requests).await);
+    }
+    cluster.resume(&[0]);
+    assert_playlists_are_in_order(&logged_puts(&cluster, 2 * VERSIONS).await);
+}
+
+/// A playlist of N bytes is the Nth version, and names the segments up to `N.ts`.
+#[track_caller]
+fn assert_playlists_are_in_order(puts: &[(String, u64)]) {
+    let playlists = puts.iter().enumerate().filter(|(_, (name, _))| name == "index.m3u8");
+    for ((at, &(_, size)), version) in playlists.zip(1..) {
+        assert_eq!(size, version, "an older playlist has replaced a newer one: {puts:?}");
+        let is_stored = |number| puts[..at].iter().any(|(name, _)| *name == format!("{number}.ts"));
+        assert!((1..=version).all(is_stored), "a playlist names a missing segment: {puts:?}");
     }
 }

@@ -5,7 +5,7 @@
 //!
 //! - is completed even if its sender has disconnected, provided that its whole body arrived;
 //! - gets a media type and a cache lifetime from its name, unless it brings a type of its own;
-//! - waits for the writes to the same key that the same token began earlier on this server, so that an
+//! - waits for the writes to the same key that the same token sent earlier to this server, so that an
 //!   older playlist which was held up does not replace a newer one;
 //! - if it is an HLS playlist, also waits for those in or below its directory, so that it names no
 //!   segment that is still missing. Behind a load balancer the segments go to other servers, so
@@ -13,6 +13,7 @@
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
+use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ use sha2::{Digest, Sha256};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use crate::arrivals::{Arrival, Arrivals, Turn};
 use crate::auth::token;
 use crate::reply::Reply;
 
@@ -63,18 +65,22 @@ pub fn is_writing<B>(request: &Request<B>) -> bool {
         && token::presented(request.headers()).is_some()
 }
 
-/// A token's hash, and the number of one of its writes.
+/// A token's hash, and the number that one of its writes [arrived](crate::arrivals) with.
 type Ticket = ([u8; 32], u64);
 
-/// The writes with tokens that are under way. There is at most one for each connection.
 #[derive(Default)]
-pub struct Encoders(Mutex<BTreeMap<Ticket, (String, watch::Sender<()>)>>);
+pub struct Encoders {
+    pub arrivals: Arc<Arrivals>,
+    /// The writes with tokens that are under way. There is at most one for each connection.
+    writes: Mutex<BTreeMap<Ticket, (String, watch::Sender<()>)>>,
+}
 
-struct QueueEntry<'a>(&'a Encoders, Ticket);
+struct QueueEntry<'a>(&'a Encoders, &'a Arrival, Ticket);
 
 impl Drop for QueueEntry<'_> {
     fn drop(&mut self) {
-        self.0.0.lock().remove(&self.1);
+        self.1.look_again();
+        self.0.writes.lock().remove(&self.2);
     }
 }
 
@@ -83,16 +89,16 @@ impl Encoders {
     /// runs `answer`.
     pub async fn write<B, F: Future<Output = Reply>>(
         &self,
+        arrival: &Arrival,
         mut request: Request<B>,
         answer: impl FnOnce(Request<B>) -> F,
     ) -> Reply {
-        let (_entry, mut earlier) = self.enter(&request);
-        let ended = async {
-            for write in &mut earlier {
-                let _closed = write.changed().await;
-            }
-        };
-        let _ = timeout(MAX_QUEUE_WAIT, ended).await;
+        let token = Sha256::digest(&request.headers()[AUTHORIZATION]).into();
+        let (turn, path) = (arrival.take_turn(), request.uri().path());
+        self.writes.lock().insert((token, turn.number), (path.to_owned(), watch::Sender::new(())));
+        let _entry = QueueEntry(self, arrival, (token, turn.number));
+        arrival.note_entered();
+        let _ = timeout(MAX_QUEUE_WAIT, self.await_earlier(token, turn, path)).await;
         if let Some((media_type, lifetime)) = media(request.uri().path())
             && request.headers().get(CONTENT_TYPE).is_none_or(|given| given == DEFAULT_MEDIA_TYPE)
         {
@@ -103,23 +109,39 @@ impl Encoders {
         answer(request).await
     }
 
-    /// Returns a write's place, and the writes that it must wait for.
-    fn enter<B>(&self, request: &Request<B>) -> (QueueEntry<'_>, Vec<watch::Receiver<()>>) {
-        let token = Sha256::digest(&request.headers()[AUTHORIZATION]).into();
-        let path = request.uri().path();
-        let mut writes = self.0.lock();
-        let own = writes.range((token, 0)..=(token, u64::MAX));
-        let ticket = (token, own.clone().next_back().map_or(0, |((_, last), _)| last + 1));
+    /// A write that ends may have had another behind it on its connection, so this looks again.
+    async fn await_earlier(&self, token: [u8; 32], turn: Turn, path: &str) {
+        loop {
+            self.arrivals.read_before(turn.before).await;
+            let Some(earlier) = self.earlier(token, turn, path) else { continue };
+            if earlier.is_empty() {
+                return;
+            }
+            for mut write in earlier {
+                let _closed = write.changed().await;
+            }
+        }
+    }
+
+    /// The writes under way that this one must wait for, unless some may be unread.
+    fn earlier(&self, token: [u8; 32], turn: Turn, path: &str) -> Option<Vec<watch::Receiver<()>>> {
+        let writes = self.writes.lock();
+        if !self.arrivals.is_read_before(turn.before) {
+            return None;
+        }
         // A DASH manifest is left out. ffmpeg opens the next segment's request at the same moment, and
         // keeps it open until that segment ends, so the manifest would often be a whole segment late.
-        let is_playlist = path.ends_with(".m3u8");
+        let is_playlist = |path: &str| path.ends_with(".m3u8");
         let directory = &path[..path.rfind('/').map_or(0, |slash| slash + 1)];
-        let must_precede =
-            |other: &str| other == path || is_playlist && other.starts_with(directory);
-        let earlier = own.rev().take(MAX_SEARCHED).filter(|(_, (other, _))| must_precede(other));
-        let earlier = earlier.take(MAX_AWAITED).map(|(_, (_, ended))| ended.subscribe()).collect();
-        writes.insert(ticket, (path.to_owned(), watch::Sender::new(())));
-        (QueueEntry(self, ticket), earlier)
+        let must_precede = |number: u64, other: &str| {
+            // Segments wait for no playlist, so where the order is not known, a playlist can yield.
+            let is_earlier = number < turn.number || !is_playlist(other);
+            other == path && number < turn.number
+                || is_playlist(path) && other.starts_with(directory) && is_earlier
+        };
+        let own = writes.range((token, 0)..(token, turn.before)).rev().take(MAX_SEARCHED);
+        let earlier = own.filter(|((_, number), (other, _))| must_precede(*number, other));
+        Some(earlier.take(MAX_AWAITED).map(|(_, (_, ended))| ended.subscribe()).collect())
     }
 }
 

@@ -16,6 +16,7 @@
 //! nothing was written. `docs/http.md` describes the routes.
 
 mod aliases;
+mod arrivals;
 mod auth;
 mod body;
 mod bucket;
@@ -45,6 +46,7 @@ mod reply;
 mod request;
 mod router;
 mod server;
+mod socket;
 mod supported;
 mod suspension;
 mod version;

@@ -19,6 +19,7 @@ use shardwright_api::{ClusterIdentity, Service};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::arrivals::Arrival;
 use crate::auth::caller::{Authenticated, Authenticator, Caller, RECHECK_PERIOD};
 use crate::auth::{access, token};
 use crate::body::payload::Payload;
@@ -49,7 +50,7 @@ pub struct Router {
     authenticator: Authenticator,
     dispatcher: Dispatcher,
     budgets: Arc<Budgets>,
-    encoders: Encoders,
+    pub encoders: Encoders,
     monitor: Monitor,
     pub trusted_proxies: TrustedProxies,
     pub requests: Requests,
@@ -118,10 +119,11 @@ impl Router {
     pub async fn answer_encoder(
         &self,
         connection: &Arc<Connection>,
+        arrival: &Arrival,
         request: hyper::Request<Incoming>,
     ) -> Reply {
         let answer = async |request| self.answer(connection, request).await.reply().await;
-        self.encoders.write(request, answer).await
+        self.encoders.write(arrival, request, answer).await
     }
 
     pub async fn answer(

@@ -149,6 +149,16 @@ async fn signed_requests_pass_unchanged_over_https(program: Program) {
         client.put(BUCKET, key, value.clone()).await.unwrap();
         assert!(client.get(BUCKET, key).await.unwrap().unwrap().bytes == value, "{key}");
     }
+    // An encoder's write takes another way through the balancer.
+    let token = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
+    let url = format!("https://{}/{BUCKET}/live//a/./b%20c%252F", balancer.address);
+    let put = Request::new("PUT", &url).header(&format!("Authorization: Bearer {token}"));
+    let (status, body) = put.chunked(vec![7; 9 * MIB]).trusting(up.file.ca.as_deref()).send().await;
+    assert_eq!(status, 200, "{body}");
+    assert!(
+        client.get(BUCKET, "live//a/./b c%2F").await.unwrap().unwrap().bytes == vec![7; 9 * MIB]
+    );
+
     let url = format!("https://{}/{BUCKET}/empty", balancer.address);
     let put = Request::new("PUT", &url).header("x-amz-meta-under_score: kept").chunked("x");
     let (status, body) =

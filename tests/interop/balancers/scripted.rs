@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::{Balancer, Program, with_each_program};
-use crate::harness::{KIB, Request, Site, eventually};
+use crate::harness::{KIB, Request, Site, eventually, expect_failure, within};
 
 const SERVERS: usize = 5;
 const TOKEN: &str = "Authorization: Bearer token";
@@ -24,6 +24,7 @@ with_each_program!(
     only_reads_and_encoders_writes_are_sent_twice,
     a_write_that_no_server_has_received_goes_to_another,
     a_server_that_cannot_serve_is_left_out,
+    pipelined_writes_are_passed_on_though_their_encoder_has_hung_up,
 );
 
 #[derive(Default)]
@@ -213,9 +214,9 @@ async fn only_reads_and_encoders_writes_are_sent_twice(program: Program) {
         encoder.write_all(request.as_bytes()).await.unwrap();
         encoder
     };
-    let attempts = async |path: &str, counts: &[usize]| {
+    let attempts = async |path: &str, count: usize| {
         eventually("an attempt", async || {
-            ensure!(counts.contains(&stage.servers_of(path).len()));
+            ensure!(stage.servers_of(path).len() == count);
             Ok(())
         })
         .await
@@ -224,16 +225,44 @@ async fn only_reads_and_encoders_writes_are_sent_twice(program: Program) {
     // This encoder goes after its first server has the request, and before that server fails.
     stage.record.lock().unwrap().are_failures_held_back = true;
     let encoder = send("/b/fatal/unattended").await;
-    attempts("/b/fatal/unattended", &[1]).await;
+    attempts("/b/fatal/unattended", 1).await;
     drop(encoder);
     sleep(Duration::from_millis(200)).await;
     stage.record.lock().unwrap().are_failures_held_back = false;
-    attempts("/b/fatal/unattended", &[2]).await;
+    attempts("/b/fatal/unattended", 2).await;
 
-    // Like ffmpeg, this one goes at once. HAProxy 2.6 sometimes takes that for an abort, and does not retry.
-    drop(send("/b/fatal/hasty").await);
-    let counts: &[usize] = if matches!(program, Program::Haproxy) { &[1, 2] } else { &[2] };
-    attempts("/b/fatal/hasty", counts).await;
+    // Like ffmpeg, these go at once, which HAProxy could take for an abort in a few cases of a hundred.
+    // nginx would soon have left out every server.
+    let mut hasty = Vec::new();
+    for number in 0..if program == Program::Haproxy { 200 } else { 1 } {
+        let path = format!("/b/fatal/hasty-{number}");
+        drop(send(&path).await);
+        sleep(Duration::from_millis(2)).await;
+        hasty.push(path);
+    }
+    for path in hasty {
+        attempts(&path, 2).await;
+    }
+}
+
+async fn pipelined_writes_are_passed_on_though_their_encoder_has_hung_up(program: Program) {
+    const WRITES: usize = 20;
+    let stage = Stage::new(program, &[]).await;
+    let put = "PUT /b/pipelined HTTP/1.1\r\nhost: h\r\ncontent-length: 1";
+    let mut encoder = TcpStream::connect(&stage.balancer.address).await.unwrap();
+    encoder
+        .write_all(format!("{put}\r\n{TOKEN}\r\n\r\nx").repeat(WRITES).as_bytes())
+        .await
+        .unwrap();
+    drop(encoder);
+    let have_arrived = async |least: usize| {
+        let count = stage.servers_of("/b/pipelined").len();
+        ensure!(count >= least, "{count} of {WRITES} have reached a server");
+        Ok(())
+    };
+    eventually("the first write", async || have_arrived(1).await).await;
+    let verdict = within(Duration::from_secs(3), async || have_arrived(WRITES).await).await;
+    expect_failure("balancer-drops-pipelined-writes", verdict);
 }
 
 async fn a_write_that_no_server_has_received_goes_to_another(program: Program) {

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use shardwright_client::{ClusterFile, ClusterNode, Phase};
 use shardwright_core::model::ids::SetId;
+use shardwright_core::model::seal::checksum;
 
 use crate::client::connect::Connect;
 use crate::client::fetch_status::fetch_status;
@@ -111,10 +112,17 @@ fn render(args: &Args, cluster: &ClusterFile) -> Result<String> {
     let zone_kib = 256 + 8 * cluster.nodes.len();
     Ok(repeat_for_servers(template, &cluster.nodes)
         .replace("{listen}", &listen.to_string())
+        .replace("{carrier}", &carrier_address(listen).to_string())
         .replace("{zone_kib}", &zone_kib.to_string())
         .replace("{s}", if cluster.https { "s" } else { "" })
         .replace("{certificate}", &certificate.unwrap_or_default())
         .replace("{tls}", &tls.unwrap_or_default()))
+}
+
+/// Where HAProxy reaches itself. It takes no further port, and differs for each balancer on a machine.
+fn carrier_address(listen: SocketAddr) -> SocketAddr {
+    let [a, b, c, _] = checksum(listen.to_string().as_bytes()).to_be_bytes();
+    (Ipv4Addr::new(127, a | 128, b, c.clamp(1, 254)), listen.port()).into()
 }
 
 fn repeat_for_servers(template: &str, servers: &[ClusterNode]) -> String {

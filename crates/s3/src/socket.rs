@@ -1,0 +1,188 @@
+//! A client's socket, below TLS and HTTP.
+//!
+//! An [encoder](crate::encoder) may send many writes on one connection and close it, without reading
+//! any answer. Its kernel goes on sending what is left, but gives up as soon as an answer comes. So
+//! answers to an encoder are held back while more is arriving, and a failure to send one is ignored.
+
+use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::{Sleep, sleep};
+
+use crate::arrivals::Arrival;
+use crate::connections::Connection;
+
+/// Answers that are held back are sent once nothing has arrived for this long.
+const QUIET: Duration = Duration::from_millis(250);
+/// They are also sent once they fill this much, which takes over a hundred.
+const MAX_HELD_BYTES: usize = 32 << 10;
+
+/// A connection's latest request.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Latest {
+    /// There has been none, or it is an encoder's write that is under way.
+    #[default]
+    Unanswered,
+    /// It is an encoder's write, whose answer is ready.
+    Answered,
+    /// It is any other, and pointless once its client has gone.
+    Ordinary,
+}
+
+/// A socket whose writes fail once the client has stopped reading.
+pub struct Socket<'a> {
+    stream: &'a mut TcpStream,
+    /// What was read from the stream in looking for a PROXY header, and was not part of one.
+    unread: Bytes,
+    connection: &'a Connection,
+    arrival: &'a Arc<Arrival>,
+    latest: &'a Mutex<Latest>,
+    held: Vec<u8>,
+    quiet: Option<Pin<Box<Sleep>>>,
+    stall_timeout: Duration,
+    stalled: Option<Pin<Box<Sleep>>>,
+}
+
+/// Whether a read would return at once, and with how many bytes, up to one.
+pub fn peek(stream: &TcpStream) -> io::Result<usize> {
+    SockRef::from(stream).peek(&mut [MaybeUninit::uninit()])
+}
+
+impl<'a> Socket<'a> {
+    pub fn new(
+        stream: &'a mut TcpStream,
+        unread: Bytes,
+        connection: &'a Connection,
+        arrival: &'a Arc<Arrival>,
+        latest: &'a Mutex<Latest>,
+        stall_timeout: Duration,
+    ) -> Socket<'a> {
+        let (held, quiet, stalled) = (Vec::new(), None, None);
+        Socket { stream, unread, connection, arrival, latest, held, quiet, stall_timeout, stalled }
+    }
+
+    fn poll_send(&mut self, cx: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
+        if let Poll::Ready(written) = Pin::new(&mut self.stream).poll_write_vectored(cx, slices) {
+            self.stalled = None;
+            self.connection.note_activity();
+            return Poll::Ready(match written {
+                Err(_) if *self.latest.lock() != Latest::Ordinary => Ok(total_bytes(slices)),
+                written => written,
+            });
+        }
+        let stall_timeout = self.stall_timeout;
+        ready!(
+            self.stalled.get_or_insert_with(|| Box::pin(sleep(stall_timeout))).as_mut().poll(cx)
+        );
+        Poll::Ready(Err(io::ErrorKind::TimedOut.into()))
+    }
+
+    fn poll_send_held(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        while !self.held.is_empty() {
+            let held = std::mem::take(&mut self.held);
+            let polled = self.poll_send(cx, &[IoSlice::new(&held)]);
+            let sent = if let Poll::Ready(Ok(sent)) = polled { sent } else { 0 };
+            self.held = held[sent..].to_vec();
+            ready!(polled)?;
+        }
+        self.quiet = None;
+        Poll::Ready(Ok(()))
+    }
+}
+
+fn total_bytes(slices: &[IoSlice]) -> usize {
+    slices.iter().map(|slice| slice.len()).sum()
+}
+
+impl AsyncRead for Socket<'_> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let (arrival, filled) = (self.arrival, buffer.filled().len());
+        if !self.unread.is_empty() {
+            let count = self.unread.len().min(buffer.remaining());
+            buffer.put_slice(&self.unread.split_to(count));
+        } else if arrival
+            .watch(cx, |cx| Pin::new(&mut self.stream).poll_read(cx, buffer))?
+            .is_pending()
+        {
+            if !self.held.is_empty() {
+                ready!(self.quiet.get_or_insert_with(|| Box::pin(sleep(QUIET))).as_mut().poll(cx));
+                ready!(self.poll_send_held(cx))?;
+                self.connection.note_flushed();
+            }
+            return Poll::Pending;
+        }
+        if buffer.filled().len() > filled {
+            arrival.note_bytes();
+        }
+        // The next bytes get their number when they come, even if nobody is reading then.
+        let _ = arrival.watch(cx, |cx| self.stream.poll_read_ready(cx));
+        self.quiet = None;
+        self.connection.note_activity();
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Socket<'_> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let may_hold = *self.latest.lock() == Latest::Answered
+            && self.held.len() + total_bytes(slices) <= MAX_HELD_BYTES;
+        if may_hold && (!self.held.is_empty() || peek(self.stream).is_ok_and(|bytes| bytes > 0)) {
+            slices.iter().for_each(|slice| self.held.extend_from_slice(slice));
+            // The read that will end the wait may have been made already, and must be made again.
+            cx.waker().wake_by_ref();
+            return Poll::Ready(Ok(total_bytes(slices)));
+        }
+        ready!(self.poll_send_held(cx))?;
+        self.poll_send(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if self.held.is_empty() {
+            self.connection.note_flushed();
+        }
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.poll_send_held(cx))?;
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}
+
+impl Drop for Socket<'_> {
+    /// `hyper` does not shut a connection down after every kind of error.
+    fn drop(&mut self) {
+        if !self.held.is_empty() {
+            let _ = self.stream.try_write(&self.held);
+        }
+    }
+}
