@@ -18,4 +18,5 @@ expiry the earlier, and objects expire late.
 version 7. Entries and rows of earlier builds are read, and replayed, as before. Dates that an earlier build got wrong stay as they are.
 
 **Tests.** `one_wrong_clock_in_each_set_makes_nothing_expire_early_and_expiry_goes_on`, and
-`two_wrong_clocks_of_five_never_narrow_the_time_wrongly_however_few_are_heard` for the arithmetic.
+`two_wrong_clocks_of_five_never_narrow_the_time_wrongly_however_few_are_heard` for the arithmetic. The simulator had accepted any delete under a rule as an expiry. It now judges each by the true time
+(`nothing_expires_early_in_ordinary_runs_while_f_clocks_are_wrong`), and catches both halves of this bug (`dating_or_expiring_by_one_clock_is_caught`).

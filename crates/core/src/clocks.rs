@@ -11,10 +11,9 @@ use std::collections::BTreeMap;
 use shardwright_api::Time;
 use shardwright_erasure::Shape;
 
+use crate::flaws::Flaw;
 use crate::model::ids::ServerId;
 
-/// A reading that may have been on its way for longer than this replaces no reading that agrees.
-const SLOW_TRIP_MS: u64 = 1000;
 /// Readings are rounded to milliseconds, and so are the moments at which they are taken.
 const ROUNDING_MS: i64 = 2;
 /// A reading counts towards [`Clocks::passed_ms`] for this long.
@@ -43,6 +42,13 @@ impl Offset {
     fn exactly(now: Now) -> Offset {
         let least = signed(now.wall_ms) - signed(now.steady_ms);
         Offset { least, most: least }
+    }
+
+    /// What this and a later reading say together, if they agree. So a slow ping costs no precision.
+    /// The clock may have drifted by a millisecond in between.
+    fn narrowed_by(self, new: Offset) -> Option<Offset> {
+        let (least, most) = (new.least.max(self.least - 1), new.most.min(self.most + 1));
+        (least <= most).then_some(Offset { least, most })
     }
 
     fn admits(self, offset: i64) -> bool {
@@ -79,8 +85,8 @@ impl Clocks {
         let least = Offset::exactly(last).least;
         let new = Offset { least, most: least + signed(trip_ms) };
         let old = self.peers.get(&peer).map(|peer| peer.offset);
-        let better = old.filter(|old| trip_ms > SLOW_TRIP_MS && new.admits(old.least));
-        self.peers.insert(peer, Peer { last, offset: better.unwrap_or(new) });
+        let offset = old.and_then(|old| old.narrowed_by(new)).unwrap_or(new);
+        self.peers.insert(peer, Peer { last, offset });
 
         let offsets = || self.peers.values().map(|peer| peer.offset).chain([Offset::exactly(now)]);
         let [mut least, mut most]: [Vec<_>; 2] =
@@ -110,12 +116,18 @@ impl Clocks {
     pub fn time_for_log(&mut self, now: Now) -> Time {
         let most_ms = self.passed_ms(now).map_or(0, |passed_ms| passed_ms.saturating_add(1000));
         let time = self.time(now);
+        if Flaw::DateByOwnClock.is_planted() {
+            return Time::exactly(now.wall_ms);
+        }
         Time { earliest_ms: time.earliest_ms.min(most_ms), ..time }
     }
 
     /// A time that F+1 clocks have really shown, lately. It lags by up to an interval between pings,
     /// but no fault of this server's clocks, the monotonic one included, can put it ahead.
     pub fn passed_ms(&mut self, now: Now) -> Option<u64> {
+        if Flaw::ExpireByOwnClock.is_planted() {
+            return Some(now.wall_ms);
+        }
         let is_fresh = |last: &Now| now.steady_ms.saturating_sub(last.steady_ms) < FRESH_MS;
         let readings = self.peers.values().map(|peer| peer.last).filter(is_fresh).chain([now]);
         let mut readings: Vec<_> = readings.map(|reading| reading.wall_ms).collect();

@@ -92,6 +92,10 @@ pub enum Flaw {
     IgnoreDivergence,
     /// A voter keeps its watches through a snapshot, though it cannot tell which keys that has put.
     WatchThroughSnapshot,
+    /// The leader dates writes by its own clock alone.
+    DateByOwnClock,
+    /// The leader expires objects by its own clock alone.
+    ExpireByOwnClock,
 }
 
 #[cfg(feature = "flaws")]
@@ -138,7 +142,7 @@ pub(crate) fn spoils_tables() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 37] = [
+    pub const ALL: [Flaw; 39] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -176,6 +180,8 @@ impl Flaw {
         Flaw::DeposeFoundDisk,
         Flaw::IgnoreDivergence,
         Flaw::WatchThroughSnapshot,
+        Flaw::DateByOwnClock,
+        Flaw::ExpireByOwnClock,
     ];
 
     /// Whether this flaw is planted on the current thread.

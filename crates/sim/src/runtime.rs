@@ -98,7 +98,10 @@ impl Runtime for ServerRuntime {
             let cluster = cluster.upgrade().expect("the cluster outlives its processes");
             work();
             let meta = cluster.process(server).and_then(|(_, node)| node.applied_meta());
-            cluster.oracle.lock().end_round(meta.as_deref());
+            let mut oracle = cluster.oracle.lock();
+            oracle.end_round(meta.as_deref());
+            oracle.note_time(cluster.world.turns(), cluster.world.now());
+            drop(oracle);
             // If the disk died partway through, that was the moment of a crash, and the process
             // must not live to act on the error.
             cluster.reap(server);

@@ -13,6 +13,7 @@ use shardwright_core::model::index::Change;
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::rows::{self, Extent, Usage};
 
+use super::expiries::Ages;
 use super::model::Contents;
 use crate::index::Rows;
 use crate::trace::count;
@@ -35,6 +36,8 @@ pub struct Oracle {
     layouts: BTreeMap<UploadId, (Position, Layout)>,
     /// A bucket and a prefix that a lifecycle rule may cover.
     pub expiring: Option<Key>,
+    /// The true times by which that rule's deletes are judged.
+    pub ages: Ages,
     /// The run has gone beyond the fault bound on purpose, so servers may disagree from now on.
     pub is_forked: bool,
     /// How much history the servers must keep, given their settings and the disks that they have had.

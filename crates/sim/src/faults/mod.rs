@@ -405,6 +405,8 @@ impl Injector {
     /// The monotonic clock leaps ahead, and the wall clock is set to anything at all.
     fn jump_clocks(&mut self, id: usize) {
         count("fault: clock jump");
+        let (shape, now) = (self.cluster.shape, self.cluster.world.now());
+        self.cluster.oracle.lock().ages.note_wrong_clock(id, shape, now);
         let (server, leap) = (self.cluster.server(id), self.rng.millis(50..=3_600_000));
         let mut timing = server.timing.lock();
         timing.jumped += leap;

@@ -13,6 +13,7 @@ use super::{run, until};
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
 use crate::history::{Answer, Request, Value};
+use crate::rng::SimRng;
 use crate::trace::counted;
 use crate::{Options, check, simulate};
 
@@ -30,7 +31,11 @@ async fn make_rule(cluster: Arc<Cluster>) {
 
 /// Keeps asking server 0 for the rule, until it is known to stand.
 async fn make_rule_for(cluster: Arc<Cluster>, lifetime: Duration) {
-    cluster.oracle.lock().expiring = Some(key(PREFIX));
+    {
+        let mut oracle = cluster.oracle.lock();
+        oracle.expiring = Some(key(PREFIX));
+        oracle.ages.lifetime = Some(oracle.ages.lifetime.map_or(lifetime, |old| old.min(lifetime)));
+    }
     let objects = Some(Lifetime::Seconds(lifetime.as_secs() as u32));
     let rule =
         LifecycleRule { prefix: PREFIX.into(), is_enabled: true, objects, ..Default::default() };
@@ -69,6 +74,83 @@ fn ordinary_runs_keep_every_promise_while_objects_expire() {
         expiries += report.counts.get("check: deletes that may be expiries").copied().unwrap_or(0);
     }
     assert!(expiries > 100, "only {expiries} objects expired");
+}
+
+/// Gives all servers the true time, and then keeps setting the clocks of F voters ahead or behind, by
+/// anything from a millisecond to years.
+fn misadjust_clocks(cluster: &Arc<Cluster>) -> impl Future<Output = ()> + use<> {
+    const TRUE_ORIGIN_MS: u64 = 1 << 40;
+    let cluster = cluster.clone();
+    cluster.ids().for_each(|id| cluster.server(id).timing.lock().wall_origin_ms = TRUE_ORIGIN_MS);
+    async move {
+        let mut rng = cluster.world.with_rng(SimRng::fork);
+        let (shape, first) = (cluster.shape, rng.bits() as u8 as usize);
+        let wrong = (0..shape.faults().into()).map(|at: usize| (first + at) % shape.servers());
+        for _ in 0..20 {
+            for id in wrong.clone() {
+                cluster.oracle.lock().ages.note_wrong_clock(id, shape, cluster.world.now());
+                let error_ms = rng.spread(1..=1 << 36);
+                let origin_ms = rng.pick(&[TRUE_ORIGIN_MS + error_ms, TRUE_ORIGIN_MS - error_ms]);
+                cluster.server(id).timing.lock().wall_origin_ms = origin_ms;
+            }
+            cluster.sleep(rng.millis(100..=5000)).await;
+        }
+    }
+}
+
+#[test]
+fn nothing_expires_early_in_ordinary_runs_while_f_clocks_are_wrong() {
+    let mut judged = 0;
+    for seed in 0..40 {
+        let report = simulate(seed, Options::default(), async |plan, cluster| {
+            let _clocks = cluster.world.launch(misadjust_clocks(&cluster));
+            let _rule = cluster.world.launch(make_rule(cluster.clone()));
+            plan.play(cluster).await;
+        });
+        assert_eq!(report.failure, None, "seed {seed}");
+        judged += report.counts.get("check: deletes judged by the true time").copied().unwrap_or(0);
+    }
+    assert!(judged > 40, "only {judged} deletes were judged");
+}
+
+async fn write_beside_a_wrong_clock(cluster: Arc<Cluster>) {
+    let clocks = misadjust_clocks(&cluster);
+    cluster.sleep(Duration::from_secs(3)).await;
+    let _clocks = cluster.world.launch(clocks);
+    make_rule(cluster.clone()).await;
+    let mut client = Client::new(&cluster);
+    for number in 0..15 {
+        client.retry(number % 3, || put(&cluster, &format!("{PREFIX}/{number}"))).await;
+        cluster.sleep(LIFETIME / 2).await;
+    }
+}
+
+#[test]
+fn objects_expire_in_good_time_and_no_sooner_whichever_clock_is_wrong() {
+    run(async |cluster| {
+        write_beside_a_wrong_clock(cluster.clone()).await;
+        until(&cluster, || cluster.oracle.lock().contents.live().next().is_none()).await;
+    });
+}
+
+#[cfg(feature = "flaws")]
+#[test]
+fn dating_or_expiring_by_one_clock_is_caught() {
+    for flaw in [crate::Flaw::DateByOwnClock, crate::Flaw::ExpireByOwnClock] {
+        let shape = shardwright_erasure::Shape::new(3).ok();
+        let options = Options { shape, sets: Some(1), flaw: Some(flaw), ..Options::default() };
+        let is_caught = |seed| {
+            let report = simulate(seed, options, async |_, cluster| {
+                crate::plan::create_cluster(cluster.clone()).await;
+                write_beside_a_wrong_clock(cluster.clone()).await;
+                check::linearizable(&cluster);
+            });
+            report
+                .failure
+                .is_some_and(|why| why.starts_with("not linearizable: no request accounts"))
+        };
+        assert!((0..100).any(is_caught), "{flaw:?} went unnoticed");
+    }
 }
 
 #[test]
