@@ -168,8 +168,7 @@ class Recorder:
         if answer.status is None:
             line.update(sent=answer.sent, error=answer.error)
         elif answer.status >= 300:
-            code = re.search(rb'(?:<Code>|"code": ?")(\w*)', answer.body)
-            line.update(error=code[1].decode() if code else "", text=answer.body[:400].decode(errors="replace"))
+            line.update(error_facts(answer.body))
         else:
             try:
                 line.update(header_facts(method, answer.headers), **(parse(answer.body) if parse else {}))
@@ -180,6 +179,11 @@ class Recorder:
     def keep(self, line):
         self.file.write(json.dumps(line, separators=(",", ":")) + "\n")
         return line
+
+
+def error_facts(body):
+    code = re.search(rb'(?:<Code>|"code": ?")(\w*)', body)
+    return {"error": code[1].decode() if code else "", "text": body[:400].decode(errors="replace")}
 
 
 def header_facts(method, headers):

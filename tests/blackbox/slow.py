@@ -12,7 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from client import Client
-from recorder import header_facts, note, parse_value, succeeded
+from recorder import error_facts, header_facts, note, parse_value, succeeded
 from values import digest
 
 DOWNLOADS = 96
@@ -64,6 +64,9 @@ def download(recorder, endpoint, key, byte_range):
             line["closed"] = time.monotonic_ns()
             whole = len(body) == line["length"]
             line.update(parse_value(body) if whole else {"cut_size": len(body), "cut_digest": digest(body)})
+        elif response.status >= 500:
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                line.update(error_facts(response.read()))
     return recorder.keep(line)
 
 
