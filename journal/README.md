@@ -84,6 +84,7 @@ In this order, they explain why the system is as it is.
 
 - [The simulator's fault budget](aimed-faults.md), and [model checking restarts and elections](model-checking.md)
 - [Failing real servers under load](fault-tests.md), and [failing their disks](failing-disks-in-tests.md)
+- [Checking every promise from outside](checking-the-promises.md)
 - [Assertions, and invalid messages from peers](assertions.md)
 - [The load generator](load-generator.md), and [one test command](test-command.md)
 - [Earlier bugs, and the tests that guard against them](bugs.md)
