@@ -15,6 +15,9 @@ A server of another set was called `up` without the shares that its copy had ack
 
 We did not restart the process at every doubt, since opening the shares may take an hour, and a partition would then cost that. Nor is one lost connection a break: with F servers down, each reset would cost 5 s.
 
+The simulator found one bug in this fix. A voter that doubted itself while it copied a snapshot took the snapshot's sender for its leader, and so never asked to recover. It now forgets that leader.
+The flaw `TrustOldEchoes` switches these rules off, since they stop a leader that has been paused for long before it can serve a stale read.
+
 **Cost.** A server that has been paused or cut off for 2 s is `recovering` for a moment afterwards, and its uncommitted packs lose its acknowledgements. If that happens while F other voters are down, the rest wait 5 s for those, as after a restart.
 Frames are about 11 bytes longer, and each takes one more lock.
 

@@ -137,7 +137,7 @@ impl Continuity {
         contact.note_silence(now, self.silence);
         if contact.run == run {
             (contact.heard_at, contact.is_lost) = (now, false);
-        } else if contact.earlier.contains(&(run, true)) && !Flaw::TrustResumedRun.is_planted() {
+        } else if contact.earlier.contains(&(run, true)) && !is_switched_off() {
             let lasting = contact.rival.filter(|&(.., last)| now < last + self.silence);
             contact.rival = Some((run, lasting.map_or(now, |(_, first, _)| first), now));
             return false;
@@ -151,14 +151,14 @@ impl Continuity {
             origin.is_none_or(|it| it.run == contact.run && it.pings >= contact.horizon)
                 && self.is_unbroken(now, contact)
         };
-        self.contacts.get(&peer).is_some_and(is_open) || Flaw::TrustResumedRun.is_planted()
+        self.contacts.get(&peer).is_some_and(is_open) || is_switched_off()
     }
 
     /// Whether a peer's latest ping shows that it has dealt with every break. Until then, what it
     /// says of its own state may be out of date.
     pub fn is_accepted_by(&self, peer: ServerId) -> bool {
         self.contacts.get(&peer).is_some_and(|contact| self.accepts_us(contact))
-            || Flaw::TrustResumedRun.is_planted()
+            || is_switched_off()
     }
 
     /// What the next ping to a peer must say.
@@ -183,8 +183,7 @@ impl Continuity {
     pub fn greeted(&mut self, now: Duration, peer: ServerId, run: Run, ping: Greeting) -> Reaction {
         let ousted = ping.ousts.filter(|&(run, _)| run == self.run).map(|(_, verdict)| verdict);
         let went_back = (self.echo(&ping) > self.number).then_some(Verdict::WentBack);
-        if let Some(verdict) = ousted.or(went_back).filter(|_| !Flaw::TrustResumedRun.is_planted())
-        {
+        if let Some(verdict) = ousted.or(went_back).filter(|_| !is_switched_off()) {
             return Reaction { verdict: Some(verdict), ..Reaction::default() };
         }
         let (number, echo) = (self.number, self.echo(&ping));
@@ -241,7 +240,7 @@ impl Continuity {
         for peer in &pings {
             self.contacts.entry(*peer).and_modify(|it| it.standing = Standing::Accepted);
         }
-        Reaction { verdict: None, doubts: doubts && !Flaw::TrustResumedRun.is_planted(), pings }
+        Reaction { verdict: None, doubts: doubts && !is_switched_off(), pings }
     }
 
     fn waiting(&self) -> impl Iterator<Item = (ServerId, Duration, u64)> {
@@ -312,4 +311,9 @@ impl Contact {
             (self.run, Verdict::HasTwin)
         })
     }
+}
+
+/// These rules also stop most deposed leaders, and would hide a flaw in the confirmation of reads.
+fn is_switched_off() -> bool {
+    Flaw::TrustResumedRun.is_planted() || Flaw::TrustOldEchoes.is_planted()
 }

@@ -265,6 +265,11 @@ impl Driver {
         if self.raft.has_pending_snapshot() {
             self.history.jump_to(fetched.history.clone());
         }
+        // The copy may have begun before a doubt. Raft now believes in its sender, and a voter that
+        // has a leader would never ask to recover.
+        if !self.recovery.is_recovered() {
+            self.raft.step_down();
+        }
         self.advance(Some(fetched))
     }
 
