@@ -104,7 +104,8 @@ async fn the_memory_of_a_stalled_download_does_not_grow_with_its_object() {
     }
     // A list of its 2,048 extents, each with the key, would take over 2 MiB.
     let each_bytes = resident_bytes().saturating_sub(before) / DOWNLOADS;
-    assert!(each_bytes < 512 * KIB, "each download takes {each_bytes} bytes");
+    println!("each download takes {each_bytes} bytes");
+    assert!(each_bytes < 512 * KIB);
     let last = stalled.pop().unwrap();
     drop(stalled);
     assert!(rest_of(last).await.unwrap() == film);

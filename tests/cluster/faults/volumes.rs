@@ -193,6 +193,7 @@ async fn values_that_can_be_read_from_a_lost_volume_are_not_listed_and_are_moved
     let others = cluster.all_but(&[survivor]);
     lose_shares(&mut cluster, &others);
     cluster.serving().await;
+    cluster.reopen(0).await;
 
     let lost = listed_as_gone(&cluster).await;
     let keys = object_keys(&lost, Loss::Gone);
