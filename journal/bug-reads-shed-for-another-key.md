@@ -18,7 +18,7 @@ a burst of reads begins to queue at 12 MB, and not at 128 MiB. Each admission up
 
 **Tests.** `unread_downloads_on_a_slow_link_get_no_other_keys_reads_shed`, `a_lowered_capacity_leaves_room_beside_a_principal_that_holds_more_than_all_of_it` and
 `a_wait_is_blamed_on_one_greedy_principal_but_not_on_a_crowd`.
-The test that showed it has since passed 15 runs of 15 on two cores, which it shared with a second cluster.
+The test that showed it has since passed 25 runs of 25 on two cores, which it shared with one to three other clusters.
 
 The tests of uploads that stall used to forgive refusals in an attack's first seconds, and no longer do. All these tests used to fail on a timeout when the machine's own disk stalled. They now
 repeat a round that timed out, but only if a sync of the test's own file took 2 s or more during that round.

@@ -28,6 +28,7 @@ use tokio::time::timeout;
 
 use crate::arrivals::{Arrival, Arrivals, Turn};
 use crate::auth::token;
+use crate::query;
 use crate::reply::Reply;
 
 /// A playlist changes with every segment. One second still lets a cache shield the cluster.
@@ -94,12 +95,14 @@ impl Encoders {
         answer: impl FnOnce(Request<B>) -> F,
     ) -> Reply {
         let token = Sha256::digest(&request.headers()[AUTHORIZATION]).into();
-        let (turn, path) = (arrival.take_turn(), request.uri().path());
-        self.writes.lock().insert((token, turn.number), (path.to_owned(), watch::Sender::new(())));
+        // This comes before routing, which will refuse a path that does not decode.
+        let path = query::decode(request.uri().path()).unwrap_or_default().into_owned();
+        let turn = arrival.take_turn();
+        self.writes.lock().insert((token, turn.number), (path.clone(), watch::Sender::new(())));
         let _entry = QueueEntry(self, arrival, (token, turn.number));
         arrival.note_entered();
-        let _ = timeout(MAX_QUEUE_WAIT, self.await_earlier(token, turn, path)).await;
-        if let Some((media_type, lifetime)) = media(request.uri().path())
+        let _ = timeout(MAX_QUEUE_WAIT, self.await_earlier(token, turn, &path)).await;
+        if let Some((media_type, lifetime)) = media(&path)
             && request.headers().get(CONTENT_TYPE).is_none_or(|given| given == DEFAULT_MEDIA_TYPE)
         {
             let headers = request.headers_mut();

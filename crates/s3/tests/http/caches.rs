@@ -48,6 +48,14 @@ fn a_token_cannot_write_a_key_that_a_cache_would_take_for_another_streams() {
     }
 }
 
+#[test]
+fn an_encoders_playlist_is_known_for_one_however_its_name_is_spelled() {
+    let server = Server::start();
+    server.send(encoder(&server)("PUT /pail/live/a%2Em3u8")).expect(200);
+    let answer = server.send(request("GET /pail/live/a.m3u8")).expect(200);
+    assert_eq!(answer.headers["cache-control"], "max-age=1");
+}
+
 /// A key may write such names, as in S3, although it is limited to one bucket.
 #[test]
 fn an_object_whose_name_climbs_out_of_its_place_is_not_cached() {
