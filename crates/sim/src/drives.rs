@@ -22,6 +22,8 @@ pub struct Bay {
     pub is_hung: bool,
     /// Its contents are gone, and the server has not yet said that it is up without them.
     pub is_lost: bool,
+    /// It has come back with bytes that are wrong.
+    pub is_rotten: bool,
     /// A fault is at work on it, and others leave it alone.
     pub is_taken: bool,
     /// The handle that the server has. As with a real lock, there is only one at a time.
@@ -72,6 +74,7 @@ impl Bays {
             is_mounted: true,
             is_hung: false,
             is_lost: false,
+            is_rotten: false,
             is_taken: false,
             lock: None,
         });
@@ -89,7 +92,7 @@ impl Bays {
     }
 
     pub fn has_loss(&self) -> bool {
-        self.all().iter().any(|bay| bay.is_lost)
+        self.all().iter().any(|bay| bay.is_lost || bay.is_rotten)
     }
 
     /// Believes a server that says it is up although a drive has failed. Believing it too early

@@ -156,6 +156,7 @@ fn servers_with_drives_pass_and_meet_every_fault_of_drives() {
         "fault: a drive IsAdded",
         "fault: a drive IsSwapped",
         "fault: a drive IsUnmounted",
+        "fault: a repaired drive returns rotten",
         "fault: lost drive, with the share of an uncommitted pack",
         "operator: replaced a drive",
         "server: a drive is out of use",

@@ -11,7 +11,7 @@ mod registers;
 mod settled;
 mod waiters;
 
-pub use self::durability::{Auditor, open_shares};
+pub use self::durability::{Auditor, Holdings, open_shares};
 pub use self::liveness::{put, recovers, refuses, serves, serves_without};
 use self::model::Model;
 pub use self::oracle::Oracle;

@@ -1,19 +1,21 @@
 //! What happens to drives, beside all the other faults.
 //!
-//! Only a drive that dies loses bytes, so only that is kept to F servers of a set. The other faults
+//! Only a drive that dies or rots loses bytes, so only that is kept to F servers of a set. The other faults
 //! may strike any number, and the audit of durability still counts on those drives.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use shardwright_api::DriveState;
 use shardwright_core::model::ids::{PackId, SetId};
-use shardwright_env::DiskImage;
-use shardwright_store::drive::{LABEL, RETIRING, write_label};
+use shardwright_env::{DiskImage, MemoryDisk};
+use shardwright_store::drive::{LABEL, RETIRING, read_label, write_label};
+use shardwright_store::{ShareOptions, ShareStore};
 
 use super::Injector;
-use crate::check::open_shares;
+use crate::check::{Holdings, open_shares};
 use crate::cluster::{Cluster, owner};
 use crate::drives::{Bay, state_of};
 use crate::rng::SimRng;
@@ -24,6 +26,7 @@ use crate::world::Pid;
 enum Fault {
     Dies,
     DiesBeforeACommit,
+    ReturnsRotten,
     Hangs,
     GivesErrors,
     FailsASync,
@@ -48,6 +51,7 @@ impl Injector {
         use Fault::*;
         let others = [
             Dies,
+            ReturnsRotten,
             Hangs,
             GivesErrors,
             FailsASync,
@@ -94,7 +98,8 @@ impl Injector {
         match fault {
             Fault::Dies if self.destroy(place) => return,
             Fault::DiesBeforeACommit if self.destroy_before_commit(place).await => return,
-            Fault::Dies | Fault::DiesBeforeACommit => {}
+            Fault::ReturnsRotten if self.return_rotten(place).await => return,
+            Fault::Dies | Fault::DiesBeforeACommit | Fault::ReturnsRotten => {}
             Fault::Hangs => {
                 // A server that starts meanwhile waits a little for it, so it counts as slow.
                 cluster.server(id).disk_failures += 1;
@@ -156,7 +161,21 @@ impl Injector {
     }
 
     /// Destroys a drive's contents if the budget allows that, and returns whether it did.
-    fn destroy(&mut self, place @ (id, _): Place) -> bool {
+    fn destroy(&mut self, place: Place) -> bool {
+        let is_lost = self.lose(place);
+        if is_lost {
+            self.replace_later(place);
+        }
+        is_lost
+    }
+
+    fn replace_later(&mut self, place: Place) {
+        let replacing = replace(self.cluster.clone(), place, self.rng.fork());
+        self.cluster.world.spawn(Pid::HARNESS, replacing);
+    }
+
+    /// Like [`Injector::destroy`], but no new drive follows.
+    fn lose(&mut self, place @ (id, _): Place) -> bool {
         let cluster = self.cluster.clone();
         let mut victims = vec![id];
         self.keep_to_budget(&mut victims);
@@ -168,12 +187,58 @@ impl Injector {
         }
         say(format_args!("s{id} loses {path}"));
         count("fault: lost drive");
-        with_bay(&cluster, place, |bay| {
-            bay.disk.restore(&DiskImage::default());
-            (bay.is_lost, bay.lock) = (true, None);
-        });
-        cluster.world.spawn(Pid::HARNESS, replace(cluster.clone(), place, self.rng.fork()));
+        with_bay(&cluster, place, erase);
         true
+    }
+
+    /// Takes a drive away until its shares have been repaired, and then brings it back rotten for a
+    /// while. The server must keep every share that it had without it.
+    async fn return_rotten(&mut self, place @ (id, _): Place) -> bool {
+        let cluster = self.cluster.clone();
+        let rotten = with_bay(&cluster, place, |bay| bay.disk.durable_copy());
+        if !self.lose(place) {
+            return false;
+        }
+        while cluster.is_harmed(id) && self.has_time() {
+            cluster.sleep(Duration::from_millis(100)).await;
+        }
+        let mut victims = vec![id];
+        self.keep_to_budget(&mut victims);
+        if victims.contains(&id) && !cluster.is_harmed(id) {
+            count("fault: a repaired drive returns rotten");
+            let good = readable_packs(&cluster, id);
+            rot(&rotten, id);
+            with_bay(&cluster, place, |bay| {
+                bay.disk.restore(&rotten.image());
+                (bay.is_rotten, bay.lock) = (true, None);
+            });
+            self.watch_shares(place, good).await;
+            with_bay(&cluster, place, erase);
+        }
+        self.replace_later(place);
+        true
+    }
+
+    /// Checks for some seconds that a server keeps these packs, unless another fault harms it.
+    async fn watch_shares(&mut self, place @ (id, _): Place, mut good: BTreeSet<PackId>) {
+        let cluster = self.cluster.clone();
+        for _ in 0..20 {
+            cluster.sleep(Duration::from_millis(200)).await;
+            with_bay(&cluster, place, |bay| bay.is_rotten = false);
+            let is_otherwise_harmed = cluster.is_harmed(id);
+            with_bay(&cluster, place, |bay| bay.is_rotten = true);
+            if is_otherwise_harmed || !self.has_time() {
+                return;
+            }
+            good = &good & &live_packs(&cluster);
+            if let Some(pack) = good.difference(&readable_packs(&cluster, id)).next() {
+                panic!("not durable: s{id} has dropped its good share of {pack} for a rotten one");
+            }
+        }
+    }
+
+    fn has_time(&self) -> bool {
+        self.cluster.world.now() < self.until && !self.early_end.is_signalled()
     }
 
     /// Waits until a drive has stored the share of an uncommitted pack, and then destroys it. The
@@ -201,14 +266,45 @@ impl Injector {
         count("fault: lost drive, with the share of an uncommitted pack");
         cluster.world.pause(gateway);
         for _ in 0..30 {
-            let has_time = cluster.world.now() < self.until && !self.early_end.is_signalled();
-            if has_time && cluster.is_harmed(id) {
+            if self.has_time() && cluster.is_harmed(id) {
                 cluster.sleep(Duration::from_millis(100)).await;
             }
         }
         cluster.world.resume(gateway);
         true
     }
+}
+
+/// Closes a drive's segments and damages all but their footers, so that opening it finds nothing wrong.
+fn rot(disk: &MemoryDisk, id: usize) {
+    let drive_id = read_label(disk, owner(id)).ok().flatten().map(|label| label.id);
+    let options = ShareOptions { drive_id, ..ShareOptions::tiny() };
+    ShareStore::open(disk.shared(), owner(id), 0, options).expect("a copy has no faults");
+    for (path, _) in disk.files().iter().filter(|it| it.0.ends_with(".segment")) {
+        // A footer ends with its own offset.
+        let bytes = disk.contents(path).expect("it is listed");
+        let footer = bytes.last_chunk().map_or(0, |&last| u64::from_le_bytes(last));
+        (0..footer.min(bytes.len() as u64)).step_by(29).for_each(|at| disk.flip_bit(path, at, 0));
+    }
+}
+
+fn erase(bay: &mut Bay) {
+    bay.disk.restore(&DiskImage::default());
+    (bay.is_lost, bay.is_rotten, bay.lock) = (true, false, None);
+}
+
+fn live_packs(cluster: &Cluster) -> BTreeSet<PackId> {
+    let oracle = cluster.oracle.lock();
+    let extents = oracle.contents.live().flat_map(|(_, (position, _))| &oracle.extents[&position]);
+    extents.map(|extent| extent.pack).collect()
+}
+
+/// The live packs of which a server has an intact layer 0 on any of its disks.
+fn readable_packs(cluster: &Cluster, id: usize) -> BTreeSet<PackId> {
+    let Holdings(stores) = Holdings::open(cluster, id, MemoryDisk::durable_copy);
+    let is_readable =
+        |&pack: &PackId| stores.iter().any(|it| it.read(pack, 0, 0..usize::MAX).is_some());
+    live_packs(cluster).into_iter().filter(is_readable).collect()
 }
 
 /// The other server that may still commit a pack of which server `id` has a share.
