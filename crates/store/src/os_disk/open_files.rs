@@ -204,9 +204,8 @@ impl OpenFiles {
         let is_named = (has_written || is_last) && self.check(file).is_ok();
         file.writers.fetch_sub(has_written.into(), Ordering::Relaxed);
         let mut table = self.table.lock();
-        let State { path, is_named_here, .. } = file.state.lock().clone();
-        let Some(path) = path else { return };
-        if is_named && has_written && is_named_here {
+        let Some(path) = file.state.lock().path.clone() else { return };
+        if is_named && has_written {
             table.lingering.retain(|other| !Arc::ptr_eq(other, file));
             table.lingering.push_back(file.clone());
             let is_over = table.lingering.len() > LINGERING_FILES;

@@ -3,6 +3,8 @@
 //! The index says only that a layer was once durable. So the copy that is kept must be read from
 //! the device first, and it must be of the server's own making: see [`origin`](super::origin).
 
+use std::io::ErrorKind;
+
 use shardwright_core::model::ids::PackId;
 use shardwright_core::model::seal::Sealed;
 use shardwright_erasure::Level;
@@ -11,7 +13,7 @@ use super::files::is_transient;
 use super::origin::Origin;
 use super::segment::LayerEntry;
 use super::{ShareStore, names};
-use crate::Result;
+use crate::{Result, StoreError};
 
 impl ShareStore {
     /// The most doubtful origin of a pack's layers here, whether held or quarantined. No I/O.
@@ -62,11 +64,25 @@ impl ShareStore {
         Ok(sound)
     }
 
+    /// Gives a displaced version of a segment its name back once that is free, so that it is read.
+    fn take_up_displaced(&self, path: &str) -> Result<()> {
+        let _reclaimer = self.reclaimer.lock();
+        let disk = &self.files.disk;
+        let is_free = |name| disk.stamp(name).is_err_and(|it| it.kind() == ErrorKind::NotFound);
+        match path.split_once(".displaced-") {
+            Some((name, _)) if is_free(name) => {
+                disk.rename(path, name).map_err(|error| StoreError::io(path, error))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Why the disk may still have something that is needed, if it may. It looks at every file, and
     /// not only at the index. Call it once every share has been moved away.
     pub fn why_not_vacated(&self) -> Result<Option<String>> {
         let listed = names::list_all(&*self.files.disk, self.files.owner, |_| false)?;
-        if let Some(path) = listed.unknown.first() {
+        if let Some(path) = listed.unknown.iter().find(|path| !path.contains(".hints")) {
+            self.take_up_displaced(path)?;
             return Ok(Some(format!("{path} may hold shares, but has no segment's name")));
         }
         for name in listed.named(names::Kind::Segment) {

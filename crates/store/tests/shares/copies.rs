@@ -143,3 +143,16 @@ fn nothing_is_appended_to_a_segment_that_has_been_moved_away() {
     drop(store);
     assert_eq!(open().packs(), [pack(2)]);
 }
+
+#[test]
+fn a_disk_is_not_vacated_until_a_displaced_segment_on_it_has_been_read() {
+    let disk = MemoryDisk::new(0);
+    let (_, path, _) = with_one_segment(&disk);
+    disk.move_file(&path, &format!("{path}.displaced-1"));
+    let store = open(&disk);
+    (0..2).for_each(|_| assert!(store.why_not_vacated().unwrap().is_some()));
+    tend(&store);
+    assert_eq!(store.packs(), [pack(1)]);
+    forget_all(&store);
+    assert_eq!(store.why_not_vacated(), Ok(None));
+}
