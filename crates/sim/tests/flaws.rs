@@ -77,11 +77,6 @@ fn recovering_from_a_lost_drive_before_its_open_batches_are_decided_is_caught() 
 }
 
 #[test]
-fn dropping_a_share_for_a_copy_that_has_not_been_read_is_caught() {
-    is_caught(Flaw::TrustSecondCopy, "not durable");
-}
-
-#[test]
 fn rejoining_with_one_fragment_is_caught() {
     is_caught(Flaw::RejoinWithOneFragment, "not durable");
 }

@@ -51,7 +51,6 @@ impl Injector {
         use Fault::*;
         let others = [
             Dies,
-            ReturnsRotten,
             Hangs,
             GivesErrors,
             FailsASync,
@@ -62,7 +61,7 @@ impl Injector {
             IsAdded,
         ];
         let mut mix = others.map(|fault| (fault, self.rng.pick(&[0, 1, 3]))).to_vec();
-        mix.push((DiesBeforeACommit, 3));
+        mix.extend([(DiesBeforeACommit, 3), (ReturnsRotten, 3)]);
         let mut faults = Vec::new();
         while self.cluster.world.now() < self.until {
             if !self.early_end.is_signalled() {
@@ -206,32 +205,54 @@ impl Injector {
         self.keep_to_budget(&mut victims);
         if victims.contains(&id) && !cluster.is_harmed(id) {
             count("fault: a repaired drive returns rotten");
-            let good = readable_packs(&cluster, id);
-            rot(&rotten, id);
+            let mut good = readable_packs(&cluster, id, MemoryDisk::durable_copy);
+            rot_drive(&rotten, id);
             with_bay(&cluster, place, |bay| {
                 bay.disk.restore(&rotten.image());
                 (bay.is_rotten, bay.lock) = (true, None);
             });
-            self.watch_shares(place, good).await;
+            // A server trusts the drive that it has had the longest, so often the others come later.
+            let is_first = self.rng.chance(0.7);
+            let others = std::iter::from_fn(|| self.take_drive(id)).collect::<Vec<_>>();
+            let late = if is_first { &others[..] } else { &[] };
+            for &other in late {
+                with_bay(&cluster, other, |bay| {
+                    bay.is_mounted = false;
+                    bay.disconnect(false);
+                });
+            }
+            let looks = self.rng.within(1..=10);
+            self.watch_shares(place, &mut good, looks).await;
+            for other in others {
+                with_bay(&cluster, other, |bay| (bay.is_mounted, bay.is_taken) = (true, false));
+            }
+            self.watch_shares(place, &mut good, 20).await;
             with_bay(&cluster, place, erase);
         }
         self.replace_later(place);
         true
     }
 
-    /// Checks for some seconds that a server keeps these packs, unless another fault harms it.
-    async fn watch_shares(&mut self, place @ (id, _): Place, mut good: BTreeSet<PackId>) {
+    /// Checks five times a second that a server keeps these packs, unless another fault harms it.
+    async fn watch_shares(
+        &mut self,
+        place @ (id, _): Place,
+        good: &mut BTreeSet<PackId>,
+        looks: u64,
+    ) {
         let cluster = self.cluster.clone();
-        for _ in 0..20 {
+        for _ in 0..looks {
             cluster.sleep(Duration::from_millis(200)).await;
             with_bay(&cluster, place, |bay| bay.is_rotten = false);
             let is_otherwise_harmed = cluster.is_harmed(id);
             with_bay(&cluster, place, |bay| bay.is_rotten = true);
             if is_otherwise_harmed || !self.has_time() {
-                return;
+                return good.clear();
             }
-            good = &good & &live_packs(&cluster);
-            if let Some(pack) = good.difference(&readable_packs(&cluster, id)).next() {
+            *good = &*good & &live_packs(&cluster);
+            // Removals are not synced, so a copy of what is durable would hide them.
+            let readable = readable_packs(&cluster, id, MemoryDisk::copy);
+            if let Some(pack) = good.difference(&readable).next() {
                 panic!("not durable: s{id} has dropped its good share of {pack} for a rotten one");
             }
         }
@@ -276,7 +297,7 @@ impl Injector {
 }
 
 /// Closes a drive's segments and damages all but their footers, so that opening it finds nothing wrong.
-fn rot(disk: &MemoryDisk, id: usize) {
+pub fn rot_drive(disk: &MemoryDisk, id: usize) {
     let drive_id = read_label(disk, owner(id)).ok().flatten().map(|label| label.id);
     let options = ShareOptions { drive_id, ..ShareOptions::tiny() };
     ShareStore::open(disk.shared(), owner(id), 0, options).expect("a copy has no faults");
@@ -293,15 +314,19 @@ fn erase(bay: &mut Bay) {
     (bay.is_lost, bay.is_rotten, bay.lock) = (true, false, None);
 }
 
-fn live_packs(cluster: &Cluster) -> BTreeSet<PackId> {
+pub fn live_packs(cluster: &Cluster) -> BTreeSet<PackId> {
     let oracle = cluster.oracle.lock();
     let extents = oracle.contents.live().flat_map(|(_, (position, _))| &oracle.extents[&position]);
     extents.map(|extent| extent.pack).collect()
 }
 
 /// The live packs of which a server has an intact layer 0 on any of its disks.
-fn readable_packs(cluster: &Cluster, id: usize) -> BTreeSet<PackId> {
-    let Holdings(stores) = Holdings::open(cluster, id, MemoryDisk::durable_copy);
+pub fn readable_packs(
+    cluster: &Cluster,
+    id: usize,
+    copy: fn(&MemoryDisk) -> MemoryDisk,
+) -> BTreeSet<PackId> {
+    let Holdings(stores) = Holdings::open(cluster, id, copy);
     let is_readable =
         |&pack: &PackId| stores.iter().any(|it| it.read(pack, 0, 0..usize::MAX).is_some());
     live_packs(cluster).into_iter().filter(is_readable).collect()

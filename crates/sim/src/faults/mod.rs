@@ -32,6 +32,8 @@ use shardwright_env::DiskImage;
 
 use self::budget::EarlyEnd;
 pub use self::disks::replace_disk;
+#[cfg(test)]
+pub use self::drives::{live_packs, readable_packs, rot_drive};
 pub use self::files::put_files_back;
 pub use self::fork::fork;
 pub use self::full_voters::fill_voters;

@@ -7,6 +7,7 @@ mod brief_leaders;
 mod cache_owners;
 mod catching_up;
 mod downloads;
+mod drives;
 mod expiry;
 mod found_disks;
 mod full_voters;
