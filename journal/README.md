@@ -160,6 +160,7 @@ the README's [known issues](../README.md#known-issues).
 
 **Security, and clients that harm others**
 
+- [Open: at its limit of connections, a server can take more than 1 GiB](bug-memory-at-the-connection-limit.md)
 - [Each DeleteBucket scanned all of the bucket's deleted uploads on the applier](bug-delete-bucket-rescans-uploads.md)
 - [Abandoned bulk deletes piled up in front of other writes](bug-abandoned-deletes-pile-up.md)
 - [One bucket's many rules held up every other bucket's expiry](bug-rules-starve-expiry.md)

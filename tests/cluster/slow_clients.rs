@@ -106,6 +106,14 @@ async fn the_memory_of_a_stalled_download_does_not_grow_with_its_object() {
     let each_bytes = resident_bytes().saturating_sub(before) / DOWNLOADS;
     println!("each download takes {each_bytes} bytes");
     assert!(each_bytes < 512 * KIB);
+    let verdict = || {
+        // A server takes 16,384 connections, and its buffers for values add up to 512 MiB by default.
+        let own_bytes = each_bytes.saturating_sub(5 * MIB / DOWNLOADS);
+        let total_mib = own_bytes * 16_384 / MIB + 512;
+        ensure!(total_mib <= 1024, "at its limit of connections a server takes {total_mib} MiB");
+        Ok(())
+    };
+    crate::harness::expect_failure("memory-at-the-connection-limit", verdict());
     let last = stalled.pop().unwrap();
     drop(stalled);
     assert!(rest_of(last).await.unwrap() == film);
