@@ -183,6 +183,9 @@ the README's [known issues](../README.md#known-issues).
 
 **Hangs, and repair that does not end**
 
+- [A stream of slow uploads into another set failed completely](bug-live-guest-is-fenced.md)
+- [One slow or hung disk kept all returning servers `recovering`, and stopped pruning](bug-repair-waits-for-idle-server.md)
+- [A drain never ended if one server could not reach the other sets](bug-drain-waits-for-one-server.md)
 - [`rotate-ca check` passed keys with which no server could start](bug-check-passed-unusable-keys.md)
 - [Rotating the CA from an old copy of the directory shut out a set](bug-rotation-from-a-stale-directory.md)
 - [A server that lost its disk never recovered once the others had moved](bug-lost-disk-after-moves.md)

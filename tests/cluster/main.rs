@@ -27,6 +27,8 @@ mod faults;
 mod foreign_shares;
 #[cfg(target_os = "linux")]
 mod full_voters;
+#[cfg(target_os = "linux")]
+mod idle_servers;
 mod large_sets;
 mod layouts;
 mod log;

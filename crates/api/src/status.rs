@@ -195,6 +195,9 @@ pub struct NodeStatus {
     /// Shares that it keeps on two of its disks, because somebody else may have copied them.
     #[serde(default)]
     pub copied_shares: u64,
+    /// Whether its set is being drained, and it reaches no set that would take the values.
+    #[serde(default)]
+    pub cannot_drain: bool,
     /// Whether it has found its `shares/` empty or replaced, and has yet to accept the present one.
     #[serde(default)]
     pub has_lost_shares: bool,

@@ -78,7 +78,8 @@ async fn a_recovery_undoes_an_uncommitted_write_whose_bytes_are_gone() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_recovery_keeps_an_uncommitted_write_whose_bytes_can_be_read() {
     let (mut cluster, _) = with_dedicated_voters(3).await;
-    let [old, new] = [300 * KIB, 1400 * KIB].map(|len| Value::fresh(len).bytes());
+    // The old one is large, since a few small dead shares may stay on disk.
+    let [old, new] = [24 * MIB, 1400 * KIB].map(|len| Value::fresh(len).bytes());
     cluster.client().put(BUCKET, "key", old.clone()).await.unwrap();
     let survivor = log_without_committing(&mut cluster, "key", &new).await;
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -40,15 +41,36 @@ async fn a_guest_is_not_fenced_in_the_middle_of_a_slow_upload() {
     let request = signed_put(&scene.cluster, value).await;
     scene.await_guest(0, KIB).await;
 
-    let mut socket = TcpStream::connect(scene.cluster.endpoint(0)).await.unwrap();
-    for part in request.chunks(request.len().div_ceil(SECONDS)) {
+    assert_eq!(put_slowly(scene.cluster.endpoint(0), &request, SECONDS).await, "HTTP/1.1 200");
+    assert!(scene.bytes_by_set().await[1..].iter().any(|&bytes| bytes >= value.len as u64));
+}
+
+/// Each upload takes a batch number when it begins, and none ends before a dead guest would be fenced.
+#[tokio::test]
+async fn a_guest_is_not_fenced_while_slow_uploads_keep_beginning() {
+    const SECONDS: usize = 20;
+    let mut cluster = Cluster::formatted_sets(2, 3).await;
+    cluster.tune(&cluster.all(), &[("pack_bytes", 32 * KIB)]);
+    cluster.open().await;
+    cluster.client().drain_set(0).await.unwrap();
+    let request = signed_put(&cluster, Value::fresh(SECONDS * 40 * KIB)).await;
+    let upload = async |delay_s| {
+        tokio::time::sleep(Duration::from_secs(delay_s as u64)).await;
+        put_slowly(cluster.endpoint(0), &request, SECONDS).await
+    };
+    assert_eq!(join_all((0..SECONDS).map(upload)).await, ["HTTP/1.1 200"; SECONDS]);
+}
+
+/// Sends a request in equal parts, one each second, and returns the start of the answer.
+async fn put_slowly(endpoint: &str, request: &[u8], seconds: usize) -> String {
+    let mut socket = TcpStream::connect(endpoint).await.unwrap();
+    for part in request.chunks(request.len().div_ceil(seconds)) {
         socket.write_all(part).await.unwrap();
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
     let mut status_line = [0; 12];
     socket.read_exact(&mut status_line).await.unwrap();
-    assert_eq!(String::from_utf8_lossy(&status_line), "HTTP/1.1 200");
-    assert!(scene.bytes_by_set().await[1..].iter().any(|&bytes| bytes >= value.len as u64));
+    String::from_utf8_lossy(&status_line).into()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

@@ -83,6 +83,7 @@
 //!   the floor again. If it loses its disk, its watermarks are erased when it rejoins.
 
 pub mod floors;
+pub mod patience;
 pub mod planner;
 mod shortfall;
 pub mod watermarks;

@@ -158,6 +158,12 @@ impl Shortfall {
         })
     }
 
+    /// The oldest pack that is held at `level` already, and is short only until its floor falls.
+    pub(crate) fn oldest_waiting(&self, level: Level) -> Option<Serial> {
+        let waiting = self.groups.iter().filter(|(group_key, _)| group_key.wanted(level).is_none());
+        waiting.filter_map(|(_, group)| Some(group.serials.range(..).next()?.0)).min()
+    }
+
     /// What the server can vouch for, of the packs up to `through`.
     pub(crate) fn watermarks(&self, through: Serial) -> Watermarks {
         let Some(whole) = self.gap_within(Serial::FIRST..=through) else {

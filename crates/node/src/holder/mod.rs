@@ -51,6 +51,7 @@ use shardwright_core::model::rows::PackPage;
 use shardwright_core::model::seal::{BLOCK_BYTES, checksum};
 use shardwright_core::model::set::SetView;
 use shardwright_core::policy::room::{Limit, Purpose};
+use shardwright_core::prune::patience::Patience;
 use shardwright_core::prune::planner::{Backlog, Contradiction, PrunePlanner};
 use shardwright_env::{Env, Moment};
 use shardwright_erasure::Level;
@@ -95,6 +96,7 @@ pub(crate) struct Holder {
     /// When the log last grew by a write or a pack.
     last_write: Mutex<Moment>,
     pace: Mutex<repair::RepairRate>,
+    patience: Mutex<Patience>,
     repaired_bytes: AtomicU64,
     damaged_shares: AtomicU64,
 }
@@ -130,6 +132,7 @@ impl Holder {
             has_label: AtomicBool::new(has_label),
             last_write: Mutex::new(context.env.now()),
             pace: Mutex::default(),
+            patience: Mutex::default(),
             compaction: Mutex::default(),
             repaired_bytes: AtomicU64::new(0),
             damaged_shares: AtomicU64::new(0),
@@ -362,7 +365,9 @@ impl Holder {
 
     fn repair_level(&self) -> Level {
         let identity = self.context.identity;
-        self.context.peers.set_health().repair_level(identity.me.place(identity.shape))
+        let place = identity.me.place(identity.shape);
+        let absent = self.context.peers.set_health().repair_level(place);
+        self.patience.lock().level(absent)
     }
 
     /// Whether no client has written for 2 s, so that background work may run at full speed.

@@ -89,6 +89,8 @@ pub(super) async fn run(holder: Arc<Holder>, order: Order) {
         let lost = holder.postpone_lost(&order, &wants).await;
         wants.retain(|want| !lost.contains(&want.id));
         holder.repair_all(&wants).await;
+        let has_kept_up = wants.len() < ROUND_PACKS && env.since(started) < ROUND_TIME;
+        holder.wait_for_others(has_kept_up && order.leader().is_some());
         env.sleep(INTERVAL.saturating_sub(env.since(started))).await;
         looks.push_back((started, newest));
     }
@@ -97,6 +99,21 @@ pub(super) async fn run(holder: Arc<Holder>, order: Order) {
 impl Holder {
     fn last_serial(&self) -> Serial {
         self.planner.lock().set_view().set.last_serial
+    }
+
+    /// Raises the level of repair if the other servers take too long to make the present one a cover.
+    /// A server that is short of room takes on nobody's part.
+    fn wait_for_others(&self, is_waiting: bool) {
+        let oldest = {
+            let level = self.repair_level();
+            self.planner.lock().oldest_waiting(level)
+        };
+        let has_room = self.headroom().admits(Purpose::Write);
+        let (now, newest) = (self.env().now(), self.last_serial());
+        match is_waiting {
+            true => self.patience.lock().has_kept_up(now, oldest.filter(|_| has_room), newest),
+            false => self.patience.lock().is_behind(),
+        }
     }
 
     /// Whether to put off repairing packs younger than [`YOUNG`]. That is done only while clients

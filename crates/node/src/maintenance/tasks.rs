@@ -27,11 +27,15 @@ const FENCE_AFTER: u32 = 10;
 /// A guest's own set normally fences it, but cannot without a majority. So the set that it writes
 /// to closes a guest session that has not changed for this many intervals.
 const FENCE_GUEST_AFTER: u32 = 30;
+/// Each server outside the first set waits this many intervals longer than the one before it.
+const TURN_INTERVALS: u32 = 2;
+const CURRENT_WAIT: Duration = Duration::from_secs(2);
 /// A drained set is removed after this many intervals, so that reads from it can finish.
 const REMOVE_AFTER: u32 = 4;
 
-/// Fences the set's silent gateways. In the first set that is the leader's job; in another, that of
-/// the first server that is up, if it hears a majority and so is not itself the one cut off.
+/// Fences the set's silent gateways. In the first set that is the leader's job. In another it is that of
+/// every server that hears a majority, and so is not itself the one cut off. They wait in turn, so the
+/// later ones act only if the first cannot.
 pub(crate) async fn fence(context: Arc<Context>, order: Order) {
     let (identity, peers) = (context.identity, &context.peers);
     let (mut away, mut unchanged) = (BTreeMap::new(), BTreeMap::new());
@@ -39,12 +43,12 @@ pub(crate) async fn fence(context: Arc<Context>, order: Order) {
         context.env.tick(INTERVAL).await;
         let up: Vec<_> =
             identity.peers().filter(|&peer| peers.can_do(peer, Work::Necessary)).collect();
-        let is_in_charge = match order.voter() {
-            Some(voter) => voter.is_leader(),
-            None => {
-                up.len() >= identity.shape.faults().into()
-                    && up.iter().all(|&peer| peer > identity.me)
-            }
+        let (is_in_charge, turn) = match order.voter() {
+            Some(voter) => (voter.is_leader(), 0),
+            None => (
+                up.len() >= identity.shape.faults().into(),
+                TURN_INTERVALS * up.iter().filter(|&&peer| peer < identity.me).count() as u32,
+            ),
         };
         let set = order.set_view().set;
         let sessions = set.sessions.iter().filter(|_| is_in_charge);
@@ -54,12 +58,24 @@ pub(crate) async fn fence(context: Arc<Context>, order: Order) {
             !peers.can_do(server, Work::Necessary) && !peers.is_heard_only_by_others(server)
         };
         let silent = own.iter().filter(|(_, open)| is_silent(open.server)).map(|&(&id, _)| id);
-        let guests = guests.iter().filter(|_| !Flaw::KeepIdleGuests.is_planted());
-        let guests = guests.map(|&(&id, open)| (id, open.released().below));
-        let idle =
-            seen_for(&mut unchanged, guests, FENCE_GUEST_AFTER).into_iter().map(|(id, _)| id);
-        for session in seen_for(&mut away, silent, FENCE_AFTER).into_iter().chain(idle) {
+        for session in seen_for(&mut away, silent, FENCE_AFTER + turn) {
             order.propose_once(Record::CloseSession(identity.set(), session));
+        }
+
+        // A guest shows that it is alive through the log. So it is judged only while there is a leader,
+        // and by a state that is current.
+        let can_judge = order.leader().is_some() && !Flaw::KeepIdleGuests.is_planted();
+        let guests = guests.iter().filter(|_| can_judge);
+        let guests = guests.map(|&(&id, open)| (id, open.released().below));
+        let idle = seen_for(&mut unchanged, guests, FENCE_GUEST_AFTER + turn);
+        if !idle.is_empty()
+            && let Some(now) = context.env.timeout(CURRENT_WAIT, order.current()).await
+        {
+            for (id, below) in idle {
+                if now.set.sessions.get(&id).is_some_and(|open| open.released().below == below) {
+                    order.propose_once(Record::CloseSession(identity.set(), id));
+                }
+            }
         }
     }
 }

@@ -80,6 +80,7 @@ pub(crate) async fn run(server: Arc<Server>) {
         report.lag_us = micros(lag);
         report.status.slow =
             detector.judge(context.identity.shape, context.env.now(), lag, &peers_lags(context));
+        report.status.cannot_drain = server.gateway.is_drain_stuck();
         report.write_classes = server.gateway.admission().write_classes();
         *report.tally = window.advance(context.env.now(), context.meter.read());
         let index_room = report.index;

@@ -125,7 +125,12 @@ fn all_problems(set_report: &SetReport, shape: Shape) -> Option<String> {
             packs(set_report.unreachable_packs())
         )
     });
-    [of_servers, gone, unreachable].into_iter().flatten().reduce(|a, b| format!("{a}; {b}"))
+    let is_stuck = |node: &&NodeStatus| node.state != NodeState::Down && node.cannot_drain;
+    let stuck = set_report.nodes.iter().filter(is_stuck).map(|node| node.id.to_string());
+    let drain = stuck.reduce(|a, b| format!("{a}, {b}")).map(|servers| {
+        format!("the drain is held up on these servers, which reach no set with room: {servers}")
+    });
+    [of_servers, gone, unreachable, drain].into_iter().flatten().reduce(|a, b| format!("{a}; {b}"))
 }
 
 /// Whether more than F servers have lost their shares, or cannot be refilled.

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use shardwright_api::Phase;
 use shardwright_core::model::ids::SetId;
 use shardwright_core::policy::placement::Fitness;
 use shardwright_core::policy::room::Purpose;
-use shardwright_env::Lane;
+use shardwright_env::{Lane, Moment};
 use shardwright_runtime::rpc::message::{Reply, Request};
 use shardwright_runtime::watch::Watch;
 use tokio::sync::Notify;
@@ -35,11 +36,17 @@ pub(super) struct Placement {
     wanted: Notify,
     /// The number of searches so far, and the best other set that the last one found.
     found: Watch<(u64, Option<(Fitness, SetId)>)>,
+    /// When a move out of this server's set last found nowhere to go.
+    stuck_at: Mutex<Option<Moment>>,
 }
 
 impl Placement {
     pub(super) fn new() -> Placement {
-        Placement { wanted: Notify::new(), found: Watch::new((0, None)) }
+        Placement {
+            wanted: Notify::new(),
+            found: Watch::new((0, None)),
+            stuck_at: Mutex::default(),
+        }
     }
 
     /// Stops preferring a set that has failed to take a pack.
@@ -56,6 +63,12 @@ impl Gateway {
         let catalog = self.order.set_view().catalog;
         let phase = catalog.phases.get(&identity.set()).copied().unwrap_or(Phase::Removed);
         self.context.peers.set_health().fitness(phase)
+    }
+
+    /// Whether this server has values to move out of its set, and knows no set that would take them.
+    pub(crate) fn is_drain_stuck(&self) -> bool {
+        let is_lately = |at| self.context.env.since(at) < SEARCH * 4;
+        self.placement.stuck_at.lock().is_some_and(is_lately)
     }
 
     /// The set for the next pack.
@@ -87,7 +100,10 @@ impl Gateway {
                 // A client's write goes here rather than nowhere. A move out of a draining set
                 // would gain nothing by that, so it waits.
                 None if purpose == Purpose::Write => return own,
-                None => self.context.env.sleep(SEARCH_PAUSE).await,
+                None => {
+                    *self.placement.stuck_at.lock() = Some(self.context.env.now());
+                    self.context.env.sleep(SEARCH_PAUSE).await
+                }
             }
         }
     }

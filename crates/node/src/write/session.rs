@@ -169,19 +169,20 @@ impl Sessions {
         let resident = self.resident.wait(Clone::clone).await;
         let mut next = 0;
         let mut quiet = 0;
-        loop {
+        for interval in 1u32.. {
             self.context.env.sleep(INTERVAL).await;
             let is_evicted = resident.batches.lock().is_over;
             let mut batches = guest.batches.lock();
             quiet = if std::mem::replace(&mut next, batches.next) == next { quiet + 1 } else { 0 };
-            batches.is_over |= is_evicted || quiet == GUEST_IDLE && batches.open.is_empty();
+            batches.is_over |= is_evicted || quiet >= GUEST_IDLE && batches.open.is_empty();
             if batches.is_over {
                 return;
             }
-            if quiet == GUEST_IDLE {
-                // A long upload is under way. Use up a batch number, so that the other set sees the
-                // session change and does not fence it.
+            if interval % GUEST_IDLE == 0 && !batches.open.is_empty() {
+                // The open batches may all be long uploads, which propose nothing until they end. Use up
+                // a batch number, so that the other set sees the session change and does not fence it.
                 batches.next += 1;
+                next = batches.next;
                 drop(batches);
                 self.order.propose_once(Record::Release(guest.set, guest.id, guest.release()));
             }

@@ -53,6 +53,8 @@ pub struct PeerHealth {
     /// Its file system has recently refused a share. A user quota or a lack of inodes does not show
     /// in the free space, so the server may seem to have room, but no move should depend on it.
     pub has_refused: bool,
+    /// It knows of a fault of its own, such as a disk that hangs, so no other server waits for it.
+    pub is_faulty: bool,
     /// Its `shares/` has no label, so a disk that is mounted late may hide what it stores.
     pub has_lost_shares: bool,
     /// Its room for shares.
@@ -69,7 +71,7 @@ impl PeerHealth {
             && match work {
                 Work::Necessary => true,
                 Work::Optional => !self.is_slow_or_leaving,
-                Work::UpToDate => !self.is_lagging,
+                Work::UpToDate => !self.is_lagging && !self.is_faulty,
             }
     }
 
@@ -147,8 +149,9 @@ impl SetHealth {
     /// The level up to which the server at `place` repairs: the number of other servers that cannot
     /// store and announce a share. That is the lowest level that can become a cover.
     pub fn repair_level(&self, place: Place) -> Level {
-        let is_absent =
-            |server: &PeerHealth| server.is_stranded || !server.takes(Purpose::Upkeep, 0);
+        let is_absent = |server: &PeerHealth| {
+            server.is_stranded || server.is_faulty || !server.takes(Purpose::Upkeep, 0)
+        };
         self.count(is_absent) - Level::from(is_absent(&self.servers[place]))
     }
 

@@ -358,6 +358,12 @@ impl<S: LocalShares> PrunePlanner<S> {
         self.short.backlog(absent)
     }
 
+    /// The oldest pack that is not in the [`PrunePlanner::backlog`] but is still short, because other
+    /// servers have yet to make `level` a cover.
+    pub fn oldest_waiting(&self, level: Level) -> Option<Serial> {
+        self.short.oldest_waiting(level)
+    }
+
     /// Up to `limit` packs of the [`PrunePlanner::backlog`] with serials up to `through`, first
     /// those that would survive the fewest further failures. `serving` says, by place, which
     /// servers seem alive.

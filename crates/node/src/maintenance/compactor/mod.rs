@@ -64,6 +64,8 @@ struct Compactor {
     scanned: (Option<u64>, u64),
     /// Where the next round of draining begins.
     drain_from: Serial,
+    /// Since when this server has found no pack of its own part to drain.
+    drained_own_at: Option<Moment>,
     /// Since when some packs have been due for merging, but too few for a full round.
     short_since: Option<Moment>,
 }
@@ -88,6 +90,7 @@ pub(crate) async fn run(
         scan: Scan::default(),
         scanned: (None, 0),
         drain_from: Serial(0),
+        drained_own_at: None,
         short_since: None,
     };
     let has_more = |outcome: Result<bool>| {

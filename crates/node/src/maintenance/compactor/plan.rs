@@ -19,6 +19,9 @@ use crate::holder::SparsePacks;
 const ROUND_BYTES: u64 = 256 << 20;
 /// A round of draining looks at this many packs to find this server's.
 const DRAIN_LOOKS: usize = 1 << 16;
+/// A server that has drained its part for this long helps with the others', each for this many seconds.
+const HELP_AFTER: Duration = Duration::from_secs(5);
+const HELP_TURN_S: u32 = 10;
 /// Merging stops pausing between volumes once a full round is overdue by at least this many
 /// seconds.
 const LATE_S: u32 = 60;
@@ -95,10 +98,20 @@ impl Compactor {
         // The first set goes on draining once it is empty, and must then count as settled.
         self.holder.set_compaction_due(Some(self.order.set_view().changed_at), 0);
         let set_health = self.context.peers.set_health();
-        let partitions = self.partitions(&set_health.workers());
+        let workers = set_health.workers();
         let mut packs = self.holder.packs_from(self.drain_from, DRAIN_LOOKS);
         let unseen_from = packs.get(DRAIN_LOOKS - 1).map(|(_, last)| last.serial + 1);
-        packs.retain(|(_, pack)| partitions.contains(&candidates::partition_of(pack.serial)));
+        let is_in = |partitions: &[Partition], pack: &Pack| {
+            partitions.contains(&candidates::partition_of(pack.serial))
+        };
+        let mut partitions = self.partitions(&workers);
+        let now = self.context.env.now();
+        if packs.is_empty() || packs.iter().any(|(_, pack)| is_in(&partitions, pack)) {
+            self.drained_own_at = None;
+        } else if now >= *self.drained_own_at.get_or_insert(now) + HELP_AFTER {
+            partitions = self.partitions_of_another(&workers);
+        }
+        packs.retain(|(_, pack)| is_in(&partitions, pack));
         let count = fitting(packs.iter().map(|(_, pack)| pack));
         let next = packs.get(count).map(|(_, untaken)| untaken.serial).or(unseen_from);
         self.drain_from = next.unwrap_or(Serial(0));
@@ -174,6 +187,19 @@ impl Compactor {
                 Some(Round { packs, is_full: false, is_urgent: false, recipients })
             }
         }
+    }
+
+    /// The part of another worker, which may ping and yet move nothing. Each server takes a different
+    /// one, and they all go on to the next together, so that every server tries every part.
+    fn partitions_of_another(&self, workers: &[Place]) -> Vec<Partition> {
+        let identity = self.context.identity;
+        let me = identity.me.place(identity.shape);
+        let (Some(at), 2..) = (workers.iter().position(|&place| place == me), workers.len()) else {
+            return Vec::new();
+        };
+        let turn = (self.now_s() / HELP_TURN_S) as usize % (workers.len() - 1);
+        let other = workers[(at + 1 + turn) % workers.len()];
+        candidates::partitions_of(other, workers, identity.shape.servers())
     }
 
     /// This server's part of the work that the servers at these places share.
