@@ -19,6 +19,6 @@ if its value is still in the old place, so two servers at one pack can only wast
 
 Near the end of a drain, a pack may be copied twice.
 
-## The test
+## The tests
 
-`a_drain_says_what_holds_it_up_and_ends_though_a_server_reaches_no_other_set`.
+`a_drain_ends_though_one_of_its_servers_reaches_no_set_that_takes_values`, in the simulator, and `a_drain_that_has_nowhere_to_go_says_so_and_ends_when_it_has`.

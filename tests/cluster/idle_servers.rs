@@ -2,8 +2,7 @@
 
 use shardwright_client::{NodeState, Phase, Status};
 
-use crate::faults::proxy::{Proxy, both_ways};
-use crate::harness::{Cluster, KIB, MIB, SHARES, Shim, UNCACHED, Values, files};
+use crate::harness::{Cluster, KIB, MIB, SHARES, Shim, Values, files};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn servers_are_repaired_and_pruned_beside_one_whose_disk_hangs() {
@@ -47,28 +46,24 @@ async fn a_server_is_repaired_beside_one_that_hardly_repairs() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_drain_says_what_holds_it_up_and_ends_though_a_server_reaches_no_other_set() {
+async fn a_drain_that_has_nowhere_to_go_says_so_and_ends_when_it_has() {
     let mut cluster = Cluster::formatted_sets(3, 3).await;
-    cluster.tune(&cluster.all(), &UNCACHED);
-    let proxy = Proxy::new(&cluster).await;
     cluster.open().await;
     cluster.client().drain_set(0).await.unwrap();
     let (drained, target) = (cluster.set(1), cluster.set(2));
     let mut values = Values::default();
-    while cluster.settled().await.sets[1].packs < 30 {
-        for _ in 0..30 {
-            values.write_more(&cluster.client_of(&drained), [20 * KIB]).await;
-        }
+    while cluster.settled().await.sets[1].packs == 0 {
+        values.write_more(&cluster.client_of(&drained), [20 * KIB]).await;
     }
 
-    proxy.cut(both_ways(&drained, &target));
+    cluster.kill(&target);
     cluster.client().drain_set(1).await.unwrap();
     let says_why =
         |status: &Status| status.sets[1].problem.as_ref().is_some_and(|it| it.contains("held up"));
     cluster.until(0, "the reason", says_why).await;
 
     let _leaving = cluster.release(&drained);
-    proxy.cut(both_ways(&[4], &target));
+    cluster.start(&target);
     cluster.until(0, "the drain", |status| status.sets[1].phase == Phase::Removed).await;
     values.check(&cluster.client_of(&target)).await;
 }

@@ -14,7 +14,7 @@ use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
 use crate::faults::replace_disk;
 use crate::history::{Request, Value};
-use crate::network::Link;
+use crate::network::{Link, both_ways};
 use crate::{check, operator};
 
 const PACK_BYTES: u64 = 1024;
@@ -50,6 +50,26 @@ fn a_server_that_was_down_when_its_set_was_removed_leaves_when_it_starts() {
         cluster.start(5);
         check::recovers(&cluster).await;
     });
+}
+
+#[test]
+fn a_drain_ends_though_one_of_its_servers_reaches_no_set_that_takes_values() {
+    run_on_sets(
+        3,
+        3,
+        Settings { pack_bytes: PACK_BYTES, ..Settings::default() },
+        |cluster| async move {
+            check::recovers(&cluster).await;
+            assert!(operator::change(&cluster, 0, Change::Drain { set: 0 }).await);
+            fill_second_set(&cluster).await;
+            let links = both_ways(&[4], &[6, 7, 8]);
+            cluster.network.cut(&links);
+            drain(&cluster).await;
+            until(&cluster, || cluster.server(3).retired).await;
+            cluster.network.heal(&links);
+            check::recovers(&cluster).await;
+        },
+    );
 }
 
 /// Nothing is ordered after the old disk has loaded its state, so no update tells it that it is out.
