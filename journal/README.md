@@ -185,6 +185,7 @@ the README's [known issues](../README.md#known-issues).
 
 - [A stream of slow uploads into another set failed completely](bug-live-guest-is-fenced.md)
 - [One slow or hung disk kept all returning servers `recovering`, and stopped pruning](bug-repair-waits-for-idle-server.md)
+- [A bad sector in the index stops its server at every start](bug-unreadable-index-stops-server.md)
 - [A drain never ended if one server could not reach the other sets](bug-drain-waits-for-one-server.md)
 - [`rotate-ca check` passed keys with which no server could start](bug-check-passed-unusable-keys.md)
 - [Rotating the CA from an old copy of the directory shut out a set](bug-rotation-from-a-stale-directory.md)

@@ -259,9 +259,12 @@ class Cluster:
     def back_up(self, server):
         subprocess.run(["cp", "-a", self.nodes[server]["data_dir"], self.directory / f"backup-{server}"], check=True)
 
-    def restore(self, server):
+    def restore_files(self, server):
         shutil.rmtree(self.nodes[server]["data_dir"])
         os.rename(self.directory / f"backup-{server}", self.nodes[server]["data_dir"])
+
+    def restore(self, server):
+        self.restore_files(server)
         # Without this note nothing shows that the files are copies, as with a snapshot of the block device.
         Path(self.nodes[server]["data_dir"], "raft-births").unlink(missing_ok=True)
 

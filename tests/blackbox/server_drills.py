@@ -27,7 +27,7 @@ def restore_a_copy_and_start_late(drill):
     drill.do("resume", old)
     drill.felt("writes that the copy lacks", len(drill.store(8, 1000, drill.others(absent))))
     drill.do("kill", drill.others(absent))
-    drill.damage("restore", old, along_with=absent)
+    drill.damage("restore_files", old, along_with=absent)
     time.sleep(LATE_S)
     drill.do("restart", drill.others(absent + old))
 

@@ -1,8 +1,11 @@
 //! Disks that return errors: a sync that fails, and no space where the server expected some.
 
-use shardwright_client::Status;
+use anyhow::{anyhow, ensure};
+use shardwright_client::{NodeState, Status};
 
-use crate::harness::{BUCKET, KIB, Load, MIB, Shim, Value, Values, eventually, refusal};
+use crate::harness::{
+    BUCKET, KIB, Load, MIB, Shim, Value, Values, eventually, expect_failure, refusal,
+};
 
 const SIZES: [usize; 4] = [1, 4 * KIB, 500_000, 4 * MIB + 1];
 const FREQUENT_CHECKPOINTS: [(&str, usize); 1] = [("checkpoint_bytes", 4 * KIB)];
@@ -175,4 +178,25 @@ async fn disks_that_fill_up_recover_though_no_file_of_shares_dies_whole() {
     eventually("room", async || Ok(client.put(BUCKET, "accepted", "value").await?)).await;
     values.write_more(&client, [MIB; 8]).await;
     values.check(&client).await;
+}
+
+#[tokio::test]
+async fn a_server_whose_index_has_a_bad_sector_rejoins() {
+    let (mut cluster, shim) = Shim::cluster(3, &FREQUENT_CHECKPOINTS).await;
+    Values::write(&cluster.client(), [KIB; 100]).await;
+    cluster.settled().await;
+    cluster.kill(&[0]);
+    shim.fail_reads(0, "index");
+    shim.start_server(&mut cluster, 0);
+
+    let mut server = cluster.release(&[0]).remove(0);
+    let outcome = eventually("the server to rejoin or to stop", async || {
+        if let Some(exit) = server.ended() {
+            return Ok(Err(anyhow!("it has stopped, with {exit}")));
+        }
+        let node = cluster.client().status().await?.nodes.remove(0);
+        ensure!(node.incarnation > 1 && node.state == NodeState::Up, "{node:?}");
+        Ok(Ok(()))
+    });
+    expect_failure("unreadable-index-stops-server", outcome.await);
 }
