@@ -47,8 +47,8 @@ async fn start_clone(cluster: &mut Cluster, id: usize, reached: &[usize]) -> (Pr
     (clone, endpoint)
 }
 
-/// The resumed voter reaches only the two that lack the writes. They have been cut off since before
-/// the snapshot, so no peer that it hears remembers its later self.
+/// The resumed voter reaches only the two that lack the writes. It may recover in place, or
+/// restart.
 #[tokio::test]
 async fn a_resumed_voter_does_not_vote_with_its_old_log() {
     let mut cluster = Cluster::formatted(5).await;
@@ -61,11 +61,14 @@ async fn a_resumed_voter_does_not_vote_with_its_old_log() {
     };
     cluster.client().put(BUCKET, "key", "value").await.unwrap();
     cluster.settled().await;
+    let (clone, _) = start_clone(&mut cluster, resumed, &[0, 1, 2, 3, 4]).await;
     proxy.cut(both_ways(&holders, &behind));
-    let (clone, _) = start_clone(&mut cluster, resumed, &holders).await;
     cluster.client_of(&[leader]).delete(BUCKET, "key").await.unwrap();
     sleep(SILENCE).await;
     drop(clone);
+    // A leader that still counted on the clone would pass its log on through the sound holder.
+    let is_gone = |status: &Status| status.nodes[resumed].state == NodeState::Down;
+    cluster.until(leader, "the clone to be missed", is_gone).await;
 
     // The sound holder follows the leader, and so does not stand for election itself.
     let cut_off = [&behind[..], &[resumed]].concat();
