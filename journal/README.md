@@ -97,6 +97,7 @@ the README's [known issues](../README.md#known-issues).
 **Lost or altered data**
 
 - [Two copies of the directory can give two sets one id](bug-two-sets-with-one-id.md) (open)
+- [The mirror follows old copies of the disks once their log has been trimmed](bug-mirror-trimmed-old-disks.md) (open)
 - [`cluster up` deleted the data of a cluster whose creation had been interrupted](bug-cluster-up-deleted-used-directories.md)
 - [A copy of a cluster, configured with other addresses, joined the original](bug-a-copy-joined-the-original.md)
 - [A failed drive that returned made its server delete the good shares that had replaced its own](bug-rotten-drive-displaces-repair.md)
@@ -126,6 +127,10 @@ the README's [known issues](../README.md#known-issues).
 - [The mirror did not know which stores it joined](bug-mirror-other-stores.md)
 - [After `cluster recover`, the mirror destroyed the only copies of lost writes](bug-mirror-after-recovery.md)
 - [The runbook for restoring put older values over newer ones](bug-restore-overwrites-newer.md)
+- [The restore did nothing for a cluster whose disks were old copies](bug-restore-after-old-disks.md)
+- [The restore trusted the lines that a recovery had been in doubt about](bug-restore-trusts-doubtful-lines.md)
+- [The restore guessed from the copy what the mirror had done](bug-restore-guesses-from-copy.md)
+- [The restore brought back a key whose delete had been trimmed from the log](bug-restore-revives-deleted.md)
 - [Objects with `café` in a header, or with 100 headers, were never backed up](bug-mirror-odd-headers.md)
 - [A key that could not be copied kept others out of the backup](bug-mirror-bad-key-holds-others.md)
 - [A frozen server of the destination undid the mirror's later writes](bug-mirror-late-write.md)

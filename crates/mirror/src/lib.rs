@@ -15,7 +15,7 @@
 //! 4. `copier` brings one key up to date, through `destination`.
 //! 5. `state` keeps that progress in a file.
 //!
-//! `restore` copies in the other direction, after a disaster.
+//! `restore` copies in the other direction, after a disaster. `trail` keeps notes for it.
 
 mod copier;
 mod destination;
@@ -26,6 +26,7 @@ mod sample;
 mod schedule;
 mod state;
 mod stores;
+mod trail;
 mod workers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -299,6 +300,7 @@ impl Mirror {
             None => stores.source.client()?.log_end().await?,
         };
         self.shared.reach.store(reach, Ordering::Relaxed);
+        self.shared.trail.begin(is_afresh, reach)?;
         if is_afresh {
             *self.schedule.lock() = Schedule::new(Progress::default());
             *self.state.known.lock() = Known::default();

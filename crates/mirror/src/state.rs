@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shardwright_client::{ClusterIdentity, LogLine, Position};
 
-use crate::{LATE_WRITE_WINDOW, Totals};
+use crate::{LATE_WRITE_WINDOW, Totals, trail};
 
 const NAME: &str = "progress.json";
 /// Version 1 lacks the fields that have defaults, and is read as if they were unknown.
@@ -214,6 +214,7 @@ fn read(path: &Path) -> Result<Option<Contents>> {
 }
 
 fn write(dir: &Path, contents: &Contents) -> io::Result<()> {
+    trail::sync(dir)?;
     let draft = dir.join(NAME).with_extension("new");
     let mut file = File::create(&draft)?;
     file.write_all(&serde_json::to_vec_pretty(contents)?)?;

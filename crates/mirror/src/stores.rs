@@ -179,7 +179,7 @@ fn change(earlier: ClusterIdentity, now: Option<ClusterIdentity>) -> String {
 }
 
 /// Whether the log still has a line. It fails with a [`Doubt`] if the log shows that it never had.
-async fn has_line(source: &Client, line: &LogLine) -> Result<bool> {
+pub async fn has_line(source: &Client, line: &LogLine) -> Result<bool> {
     let query = LogQuery { from: line.position, limit: Some(1), appends_only: false };
     match source.read_log(query).await {
         Err(Error::Refused(Refusal { oldest: Some(_), .. })) => Ok(false),

@@ -2,6 +2,7 @@
 
 mod bad_keys;
 mod late_writes;
+mod lost_history;
 mod proxy;
 mod restore;
 mod stores;

@@ -12,7 +12,7 @@ use crate::harness::mirror::{caught_up, progress, put_with_headers, start, tags}
 use crate::harness::{BUCKET, Cluster, eventually, fails, shardwright, succeeds};
 
 /// A cluster whose values are in its second set, so that they outlive the voters' disks.
-async fn with_dedicated_voters() -> Cluster {
+pub(super) async fn with_dedicated_voters() -> Cluster {
     let mut cluster = Cluster::formatted_sets(2, 3).await;
     cluster.open().await;
     cluster.client().drain_set(0).await.unwrap();
@@ -21,14 +21,14 @@ async fn with_dedicated_voters() -> Cluster {
 }
 
 /// Stops voter 0 once it has every write so far.
-async fn stop_the_survivor(cluster: &mut Cluster) {
+pub(super) async fn stop_the_survivor(cluster: &mut Cluster) {
     let end = cluster.client().append("").await.unwrap();
     cluster.until(0, "voter 0 to have every write", |status| status.position >= end).await;
     cluster.until(0, "set 0 to hold nothing", |status| status.sets[0].live_bytes == 0).await;
     cluster.kill(&[0]);
 }
 
-async fn recover(cluster: &mut Cluster) {
+pub(super) async fn recover(cluster: &mut Cluster) {
     cluster.kill(&cluster.running());
     cluster.wipe(&[1, 2]);
     succeeds(shardwright("cluster recover --yes --dir").arg(cluster.site.dir())).await;
@@ -37,7 +37,7 @@ async fn recover(cluster: &mut Cluster) {
 }
 
 /// Each word is a key, `=` and its value. A key without a value must not exist.
-async fn assert_holds(cluster: &Cluster, expected: &str) {
+pub(super) async fn assert_holds(cluster: &Cluster, expected: &str) {
     for word in expected.split_whitespace() {
         let (key, expected) =
             word.split_once('=').map_or((word, None), |(key, it)| (key, Some(it)));
@@ -104,10 +104,9 @@ async fn restoring_last_nights_copy_keeps_the_newer_writes_that_a_recovery_has_k
     fs::rename(&state, &aside).unwrap();
     let complaint = fails(&mut command(&source, &copy, "--once --overwrite")).await;
     assert!(complaint.contains("`cluster recover`"), "{complaint}");
-    copy.client().delete(BUCKET, "deleted").await.unwrap();
     let complaint = fails(&mut command(&source, &copy, "--restore")).await;
     assert!(complaint.contains("\"overwritten\""), "{complaint}");
-    put(&copy, "deleted", "yesterday").await;
+    assert!(complaint.contains("\"deleted\""), "{complaint}");
     fs::remove_dir_all(&state).unwrap();
     fs::rename(aside, state).unwrap();
 
@@ -121,7 +120,7 @@ async fn a_restore_does_not_take_a_copy_that_has_lost_objects_for_deletes() {
     let (mut source, copy) = (with_dedicated_voters().await, Cluster::new(1).await);
     put(&source, "a b c d e", "value").await;
     stop_the_survivor(&mut source).await;
-    put(&source, "lost", "value").await;
+    put(&source, "lost lost lost lost lost", "value").await;
     succeeds(&mut command(&source, &copy, "--once")).await;
     recover(&mut source).await;
     for key in ["a", "b", "c", "d"] {

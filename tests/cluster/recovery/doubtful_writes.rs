@@ -31,7 +31,7 @@ async fn freed(cluster: &Cluster, value: &Bytes) {
 }
 
 /// Kills the voters, the leader last, once it alone has logged a put. Returns the leader.
-async fn log_without_committing(cluster: &mut Cluster, key: &str, value: &Bytes) -> usize {
+pub async fn log_without_committing(cluster: &mut Cluster, key: &str, value: &Bytes) -> usize {
     loop {
         let leader = cluster.leader().await;
         // This opens the leader's session in the second set.
@@ -49,7 +49,7 @@ async fn log_without_committing(cluster: &mut Cluster, key: &str, value: &Bytes)
     }
 }
 
-async fn recover_from(cluster: &mut Cluster, survivor: usize) {
+pub async fn recover_from(cluster: &mut Cluster, survivor: usize) {
     cluster.kill(&cluster.running_in(0));
     cluster.wipe(&cluster.all_but(&[&[survivor], &cluster.set(1)[..]].concat()));
     succeeds(&mut recover(cluster, "--yes")).await;

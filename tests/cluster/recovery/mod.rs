@@ -5,7 +5,7 @@
 //! failures whether or not anyone has noticed it, and a server that is reachable again does not count.
 
 mod disaster;
-mod doubtful_writes;
+pub mod doubtful_writes;
 #[cfg(target_os = "linux")]
 mod faulty_minorities;
 #[cfg(target_os = "linux")]

@@ -23,6 +23,7 @@ use crate::Store;
 use crate::destination::{Destination, Leases};
 use crate::schedule::{Approach, Key, Task};
 use crate::state::Progress;
+use crate::trail::Trail;
 
 /// How many parts and large objects are in transit at once, whatever the number of workers.
 const LARGE_TRANSFERS: usize = 16;
@@ -53,6 +54,7 @@ pub struct Shared {
     pub leases: Arc<Leases>,
     /// The highest position of any value that has been read from the source.
     pub reach: AtomicU64,
+    pub trail: Trail,
     large_transfers: Semaphore,
     spool_dir: PathBuf,
 }
@@ -60,7 +62,16 @@ pub struct Shared {
 impl Shared {
     pub fn new(spool_dir: PathBuf) -> Arc<Shared> {
         let large_transfers = Semaphore::new(LARGE_TRANSFERS);
-        Arc::new(Shared { leases: Arc::default(), reach: 0.into(), large_transfers, spool_dir })
+        let (leases, trail) = (Arc::default(), Trail::new(spool_dir.clone()));
+        Arc::new(Shared { leases, reach: 0.into(), trail, large_transfers, spool_dir })
+    }
+
+    /// Comes before a key's copy is given a value of the source, or is deleted.
+    fn note(&self, key: &Key, info: Option<&Info>) -> Result<()> {
+        let value = info.map(|info| (info.position.unwrap_or(0), info.etag.as_str()));
+        let position = value.map_or(0, |(position, _)| position);
+        let reach = self.reach.fetch_max(position, Ordering::Relaxed);
+        self.trail.note(key, value, reach)
     }
 }
 
@@ -111,6 +122,7 @@ impl Copier {
             return Ok(Copied::Object { bytes });
         }
         self.check_source_has_reached(followed.unwrap_or(0)).await?;
+        self.shared.note(key, None)?;
         self.delete(key, copy_bucket).await
     }
 
@@ -121,7 +133,7 @@ impl Copier {
             let download = self.source.download_part(&key.bucket, &key.key, None).await;
             let Some(download) = download.context(SOURCE)? else { return Ok(None) };
             let (info, metadata) = (download.info.clone(), download.metadata());
-            self.shared.reach.fetch_max(info.position.unwrap_or(0), Ordering::Relaxed);
+            self.shared.note(key, Some(&info))?;
             if let Some((_, parts)) = info.etag.split_once('-') {
                 drop((download, turn));
                 let parts = parts.parse().context("the source's ETag has no count of parts")?;

@@ -4,6 +4,10 @@
 //! recovered cluster has each as it was before the position L from which writes were lost. So a key
 //! that did not change between P and L is at least as new in the copy. For one that did, the
 //! cluster's log has its values in between, and any other value must be from after L.
+//!
+//! Two things make the log less than it seems. A recovery undoes those of its last lines whose bytes
+//! are gone, and they may never have been committed, so that the mirror read others in their place.
+//! And a cluster whose disks are old copies has lost writes with no line to say so.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -16,7 +20,8 @@ use shardwright_client::{
 use crate::copier::is_same;
 use crate::schedule::Key;
 use crate::state::{Known, Progress, generation_of};
-use crate::stores::Stores;
+use crate::stores::{Doubt, Stores, has_line};
+use crate::trail::Recalled;
 
 const PAGE_LINES: usize = 1000;
 
@@ -37,10 +42,15 @@ pub struct Evidence {
     complete: Position,
     /// The first generation whose writes came after the disaster.
     new_generation: u64,
-    /// The copy has no write that the cluster has lost.
+    /// The cluster has been recovered since P.
+    is_recovered: bool,
+    /// The copy has no write from after L.
     is_copy_older: bool,
-    /// How many writes the cluster has lost of those that the mirror is known to have seen.
-    pub lost_writes: u64,
+    /// L, if the log has it.
+    lost_from: Option<Position>,
+    /// The log has every line since P.
+    has_every_line: bool,
+    trail: Recalled,
     /// The keys that have changed since P.
     changed: HashMap<Key, Changes>,
     /// The cluster's objects whose bytes it cannot read.
@@ -51,44 +61,63 @@ pub struct Evidence {
 
 #[derive(Default)]
 struct Changes {
-    /// The key's ETag after each write between P and L. A delete leaves none.
-    etags: Vec<Option<String>>,
+    /// The position of each write between P and L, and the key's ETag after it. A delete leaves none.
+    writes: Vec<(Position, Option<String>)>,
     /// Its ETag at P, if the log has that and every line since.
     first: Option<Option<String>>,
     is_written_since_disaster: bool,
 }
 
 impl Evidence {
-    pub async fn gather(stores: &Stores, known: &Known, progress: &Progress) -> Result<Evidence> {
+    pub async fn gather(
+        stores: &Stores,
+        known: &Known,
+        progress: &Progress,
+        trail: Recalled,
+    ) -> Result<Evidence> {
         let (client, cluster) = (stores.source.client()?, stores.source_cluster());
         let generation = u64::from(cluster.generation);
+        let is_another = known.source_cluster.is_some_and(|earlier| earlier.id != cluster.id);
+        let furthest = known.furthest_line.as_ref().or(progress.last_line.as_ref());
+        let read = furthest.map_or(0, |line| line.position);
+        let seen = known.reach.unwrap_or(0).max(read).max(progress.complete.unwrap_or(0));
+        let lacks_line = match furthest {
+            Some(line) => match has_line(&client, line).await {
+                Err(error) if !error.is::<Doubt>() => return Err(error),
+                outcome => outcome.is_err(),
+            },
+            None => false,
+        };
+        let end = client.log_end().await.context("asking for the cluster's position")?;
+        // Nothing tells the writes since then from earlier ones, so P is of no use.
+        let has_gone_back = generation_of(seen) >= generation && (lacks_line || end < seen);
         let complete = progress.complete.filter(|&complete| match known.source_cluster {
-            Some(earlier) => earlier.id == cluster.id && earlier.generation <= cluster.generation,
+            Some(_) => !is_another && !has_gone_back,
             // Progress that names no cluster is trusted only after a recovery, which a new one lacks.
             None => generation_of(complete) < generation,
         });
-        let is_another = known.source_cluster.is_some_and(|earlier| earlier.id != cluster.id);
         let extra = known.buckets.iter().filter(|(_, bucket)| bucket.keeps_extra);
         let mut evidence = Evidence {
             complete: complete.unwrap_or(0),
             new_generation: match complete {
                 Some(complete) => generation_of(complete) + 1,
                 None if is_another => 0,
-                None => generation,
+                None if has_gone_back => generation + 1,
+                // A cluster that was never recovered may be a new one, or old copies of the disks.
+                None => generation.max(1),
             },
+            is_recovered: complete.is_some_and(|complete| generation_of(complete) < generation),
             with_extra: extra.map(|(name, _)| name.clone()).collect(),
+            trail,
             ..Evidence::default()
         };
-        let (lost_from, has_every_line) = evidence.read_changes(&client).await?;
-        if let Some(complete) = complete {
-            let furthest = known.furthest_line.as_ref().map(|line| line.position);
-            let seen = known.reach.max(furthest).unwrap_or(0).max(complete);
-            evidence.lost_writes = lost_from.map_or(0, |from| (seen + 1).saturating_sub(from));
-            let is_before_loss = known.reach.is_some() && lost_from.is_some_and(|from| seen < from);
-            evidence.is_copy_older = is_before_loss || evidence.new_generation > generation;
-            if has_every_line && !evidence.is_copy_older && !evidence.changed.is_empty() {
-                evidence.read_first_states(&client).await?;
-            }
+        evidence.read_changes(&client).await?;
+        let is_before_loss = !lacks_line
+            && known.reach.is_some()
+            && evidence.lost_from.is_some_and(|from| seen < from);
+        evidence.is_copy_older = complete.is_some() && (is_before_loss || !evidence.is_recovered);
+        if evidence.is_recovered && evidence.has_every_line && !evidence.changed.is_empty() {
+            evidence.read_first_states(&client).await?;
         }
         let note = |LostValue { state, name, .. }| {
             if let ValueName::Object { bucket, key, position } = name {
@@ -101,21 +130,20 @@ impl Evidence {
         Ok(evidence)
     }
 
-    /// Reads the log after P. Returns L if it is there, and whether no line was missing.
-    async fn read_changes(&mut self, client: &Client) -> Result<(Option<Position>, bool)> {
-        let mut lost_from = None;
+    /// Reads the log after P.
+    async fn read_changes(&mut self, client: &Client) -> Result<()> {
         let has_every_line = read_log(client, self.complete + 1, Position::MAX, |line| {
             let is_new = generation_of(line.position) >= self.new_generation;
-            lost_from = lost_from.or(line.lost_from);
+            self.lost_from = self.lost_from.or(line.lost_from);
             let Some(key) = key_of(&line) else { return };
             let changes = self.changed.entry(key).or_default();
             match is_new {
                 true => changes.is_written_since_disaster = true,
-                false => changes.etags.push(line.etag),
+                false => changes.writes.push((line.position, line.etag)),
             }
         });
-        let has_every_line = has_every_line.await?;
-        Ok((lost_from, has_every_line))
+        self.has_every_line = has_every_line.await?;
+        Ok(())
     }
 
     async fn read_first_states(&mut self, client: &Client) -> Result<()> {
@@ -132,7 +160,25 @@ impl Evidence {
 
     /// Whether a key may have to be restored although it has the same ETag in both stores.
     pub fn may_replace(&self, key: &Key) -> bool {
-        self.unreadable.contains_key(key) || !self.is_copy_older && self.new_generation > 0
+        let may_have_lost_writes = self.is_recovered || !self.is_copy_older;
+        self.unreadable.contains_key(key) || may_have_lost_writes && self.new_generation > 0
+    }
+
+    /// Whether the mirror is known to have deleted a key from the copy.
+    pub fn was_deleted(&self, key: &Key) -> bool {
+        self.trail.last_writes.get(key) == Some(&None)
+    }
+
+    /// Whether the mirror copied this value from a write after L, if that is known.
+    fn is_from_lost_write(&self, key: &Key, etag: &str) -> Option<bool> {
+        let lost_from = self.lost_from.unwrap_or(Position::MAX);
+        match self.trail.last_writes.get(key) {
+            Some(Some((position, noted))) if *position >= lost_from => {
+                (noted == etag).then_some(true)
+            }
+            Some(_) => Some(false),
+            None => (self.trail.begins_after < lost_from).then_some(false),
+        }
     }
 
     pub fn judge(
@@ -159,34 +205,42 @@ impl Evidence {
         if changes.is_some_and(|changes| changes.is_written_since_disaster) {
             return Verdict::Unsure;
         }
-        let is_unchanged = position.map_or(changes.is_none(), |at| at <= self.complete);
-        if self.is_copy_older {
-            let is_extra = is_unchanged && held.is_none() && self.with_extra.contains(&key.bucket);
-            return if is_extra { Verdict::Restore } else { Verdict::Keep };
+        let writes = changes.map_or(&[][..], |changes| &changes.writes);
+        // Any writes after the one that the cluster holds were undone.
+        let is_held = |(at, etag): &(Position, Option<String>)| match position {
+            Some(position) => *at <= position,
+            None => etag.is_none(),
+        };
+        let (standing, undone) =
+            writes.split_at(writes.iter().rposition(is_held).map_or(0, |i| i + 1));
+        let is_unchanged = match position {
+            Some(at) => at <= self.complete,
+            None => standing.is_empty() && self.has_every_line,
+        };
+        if self.is_copy_older && undone.is_empty() {
+            let is_extra =
+                held.is_none() && changes.is_none() && self.with_extra.contains(&key.bucket);
+            // A write up to P may have been undone too.
+            let is_undone = self.is_recovered && is_unchanged && copied.is_some();
+            return if is_extra || is_undone { Verdict::Restore } else { Verdict::Keep };
         }
         let [held, copied] = [held, copied].map(|it| it.map(|(info, _)| info.etag.clone()));
-        let is_copy_newer = match changes {
+        let first = changes.and_then(|changes| changes.first.as_ref());
+        let superseded = standing.iter().rev().skip(1).map(|(_, etag)| etag);
+        let is_copy_newer = match &copied {
             _ if is_unchanged => Some(true),
-            Some(changes) => changes.is_newer(&copied, &held),
-            None => None,
+            _ if !superseded.chain(first).any(|etag| *etag == copied) => first.map(|_| true),
+            // With one ETag the two differ in their headers, which the log does not have.
+            _ if copied == held => None,
+            // A lost write may have given the key a value that it had had before.
+            Some(etag) if self.is_recovered => self.is_from_lost_write(key, etag),
+            _ => Some(false),
         };
         match (is_copy_newer, copied) {
             (Some(true), Some(_)) => Verdict::Restore,
             (Some(true), None) => Verdict::Delete,
             (None, Some(_)) => Verdict::Unsure,
             (Some(false), _) | (None, None) => Verdict::Keep,
-        }
-    }
-}
-
-impl Changes {
-    /// Whether the copy's state is from after all of these, if that can be told from its ETag.
-    fn is_newer(&self, copied: &Option<String>, held: &Option<String>) -> Option<bool> {
-        let superseded = &self.etags[..self.etags.len().saturating_sub(1)];
-        match self.first.iter().chain(superseded).any(|etag| etag == copied) {
-            // With one ETag the two differ in their headers, which the log does not have.
-            true => (copied != held).then_some(false),
-            false => self.first.is_some().then_some(true),
         }
     }
 }
@@ -202,20 +256,25 @@ async fn read_log(
     to: Position,
     mut visit: impl FnMut(LogLine),
 ) -> Result<bool> {
-    let mut has_every_line = true;
+    let (mut has_every_line, mut refused) = (true, None);
     while from <= to {
         let query = LogQuery { from, limit: Some(PAGE_LINES), appends_only: false };
         let lines = match client.read_log(query).await {
             Err(Error::Refused(Refusal { oldest: Some(oldest), .. })) if oldest > from => {
-                (from, has_every_line) = (oldest, false);
+                (from, refused) = (oldest, refused.or(Some(from)));
                 continue;
             }
             lines => lines.context("reading the cluster's log")?,
         };
+        if let Some(refused) = refused.take() {
+            // The positions that a recovery has skipped are refused too, but have no lines.
+            let lost_from = lines.first().and_then(|line| line.lost_from);
+            has_every_line &= lost_from.is_some_and(|lost_from| lost_from <= refused);
+        }
         let next = lines.get(PAGE_LINES - 1).map(|last| last.position + 1);
         lines.into_iter().filter(|line| line.position <= to).for_each(&mut visit);
         let Some(next) = next else { break };
         from = next;
     }
-    Ok(has_every_line)
+    Ok(has_every_line && refused.is_none())
 }

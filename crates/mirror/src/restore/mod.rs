@@ -1,13 +1,13 @@
 //! Bringing objects back from the copy, without putting an older value over a newer one.
 //!
 //! Both stores are listed. For each key, `evidence` says which of them has the newer value. What it
-//! cannot decide is left alone and reported. Deletes come last, and only if their number is plausible.
+//! cannot decide is left alone and reported. Deletes come last, and only if the mirror made them all.
 
 mod evidence;
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
@@ -59,7 +59,8 @@ pub async fn run(mirror: &Mirror) -> Result<()> {
         };
         buckets = names.into_iter().map(|name| (name.clone(), name)).collect();
     }
-    let evidence = Evidence::gather(&stores, &known, &progress).await?;
+    let trail = mirror.shared.trail.recall()?;
+    let evidence = Evidence::gather(&stores, &known, &progress, trail).await?;
     let mut restore = Restore { mirror, copiers, evidence, deleted: Vec::new(), unsure_keys: 0 };
     let outcome = restore.all(&buckets).await;
     let _ = timeout(STOP_TIMEOUT, restore.copiers[0].destination.tidy_up()).await;
@@ -155,21 +156,20 @@ impl Restore<'_> {
     }
 
     async fn delete(&mut self) -> Result<()> {
-        let (keys, lost_writes) = (std::mem::take(&mut self.deleted), self.evidence.lost_writes);
+        let keys = std::mem::take(&mut self.deleted);
         if !self.mirror.options.delete_extra {
             for Key { bucket, key } in &keys {
-                warn!(
-                    "{key:?} of bucket {bucket} had been deleted; --delete-extra deletes it again"
-                );
+                warn!("{key:?} of bucket {bucket} is not in the copy, and may have been deleted");
             }
             return Ok(());
         }
-        ensure!(
-            keys.len() as u64 <= lost_writes,
-            "the copy lacks {} of the cluster's objects, but the mirror saw only {lost_writes} \
-             writes that were lost. So the copy may be damaged, and nothing is deleted",
-            keys.len()
-        );
+        if let Some(Key { bucket, key }) = keys.iter().find(|key| !self.evidence.was_deleted(key)) {
+            bail!(
+                "the copy lacks {key:?} of bucket {bucket}, but the mirror has no note of deleting \
+                 it. So the copy may be damaged, and nothing is deleted. Without --delete-extra, \
+                 the restore names such keys and keeps them"
+            );
+        }
         let delete =
             async |(key, copier): (Key, &Copier)| (copier.delete(&key, &key.bucket).await, key);
         let keys = stream::iter(keys.into_iter().zip(self.copiers.iter().cycle()));
