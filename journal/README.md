@@ -153,6 +153,8 @@ the README's [known issues](../README.md#known-issues).
 - [A slow clock made an overwrite "not modified"](bug-overwrite-not-modified.md)
 - [One wrong clock ended tokens early, or kept them alive](bug-wrong-clock-ends-tokens.md)
 - [Behind a balancer, an older playlist could replace a newer one](bug-balancer-reorders-playlists.md)
+- [Behind a balancer, an encoder's newest playlist was refused, or replaced by an older one](bug-balancer-refuses-newest-playlist.md)
+- [One balancer's wrong clock got all of a token's writes refused](bug-balancer-clock-shuts-out-token.md)
 - [A voter that reached only one peer passed `health`](bug-health-of-a-voter-with-one-peer.md)
 - [A server that was stopping was `up`](bug-a-stopping-server-was-up.md)
 - [A server whose data directory hung was `up`](bug-a-hung-disk-was-up.md)

@@ -22,7 +22,7 @@ def _balancer(drill, program):
     config = home / f"{program}.conf"
     if program == "nginx":
         paths = "".join(f"{kind}_temp_path {home}/{kind};" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
-        text = text.replace("worker_processes auto", "worker_processes 2").replace("\nhttp {", "\nhttp {" + paths)
+        text = text.replace("\nhttp {", "\nhttp {" + paths)
         command = ["nginx", "-c", config, "-e", "stderr", "-g", f"daemon off; user root; pid {home}/nginx.pid;"]
     else:
         command = ["haproxy", "-n", "200", "-f", config]

@@ -48,4 +48,13 @@ async fn a_late_copy_of_a_write_changes_nothing_even_after_a_restart() {
     assert_eq!(send(at, &token, ("PUT", "index.m3u8", 2), 7).await, 200);
     assert_eq!(send(at, &token, ("PUT", "index.m3u8", 1), 6).await, 409);
     assert_eq!(value("index.m3u8").await, Some(2));
+
+    // A balancer's count orders those of one millisecond, and those after its clock was set back.
+    for (ms, count, status, stored) in [(9, 4, 200, 4), (9, 3, 409, 4), (8, 5, 200, 5)] {
+        let request = Request::new("PUT", &format!("http://{at}/{BUCKET}/live/index.m3u8"))
+            .header(&format!("Authorization: Bearer {token}"))
+            .header(&format!("Shardwright-Write-Id: {ms} balancer 1 pid {count}"));
+        assert_eq!(request.chunked(vec![b'x'; count]).send().await.0, status);
+        assert_eq!(value("index.m3u8").await, Some(stored));
+    }
 }

@@ -129,14 +129,36 @@ pub enum Command {
 pub struct WriteId {
     /// The token that it was made with.
     pub token: TokenSerial,
-    /// When the balancer first sent it, by the balancer's clock. This is compared only with the
-    /// times of the same token's other writes.
-    pub sent_ms: u64,
+    /// This is compared only with the same token's other writes.
+    pub sent: Sent,
     /// A hash of the token, the request's method and target, and the balancer's id for it.
     pub digest: [u8; 16],
     /// For a playlist, a hash of the token, the key and the balancer's name. Such a write is refused
     /// once one of the same series that was sent later has taken effect.
     pub series: Option<[u8; 16]>,
+}
+
+/// When a balancer took a write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sent {
+    /// The time by the balancer's clock, which may be wrong, and may be set back.
+    pub ms: u64,
+    /// A hash of the balancer's name and process.
+    pub sender: u64,
+    /// A number that rises with each request that reaches that process, or 0 if it keeps none.
+    pub count: u64,
+}
+
+impl Sent {
+    /// Whether this is surely the later of two. A count alone does not show that, since a process
+    /// that is restarted may get its old id.
+    pub fn is_after(self, other: Sent) -> bool {
+        if self.sender == other.sender && self.count != other.count {
+            self.count > other.count && self.ms >= other.ms
+        } else {
+            self.ms > other.ms
+        }
+    }
 }
 
 impl Command {

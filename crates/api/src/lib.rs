@@ -33,7 +33,7 @@ pub use access::{
 };
 pub use command::{
     Attributes, Change, Command, Condition, Etag, ExpectedFields, Key, LEASE_HEADER, LEASE_KEY,
-    MAX_STORED_HEADERS, WriteId,
+    MAX_STORED_HEADERS, Sent, WriteId,
 };
 pub use config::{
     BucketConfig, BucketSetting, CorsRule, LifecycleRule, Lifetime, Policy, PrefixPattern,

@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use rustix::process::Signal;
 use shardwright_client::Client;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use super::{Balancer, Program, with_each_program};
 use crate::aws::require;
@@ -18,6 +20,7 @@ const SEGMENTS: usize = 40;
 with_each_program!(
     ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies,
     a_server_that_wakes_from_a_pause_undoes_no_later_write,
+    the_last_of_a_burst_of_playlists_is_the_one_that_stays,
     signed_requests_pass_unchanged_over_https,
     a_stranger_cannot_make_the_servers_look_dead,
 );
@@ -131,6 +134,34 @@ async fn a_server_that_wakes_from_a_pause_undoes_no_later_write(program: Program
     for key in (0..60).map(|number| format!("live/{number}")) {
         let value = client.get(BUCKET, &key).await.unwrap().map(|object| object.bytes);
         assert_eq!(value.as_deref(), Some(&b"second"[..]), "key {key}");
+    }
+}
+
+/// Like ffmpeg at the end of a stream, this sends each version without waiting for the last one's answer.
+async fn the_last_of_a_burst_of_playlists_is_the_one_that_stays(program: Program) {
+    const VERSIONS: usize = 6;
+    let up = Up::new(1, "--trusted-proxies 127.0.0.1").await;
+    let balancer = Balancer::start(program, &up.site, 3, "").await;
+    let token = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
+    let token = format!("Authorization: Bearer {token}");
+    let client = Client::new(&up.file.endpoints(), &up.founding_key()).unwrap();
+    for key in (0..100).map(|stream| format!("live/{stream}.m3u8")) {
+        let put = Request::new("PUT", &balancer.url(&format!("/{BUCKET}/{key}")));
+        let head = put.header(&token).head(1);
+        let mut connections = Vec::new();
+        for version in 1..=VERSIONS {
+            let mut connection = TcpStream::connect(&balancer.address).await.unwrap();
+            connection.write_all(format!("{head}{version}").as_bytes()).await.unwrap();
+            connections.push(connection);
+        }
+        let mut answer = String::new();
+        for mut connection in connections {
+            answer.clear();
+            connection.read_to_string(&mut answer).await.unwrap();
+        }
+        assert!(answer.starts_with("HTTP/1.1 200"), "the last {key} got {answer}");
+        let stored = client.get(BUCKET, &key).await.unwrap().unwrap().bytes;
+        assert_eq!(stored, VERSIONS.to_string(), "{key}");
     }
 }
 

@@ -85,12 +85,11 @@ impl Balancer {
     }
 }
 
-/// Keeps nginx to two workers, and its files to the test's directory.
+/// Keeps nginx's files to the test's directory.
 fn confined(config: &str) -> String {
     let paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
         .map(|kind| format!("{kind}_temp_path nginx-{kind};"));
-    (config.replace("worker_processes auto", "worker_processes 2"))
-        .replace("\nhttp {", &format!("\nhttp {{ {}", paths.concat()))
+    config.replace("\nhttp {", &format!("\nhttp {{ {}", paths.concat()))
 }
 
 impl Drop for Balancer {

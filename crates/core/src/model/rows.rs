@@ -12,7 +12,7 @@
 //! | `h` last position | the [`Op`](shardwright_api::Op)s of one batch: history |
 //! | `i` idempotency key | the position and tag of its append, or of a completed upload |
 //! | `j` position | that idempotency key again, so that the oldest can be found |
-//! | `k` token | when the latest of its writes whose ids are forgotten was sent |
+//! | `k` token | when each balancer sent the latest of its writes whose ids are forgotten |
 //! | `l` series | when the latest stored version of a playlist was sent |
 //! | `m` upload, number | a part's [`Value`], from its upload until its object's death |
 //! | `o` bucket, 0, key | an object's [`Value`] |

@@ -1,8 +1,9 @@
 //! Checks the form of rows that come from another server, before they enter the index.
 
 use serde::de::DeserializeOwned;
-use shardwright_api::{Etag, Op, Pending, Position, Refusal, TokenRecord, UploadId, WriteId};
+use shardwright_api::{Etag, Op, Pending, Position, Refusal, Sent, TokenRecord, UploadId, WriteId};
 
+use crate::model::forgotten::Forgotten;
 use crate::model::ids::SetId;
 use crate::model::losses::Fallback;
 use crate::model::rows::{self, Pack, PartGc, Unlisted, Usage, Value};
@@ -21,13 +22,14 @@ pub(crate) fn is_well_formed(key: &[u8], row: &[u8]) -> bool {
         b'a' => is_number && exactly::<Value>(row).is_some(),
         b'b' => is_number && exactly::<Fallback>(row).is_some(),
         b'c' => exactly::<Usage>(row).is_some(),
-        b'd' | b'l' => exactly::<u64>(row).is_some(),
+        b'd' => exactly::<u64>(row).is_some(),
         b'e' | b'f' => schedule::is_well_formed(key, row),
         b'g' => name.len() > size_of::<u64>() && row.is_empty(),
         b'h' => is_number && exactly::<Vec<Op>>(row).is_some(),
         b'i' => exactly::<(Position, Etag)>(row).is_some(),
         b'j' => is_number && exactly::<String>(row).is_some(),
-        b'k' => is_number && exactly::<u64>(row).is_some(),
+        b'k' => is_number && exactly::<Forgotten>(row).is_some(),
+        b'l' => exactly::<Sent>(row).is_some(),
         b'm' => {
             name.len() == size_of::<UploadId>() + size_of::<u16>()
                 && exactly::<Value>(row).is_some()

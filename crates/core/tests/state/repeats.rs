@@ -1,15 +1,20 @@
 //! Writes that a load balancer has sent twice.
 
-use shardwright_api::{Command, Condition, Refusal, Time, WriteId};
+use shardwright_api::{Command, Condition, Refusal, Sent, Time, WriteId};
 
 use crate::story::{Story, append, delete, put, put_if};
 use crate::tokens::issue;
 
 const NOW_MS: u64 = 1 << 40;
 
-pub fn once(command: Command, token: u64, sent_ms: u64) -> Command {
-    let digest = (u128::from(token) << 64 | u128::from(sent_ms)).to_be_bytes();
-    command.once(Some(WriteId { token, sent_ms, digest, series: Some([token as u8; 16]) }))
+pub fn once(command: Command, token: u64, ms: u64) -> Command {
+    once_as(command, token, Sent { ms, ..Sent::default() })
+}
+
+fn once_as(command: Command, token: u64, sent: Sent) -> Command {
+    let names = token << 32 | sent.sender << 16 | sent.count;
+    let digest = (u128::from(names) << 64 | u128::from(sent.ms)).to_be_bytes();
+    command.once(Some(WriteId { token, sent, digest, series: Some([token as u8; 16]) }))
 }
 
 #[test]
@@ -39,4 +44,25 @@ fn a_copy_that_is_older_than_the_ids_kept_is_refused_and_no_other_token_suffers(
     assert_eq!(story.write_dated(later, once(put("k"), token, 7)), Err(Refusal::TooLate));
     assert!(story.write_dated(later, once(put("k"), token, 8)).is_ok());
     assert_eq!(story.write_dated(later, append(1, Some("x"))), appended);
+}
+
+#[test]
+fn a_balancer_whose_clock_is_behind_or_set_back_has_only_its_copies_refused() {
+    let (mut story, mut now_ms) = (Story::new(), NOW_MS);
+    let token = issue(&mut story, 0, None);
+    let mut write_an_hour_later = |ms, sender, count| {
+        now_ms += 3_600_000;
+        story.write_dated(Time::exactly(now_ms), put("j")).unwrap();
+        let command = once_as(put("k"), token, Sent { ms, sender, count });
+        story.write_dated(Time::exactly(now_ms), command).map(drop)
+    };
+    // A fast clock, a slow one, one that is set back, and then more balancers than are told apart.
+    let first = [(9000, 1, 1), (20, 2, 1), (10, 2, 2)];
+    let writes = Vec::from_iter(first.into_iter().chain((3..40).map(|n| (100 + n, n, 1))));
+    for (number, &(ms, sender, count)) in writes.iter().enumerate() {
+        assert_eq!(write_an_hour_later(ms, sender, count), Ok(()), "write {number}");
+        for &(ms, sender, count) in &writes[..=number] {
+            assert_eq!(write_an_hour_later(ms, sender, count), Err(Refusal::TooLate));
+        }
+    }
 }

@@ -2,13 +2,14 @@
 //!
 //! A paused server may propose its copy at any later time, so no memory of ids is long enough. When
 //! an id is forgotten, its token therefore keeps the time at which that write was sent, and an
-//! unknown write that was sent no later is refused. Those times are the balancer's. They are never
-//! compared with a server's, so its clock need not be right, and a token can shut out only itself.
+//! unknown write that its balancer sent no later is refused. Those times are never compared with a
+//! server's, so a balancer's clock need not be right, and a token can shut out only itself.
 
-use shardwright_api::{Command, Etag, Position, Refusal, Step, TokenRecord, WriteId};
+use shardwright_api::{Command, Etag, Position, Refusal, Sent, Step, TokenRecord, WriteId};
 
 use super::Machine;
 use super::writes::{Incoming, Verdict};
+use crate::model::forgotten::Forgotten;
 use crate::model::index::{IndexError, Result};
 use crate::model::rows;
 
@@ -34,11 +35,11 @@ impl Machine {
             let result = if etag == first_etag { first } else { Err(Refusal::IdempotencyMismatch) };
             return Ok(result.map_or_else(Verdict::Refused, Verdict::Done));
         }
-        if self.forgotten_until_ms(&id)?.is_some_and(|until_ms| id.sent_ms <= until_ms) {
+        if self.may_be_forgotten(&id)? {
             return Ok(Verdict::Refused(Refusal::TooLate));
         }
         let verdict = match self.latest_of_series(&id)? {
-            Some(latest_ms) if latest_ms > id.sent_ms => Verdict::Refused(Refusal::Overtaken),
+            Some(latest) if latest.is_after(id.sent) => Verdict::Refused(Refusal::Overtaken),
             _ => self.apply_command(command, incoming)?,
         };
         let result = match verdict {
@@ -48,7 +49,7 @@ impl Machine {
             Verdict::Refused(refusal) => Err(refusal),
         };
         if let (Some(series), Ok(_)) = (id.series, result) {
-            self.buffer.put(rows::series(series), &id.sent_ms);
+            self.buffer.put(rows::series(series), &id.sent);
         }
         let additions = &mut self.meta.additions;
         self.buffer.put(rows::write_result(&id), &(result, etag));
@@ -69,15 +70,17 @@ impl Machine {
                 break;
             }
             additions.write_ids.start = number + 1;
-            additions.forgotten_ms = additions.forgotten_ms.max(id.sent_ms);
+            additions.forgotten_ms = additions.forgotten_ms.max(id.sent.ms);
             self.buffer.remove(rows::write_id(number));
             self.buffer.remove(rows::write_result(&id));
             if self.is_listed(&id)? {
-                let until_ms = self.forgotten_until_ms(&id)?.unwrap_or(0).max(id.sent_ms);
-                self.buffer.put(rows::forgotten_writes(id.token), &until_ms);
+                let row = rows::forgotten_writes(id.token);
+                let mut forgotten: Forgotten = self.buffer.get(&row)?.unwrap_or_default();
+                forgotten.add(id.sent);
+                self.buffer.put(row, &forgotten);
             }
             if let Some(series) = id.series
-                && self.latest_of_series(&id)? == Some(id.sent_ms)
+                && self.latest_of_series(&id)? == Some(id.sent)
             {
                 self.buffer.remove(rows::series(series));
             }
@@ -85,12 +88,12 @@ impl Machine {
         Ok(())
     }
 
-    /// When the latest forgotten write of this token was sent. A token that has expired or been
-    /// revoked keeps no rows, so its last writes are judged by those of all tokens.
-    fn forgotten_until_ms(&self, id: &WriteId) -> Result<Option<u64>> {
-        match self.buffer.get(&rows::forgotten_writes(id.token))? {
-            None if !self.is_listed(id)? => Ok(Some(self.meta.additions.forgotten_ms)),
-            until_ms => Ok(until_ms),
+    /// A token that has expired or been revoked keeps no rows, so its last writes are judged by
+    /// those of all tokens.
+    fn may_be_forgotten(&self, id: &WriteId) -> Result<bool> {
+        match self.buffer.get::<Forgotten>(&rows::forgotten_writes(id.token))? {
+            Some(forgotten) => Ok(forgotten.may_include(id.sent)),
+            None => Ok(!self.is_listed(id)? && id.sent.ms <= self.meta.additions.forgotten_ms),
         }
     }
 
@@ -98,7 +101,7 @@ impl Machine {
         Ok(self.buffer.get::<TokenRecord>(&rows::token(id.token))?.is_some())
     }
 
-    fn latest_of_series(&self, id: &WriteId) -> Result<Option<u64>> {
+    fn latest_of_series(&self, id: &WriteId) -> Result<Option<Sent>> {
         id.series.map_or(Ok(None), |series| self.buffer.get(&rows::series(series)))
     }
 }
