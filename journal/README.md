@@ -118,6 +118,7 @@ the README's [known issues](../README.md#known-issues).
 - [A repeated trim deleted newer appends](bug-repeated-trim.md)
 - [Behind a balancer, one paused server undid later writes](bug-balancer-repeats-write.md)
 - [One wrong clock deleted objects that were seconds old](bug-wrong-clock-expires-early.md)
+- [The old reading of a wrong clock sided with the next wrong clock](bug-old-clock-reading-votes.md)
 - [`status --wait-up` vouched for the machine that was being replaced](bug-wait-up-vouches-for-the-old-machine.md)
 - [A set that started before its disks were mounted acknowledged writes that the mounts then hid](bug-late-mount-hides-writes.md)
 - [One miscoded share gave wrong bytes, and a copy made them permanent](bug-miscoded-share.md)

@@ -134,3 +134,23 @@ async fn an_overwrite_is_modified_whichever_clock_is_wrong() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_server_that_died_with_a_slow_clock_does_not_side_with_the_next_slow_one() {
+    let (mut cluster, clocks) = start(1).await;
+    let token = issue_token(&cluster, 0, 3600).await;
+    let leader = cluster.leader().await;
+    let (dead, slow) = ((leader + 1) % 3, (leader + 2) % 3);
+    clocks.set(dead, -40 * DAY_S);
+    // Nothing shows when a ping has brought a reading, so each clock is given time for several.
+    sleep(Duration::from_secs(2)).await;
+    cluster.kill(&[dead]);
+    clocks.set(slow, -40 * DAY_S);
+    sleep(Duration::from_secs(2)).await;
+
+    let yesterday = SystemTime::now() - Duration::from_secs(DAY_S as u64);
+    let since = format!("If-Modified-Since: {}", httpdate::fmt_http_date(yesterday));
+    let at = cluster.endpoint(leader);
+    assert_eq!(send(at, &token, "PUT", "key", &[]).await, 200);
+    assert_eq!(send(at, &token, "GET", "key", &[&since]).await, 200, "it is dated early");
+}

@@ -4,7 +4,9 @@
 //! no later than one that F+1 have not passed. If all clocks are known, both are the median.
 //!
 //! Every ping brings a reading, which is carried forward by this server's monotonic clock, even if
-//! its sender dies. Deleting needs stronger evidence, which [`Clocks::passed_ms`] gives.
+//! its sender dies. But a reading that has been outvoted has no further vote: its clock may since have
+//! been put right or turned off, and it must not side with the next that goes wrong.
+//! Deleting needs stronger evidence, which [`Clocks::passed_ms`] gives.
 
 use std::collections::BTreeMap;
 
@@ -16,6 +18,8 @@ use crate::model::ids::ServerId;
 
 /// Readings are rounded to milliseconds, and so are the moments at which they are taken.
 const ROUNDING_MS: i64 = 2;
+/// A reading is outvoted if it is further than this outside the bounds on the time.
+const TOLERANCE_MS: i64 = 1000;
 /// A reading counts towards [`Clocks::passed_ms`] for this long.
 const FRESH_MS: u64 = 3000;
 /// A step forward counts there only once it has lasted for one or two of these periods. Otherwise
@@ -60,6 +64,7 @@ struct Peer {
     /// Its last reading, and when that arrived.
     last: Now,
     offset: Offset,
+    is_outvoted: bool,
 }
 
 /// What one server knows of its set's clocks.
@@ -86,9 +91,10 @@ impl Clocks {
         let new = Offset { least, most: least + signed(trip_ms) };
         let old = self.peers.get(&peer).map(|peer| peer.offset);
         let offset = old.and_then(|old| old.narrowed_by(new)).unwrap_or(new);
-        self.peers.insert(peer, Peer { last, offset });
+        self.peers.insert(peer, Peer { last, offset, is_outvoted: false });
 
-        let offsets = || self.peers.values().map(|peer| peer.offset).chain([Offset::exactly(now)]);
+        let voters = || self.peers.values().filter(|peer| !peer.is_outvoted);
+        let offsets = || voters().map(|peer| peer.offset).chain([Offset::exactly(now)]);
         let [mut least, mut most]: [Vec<_>; 2] =
             [offsets().map(|it| it.least).collect(), offsets().map(|it| it.most).collect()];
         least.sort_unstable();
@@ -96,7 +102,12 @@ impl Clocks {
         // With fewer than F+1 clocks, the bounds are the slowest and the fastest of them.
         let upper = self.faults.min(least.len() - 1);
         let ranks = [least.len() - 1 - upper, upper];
-        self.bounds = Some(ranks.map(|rank| Offset { least: least[rank], most: most[rank] }));
+        let bounds = ranks.map(|rank| Offset { least: least[rank], most: most[rank] });
+        let [from, to] = [bounds[0].least.min(bounds[1].least), bounds[0].most.max(bounds[1].most)];
+        for Peer { offset, is_outvoted, .. } in self.peers.values_mut() {
+            *is_outvoted |= offset.most < from - TOLERANCE_MS || offset.least > to + TOLERANCE_MS;
+        }
+        self.bounds = Some(bounds);
         self.passed_ms(now);
     }
 
@@ -190,6 +201,29 @@ mod tests {
         hear(&mut clocks, now(0, 0), &[DAY_MS, DAY_MS, 0, 0]);
         assert_eq!(clocks.passed_ms(now(0, 0)), Some(TRUE_MS));
         assert!(clocks.passed_ms(now(100, DAY_MS)).unwrap() <= TRUE_MS + 100);
+    }
+
+    #[test]
+    fn an_old_reading_of_a_wrong_clock_does_not_side_with_the_next_wrong_one() {
+        for error_ms in [DAY_MS, -DAY_MS] {
+            let mut clocks = Clocks::new(Shape::new(5).unwrap());
+            hear(&mut clocks, now(0, 0), &[0, 0, error_ms, error_ms]);
+            for steady_ms in [100, 60_000] {
+                hear(&mut clocks, now(steady_ms, 0), &[error_ms, error_ms]);
+                let time = clocks.time(now(steady_ms, 0));
+                assert!((time.earliest_ms..=time.latest_ms).contains(&(TRUE_MS + steady_ms)));
+            }
+        }
+    }
+
+    #[test]
+    fn clocks_that_are_all_set_at_once_are_believed() {
+        let mut clocks = Clocks::new(Shape::new(25).unwrap());
+        hear(&mut clocks, now(0, DAY_MS), &[DAY_MS; 24]);
+        for steady_ms in [250, 500] {
+            hear(&mut clocks, now(steady_ms, 0), &[0; 24]);
+        }
+        assert_eq!(clocks.time(now(500, 0)), Time::exactly(TRUE_MS + 500));
     }
 
     #[test]

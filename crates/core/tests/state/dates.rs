@@ -54,3 +54,12 @@ fn a_batch_of_an_earlier_build_is_dated_by_its_gateway_alone() {
     assert_eq!(postcard::from_bytes::<Value>(&row).unwrap().info.modified_ms, 5);
     assert_eq!(story.state.meta.additions, Default::default());
 }
+
+#[test]
+fn a_slow_leader_that_has_heard_too_few_clocks_sets_no_date_back() {
+    let mut story = Story::new();
+    write(&mut story, Time::exactly(NOW_MS), put("k"));
+    write(&mut story, Time::exactly(NOW_MS), delete("k"));
+    let alone = Time { earliest_ms: 0, latest_ms: NOW_MS - HOUR_MS };
+    assert_eq!(dated(&mut story, alone, "k"), NOW_MS);
+}

@@ -25,8 +25,10 @@ impl Machine {
     /// Takes note of the time at which a batch was ordered, and returns the date of its writes.
     pub(super) fn advance_time(&mut self, time: Time, writes: usize) -> Result<u64> {
         let passed_ms = &mut self.meta.additions.passed_ms;
-        if time.earliest_ms > *passed_ms || time.latest_ms.saturating_add(SET_BACK_MS) < *passed_ms
-        {
+        // A leader that has not heard a majority's clocks gives no lower bound.
+        let is_set_back =
+            time.earliest_ms > 0 && time.latest_ms.saturating_add(SET_BACK_MS) < *passed_ms;
+        if time.earliest_ms > *passed_ms || is_set_back {
             *passed_ms = time.earliest_ms;
         }
         let date_ms = time.latest_ms.max(*passed_ms);
