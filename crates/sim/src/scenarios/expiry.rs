@@ -251,5 +251,9 @@ fn a_cluster_stays_settled_while_keys_from_a_fast_clock_wait_to_expire() {
             cluster.sleep(LIFETIME / 20).await;
         }
         assert!(applied() > before, "the schedule was never rewritten");
+        let node = cluster.process(0).expect("it runs").1;
+        for name in (0..KEYS).map(|number| Name::Key(key(&format!("{PREFIX}/{number}")))) {
+            assert!(node.head(&name).await.is_ok(), "{name:?} did not wait");
+        }
     });
 }
