@@ -107,6 +107,12 @@ the README's [known issues](../README.md#known-issues).
 - [A segment that was put back over an older copy of itself was deleted unread](bug-restored-file-deleted.md)
 - [A drive was `retired` while unread files on it held the only copies](bug-retired-with-unread-files.md)
 - [`drive remove` accepted a drive that was in use](bug-working-drive-removed.md)
+- [A file that was being put back was taken for an older copy, and destroyed](bug-slow-restore-undone.md)
+- [A replaced file that could not be copied at once was closed](bug-failed-rescue-closes-file.md)
+- [Writes were acknowledged into a Raft log that had been overwritten with an older copy](bug-log-overwritten-in-place.md)
+- [A store deleted its own file because of one that was copied to it](bug-own-file-dropped-for-copy.md)
+- [A drive was `retired` while the only copies lay in the wrong directory on it](bug-retired-with-misplaced-files.md)
+- [Values were called `gone` because a deployed configuration lacked their drive](bug-drive-missing-from-configuration.md)
 - [Voters that were still loading were overruled by one old disk](bug-loading-voters-overruled.md)
 - [A log that was restored by copying files overruled a voter that started late](bug-copied-log-overrules-late-voters.md)
 - [A server that was resumed with its memory was trusted as it was](bug-resumed-server-trusted.md)

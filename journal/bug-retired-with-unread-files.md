@@ -8,4 +8,4 @@
 
 **Cost.** A drive with a file that can never be read stays `retiring` until an operator deletes that file, or unmounts the drive.
 
-**Test.** `a_drive_is_not_retired_while_it_has_a_file_that_has_never_been_read`.
+**Tests.** `a_drive_is_not_retired_while_it_has_a_file_that_has_never_been_read` and `a_retired_drive_that_still_has_shares_is_taken_back`.

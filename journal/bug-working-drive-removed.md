@@ -9,4 +9,4 @@ deep inside one, since two empty mount points under `/srv` had passed for two dr
 
 **Cost.** A failing drive that still answers must be unmounted before it is removed. A drive's directory that lies deeper than directly below its mount point needs `--shared-file-system`.
 
-**Test.** `a_drive_that_works_and_has_shares_cannot_be_removed`.
+**Tests.** `a_drive_that_works_and_has_shares_cannot_be_removed` and `a_drive_must_be_at_the_top_of_a_file_system_that_no_other_drive_is_on`.

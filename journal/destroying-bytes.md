@@ -12,7 +12,7 @@ Dropping a layer changes only the index. Its bytes go when its segment does.
 | Layers above a floor are dropped | `core/src/prune/planner` | A committed state, in which the watermarks show a cover. |
 | A dead or unclaimed pack's share is dropped | the same | A committed state in which the pack is absent and its batch decided. The grace period only delays this. |
 | A copy on another disk is dropped | `node/src/holder/copies.rs` | The copy that stays is the server's own, and has just been read from its device. It [was the index](bug-rotten-drive-displaces-repair.md). |
-| A quarantined copy is released | `store/src/shares/quarantine.rs` | The same layers have just been written or read, and not in a file of the same name. It [was the index](bug-copied-files-deleted.md). |
+| A quarantined copy is released | `store/src/shares/quarantine.rs` | The same layers have just been written or read, and not in a file of the same name or [from elsewhere](bug-own-file-dropped-for-copy.md). It [was the index](bug-copied-files-deleted.md). |
 | Layers are moved out of a segment | `shares/reclaim.rs` | They were verified, and their copies have been synced under a name that leads to them. |
 | A damaged segment is unpinned | `shares/recheck.rs` | All of it was read, its intact layers are held, the server lacks nothing, and nobody may be copying it there. |
 | A dead segment is removed | `shares/reclaim.rs` | Each of its layers went by a rule above, and the file has the length or the stamp with which it was listed. It [was the name](bug-restored-file-deleted.md). |
@@ -27,6 +27,7 @@ Dropping a layer changes only the index. Its bytes go when its segment does.
 | what | where | evidence |
 |---|---|---|
 | Any file is closed | `store/src/os_disk` | Its name leads to it, or it has another name, or its bytes have been copied out. A file that somebody removed while nothing wrote to it stays removed. It [was none](bug-writes-into-nameless-file.md). |
+| A file that has taken an open one's name is replaced | `os_disk/rescue.rs` | It is an earlier state of a file that this process named. It [was any that looked earlier](bug-slow-restore-undone.md). |
 | Log segments are removed | `raft_log/mod.rs`, `recover.rs` | A synced commit says that they are dead, after a durable checkpoint or snapshot. At a start, the whole log has been verified first. |
 | The log's torn end is zeroed | `raft_log/segment.rs` | No sound frame follows it, and the file is as long as its last commit says. |
 | A whole log is replaced | `node/src/startup/directory.rs` | A committed record has given the server a new incarnation, or an operator has asked. |

@@ -3,6 +3,7 @@
 //! Each cluster has one server, so that no repair can hide a loss.
 
 use std::fs;
+use std::io::Write;
 use std::path::PathBuf;
 
 use rustix::process::Signal;
@@ -98,6 +99,36 @@ async fn a_segment_that_is_put_back_over_an_older_copy_of_itself_is_read_again()
     cluster.start(&[0]);
     cluster.until(0, "the loss", |status| status.lost_packs > 0).await;
     put_back(&mut cluster, &real);
+    cluster.settled().await;
+    cluster.kill(&[0]);
+    check_after_start(cluster, values).await;
+}
+
+/// This is how `mv` from another file system does it, after which there is no other copy.
+#[tokio::test]
+async fn a_segment_that_is_put_back_slowly_over_an_older_copy_of_itself_is_kept() {
+    let (mut cluster, mut values) = with_values().await;
+    let old = copy(&mut cluster, "shares");
+    values.write_more(&cluster.client(), SIZES).await;
+    cluster.kill(&[0]);
+    let (path, _) = old.iter().max_by_key(|(_, bytes)| bytes.len()).unwrap();
+    let real = fs::read(path).unwrap();
+    old.iter().for_each(|(path, bytes)| files::replace(path, bytes));
+    cluster.start(&[0]);
+    cluster.until(0, "the loss", |status| status.lost_packs > 0).await;
+
+    cluster.pause(&[0]);
+    fs::remove_file(path).unwrap();
+    let mut file = fs::File::create_new(path).unwrap();
+    file.write_all(&real[..KIB]).unwrap();
+    cluster.resume(&[0]);
+    eventually("the server to meet the file", async || {
+        anyhow::ensure!(cluster.log(0).contains("file_rescued"));
+        Ok(())
+    })
+    .await;
+    file.write_all(&real[KIB..]).unwrap();
+    cluster.until(0, "the loss to end", |status| status.lost_packs == 0).await;
     cluster.settled().await;
     cluster.kill(&[0]);
     check_after_start(cluster, values).await;

@@ -68,6 +68,11 @@ pub trait File: Send + Sync + 'static {
     fn has_other_names(&self) -> bool {
         false
     }
+    /// Whether bytes that were written at `offset` are known to be there no longer, as when somebody
+    /// has copied another file into this one.
+    fn has_lost(&self, _offset: u64, _bytes: &[u8]) -> bool {
+        false
+    }
     /// Forgets the cached bytes that are not waiting to be written. What is read after this is on
     /// the device, or will be after a sync. So recovery calls it before it reads a file whose last
     /// sync may have failed.

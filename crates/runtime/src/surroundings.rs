@@ -35,6 +35,11 @@ pub struct Surroundings {
 pub trait Drives: Send + Sync {
     /// The paths, as they were last read.
     fn paths(&self) -> Vec<String>;
+    /// The paths of drives that have been used, and that are missing from the list although nobody
+    /// has retired or removed them.
+    fn omitted(&self) -> Vec<String> {
+        Vec::new()
+    }
     /// Reads the list again. It may wait for the disk.
     fn reload(&self);
     /// A number that changes when another drive may have been put at a path, as of the last reading.

@@ -2,13 +2,14 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
+use std::path::Path;
 
 use shardwright_client::DriveState::{Failed, Retired, Retiring, Up};
 use shardwright_client::{DriveStatus, Status};
 
 use super::still::Still;
-use super::{DRIVES, Scene, VICTIM, add, states_of, unmount};
-use crate::harness::{DriveFault, fails, files, succeeds};
+use super::{DRIVES, Scene, VICTIM, add, mount, states_of, unmount};
+use crate::harness::{Cluster, DriveFault, fails, files, succeeds};
 
 async fn run(scene: &Scene, verb: &str, number: usize) {
     succeeds(scene.cluster.command(verb, VICTIM).arg(scene.drive(number))).await;
@@ -99,4 +100,60 @@ async fn a_drive_that_works_and_has_shares_cannot_be_removed() {
     fails(still.cluster.command("drive remove", 0).arg(&drive)).await;
     unmount(&drive);
     succeeds(still.cluster.command("drive remove", 0).arg(&drive)).await;
+}
+
+#[tokio::test]
+async fn a_drive_that_a_deployed_configuration_lacks_counts_as_absent_until_it_is_removed() {
+    let mut still = Still::new(1).await;
+    let (drive, config) = (still.cluster.drive(0, 0), still.cluster.config(0).to_owned());
+    let text = fs::read_to_string(&config).unwrap();
+    let stale = text.replace(&format!("\"{}\"", drive.display()), "");
+    assert_ne!(stale, text);
+    still.cluster.kill(&[0]);
+    fs::write(&config, &stale).unwrap();
+    still.cluster.start(&[0]);
+    let has_missed =
+        |status: &Status| status.nodes.iter().any(|it| it.lost_packs + it.unreachable_packs > 0);
+    let status = still.cluster.until(0, "repair to give up", has_missed).await;
+    assert_eq!((status.nodes[0].lost_packs, states_of(&status, 0)), (0, vec![Failed]));
+
+    fails(still.cluster.command("drive remove", 0).arg(&drive)).await;
+    let away = unmount(&drive);
+    succeeds(still.cluster.command("drive remove", 0).arg(&drive)).await;
+    still.with_drives(0, &[]).await;
+    mount(&away, &drive);
+    add(&still.cluster, 0, 0).await;
+    still.check_after_restart().await;
+}
+
+#[tokio::test]
+async fn a_retired_drive_that_still_has_shares_is_taken_back() {
+    let mut still = Still::new(1).await;
+    let drive = still.cluster.drive(0, 0);
+    still.cluster.kill(&[0]);
+    // An earlier release could leave this mark beside the only copies.
+    fs::write(drive.join("retired"), "").unwrap();
+    still.cluster.start(&[0]);
+    still.with_drives(0, &[Retired]).await;
+    add(&still.cluster, 0, 0).await;
+    still.up_with(0, &[Up]).await;
+    still.check_after_restart().await;
+}
+
+#[tokio::test]
+async fn a_drive_must_be_at_the_top_of_a_file_system_that_no_other_drive_is_on() {
+    let cluster = Cluster::formatted(1).await;
+    // This is the one other file system that can be had without the right to mount. The tests' own
+    // directory may be on it, so the command is told of another.
+    let mut config: toml::Table = fs::read_to_string(cluster.config(0)).unwrap().parse().unwrap();
+    config.insert("data_dir".into(), "/nonexistent".into());
+    fs::write(cluster.config(0), config.to_string()).unwrap();
+    let [first, second] = [(); 2].map(|()| tempfile::tempdir_in("/dev/shm").unwrap());
+    let refuses = async |path: &Path| {
+        let refusal = fails(cluster.command("drive add", 0).arg(path)).await;
+        assert!(refusal.contains("as another drive or as the directories above"), "{refusal}");
+    };
+    refuses(&first.path().join("deep")).await;
+    succeeds(cluster.command("drive add", 0).arg(first.path())).await;
+    refuses(second.path()).await;
 }

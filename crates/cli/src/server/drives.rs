@@ -14,6 +14,7 @@ use shardwright_env::Disk;
 use shardwright_store::{OsDisk, ShareStore, StoreError, drive};
 
 use super::config::Config;
+use super::used_drives::UsedDrives;
 use crate::files::read_text;
 
 /// A server locks a configured directory for a moment whenever it looks for a label there.
@@ -122,13 +123,18 @@ pub fn run(command: Command) -> Result<()> {
             println!("Server {id} is to empty {shown}. Wait until `status` shows it as retired.");
         }
         Command::Remove(_) => {
-            as_written.drives.remove(listed()?);
+            let used = UsedDrives::of(&config);
+            let recorded = used.paths().into_iter().find(|it| real(it) == real(&path));
+            if place.is_some() || recorded.is_none() {
+                as_written.drives.remove(listed()?);
+            }
             ensure!(
                 !is_needed(&config, &path)?,
                 "{shown} works and holds shares, which may be the only copies; run `drive retire` \
                  and wait until it is retired, or unmount it first if it is failing"
             );
             save_list(&target.config, &as_written)?;
+            recorded.iter().try_for_each(|path| used.forget(path))?;
             println!("Removed {shown} from the configuration of server {id}.");
         }
     }

@@ -14,3 +14,4 @@ mod port;
 #[cfg(test)]
 mod reference;
 mod tuning;
+mod used_drives;

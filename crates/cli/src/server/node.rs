@@ -139,7 +139,7 @@ async fn serve(
         env,
         disk,
         index,
-        drives: Some(Arc::new(ConfiguredDrives::new(config_path, config, disks))),
+        drives: Some(Arc::new(ConfiguredDrives::new(config_path, config, disks)?)),
         network: mesh.clone(),
         address: config.address()?.into(),
         locations: config.locations()?,

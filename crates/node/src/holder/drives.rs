@@ -42,6 +42,8 @@ const MAX_RETRY_PAUSE: Duration = Duration::from_secs(600);
 const STEP_PAUSE: Duration = Duration::from_millis(1);
 /// How many drives may scrub or copy at once. Each has a whole share in memory meanwhile.
 const UPKEEP_DRIVES: usize = 8;
+const OMITTED: &str = "it was in use, but the configuration lacks it: run `shardwright drive add`, \
+                       or `drive remove` if it is dead";
 
 /// The state of each configured path.
 pub(super) struct Mounts {
@@ -161,7 +163,12 @@ impl Holder {
             }
             status
         };
-        self.mounts.states.lock().iter().map(status).collect()
+        let omitted = self.context.drives.iter().flat_map(|drives| drives.omitted());
+        let mut omitted: BTreeMap<_, _> =
+            omitted.map(|path| (path, State::Failed(OMITTED.into()))).collect();
+        let states = self.mounts.states.lock();
+        omitted.retain(|path, _| !states.contains_key(path));
+        states.iter().chain(&omitted).map(status).collect()
     }
 
     /// Passes all the packs that a drive has to `visit`, a bounded number at a time.

@@ -264,6 +264,13 @@ impl File for OsFile {
         self.open.descriptor.read().metadata().is_ok_and(|stat| stat.nlink() > 1)
     }
 
+    fn has_lost(&self, offset: u64, bytes: &[u8]) -> bool {
+        match self.read_at(offset, bytes.len()) {
+            Ok(found) => found != bytes,
+            Err(error) => error.kind() == ErrorKind::UnexpectedEof,
+        }
+    }
+
     /// Linux marks the pages that it failed to write as clean, and keeps them. The process that saw
     /// the error may be killed before it can act, so the next one has to drop them.
     fn drop_cache(&self) -> io::Result<()> {

@@ -17,6 +17,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Condvar, Mutex, RwLock};
+use rustix::io::Errno;
 use shardwright_env::Displaced;
 
 use super::rescue::{self, Claim};
@@ -30,6 +31,12 @@ pub type FileId = (u64, u64);
 
 pub fn id_of(stat: &fs::Metadata) -> FileId {
     (stat.dev(), stat.ino())
+}
+
+/// Whether an error is a want of room, descriptors or memory.
+fn may_pass(error: &io::Error) -> bool {
+    let passing = [Errno::NOSPC, Errno::DQUOT, Errno::MFILE, Errno::NFILE, Errno::NOMEM];
+    Errno::from_io_error(error).is_some_and(|errno| passing.contains(&errno))
 }
 
 /// The open files of one data directory.
@@ -49,6 +56,9 @@ struct Table {
     /// The paths at which a call is under way.
     reserved: BTreeSet<String>,
     lingering: VecDeque<Arc<OpenFile>>,
+    /// The files that were replaced and could not be rescued, with their paths. Each stays open until
+    /// its bytes have been saved.
+    stranded: Vec<(Arc<OpenFile>, String)>,
 }
 
 pub struct OpenFile {
@@ -68,7 +78,7 @@ struct State {
     is_named_here: bool,
     /// It has given way to a file that somebody else put at its path.
     is_displaced: bool,
-    /// Somebody has removed it, and its bytes have been copied out.
+    /// It has no name left, and its bytes have been copied out.
     is_saved: bool,
 }
 
@@ -196,6 +206,29 @@ impl OpenFiles {
                 self.table.lock().lingering.retain(|other| !Arc::ptr_eq(other, &file));
             }
         }
+        let stranded = self.table.lock().stranded.clone();
+        for (file, path) in stranded {
+            if self.check(&file).is_ok() || !self.save(&file, &path).is_err_and(|it| may_pass(&it))
+            {
+                self.table.lock().stranded.retain(|(other, _)| !Arc::ptr_eq(other, &file));
+            }
+        }
+    }
+
+    /// Copies a file that has no name left, once.
+    fn save(&self, file: &OpenFile, path: &str) -> io::Result<()> {
+        if !file.state.lock().is_saved {
+            let is_saved = rescue::save_removed(&file.descriptor.read(), &self.locate(path)?)?;
+            file.state.lock().is_saved = is_saved;
+        }
+        Ok(())
+    }
+
+    fn strand(&self, file: &Arc<OpenFile>, path: &str) {
+        let stranded = &mut self.table.lock().stranded;
+        if !stranded.iter().any(|(other, _)| Arc::ptr_eq(other, file)) {
+            stranded.push((file.clone(), path.into()));
+        }
     }
 
     /// Checks a file whose handle is being dropped, if that may close it.
@@ -221,15 +254,14 @@ impl OpenFiles {
 
     /// The work of [`OpenFiles::check`], for a path that is reserved.
     fn restore_name(&self, file: &Arc<OpenFile>, path: &str) -> io::Result<()> {
-        let State { id, is_named_here, is_saved, .. } = *file.state.lock();
+        let State { id, is_named_here, .. } = *file.state.lock();
         let located = self.locate(path)?;
         match fs::metadata(&located) {
             Ok(stat) if id_of(&stat) == id => return Ok(()),
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
             Err(_) => {
-                if !is_saved && file.writers.load(Ordering::Relaxed) > 0 {
-                    let saved = rescue::save_removed(&file.descriptor.read(), &located);
-                    file.state.lock().is_saved = saved.unwrap_or(false);
+                if file.writers.load(Ordering::Relaxed) > 0 && self.save(file, path).is_err() {
+                    self.strand(file, path);
                 }
                 return Err(io::Error::other(Displaced));
             }
@@ -241,10 +273,13 @@ impl OpenFiles {
             0 if is_named_here => Claim::Wrote(file.last_write.lock().clone()),
             0 => Claim::Reading,
         };
-        let rescued = rescue::rescue(&descriptor, &located, claim).inspect_err(|error| {
+        let rescued = rescue::rescue(&descriptor, &located, claim, is_named_here).inspect_err(|error| {
             tracing::debug!(path, %error, "an open file that has lost its name cannot be copied");
         });
-        let named = rescued.ok().flatten().ok_or_else(|| io::Error::other(Displaced))?;
+        let Ok(Some(named)) = rescued else {
+            self.strand(file, path);
+            return Err(io::Error::other(Displaced));
+        };
         file.state.lock().id = id_of(&named.metadata()?);
         *descriptor = named;
         Ok(())

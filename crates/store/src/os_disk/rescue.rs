@@ -1,8 +1,8 @@
 //! Saving the bytes of an open file that has lost its name.
 //!
 //! Of the open file and the one that has taken its name, the newer gets the name. The other is kept
-//! beside it as `NAME.displaced-NUMBER`, unless it has nothing that the first lacks. No server reads
-//! or removes such a file.
+//! beside it as `NAME.displaced-NUMBER`, unless it can have nothing that the first lacks. Which is the
+//! newer is a guess, so the share store goes on to read both.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -25,7 +25,15 @@ pub enum Claim {
 
 /// Returns the file that has the name afterwards, which is durable and serves in place of `ours`.
 /// Returns `None`, having changed nothing, if `ours` has been moved away or mounted over.
-pub fn rescue(ours: &File, path: &Path, claim: Claim) -> io::Result<Option<File>> {
+///
+/// Unless this process gave `ours` its name, a file that looks like an earlier state of it may be the
+/// beginning of a later one, which somebody is still copying.
+pub fn rescue(
+    ours: &File,
+    path: &Path,
+    claim: Claim,
+    is_named_here: bool,
+) -> io::Result<Option<File>> {
     let stat = ours.metadata()?;
     let is_unlinked = stat.nlink() == 0;
     let theirs = match open(path) {
@@ -58,7 +66,7 @@ pub fn rescue(ours: &File, path: &Path, claim: Claim) -> io::Result<Option<File>
         Claim::Wrote(_) | Claim::Reading => is_earlier || their_len < len,
     };
     if is_newer {
-        return take_name(ours, path, !is_earlier).map(Some);
+        return take_name(ours, path, !is_earlier || !is_named_here).map(Some);
     }
     if shared < len {
         copy_beside(ours, path)?;
@@ -66,8 +74,8 @@ pub fn rescue(ours: &File, path: &Path, claim: Claim) -> io::Result<Option<File>
     adopt(theirs, path).map(Some)
 }
 
-/// Saves a file that is being written and whose name is free, if it has no other. Returns whether it
-/// did. The copy does not get the name, since that would undo what somebody has done on purpose.
+/// Saves a file beside its path, if it has no name left. Returns whether it did. The copy does not get
+/// the name, since that would undo what somebody has done on purpose.
 pub fn save_removed(ours: &File, path: &Path) -> io::Result<bool> {
     let stat = ours.metadata()?;
     let is_lost = stat.nlink() == 0 && stat.len() > 0;

@@ -137,6 +137,18 @@ fn a_file_that_was_closed_lately_gives_way_only_to_a_copy_that_has_its_last_writ
 }
 
 #[test]
+fn a_file_that_cannot_be_given_its_name_back_is_saved_before_it_is_closed() {
+    let (dir, disk, file) = with_file();
+    drop(file);
+    // Not even root can open this to compare the two.
+    fs::remove_file(dir.path().join("file")).unwrap();
+    fs::create_dir(dir.path().join("file")).unwrap();
+    (0..2).for_each(|_| disk.guard_names());
+    fs::remove_dir(dir.path().join("file")).unwrap();
+    assert_files(dir.path(), &[("file.displaced-1", "old")]);
+}
+
+#[test]
 fn a_file_that_has_been_moved_away_fails_its_sync_and_is_not_put_over_another() {
     let (dir, _disk, file) = with_file();
     fs::rename(dir.path().join("file"), dir.path().join("away")).unwrap();

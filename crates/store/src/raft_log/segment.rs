@@ -20,6 +20,9 @@ pub const LINK: u8 = b'L';
 /// Follows the last commit once that is durable. The next frame overwrites it.
 pub const SYNCED: u8 = b'S';
 
+/// How much of a reopened segment's end tells it from an older copy.
+const END_BYTES: u64 = 1024;
+
 pub fn path(number: u64) -> String {
     format!("{DIR}/{number:010}.log")
 }
@@ -104,6 +107,8 @@ impl Segment {
 pub struct Tip {
     pub segment: Segment,
     file: Arc<dyn File>,
+    /// Bytes that an older copy lacks, with their offset: the last frame's header, or at first its end.
+    last: Option<(u64, Vec<u8>)>,
 }
 
 impl Tip {
@@ -111,12 +116,15 @@ impl Tip {
     pub fn create(disk: &dyn Disk, owner: Owner, number: u64) -> Result<Tip> {
         let file = disk.create(&path(number)).map_err(failed(number))?;
         sync_dir(disk, DIR)?;
-        Ok(Tip { segment: Segment::empty(owner, number), file })
+        Ok(Tip { segment: Segment::empty(owner, number), file, last: None })
     }
 
     /// Makes a segment's frames durable, and zeroes the `torn_bytes` that follow them.
     pub fn reopen(disk: &dyn Disk, segment: Segment, torn_bytes: u64) -> Result<Tip> {
-        let tip = Tip { segment, file: open(disk, segment.number)? };
+        // Recovery has just read the file, so its end is in memory.
+        let (file, start) = (open(disk, segment.number)?, segment.end.saturating_sub(END_BYTES));
+        let end = file.read_cached(start, (segment.end - start) as usize);
+        let tip = Tip { segment, file, last: end.ok().map(|bytes| (start, bytes)) };
         tip.erase(torn_bytes)?;
         sync(&*tip.file, segment.number)?;
         Ok(tip)
@@ -131,6 +139,7 @@ impl Tip {
         let marked_end = end + HEADER_BYTES as u64;
         let is_padded = marked_end > file_bytes && zeros_end > 0;
         let zeros = vec![0; if is_padded { zeros_end.max(marked_end) - end } else { 0 } as usize];
+        self.check_last()?;
         match self.file.write_at(start, &[&header, body, &zeros]).map_err(failed(number)) {
             Ok(()) => {}
             Err(StoreError::Full) => {
@@ -145,9 +154,22 @@ impl Tip {
             Err(error) => return Err(error),
         }
         sync(&*self.file, number)?;
+        self.check_last()?;
+        self.last = Some((start, header.to_vec()));
         self.segment.end = end;
         self.segment.file_bytes = file_bytes.max(end + zeros.len() as u64);
         Ok(())
+    }
+
+    /// Fails if an older copy has been written into the file. A restart would not read past the gap.
+    /// Before an append this leaves that copy whole, and after one it withholds the acknowledgement.
+    fn check_last(&self) -> Result<()> {
+        match &self.last {
+            Some((offset, header)) if self.file.has_lost(*offset, header) => {
+                Err(damaged(self.segment.number, "it has been overwritten while in use"))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Writes the empty frame that shows that the last commit was synced, unless that would

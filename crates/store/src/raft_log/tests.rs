@@ -298,3 +298,23 @@ fn the_format_is_pinned() {
     frames(0, &[(b'C', created), (b'C', second), (b'L', &[])]);
     frames(1, &[(b'C', &[1, 2, 2, 3, 4, 5, 1, 7, 0, 0, 1, 1, 0, 1, 7]), (b'S', &[])]);
 }
+
+#[test]
+fn nothing_is_committed_to_a_log_that_an_older_copy_has_been_written_into() {
+    for restarts in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let disk: Arc<dyn Disk> = Arc::new(crate::OsDisk::open(dir.path()).unwrap());
+        let base = Base::default();
+        let mut log = RaftLog::create(disk.clone(), OWNER, Incarnation::FIRST, base).unwrap();
+        log.commit(&append(1, 100)).unwrap();
+        let path = dir.path().join(segment::path(0));
+        let old = std::fs::read(&path).unwrap();
+        log.commit(&append(2, 100)).unwrap();
+        if restarts {
+            log = RaftLog::open(disk.clone(), OWNER).unwrap().0;
+        }
+        std::fs::write(&path, old).unwrap();
+        assert!(matches!(log.commit(&append(3, 100)), Err(StoreError::Damaged(_))));
+        assert_eq!(RaftLog::open(disk, OWNER).unwrap().1.entries, [entry(1, 100)]);
+    }
+}

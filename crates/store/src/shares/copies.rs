@@ -10,10 +10,11 @@ use shardwright_core::model::seal::Sealed;
 use shardwright_erasure::Level;
 
 use super::files::is_transient;
+use super::names::{Directory, Kind, Name};
 use super::origin::Origin;
 use super::segment::LayerEntry;
 use super::{ShareStore, names};
-use crate::{Result, StoreError};
+use crate::Result;
 
 impl ShareStore {
     /// The most doubtful origin of a pack's layers here, whether held or quarantined. No I/O.
@@ -64,31 +65,35 @@ impl ShareStore {
         Ok(sound)
     }
 
-    /// Gives a displaced version of a segment its name back once that is free, so that it is read.
-    fn take_up_displaced(&self, path: &str) -> Result<()> {
+    /// Gives a displaced version of a segment a name under which it is read. If its own is taken, it
+    /// becomes a twin in another directory. A failure leaves it as it is.
+    pub(super) fn take_up_displaced(&self, name: Name, path: &str) {
         let _reclaimer = self.reclaimer.lock();
         let disk = &self.files.disk;
-        let is_free = |name| disk.stamp(name).is_err_and(|it| it.kind() == ErrorKind::NotFound);
-        match path.split_once(".displaced-") {
-            Some((name, _)) if is_free(name) => {
-                disk.rename(path, name).map_err(|error| StoreError::io(path, error))
-            }
-            _ => Ok(()),
+        let path_in = |directory| Name { directory, ..name }.path(self.files.owner, Kind::Segment);
+        let is_taken = |&directory: &Directory| disk.stamp(&path_in(directory)).is_ok();
+        let mut directories = std::iter::once(name.directory).chain((0..).map(Directory));
+        let free = directories.find(|it| !is_taken(it)).expect("few directories exist");
+        let is_free = disk.stamp(&path_in(free)).is_err_and(|it| it.kind() == ErrorKind::NotFound);
+        if is_free && disk.create_dir(&free.path()).is_ok() && self.files.sync_path(free).is_ok() {
+            _ = disk.rename(path, &path_in(free));
         }
     }
 
     /// Why the disk may still have something that is needed, if it may. It looks at every file, and
     /// not only at the index. Call it once every share has been moved away.
     pub fn why_not_vacated(&self) -> Result<Option<String>> {
+        // This comes first, since a stray file may be given a segment's name at any moment.
+        let stray = names::find_stray(&*self.files.disk, self.files.owner, "");
         let listed = names::list_all(&*self.files.disk, self.files.owner, |_| false)?;
-        if let Some(path) = listed.unknown.iter().find(|path| !path.contains(".hints")) {
-            self.take_up_displaced(path)?;
-            return Ok(Some(format!("{path} may hold shares, but has no segment's name")));
+        if let Some(path) = stray {
+            listed.displaced.iter().for_each(|(name, path)| self.take_up_displaced(*name, path));
+            return Ok(Some(format!("{path} may hold shares, but has no segment's name or place")));
         }
-        for name in listed.named(names::Kind::Segment) {
+        for name in listed.named(Kind::Segment) {
             let is_read = self.files.id(name).is_some_and(|id| self.is_wholly_read(id));
             if !is_read {
-                let path = name.path(self.files.owner, names::Kind::Segment);
+                let path = name.path(self.files.owner, Kind::Segment);
                 return Ok(Some(format!(
                     "{path} has not been read to its end, and may hold shares"
                 )));

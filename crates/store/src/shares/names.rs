@@ -21,6 +21,9 @@ use shardwright_env::Disk;
 use super::DIR;
 use crate::{Result, StoreError};
 
+/// Links may form a loop, so a search goes no deeper than this.
+const MAX_STRAY_DEPTH: usize = 8;
+
 /// The kinds of file under `shares/`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -108,8 +111,8 @@ pub struct Listed {
     pub files: Vec<(Kind, Name)>,
     /// Its numbered subdirectories, sorted. Only those of `shares/` itself are used.
     pub directories: Vec<Directory>,
-    /// The paths of files that are named after the owner, as a renamed segment or a copy's draft is.
-    pub unknown: Vec<String>,
+    /// The other versions of segments that [`OsDisk`](crate::OsDisk) has kept, with their paths.
+    pub displaced: Vec<(Name, String)>,
 }
 
 impl Listed {
@@ -121,21 +124,43 @@ impl Listed {
 pub fn list(disk: &dyn Disk, owner: Owner, directory: Directory) -> Result<Listed> {
     let path = directory.path();
     let mut listed = Listed::default();
-    let prefix = format!("{:016x}-{}-", owner.cluster, owner.server);
     for file_name in disk.list(&path).map_err(|error| StoreError::io(&path, error))? {
         match parse(directory, &file_name) {
             Some((found, kind, name)) if found == owner => listed.files.push((kind, name)),
             Some((found, kind, name)) => {
                 return Err(StoreError::Foreign { path: name.path(found, kind), owner: found });
             }
-            None if file_name.contains(&prefix) => {
-                listed.unknown.push(format!("{path}/{file_name}"))
+            None if let Some((former, _)) = file_name.split_once(".displaced-")
+                && let Some((found, Kind::Segment, name)) = parse(directory, former)
+                && found == owner =>
+            {
+                listed.displaced.push((name, format!("{path}/{file_name}")));
             }
             None => listed.directories.extend(Directory::parse(&file_name)),
         }
     }
     listed.directories.sort_unstable();
     Ok(listed)
+}
+
+/// Looks in and below the directory at `path` for a file that is named after one of the owner's
+/// segments, but that no listing finds: it is in the wrong place, was renamed, or is a copy's draft.
+pub fn find_stray(disk: &dyn Disk, owner: Owner, path: &str) -> Option<String> {
+    let prefix = format!("{:016x}-{}-", owner.cluster, owner.server);
+    let numbered = path.rsplit('/').next().and_then(Directory::parse).unwrap_or_default();
+    let is_listed = path == numbered.path();
+    disk.list(path).ok()?.into_iter().find_map(|name| {
+        let inner = if path.is_empty() { name.clone() } else { format!("{path}/{name}") };
+        if !name.contains(&prefix) {
+            let may_descend = inner.matches('/').count() < MAX_STRAY_DEPTH;
+            return may_descend.then(|| find_stray(disk, owner, &inner)).flatten();
+        }
+        let is_stray = match parse(numbered, &name) {
+            Some((_, kind, _)) => kind == Kind::Segment && !is_listed,
+            None => !name.contains(".hints") && !name.contains(".label"),
+        };
+        is_stray.then_some(inner)
+    })
 }
 
 /// The files of all directories. It stops early once `is_enough` says so.
@@ -149,9 +174,9 @@ pub fn list_all(
         if is_enough(&all) {
             break;
         }
-        let Listed { files, unknown, .. } = list(disk, owner, directory)?;
+        let Listed { files, displaced, .. } = list(disk, owner, directory)?;
         all.files.extend(files);
-        all.unknown.extend(unknown);
+        all.displaced.extend(displaced);
     }
     Ok(all)
 }

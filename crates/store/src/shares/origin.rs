@@ -16,6 +16,7 @@
 const RANDOM_BITS: u32 = 32;
 const DISK_MASK: u64 = (1 << 19) - 1;
 const INHERITED: u64 = 1 << 51;
+const UNKNOWN: u64 = 1 << 63;
 const ZERO_SHIFT: u32 = 52;
 
 /// How layers came to be on a disk. Later variants are the more doubtful.
@@ -46,7 +47,7 @@ impl Tags {
     pub fn of(self, origin: Origin) -> u64 {
         match origin {
             Origin::Own => self.own,
-            Origin::Unknown => self.own | 1 << 63,
+            Origin::Unknown => self.own | UNKNOWN,
             Origin::Copied => self.own | INHERITED,
         }
     }
@@ -57,6 +58,11 @@ impl Tags {
             (false, 0) => Origin::Copied,
             (false, _) => Origin::Unknown,
         }
+    }
+
+    /// Whether the file itself is known to have been written for this disk, whatever its layers' origin.
+    pub fn is_made_here(self, tag: u64) -> bool {
+        self.origin(tag & !INHERITED & !UNKNOWN) == Origin::Own
     }
 
     /// Whether the file itself was written for another disk, and not only the layers in it.

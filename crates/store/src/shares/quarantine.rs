@@ -12,7 +12,8 @@
 //!
 //! A second copy of a held layer waits here too, until the held one has been read from the device.
 //! If the two are in *twins*, which are files of one name in two directories, somebody has copied
-//! one of them, and both stay.
+//! one of them, and both stay. If the held one is in a *stranger*, which is a file that this store may
+//! not have written, it is first copied out of there.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -56,6 +57,7 @@ pub struct Quarantine {
     damaged: BTreeSet<PackId>,
     /// Each twin, with the number and the tag that it shares with the others.
     twins: BTreeMap<SegmentId, (u64, u64)>,
+    strangers: BTreeSet<SegmentId>,
     /// The segments of which the account's size does not say what was read, as they were then.
     stamps: BTreeMap<SegmentId, Stamp>,
     /// The disk is being emptied, so [`Incomplete::is_arriving`] counts for nothing.
@@ -90,7 +92,15 @@ impl Quarantine {
     pub fn release_replaced(&mut self, space: &mut SpaceAccounting, good: &[LayerEntry]) {
         let copies = good.first().into_iter().flat_map(|first| self.entries_of(first.pack));
         let replaced: Vec<_> = copies.filter(|copy| self.is_replaced(copy, good)).collect();
-        replaced.iter().for_each(|entry| self.release(space, entry));
+        for copy in replaced {
+            // Whoever put a file here may take it away again.
+            let mut others =
+                good.iter().map(|entry| entry.segment).filter(|&id| id != copy.segment);
+            match others.find(|id| self.strangers.contains(id)) {
+                Some(stranger) => space.evacuate(stranger),
+                None => self.release(space, &copy),
+            }
+        }
     }
 
     /// Whether these consecutive entries have all the layers of `copy`, and not in its twin.
@@ -199,6 +209,10 @@ impl Quarantine {
         self.twins.insert(id, (name.number, name.tag));
     }
 
+    pub fn note_stranger(&mut self, id: SegmentId) {
+        self.strangers.insert(id);
+    }
+
     pub fn is_twin(&self, id: SegmentId) -> bool {
         self.twins.contains_key(&id)
     }
@@ -217,6 +231,7 @@ impl Quarantine {
     /// Forgets a segment that is being removed. Returns whether its account gave its true size.
     pub fn forget_segment(&mut self, id: SegmentId) -> bool {
         self.twins.remove(&id);
+        self.strangers.remove(&id);
         self.stamps.remove(&id).is_none()
     }
 }

@@ -176,11 +176,18 @@ impl ShareStore {
 
     fn compare(&self, directory: Directory, listed: &Listed) -> Result<()> {
         let present: BTreeSet<_> = listed.named(Kind::Segment).collect();
+        // One whose name is free was removed, which is not for the server to undo.
+        for (name, path) in listed.displaced.iter().filter(|(name, _)| present.contains(name)) {
+            self.take_up_displaced(*name, path);
+        }
         for &name in present.iter().filter(|&&name| self.files.id(name).is_none()) {
             let mut index = self.index.lock();
             let id = index.space.next_id();
             self.files.enter(id, name);
             index.enter_segment(id);
+            if !self.files.tags.is_made_here(name.tag) {
+                index.quarantine.note_stranger(id);
+            }
             for twin in self.files.twins(name) {
                 let path = name.path(self.files.owner, Kind::Segment);
                 tracing::warn!(path, "a file of shares is in two directories, and both are kept");

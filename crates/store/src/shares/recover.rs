@@ -67,7 +67,13 @@ pub fn recover(
     // on that.
     let mut segments: Vec<_> = listed.named(Kind::Segment).collect();
     segments.sort_unstable_by_key(|name| (name.number, name.tag, name.directory));
-    segments.iter().for_each(|&name| files.enter(index.space.next_id(), name));
+    for &name in &segments {
+        let id = index.space.next_id();
+        files.enter(id, name);
+        if !files.tags.is_made_here(name.tag) {
+            index.quarantine.note_stranger(id);
+        }
+    }
     let alike = segments.chunk_by(|a, b| (a.number, a.tag) == (b.number, b.tag));
     for &name in alike.filter(|names| names.len() > 1).flatten() {
         index.quarantine.note_twin(files.id(name).expect("it has been entered"), name);

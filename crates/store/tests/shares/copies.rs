@@ -1,6 +1,11 @@
 //! Files that somebody copies or puts back, and what the store needs to know before it removes one.
 
-use shardwright_store::Origin;
+use std::fs;
+use std::io::Write;
+use std::path::Path;
+use std::sync::Arc;
+
+use shardwright_store::{Origin, OsDisk};
 
 use super::*;
 
@@ -25,6 +30,11 @@ fn tend(store: &ShareStore) {
 fn assert_survives(disk: &MemoryDisk, number: u64, len: usize) {
     let read = open(&disk.durable_copy()).read(pack(number), 0, ALL);
     assert!(read == Some(layer(pack(number), 0, len)), "pack {number} is lost");
+}
+
+fn open_real(dir: &Path) -> ShareStore {
+    let disk = Arc::new(OsDisk::open(dir).unwrap());
+    ShareStore::open(disk, OWNER, next_run(), ShareOptions::tiny()).unwrap()
 }
 
 fn open_drive(disk: &MemoryDisk) -> ShareStore {
@@ -130,18 +140,14 @@ fn layers_that_were_copied_from_another_disk_do_not_become_the_stores_own_by_rec
 #[test]
 fn nothing_is_appended_to_a_segment_that_has_been_moved_away() {
     let dir = tempfile::tempdir().unwrap();
-    let open = || {
-        let disk = std::sync::Arc::new(shardwright_store::OsDisk::open(dir.path()).unwrap());
-        ShareStore::open(disk, OWNER, next_run(), ShareOptions::tiny()).unwrap()
-    };
-    let store = open();
+    let store = open_real(dir.path());
     store.append(&[delivery(1, 0, &[100])]).unwrap();
-    for file in std::fs::read_dir(dir.path().join("shares")).unwrap().map(Result::unwrap) {
-        std::fs::rename(file.path(), dir.path().join(file.file_name())).unwrap();
+    for file in fs::read_dir(dir.path().join("shares")).unwrap().map(Result::unwrap) {
+        fs::rename(file.path(), dir.path().join(file.file_name())).unwrap();
     }
     store.append(&[delivery(2, 0, &[100])]).unwrap();
     drop(store);
-    assert_eq!(open().packs(), [pack(2)]);
+    assert_eq!(open_real(dir.path()).packs(), [pack(2)]);
 }
 
 #[test]
@@ -155,4 +161,97 @@ fn a_disk_is_not_vacated_until_a_displaced_segment_on_it_has_been_read() {
     assert_eq!(store.packs(), [pack(1)]);
     forget_all(&store);
     assert_eq!(store.why_not_vacated(), Ok(None));
+}
+
+#[test]
+fn a_stores_own_file_is_not_removed_for_one_that_was_copied_from_another_disk() {
+    let elsewhere = MemoryDisk::new(0);
+    let store = open(&elsewhere);
+    [2, 1].into_iter().for_each(|number| store.append(&[delivery(number, 0, &[LEN])]).unwrap());
+    let (path, _) = segments(&elsewhere).remove(1);
+    let disk = MemoryDisk::new(1);
+    open_drive(&disk).append(&[delivery(1, 0, &[LEN])]).unwrap();
+    disk.plant_file(&path, &contents(&elsewhere, &path));
+    let store = open_drive(&disk);
+    (0..2).for_each(|_| tend(&store));
+    if disk.contents(&path).is_some() {
+        disk.lose_file(&path);
+    }
+    assert_survives(&disk, 1, LEN);
+}
+
+#[test]
+fn a_disk_is_not_vacated_while_segments_lie_in_a_directory_that_is_not_read() {
+    for directory in ["shares/shares", "shares.old"] {
+        let disk = MemoryDisk::new(0);
+        let (_, path, bytes) = with_one_segment(&disk);
+        disk.shared().create_dir(directory).unwrap();
+        disk.plant_file(&path.replace("shares", directory), &bytes);
+        disk.lose_file(&path);
+        assert!(open(&disk).why_not_vacated().unwrap().unwrap().contains(directory));
+    }
+}
+
+#[test]
+fn a_copy_of_the_label_of_shares_does_not_keep_a_disk_from_being_vacated() {
+    let disk = MemoryDisk::new(0);
+    let store = open(&disk);
+    disk.plant_file(&format!("shares/{:016x}-{}-shares.label", OWNER.cluster, OWNER.server), &[]);
+    assert_eq!(store.why_not_vacated(), Ok(None));
+}
+
+/// Starts a store on a copy of its segment that lacks the last pack. `put_back` then gets the
+/// store, the segment's path and the real bytes.
+fn assert_real_file_is_read(put_back: impl Fn(&ShareStore, &Path, &[u8])) {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open_real(dir.path());
+    store.append(&Vec::from_iter((1..30).map(|number| delivery(number, 0, &[10])))).unwrap();
+    let mut files = fs::read_dir(dir.path().join("shares")).unwrap().map(|it| it.unwrap().path());
+    let path = files.find(|it| it.extension().unwrap() == "segment").unwrap();
+    let old = fs::read(&path).unwrap();
+    store.append(&[delivery(30, 0, &[10])]).unwrap();
+    let real = fs::read(&path).unwrap();
+    drop(store);
+
+    fs::write(&path, old).unwrap();
+    let store = open_real(dir.path());
+    assert!(fs::metadata(&path).unwrap().len() > real.len() as u64, "its footer makes it longer");
+    fs::remove_file(&path).unwrap();
+    put_back(&store, &path, &real);
+    (0..2).for_each(|_| recheck_all(&store));
+    assert_eq!(store.packs().len(), 30);
+    tend(&store);
+    drop(store);
+    assert_eq!(open_real(dir.path()).packs().len(), 30);
+}
+
+#[test]
+fn a_file_that_is_put_back_is_read_although_it_is_shorter_than_the_older_copy() {
+    assert_real_file_is_read(|_, path, real| fs::write(path, real).unwrap());
+}
+
+/// This is how `mv` from another file system does it, after which there is no other copy.
+#[test]
+fn a_file_that_is_put_back_slowly_is_not_taken_for_an_older_copy() {
+    assert_real_file_is_read(|store, path, real| {
+        let mut file = fs::File::create_new(path).unwrap();
+        for chunk in real.chunks(500) {
+            file.write_all(chunk).unwrap();
+            tend(store);
+        }
+    });
+}
+
+#[test]
+fn an_older_copy_over_a_closed_segment_is_noticed_without_a_read() {
+    let disk = MemoryDisk::new(0);
+    let store = open(&disk);
+    store.append(&[delivery(1, 0, &[100])]).unwrap();
+    let (path, _) = segments(&disk).remove(0);
+    let old = contents(&disk, &path);
+    store.append(&[delivery(2, 0, &[LEN])]).unwrap();
+    disk.plant_file(&path, &old);
+    (0..2).for_each(|_| recheck_all(&store));
+    assert_eq!(store.packs(), [pack(1)]);
+    assert!(store.take_damaged().contains(&pack(2)));
 }
