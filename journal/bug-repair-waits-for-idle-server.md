@@ -23,4 +23,5 @@ If servers that return together finish far apart, the early ones fetch layers th
 
 ## The tests
 
-`servers_are_repaired_and_pruned_beside_one_whose_disk_hangs`, `a_server_is_repaired_beside_one_that_hardly_repairs`, and `the_level_rises_only_while_the_same_packs_wait_and_later_after_a_long_repair`.
+`servers_are_repaired_and_pruned_beside_one_whose_disk_hangs`, `a_server_is_repaired_beside_one_that_hardly_repairs`,
+`a_dead_gateway_is_fenced_though_the_first_server_of_its_set_reaches_no_voter`, and `the_level_rises_only_while_the_same_packs_wait_and_later_after_a_long_repair`.

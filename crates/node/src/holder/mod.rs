@@ -357,6 +357,7 @@ impl Holder {
             doubts,
             headroom,
             has_refused,
+            is_compactor_stalled: compaction.is_stalled(self.env().now()),
             balanced_at,
             settled_at,
             ..Report::default()

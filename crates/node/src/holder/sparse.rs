@@ -13,6 +13,11 @@ use shardwright_runtime::rpc::message::Changes;
 
 use super::Holder;
 
+/// A compactor that has work but moves nothing for this long leaves its part to the other servers.
+const STALLED_AFTER: Duration = Duration::from_secs(60);
+/// It then has no work by which to show that it is well again, so it tries anew after this long.
+const RETRY_AFTER: Duration = Duration::from_secs(600);
+
 /// The emptiest packs of some partitions, at one Raft index.
 pub(crate) struct SparsePacks {
     pub(crate) changed_at: u64,
@@ -36,6 +41,14 @@ pub(super) struct Progress {
     /// The dead bytes that the scan found worth compacting.
     pub(super) due_bytes: u64,
     pub(super) compacted_bytes: u64,
+    /// Since when the compactor has had work, and has moved nothing.
+    fruitless_since: Option<Moment>,
+}
+
+impl Progress {
+    pub(super) fn is_stalled(&self, now: Moment) -> bool {
+        self.fruitless_since.is_some_and(|since| now >= since + STALLED_AFTER)
+    }
 }
 
 impl Holder {
@@ -105,6 +118,23 @@ impl Holder {
 
     pub(crate) fn compaction_due_bytes(&self) -> u64 {
         self.compaction.lock().progress.due_bytes
+    }
+
+    /// The compactor begins a round that has packs.
+    pub(crate) fn note_compactor_busy(&self) {
+        self.compaction.lock().progress.fruitless_since.get_or_insert(self.env().now());
+    }
+
+    /// The compactor has moved some values, and `has_more` to move in this round.
+    pub(crate) fn note_compactor_moved(&self, has_more: bool) {
+        self.compaction.lock().progress.fruitless_since = has_more.then(|| self.env().now());
+    }
+
+    /// The compactor has found nothing to do.
+    pub(crate) fn note_compactor_idle(&self) {
+        let (progress, now) = (&mut self.compaction.lock().progress, self.env().now());
+        let is_stalled = progress.is_stalled(now);
+        progress.fruitless_since.take_if(|since| !is_stalled || now >= *since + RETRY_AFTER);
     }
 
     pub(crate) fn count_compacted(&self, bytes: u64) {

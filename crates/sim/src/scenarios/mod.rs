@@ -15,6 +15,7 @@ mod gray_minorities;
 mod gray_peers;
 mod hidden_logs;
 mod idempotency;
+mod idle_servers;
 mod index;
 mod isolation;
 mod keys;

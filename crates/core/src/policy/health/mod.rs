@@ -53,6 +53,8 @@ pub struct PeerHealth {
     /// Its file system has recently refused a share. A user quota or a lack of inodes does not show
     /// in the free space, so the server may seem to have room, but no move should depend on it.
     pub has_refused: bool,
+    /// Its compactor has had work for long, and has moved nothing.
+    pub is_compactor_stalled: bool,
     /// It knows of a fault of its own, such as a disk that hangs, so no other server waits for it.
     pub is_faulty: bool,
     /// Its `shares/` has no label, so a disk that is mounted late may hide what it stores.
@@ -270,10 +272,14 @@ impl SetHealth {
 
 /// Compaction and merging.
 impl SetHealth {
-    /// The places of the servers that share the compactor's work.
+    /// The places of the servers that share the compactor's work. Those that get nowhere are left out,
+    /// unless they are a majority: the work is then hard for anybody, and would only be done twice.
     pub fn workers(&self) -> Vec<Place> {
         let works = |&place: &Place| self.servers[place].can_do(Work::UpToDate);
-        Place::all(self.shape).filter(works).collect()
+        let able: Vec<_> = Place::all(self.shape).filter(works).collect();
+        let is_moving = |&place: &Place| !self.servers[place].is_compactor_stalled;
+        let moving: Vec<_> = able.iter().copied().filter(is_moving).collect();
+        if moving.len() * 2 > able.len() { moving } else { able }
     }
 
     /// The workers that compact. They are limited to as many as the free space allows a volume

@@ -10,6 +10,9 @@
 //!
 //! [`salvage`] does the same with what can still be read of packs that cannot be rebuilt.
 //!
+//! A server that has work but moves nothing for a minute says so in its pings, and the others divide
+//! its part.
+//!
 //! A move takes effect only if the value still lies where it was read from. So a crash, an overwrite
 //! or two servers at the same pack can only waste work.
 
@@ -68,6 +71,8 @@ struct Compactor {
     drained_own_at: Option<Moment>,
     /// Since when some packs have been due for merging, but too few for a full round.
     short_since: Option<Moment>,
+    /// Whether this turn of the loop has begun a round that has packs.
+    has_had_work: bool,
 }
 
 pub(crate) async fn run(
@@ -92,6 +97,7 @@ pub(crate) async fn run(
         drain_from: Serial(0),
         drained_own_at: None,
         short_since: None,
+        has_had_work: false,
     };
     let has_more = |outcome: Result<bool>| {
         outcome.unwrap_or_else(|error| {
@@ -110,6 +116,9 @@ pub(crate) async fn run(
             let round = compactor.plan_compaction();
             has_more(compactor.empty(round).await) | has_more(compactor.merge().await)
         };
+        if !std::mem::take(&mut compactor.has_had_work) {
+            compactor.holder.note_compactor_idle();
+        }
         has_more(compactor.salvage().await.map(|()| false));
         if has_more(compactor.move_unlisted().await) || is_busy {
             wait = MIN_WAIT;
@@ -121,8 +130,16 @@ pub(crate) async fn run(
 }
 
 impl Compactor {
+    fn note_begun(&mut self, round: &Round) {
+        if !round.packs.is_empty() {
+            self.has_had_work = true;
+            self.holder.note_compactor_busy();
+        }
+    }
+
     /// Moves every value out of some packs. Says whether the next round should follow at once.
     async fn empty(&mut self, round: Round) -> Result<bool> {
+        self.note_begun(&round);
         let found = self.find(&round.packs).await?;
         self.search.note(&found);
         let catalog = self.order.set_view().catalog;
@@ -136,6 +153,7 @@ impl Compactor {
     /// Merges the packs that are due. Says whether the next round should follow at once.
     async fn merge(&mut self) -> Result<bool> {
         let Some(round) = self.plan_merging() else { return Ok(false) };
+        self.note_begun(&round);
         let found = self.find(&round.packs).await?;
         let context = &self.context;
         let catalog = self.order.set_view().catalog;
@@ -172,12 +190,13 @@ impl Compactor {
     ) -> Result<bool> {
         let (env, order) = (&self.context.env, &self.order);
         let mut has_moved = false;
-        for values in volumes {
+        for (left, values) in (0..volumes.len()).rev().zip(volumes) {
             let started = env.now();
             let position = order.set_view().position;
             if let bytes @ 1.. = self.copy(values, recipients).await? {
                 count(bytes);
                 has_moved = true;
+                self.holder.note_compactor_moved(left > 0);
             }
             if !is_urgent && order.set_view().position != position {
                 env.sleep((env.since(started) * PAUSE_FACTOR).min(INTERVAL)).await;

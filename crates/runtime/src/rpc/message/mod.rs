@@ -134,6 +134,8 @@ pub struct Report {
     pub headroom: Headroom,
     /// Its file system has lately refused a share.
     pub has_refused: bool,
+    /// Its compactor has had work for long, and has moved nothing.
+    pub is_compactor_stalled: bool,
     /// A voter's free space for its Raft log and its index.
     pub index: IndexRoom,
     /// The limits on history and idempotency keys that it enforces, if it is the leader.

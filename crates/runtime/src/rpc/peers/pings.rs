@@ -147,6 +147,7 @@ impl Peers {
             is_lagging: report.is_lagging,
             is_stranded: report.status.waits_for_room == Some(RoomFor::Snapshot),
             has_refused: report.has_refused,
+            is_compactor_stalled: report.is_compactor_stalled,
             is_faulty: report.status.fault.is_some(),
             has_lost_shares: report.status.has_lost_shares,
             headroom: report.headroom,
