@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardwright_api::{Command, Service};
+use shardwright_api::{Command, Name, Service};
 use shardwright_node::Settings;
 
 use super::{lasting, until};
@@ -38,5 +38,10 @@ fn only_the_newest_idempotency_keys_are_remembered() {
         let command = Command::Append { attributes, idempotency_key: Some(0.to_string()) };
         let answer = client.ask(0, Request::Write(command), PATIENCE).await;
         assert!(matches!(answer, Answer::Written(_)) && !answers.contains(&answer), "{answer:?}");
+
+        // The value outlives its key.
+        let Answer::Written(oldest) = answers[0] else { unreachable!() };
+        let answer = client.ask(0, Request::Get(Name::Position(oldest), None), PATIENCE).await;
+        assert!(matches!(answer, Answer::Fetched(..)), "{answer:?}");
     });
 }
