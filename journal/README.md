@@ -152,6 +152,7 @@ the README's [known issues](../README.md#known-issues).
 
 **Wrong answers**
 
+- [`may-stop` allowed stopping the only voter that a subscriber reached](bug-may-stop-strands-subscribers.md)
 - [A server judged `settled` by caps that nobody enforced](bug-settled-by-own-caps.md)
 - [One voter's `[tuning]` made a retried append happen twice](bug-tuning-repeated-appends.md)
 - [A conditional read of a range got a 416 that no version justified](bug-range-judged-against-another-version.md)
@@ -200,6 +201,8 @@ the README's [known issues](../README.md#known-issues).
 - [A stream of slow uploads into another set failed completely](bug-live-guest-is-fenced.md)
 - [One slow or hung disk kept all returning servers `recovering`, and stopped pruning](bug-repair-waits-for-idle-server.md)
 - [A bad sector in the index stops its server at every start](bug-unreadable-index-stops-server.md)
+- [A server that pinged but moved nothing kept its part of compaction and merging](bug-idle-server-keeps-its-packs.md)
+- [A set that was down while all voters moved does not find them](bug-set-down-while-voters-moved.md) (open)
 - [A drain never ended if one server could not reach the other sets](bug-drain-waits-for-one-server.md)
 - [`rotate-ca check` passed keys with which no server could start](bug-check-passed-unusable-keys.md)
 - [Rotating the CA from an old copy of the directory shut out a set](bug-rotation-from-a-stale-directory.md)

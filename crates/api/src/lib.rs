@@ -178,6 +178,11 @@ pub trait Service: Send + Sync + 'static {
     /// The status of the whole cluster, gathered from one server of each set. It needs no majority.
     async fn cluster_status(&self) -> Status;
 
+    /// Whether any of these voters answers this server now.
+    async fn reaches_any(&self, _voters: &[u16]) -> bool {
+        true
+    }
+
     /// The time of day, by a majority of this server's set. Use it instead of the machine's clock.
     fn time(&self) -> Time;
 

@@ -181,6 +181,13 @@ impl<R: Route> Client<R> {
         self.route.exchange(&Request::new(Method::GET, "/shardwright/status")).await?.json()
     }
 
+    /// Whether any of these voters answers the server that is asked.
+    pub async fn reaches_any(&self, voters: &[u16]) -> Result<bool> {
+        let ids = Vec::from_iter(voters.iter().map(u16::to_string)).join(",");
+        let request = Request::new(Method::GET, "/shardwright/status").param("voters", ids);
+        self.route.exchange(&request).await?.json()
+    }
+
     /// Which cluster this is, or `None` if it is another kind of store.
     pub async fn identity(&self) -> Result<Option<ClusterIdentity>> {
         // Only a server with a majority answers either. The second needs no key.

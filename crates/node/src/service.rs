@@ -209,6 +209,10 @@ impl Service for Node {
         }
     }
 
+    async fn reaches_any(&self, voters: &[u16]) -> bool {
+        survey::reaches_any(&self.context, voters).await
+    }
+
     fn time(&self) -> Time {
         self.context.peers.time()
     }

@@ -153,6 +153,11 @@ impl Dispatcher {
                 Box::pin(log::read(service, connection, pool, caller, request, is_closing)).await
             }
             Operation::Trim => Box::pin(log::trim(service, caller.author()?, query)).await,
+            Operation::Status if let Some(ids) = query.get("voters") => {
+                let ids = ids.split(',').map(str::parse).collect::<Result<Vec<u16>, _>>();
+                let ids = ids.map_err(|_| s3_error!(InvalidArgument, "voters must list ids"))?;
+                Ok(reply::json(&service.reaches_any(&ids).await))
+            }
             Operation::Status => Ok(reply::json(&service.cluster_status().await)),
             Operation::ListLost => {
                 Ok(reply::json(&service.lost(query.get("after")).await.map_err(from_service)?))

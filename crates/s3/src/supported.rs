@@ -218,7 +218,7 @@ fn own_route(method: &str, path: &str) -> S3Result<Route> {
         ("POST", "log", _) => (Operation::Append, &[]),
         ("GET", "log", _) => (Operation::ReadLog, &["from", "limit", "follow", "op"]),
         ("DELETE", "log", _) => (Operation::Trim, &["before"]),
-        ("GET", "status", _) => (Operation::Status, &[]),
+        ("GET", "status", _) => (Operation::Status, &["voters"]),
         ("GET", "lost", _) => (Operation::ListLost, &["after"]),
         ("POST", "lost/give-up", _) => (Operation::Change(Change::GiveUpLostWrites), &[]),
         ("POST", "keys", _) => (Operation::Keys(KeyOperation::Create), &[]),

@@ -79,6 +79,18 @@ async fn a_subscriber_that_reaches_no_voter_counts_as_a_failure() {
     is_counted(&mut cluster, 3, "4", is_seen).await;
 }
 
+/// Server 3 follows the log through voter 0, so it notices nothing, and no status shows the fault.
+#[tokio::test]
+async fn the_only_voter_that_a_subscriber_reaches_takes_it_along_when_it_stops() {
+    let (cluster, proxy) = proxied(2, 3).await;
+    may_stop(&cluster, "0 --server 4").await;
+    proxy.cut(both_ways(&[3], &[1, 2]));
+    may_stop(&cluster, "0").await;
+    may_stop(&cluster, "1 --server 4").await;
+    let refusal = fails(&mut command(&cluster, "may-stop --server 0 --server 4")).await;
+    assert!(refusal.contains("do not stop"), "{refusal}");
+}
+
 #[tokio::test]
 async fn a_server_that_is_stopping_counts_as_a_failure() {
     let mut cluster = Cluster::tuned(3, &[("stop_notice_ms", 3_600_000)]).await;

@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use rustix::process::Signal;
+use shardwright_client::{NodeState, NodeStatus};
 
 use super::command;
 use crate::harness::{Cluster, KIB, MIB, Process, UNCACHED, Values, files};
-use crate::harness::{fails, shardwright, succeeds};
+use crate::harness::{expect_failure, fails, shardwright, succeeds};
 
 const SIZES: [usize; 4] = [100, 30 * KIB, 300 * KIB, MIB];
 
@@ -323,4 +324,25 @@ async fn servers_that_lose_their_disks_find_peers_and_voters_that_have_all_moved
     assert_eq!(fleet.settle().await, [3, 2, 2, 2, 2, 2]);
     fleet.cluster.kill(&[1, 4]);
     values.check(&fleet.cluster.client_of(&[0, 5])).await;
+}
+
+#[tokio::test]
+async fn a_set_that_was_down_while_all_voters_moved_finds_them() {
+    let mut fleet = Fleet::new(3).await;
+    fleet.settle().await;
+    let others = fleet.cluster.set(1);
+    fleet.cluster.kill(&others);
+    for id in 0..3 {
+        fleet.cluster.kill(&[id]);
+        fleet.replace(id).await;
+        let is_up = |node: &NodeStatus| node.state == NodeState::Up;
+        fleet.cluster.until(id, "the move", |it| it.nodes.iter().take(3).all(is_up)).await;
+    }
+    fleet.start(&others);
+    let waited = command(&fleet.cluster, "status --wait-up --timeout 8").output().unwrap();
+    let verdict = match waited.status.success() {
+        true => Ok(()),
+        false => Err(anyhow::anyhow!("{}", String::from_utf8_lossy(&waited.stderr).trim())),
+    };
+    expect_failure("set-down-while-voters-moved", verdict);
 }

@@ -9,6 +9,7 @@ use shardwright_core::policy::domains;
 use shardwright_core::state::query::AllUsage;
 use shardwright_env::Lane;
 use shardwright_erasure::Shape;
+use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Reply, Request, SetReport};
 use shardwright_runtime::set_report;
 
@@ -18,6 +19,8 @@ use crate::server::Server;
 
 const HEDGE: Duration = Duration::from_millis(100);
 const WAIT: Duration = Duration::from_millis(1000);
+/// Enough to try 32 voters, since the number that are asked doubles with each wait.
+const REACH_WAIT: Duration = Duration::from_secs(4);
 
 pub(crate) async fn survey(server: &Server) -> Status {
     let (context, order) = (&server.context, &server.order);
@@ -90,6 +93,18 @@ pub(crate) async fn survey(server: &Server) -> Status {
     let sets: Vec<_> = sets.map(|set| set.spare_failures).zip(servers).collect();
     status.tolerance = domains::tolerance(&sets);
     Status { traffic: tally.traffic(WINDOW), ..status }
+}
+
+/// A subscriber keeps a link to one voter only, so it must ask to learn whether it reaches others.
+pub(crate) async fn reaches_any(context: &Context, voters: &[u16]) -> bool {
+    let mut contacts = context.peers.contacts(SetId::FIRST, None, None);
+    contacts.retain(|voter| voters.contains(&voter.0));
+    if contacts.contains(&context.identity.me) {
+        return true;
+    }
+    let take = |reply| matches!(reply, Reply::SetReport(_)).then_some(());
+    let asked = context.peers.ask_any(contacts, (Lane::Order, || Request::SetReport), HEDGE, take);
+    context.env.timeout(REACH_WAIT, asked).await.flatten().is_some()
 }
 
 /// A voter reads its own index as it is, so that it needs no majority. A subscriber asks its relay.
