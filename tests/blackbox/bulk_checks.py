@@ -26,19 +26,21 @@ def slow_downloads(history, finding):
         right = announced and read.get("got_digest", read.get("cut_digest")) == digest(wanted[:size])
         finding.expect(kind, right, "these are not the first bytes of the value that it announced", read)
         if kind == "cut short" and any(note["note"] == "upkeep" for note in history.notes):
-            finding.expect("causes of cuts", _has_cause(history, read), "its value lived, and its server ran", read)
+            finding.expect("causes of cuts", _has_cause(history, read), "no fault explains it", read)
         crowds[read["phase"]] += len(wanted)
     finding.evidence["crowds of over twice the memory"] = sum(size > 2 * READ_MEMORY_BYTES for size in crowds.values())
 
 
 def _has_cause(history, read):
-    """Only `run` knows the faults. One counts from 20 s before the download, since service may take so long to return."""
+    """Only `run` knows the faults. One counts from 20 s before the download, since service may take so long to return.
+
+    A value that has died is still finished, unless a fault of some server may have cost the download its leases.
+    """
     successor = history.authors.get(history.next_change(read["key"], read["position"]))
-    if successor and successor["begin"] < read["closed"]:
-        return True
+    has_died = successor and successor["begin"] < read["closed"]
     since, until = read["begin"] - SERVICE_S * 10**9, read["closed"]
     for note in history.notes:
-        if note["note"] == "signal" and since < note["at"] < until and (note["beyond"] or read["endpoint"] in note["endpoints"]):
+        if note["note"] == "signal" and since < note["at"] < until and (has_died or note["beyond"] or read["endpoint"] in note["endpoints"]):
             return True
         # An exit is noted only when the checker comes round to it.
         if note["note"] in ("exit", "drained") and note.get("endpoint") == read["endpoint"] and 0 < note["at"] - read["begin"] < NOTICED_NS:

@@ -36,6 +36,13 @@ class BulkStory(Story):
         self.read("reread", "get", "fanned_out", phase="probe-fanned-out-1")
         super().finish()
 
+    def cut_by_overwrite(self):
+        """A download long after the only fault, of a value that has been overwritten."""
+        old, late = self["a1"], {"begin": 10**12, "end": 10**12 + 1, "closed": 10**12 + 2}
+        announced = {"key": "a", "position": old["position"], "etag": old["digest"], "length": SIZE, "stalled": True}
+        self.add("doomed", "get", **announced, cut_size=60, cut_digest=digest(value("a1", SIZE)[:60]))
+        self["doomed"].update(late)
+
     def log_start_of(self, name):
         start = {"key": self[name]["key"], "size": 60, "etag": digest(value(name, SIZE)[:60])}
         self.edit_log(lambda log: log.append({"position": len(log) + 1, "op": "put", "bucket": "bucket", **start}))
@@ -47,6 +54,7 @@ DOCTORINGS = {
     "mixed_bytes_before_a_cut": ("slow_downloads", lambda s: s["cut"].update(cut_digest=MIXED)),
     "cut_that_looks_whole": ("slow_downloads", lambda s: s["cut"].update(length=60)),
     "cut_without_a_cause": ("slow_downloads", lambda s: s["cut"].update(endpoint="two")),
+    "cut_by_an_overwrite_alone": ("slow_downloads", lambda s: s.cut_by_overwrite()),
     "cut_before_the_fault": ("slow_downloads", lambda s: s["cut"].update(closed=0)),
     "shifted_range_before_a_cut": ("slow_downloads", lambda s: s["cut range"].update(range=[11, 50])),
     "stale_value_before_a_cut": ("linearizable", lambda s: s["cut"].update(key="a", position=2)),
