@@ -74,9 +74,10 @@ async fn any_server_tells_the_traffic_of_all_and_how_many_failures_each_set_can_
     cluster.kill(&[4]);
     cluster.wipe(&[3]);
     cluster.start(&[3]);
+    // The third has lost all its peers, so it too counts for a moment, while it checks itself.
     let is_back = |status: &Status| {
-        let states = [3, 4].map(|id| status.nodes[id].state);
-        states == [NodeState::Recovering, NodeState::Down]
+        let states = [3, 4, 5].map(|id| status.nodes[id].state);
+        states == [NodeState::Recovering, NodeState::Down, NodeState::Up]
     };
     assert_eq!(spare(&cluster.until(0, "a rejoin", is_back).await), (-1, vec![1, -1]));
 }
