@@ -1,10 +1,11 @@
-// Preloaded into a server, this shifts its time of day by the number of seconds that is the target
+// Preloaded into a program, this shifts its time of day by the number of seconds that is the target
 // of the symbolic link $SHIM_CLOCK. The monotonic clock is left alone.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <stdlib.h>
+#include <sys/time.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -17,5 +18,12 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     if (clock == CLOCK_REALTIME && readlink(getenv("SHIM_CLOCK"), shift, sizeof shift - 1) > 0)
         time->tv_sec += atoll(shift);
     errno = saved;
+    return result;
+}
+
+int gettimeofday(struct timeval *time, void *zone) {
+    struct timespec now;
+    int result = clock_gettime(CLOCK_REALTIME, &now);
+    *time = (struct timeval){now.tv_sec, now.tv_nsec / 1000};
     return result;
 }

@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::process::Command;
 
-use super::{Cluster, succeeds};
+use super::{Cluster, Site, succeeds};
 
 /// Sets the clocks of a cluster's servers, until they are restarted.
 pub struct Clocks {
@@ -13,16 +13,26 @@ pub struct Clocks {
 }
 
 impl Clocks {
-    /// Opens a formatted cluster, whose clocks are right to begin with.
-    pub async fn open(cluster: &mut Cluster) -> Clocks {
+    pub async fn new(site: &Site) -> Clocks {
         let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/harness/clock.c");
-        let clocks = Clocks { library: cluster.site.path("clock.so") };
+        let clocks = Clocks { library: site.path("clock.so") };
         let mut compile = Command::new("cc");
         succeeds(compile.args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&clocks.library))
             .await;
+        clocks
+    }
+
+    /// Gives a program the clock with this id.
+    pub fn give(&self, id: usize, command: &mut Command) {
+        command.env("LD_PRELOAD", &self.library).env("SHIM_CLOCK", self.link(id));
+    }
+
+    /// Opens a formatted cluster, whose clocks are right to begin with.
+    pub async fn open(cluster: &mut Cluster) -> Clocks {
+        let clocks = Clocks::new(&cluster.site).await;
         for id in cluster.all() {
             let mut command = cluster.command("node", id);
-            command.env("LD_PRELOAD", &clocks.library).env("SHIM_CLOCK", clocks.link(id));
+            clocks.give(id, &mut command);
             cluster.start_with(id, &mut command);
         }
         cluster.open().await;

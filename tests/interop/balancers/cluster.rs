@@ -13,7 +13,10 @@ use tokio::net::TcpStream;
 
 use super::{Balancer, Program, with_each_program};
 use crate::aws::require;
-use crate::harness::{BUCKET, MIB, Process, Request, Up, eventually, fails, shardwright, succeeds};
+use crate::harness::{
+    BUCKET, Clocks, MIB, Process, Request, Up, eventually, expect_failure, fails, shardwright,
+    succeeds,
+};
 
 const SEGMENTS: usize = 40;
 
@@ -21,6 +24,7 @@ with_each_program!(
     ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies,
     a_server_that_wakes_from_a_pause_undoes_no_later_write,
     the_last_of_a_burst_of_playlists_is_the_one_that_stays,
+    playlists_are_taken_after_the_balancers_clock_is_set_back,
     signed_requests_pass_unchanged_over_https,
     a_stranger_cannot_make_the_servers_look_dead,
 );
@@ -165,6 +169,35 @@ async fn the_last_of_a_burst_of_playlists_is_the_one_that_stays(program: Program
     }
 }
 
+async fn playlists_are_taken_after_the_balancers_clock_is_set_back(program: Program) {
+    let up = Up::new(1, "--trusted-proxies 127.0.0.1").await;
+    let clocks = Clocks::new(&up.site).await;
+    let balancer = Balancer::start_with(program, &up.site, 3, "", Some(&clocks)).await;
+    let token = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
+    let put = Request::new("PUT", &balancer.url(&format!("/{BUCKET}/live/index.m3u8")));
+    let put = put.header(&format!("Authorization: Bearer {token}")).head(1) + "x";
+    let succeed = async |requests: &str| {
+        let mut connection = TcpStream::connect(&balancer.address).await.unwrap();
+        connection.write_all(requests.as_bytes()).await.unwrap();
+        let mut answers = String::new();
+        connection.read_to_string(&mut answers).await.unwrap();
+        let [sent, taken] = [requests.matches("PUT /"), answers.matches("HTTP/1.1 200")];
+        ensure!(sent.count() == taken.count(), "{answers}");
+        Ok(())
+    };
+    succeed(&put).await.unwrap();
+    clocks.set(0, -3600);
+    succeed(&put).await.unwrap();
+
+    clocks.set(0, -7200);
+    let other = put.replace("index", "other").replace("connection: close\r\n", "");
+    let on_a_used_connection = succeed(&(other + &put)).await;
+    match program {
+        Program::Haproxy => on_a_used_connection.unwrap(),
+        Program::Nginx => expect_failure("nginx-clock-set-back", on_a_used_connection),
+    }
+}
+
 async fn signed_requests_pass_unchanged_over_https(program: Program) {
     let up = Up::new(1, "--https --trusted-proxies 127.0.0.0/8").await;
     assert!(fails(&mut up.command("cluster balancer nginx")).await.contains("--cert"));
@@ -246,7 +279,7 @@ async fn haproxy_can_name_its_client_by_either_version_of_the_proxy_protocol() {
     for version in ["send-proxy", "send-proxy-v2"] {
         let address = format!("127.0.0.1:{}", up.site.more_ports(6, 1));
         let config = format!("listen tcp\n bind {address}\n server s {server} {version}\n");
-        let balancer = Balancer::run(Program::Haproxy, &up.site, address, config).await;
+        let balancer = Balancer::run(Program::Haproxy, &up.site, address, config, None).await;
         let client = Client::new(&[&balancer.address], &up.founding_key()).unwrap();
         client.put(BUCKET, version, "value").await.unwrap();
         // The proxy is on this machine, but that does not make its clients local.

@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use tokio::net::TcpStream;
 
 use crate::aws::require;
-use crate::harness::{Process, Site, eventually, shardwright, succeeds};
+use crate::harness::{Clocks, Process, Site, eventually, shardwright, succeeds};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Program {
@@ -44,14 +44,31 @@ struct Balancer {
 impl Balancer {
     /// Starts one for the `cluster.json` in a site, on the port after those of its servers.
     async fn start(program: Program, site: &Site, servers: usize, options: &str) -> Balancer {
+        Balancer::start_with(program, site, servers, options, None).await
+    }
+
+    /// The same, with the first of these clocks.
+    async fn start_with(
+        program: Program,
+        site: &Site,
+        servers: usize,
+        options: &str,
+        clocks: Option<&Clocks>,
+    ) -> Balancer {
         let address = format!("127.0.0.1:{}", site.more_ports(2 * servers, 1));
         let name = if program == Program::Haproxy { "haproxy" } else { "nginx" };
         let mut print = shardwright(&format!("cluster balancer {name} --listen {address}"));
         print.args(options.split_whitespace()).arg("--cluster").arg(site.dir());
-        Balancer::run(program, site, address, succeeds(&mut print).await).await
+        Balancer::run(program, site, address, succeeds(&mut print).await, clocks).await
     }
 
-    async fn run(program: Program, site: &Site, address: String, config: String) -> Balancer {
+    async fn run(
+        program: Program,
+        site: &Site,
+        address: String,
+        config: String,
+        clocks: Option<&Clocks>,
+    ) -> Balancer {
         let path = site.path("balancer.conf");
         let mut command = match program {
             Program::Haproxy => {
@@ -65,12 +82,13 @@ impl Balancer {
                 require("nginx", "nginx", &["-v"]);
                 fs::write(&path, confined(&config)).unwrap();
                 let mut command = Command::new("nginx");
-                let directives = "daemon off; pid nginx.pid; user root;";
+                let directives = "daemon off; pid nginx.pid; user root; env SHIM_CLOCK;";
                 command.args(["-e", "stderr", "-g", directives, "-p"]).arg(site.dir());
                 command.arg("-c").arg(&path);
                 command
             }
         };
+        clocks.inspect(|clocks| clocks.give(0, &mut command));
         let mut process = Process::logged(&mut command, &site.path("balancer.log"));
         eventually("the balancer", async || {
             assert_eq!(process.ended(), None, "the balancer refuses its configuration");
