@@ -60,5 +60,5 @@ async fn another_version_is_named_in_the_log_but_cannot_fill_it() {
     let log = LOG.lock();
     assert_eq!(log.lines().count(), 2, "{log}");
     assert!(log.contains("speaks version 2 of the wire format, and this server version 8"));
-    assert!(log.contains("the peer does not speak version 7 of the wire format"));
+    assert!(log.contains("the peer does not speak version 8 of the wire format"));
 }
