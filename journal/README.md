@@ -116,6 +116,9 @@ the README's [known issues](../README.md#known-issues).
 - [Voters that were still loading were overruled by one old disk](bug-loading-voters-overruled.md)
 - [A log that was restored by copying files overruled a voter that started late](bug-copied-log-overrules-late-voters.md)
 - [A server that was resumed with its memory was trusted as it was](bug-resumed-server-trusted.md)
+- [A resumed gateway acknowledged a write that never happened](bug-resumed-gateway-reuses-ids.md)
+- [A resumed leader put other entries in the places of committed ones](bug-resumed-leader-rewrites-its-term.md)
+- [A resumed leader that is killed at once keeps entries that it should not have made](bug-resumed-leader-killed-at-once.md) (open)
 - [`lost` called values `gone` that an absent server might rebuild](bug-gone-while-a-server-is-silent.md)
 - [`lost` called values `gone` that could be read](bug-readable-values-listed-as-gone.md)
 - [A failed `get` truncated the target of a link](bug-get-through-link.md)

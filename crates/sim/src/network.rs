@@ -63,6 +63,9 @@ pub fn both_ways(one: &[usize], other: &[usize]) -> Vec<Link> {
     pairs.flat_map(|(from, to)| LANES.map(|lane| Link { from, to, lane })).collect()
 }
 
+/// The frames that one server has sent, each with its time.
+pub type Tape = Vec<(Duration, Link, Bytes)>;
+
 struct State {
     rng: SimRng,
     conditions: Conditions,
@@ -77,6 +80,8 @@ struct State {
     busy_until: Vec<[Duration; 2]>,
     /// The bytes that have been sent on any link.
     sent_bytes: usize,
+    /// The server whose frames are being recorded.
+    recording: Option<(usize, Tape)>,
     listeners: Vec<Option<(Pid, Arc<dyn Inbox>)>>,
     /// For each process, the servers that it has been told of or has heard from. Its configuration
     /// names only its own set and the voters.
@@ -133,6 +138,7 @@ impl SimNetwork {
             bytes_per_s: None,
             busy_until: vec![[Duration::ZERO; 2]; servers],
             sent_bytes: 0,
+            recording: None,
             listeners: vec![None; servers],
             located: vec![BTreeSet::new(); servers],
             cert_versions: vec![0; servers],
@@ -168,6 +174,23 @@ impl SimNetwork {
     #[cfg(test)]
     pub fn sent_bytes(&self) -> usize {
         self.state.lock().sent_bytes
+    }
+
+    /// Records what a server sends during some work.
+    #[cfg(test)]
+    pub async fn record(&self, server: usize, work: impl Future<Output = ()>) -> Tape {
+        self.state.lock().recording = Some((server, Tape::new()));
+        work.await;
+        self.state.lock().recording.take().expect("one recording is made at a time").1
+    }
+
+    /// Delivers the frames of another run, in order, at the times at which they were sent there.
+    #[cfg(test)]
+    pub async fn replay(self: &Arc<Self>, tape: Tape) {
+        for (at, link, frame) in tape {
+            self.world.sleep(Pid::HARNESS, at.saturating_sub(self.world.now())).await;
+            self.launch(link, frame, Duration::ZERO);
+        }
     }
 
     pub fn set_conditions(&self, conditions: Conditions) {
@@ -229,6 +252,9 @@ impl SimNetwork {
             return false;
         }
         state.sent_bytes += frame.len();
+        if let Some((_, tape)) = state.recording.as_mut().filter(|(from, _)| *from == link.from) {
+            tape.push((self.world.now(), link, frame.clone()));
+        }
         let reachable = *state.cuts(link) == 0 && state.listeners[link.to].is_some();
         if !reachable || state.rng.chance(state.conditions.loss) {
             if reachable {

@@ -326,6 +326,16 @@ impl RaftNode {
         self.0.raft.raft_log.maybe_append(after.index, after.term, after.index, entries);
     }
 
+    /// Forgets the entries after `index`, which this server made as leader and has not committed.
+    pub(super) fn drop_after(&mut self, index: u64) {
+        self.log_mut().drop_after(index);
+        self.0.raft.msgs.retain(|message| message.msg_type != MessageType::MsgAppend);
+        let log = &mut self.0.raft.raft_log;
+        log.persisted = log.persisted.min(index);
+        log.unstable.entries.clear();
+        (log.unstable.entries_size, log.unstable.offset) = (0, index + 1);
+    }
+
     /// Sends one follower its next entries.
     pub(super) fn send_append(&mut self, to: RaftId) {
         self.0.raft.send_append(to);

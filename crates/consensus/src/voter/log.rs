@@ -146,13 +146,18 @@ impl Log {
             is_next && entries.is_sorted_by(|a, b| a.index + 1 == b.index),
             "the log has no gaps"
         );
-        self.end_bytes -= self.bytes_after(first.index - 1);
-        self.entries.truncate(self.offset(first.index));
+        self.drop_after(first.index - 1);
         for entry in entries {
             let start_bytes = self.end_bytes;
             self.entries.push_back(Kept { entry: entry.clone(), arrived: now, start_bytes });
             self.end_bytes += cost(&entry.data);
         }
+    }
+
+    /// Forgets the entries after this one.
+    pub(super) fn drop_after(&mut self, index: u64) {
+        self.end_bytes -= self.bytes_after(index);
+        self.entries.truncate(self.offset(index + 1));
     }
 
     pub(super) fn reset(&mut self, base: Base) {

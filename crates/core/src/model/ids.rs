@@ -180,8 +180,13 @@ impl fmt::Display for Owner {
 pub struct BatchId {
     /// The gateway's session.
     pub session: SessionId,
-    /// The batch's number in that session.
+    /// The batch's number in that session. Numbers go up, with gaps.
     pub sequence: u64,
+}
+
+impl BatchId {
+    /// The gaps between the numbers of a session's batches are shorter than this.
+    pub const MAX_GAP: u64 = 1 << 20;
 }
 
 /// Identifies a pack: a run of bytes that is erasure-coded as a unit. An id is never used for

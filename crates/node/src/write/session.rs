@@ -75,7 +75,7 @@ impl Sessions {
             .wait(|resident| resident.clone().filter(|resident| !resident.batches.lock().is_over))
             .await;
         if set == resident.set {
-            return resident.ticket();
+            return resident.ticket(self.gap());
         }
         let opening = self
             .guests
@@ -87,7 +87,19 @@ impl Sessions {
                 opening
             })
             .clone();
-        opening.wait(Clone::clone).await?.ticket()
+        opening.wait(Clone::clone).await?.ticket(self.gap())
+    }
+
+    /// How many numbers to skip before a batch's own.
+    ///
+    /// A machine that is resumed from a snapshot cannot tell at once, and its later self has used
+    /// the numbers that come next. It would take their outcomes and shares for those of its own
+    /// batches. It may draw the same random numbers again, but not at the same nanosecond. A gap is a
+    /// multiple of the set's size, so that the rows of the code still rotate from batch to batch.
+    fn gap(&self) -> u64 {
+        let (env, servers) = (&self.context.env, self.context.identity.shape.servers() as u64);
+        let noise = env.now().as_nanos() as u64 ^ env.wall_ms();
+        noise % (BatchId::MAX_GAP / servers) * servers
     }
 
     /// Ends a guest session that its set has closed, so that later batches use a new one.
@@ -191,10 +203,10 @@ impl Sessions {
 }
 
 impl Session {
-    fn ticket(self: Arc<Self>) -> Option<Ticket> {
+    fn ticket(self: Arc<Self>, gap: u64) -> Option<Ticket> {
         let mut batches = self.batches.lock();
-        let sequence = (!batches.is_over).then_some(batches.next)?;
-        batches.next += 1;
+        let sequence = (!batches.is_over).then_some(batches.next + gap)?;
+        batches.next = sequence + 1;
         batches.open.insert(sequence);
         Some(Ticket {
             set: self.set,

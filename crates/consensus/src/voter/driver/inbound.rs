@@ -30,6 +30,14 @@ impl Driver {
             return;
         }
         message.to = self.raft.id();
+        let is_from_leader = matches!(
+            message.msg_type,
+            MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgSnapshot
+        );
+        if self.raft.is_leader() && is_from_leader && message.term > self.raft.term() {
+            self.raft.step_down();
+            self.note_lead();
+        }
         confirmation::receive(&mut self.confirmation, &self.raft, &message, round);
         self.throttle.receive(&message);
         full_disk::probe_after_commit(&self.shared, &mut self.raft, &message);

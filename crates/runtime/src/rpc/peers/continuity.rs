@@ -86,7 +86,8 @@ impl Peers {
         if let Some(verdict) = reaction.verdict {
             self.doubts.verdict.set(Some((from, verdict)));
         }
-        if reaction.doubts {
+        // A leader that must stop has to give up its lead first.
+        if reaction.doubts || reaction.verdict.is_some() && self.identity.is_voter() {
             // A resumed machine may draw the same random numbers again, but the peer's clock has
             // moved on.
             self.doubts.voting_run.store(self.env.random() ^ clock.sent_us, Ordering::SeqCst);
