@@ -14,11 +14,13 @@ A server of another set was called `up` without the shares that its copy had ack
 - A server that finds a retraction in the log which it did not make retracts too. The second time, it exits.
 
 We did not restart the process at every doubt, since opening the shares may take an hour, and a partition would then cost that. Nor is one lost connection a break: with F servers down, each reset would cost 5 s.
+A server that is short of witnesses only because it has just lost their connections gives them half a second to come back.
 
 The simulator found one bug in this fix. A voter that doubted itself while it copied a snapshot took the snapshot's sender for its leader, and so never asked to recover. It now forgets that leader.
 The flaw `TrustOldEchoes` switches these rules off, since they stop a leader that has been paused for long before it can serve a stale read.
 
 **Cost.** A server that has been paused or cut off for 2 s is `recovering` for a moment afterwards, and its uncommitted packs lose its acknowledgements. If that happens while F other voters are down, the rest wait 5 s for those, as after a restart.
+Each such pause begins that wait again, so nothing is served while F are down and another stalls for 2 s every few seconds.
 Frames are about 11 bytes longer, and each takes one more lock.
 
 **Test.** `a_resumed_voter_does_not_vote_with_its_old_log`, `a_resumed_server_is_not_up_until_it_has_the_shares_that_its_clone_took` and `of_two_machines_with_one_id_one_stops`.

@@ -64,6 +64,7 @@ source's link and a real receiver's disk also carry the Raft log, but its defaul
 
 - **Finished tables did not survive a power cut.** Their receipts and names were left for the kernel to write, on the guess that losing one only costs
   one table. The simulator lost them all, and a restarted receiver copied 1.4 to 1.7 times the index. With two more syncs for each table it copies 1.04 to 1.3 times.
+  One run later reached 1.405, since a power cut took four tables that were nearly whole. Three are now fetched at once, which may slow a copy over a long link.
 - **Releasing a costly pin could starve a copy.** Each release failed the four tables under way, so with large tables and a short limit none was
   ever finished. The pin now moves to the latest checkpoint, and only requests for replaced tables fail.
 - **A source with one rotten table would have been used for ever,** since every pass still brought new tables from it. This was found by reading.

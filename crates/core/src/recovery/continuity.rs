@@ -31,6 +31,8 @@ const RUNS_KEPT: usize = 64;
 /// A replaced run that is still heard after this many silences cannot be a late message. It has not
 /// heard that it must stop, so its successor is told to.
 const RIVAL_SILENCES: u32 = 5;
+/// A peer whose connection has just been lost gets a quarter of a silence to come back as a witness.
+const RECONNECTION_DIVISOR: u32 = 4;
 
 /// What every frame says of its sender: its run, and how many pings that has sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -228,13 +230,17 @@ impl Continuity {
     /// Accepts the peers that are waiting, if F others vouch for this run, or never will.
     fn admit(&mut self, now: Duration) -> Reaction {
         let needed = usize::from(self.shape.faults());
-        let witnesses = self.contacts.values().filter(|it| self.is_unbroken(now, it));
-        let witnesses = witnesses.filter(|contact| !contact.is_lost);
+        let unbroken = self.contacts.values().filter(|it| self.is_unbroken(now, it));
+        let witnesses = unbroken.clone().filter(|contact| !contact.is_lost);
         let echoes: Vec<_> = witnesses.map(|contact| self.echo(&contact.last)).collect();
         let is_vouched = |number| echoes.iter().filter(|&&echo| echo > number).count() >= needed;
-        let doubts = self.waiting().any(|(_, since, number)| {
-            !is_vouched(number) && (echoes.len() < needed || now >= since + self.silence)
-        });
+        let patience = match (echoes.len() >= needed, unbroken.count() >= needed) {
+            (true, _) => self.silence,
+            (false, true) => self.silence / RECONNECTION_DIVISOR,
+            (false, false) => Duration::ZERO,
+        };
+        let doubts =
+            self.waiting().any(|(_, since, number)| !is_vouched(number) && now >= since + patience);
         let accepted = self.waiting().filter(|&(.., number)| doubts || is_vouched(number));
         let pings: Vec<_> = accepted.map(|(peer, ..)| peer).collect();
         for peer in &pings {

@@ -200,6 +200,22 @@ fn too_many_lost_disks_are_reported_though_a_leader_is_still_believed_in() {
 }
 
 #[test]
+fn too_many_disks_that_are_lost_at_once_are_reported_before_an_election_is_due() {
+    let settings = Settings { election_timeout_ms: 10_000, ..Settings::default() };
+    run(5, settings, |cluster| async move {
+        let leader = cluster.leader().unwrap();
+        let [witness, lost @ ..] = [1, 2, 3, 4].map(|step| (leader + step) % 5);
+        let status = || cluster.process(witness).expect("it runs").1.status();
+        until(&cluster, || status().leader.is_some()).await;
+        let due = cluster.world.now() + Duration::from_secs(10);
+        lost.into_iter().for_each(|id| wipe(&cluster, id));
+        until(&cluster, || status().problem.is_some_and(|it| it.contains("lost their disks")))
+            .await;
+        assert!(cluster.world.now() < due, "it spoke only once an election was due");
+    });
+}
+
+#[test]
 fn a_deposed_leader_that_wakes_is_not_sent_the_log_once_for_every_heartbeat_that_it_missed() {
     run(5, Settings::default(), |cluster| async move {
         const WRITES: usize = 200;

@@ -78,7 +78,9 @@ fn a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader() {
         until(&cluster, || process(late).1.status().leader.is_none()).await;
 
         // The request arrives, and the candidate has three votes from logs that lack the write.
+        // It would be dropped as too old if the candidate's next pings overtook it.
         cluster.network.stall(&[]);
+        cluster.sleep(Duration::from_millis(2)).await;
         cluster.world.resume(process(candidate).0);
         cluster.sleep(Duration::from_millis(100)).await;
         assert_eq!(term(late), old_term + 1, "the scenario does not go as scripted");

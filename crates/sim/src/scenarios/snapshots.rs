@@ -131,7 +131,10 @@ async fn copy(cluster: &Arc<Cluster>, limit: Limit, interrupt: impl AsyncFnOnce(
             Limit::UnlessRewritten(_) if rewritten > 0.5 => 1.1 + rewritten,
             Limit::UnlessRewritten(copies) | Limit::Always(copies) => copies,
         };
-        assert!((1.0..most_copies).contains(&copies), "it copied the index {copies} times");
+        assert!(
+            (1.0..most_copies).contains(&copies),
+            "it copied the index {copies} times, and {rewritten} of it was rewritten"
+        );
         assert_eq!(counted(INSTALLS), 1);
         is_over.store(true, Ordering::Relaxed);
     };

@@ -21,8 +21,9 @@ use shardwright_store::COPY_OVERHEAD_BYTES;
 
 use crate::voter::shared::Shared;
 
-/// While one table is verified and synced, the others keep the link busy.
-const TABLES_AT_ONCE: usize = 4;
+/// While one table is verified and synced, the others keep the link busy. A crash wastes what has
+/// been fetched of them all.
+const TABLES_AT_ONCE: usize = 3;
 const CHUNKS_OF_A_TABLE_AT_ONCE: usize = 2;
 /// A request is repeated after 1 s, then after 2 s, and so on.
 const FIRST_WAIT: Duration = Duration::from_secs(1);
