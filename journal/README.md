@@ -113,6 +113,7 @@ the README's [known issues](../README.md#known-issues).
 - [A store deleted its own file because of one that was copied to it](bug-own-file-dropped-for-copy.md)
 - [A drive was `retired` while the only copies lay in the wrong directory on it](bug-retired-with-misplaced-files.md)
 - [Values were called `gone` because a deployed configuration lacked their drive](bug-drive-missing-from-configuration.md)
+- [Full flash was reported as a full index](bug-full-flash-called-full-index.md)
 - [Voters that were still loading were overruled by one old disk](bug-loading-voters-overruled.md)
 - [A log that was restored by copying files overruled a voter that started late](bug-copied-log-overrules-late-voters.md)
 - [A server that was resumed with its memory was trusted as it was](bug-resumed-server-trusted.md)

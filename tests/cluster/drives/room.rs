@@ -60,3 +60,21 @@ async fn low_flash_is_merged_early_and_full_flash_refuses_writes_clearly() {
     values.write_more(&cluster.client(), [MIB; 8]).await;
     values.check(&cluster.client()).await;
 }
+
+#[tokio::test]
+async fn a_voter_whose_flash_is_full_of_unmerged_shares_asks_for_patience_and_not_for_deletes() {
+    let cluster = formatted(1).await;
+    (0..DRIVES).for_each(|number| Shim::size_drive(&cluster.drive(0, number), 1024 * MIB));
+    let tuning = [SMALL_VOLUMES, ("request_timeout_ms", 120_000)];
+    let (mut cluster, shim) = Shim::open(cluster, &tuning, Some(96 * MIB)).await;
+    // The reserve is 12 MiB, and keys stop at 9. Too little of the flash is used for merging to begin.
+    Values::write(&cluster.client(), [MIB; 16]).await;
+    cluster.settled().await;
+    shim.break_drive(0, cluster.drive(0, 0).parent().unwrap(), DriveFault::Hang);
+    shim.leave_free(0, 8 * MIB);
+    cluster.until(0, "the voter to refuse keys", |status| status.refusing.is_some()).await;
+    let put = cluster.at(0).put(BUCKET, &long_key(16), Value::fresh(MIB).bytes()).await;
+    let refusal = put.unwrap_err();
+    assert!(refusal.to_string().contains("flash is full"), "{refusal}");
+    shim.mend_drive(0, DriveFault::Hang);
+}

@@ -264,6 +264,17 @@ impl SetHealth {
         self.are_roomy() && usize::from(self.count(will_have_room)) >= self.shape.threshold()
     }
 
+    /// Whether merging will free a whole reserve on the flash of enough servers.
+    pub fn will_merging_free_the_reserve(&self) -> bool {
+        let will_free = |&PeerHealth { headroom, is_serving, .. }: &PeerHealth| {
+            let is_worth = headroom
+                .drives
+                .is_some_and(|it| it.flash_share_bytes > headroom.disk.reserve_bytes);
+            is_serving && is_worth && headroom.room() == Room::Plenty
+        };
+        usize::from(self.count(will_free)) >= self.shape.threshold()
+    }
+
     fn flash_percents(&self) -> impl Iterator<Item = u64> {
         let up = self.servers.iter().filter(|server| server.is_serving);
         up.map(|server| server.headroom.flash_percent())
