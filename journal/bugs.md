@@ -697,9 +697,4 @@ and report the original as failed. Test: `a_new_drive_must_be_separate_from_the_
 
 ## Seen and not yet fixed
 
-**Behind a paced link and under load, a wiped server can take over 60 s to be repaired.** The black-box checker's seed 3011, on five servers with `link_mbit = 1000`, violated `recovers` and `at_the_bound`
-[in two runs of two](fault-tests.md#the-audit-of-live-video-and-drives). One server rebuilt 1.08 GB at 15 MB/s. No data was lost, but the server counts as one of the F failures for longer. We suspect the
-[link's queues](link-queue.md): while live bytes wait, repair gets only a tenth of each direction, which is 12 MB/s, and it must read three bytes for each that it yields. That has not been confirmed, and nor do we know whether
-the inbound queue made it worse. A remedy to try is a larger part of the link for a server that is `recovering`.
-
 **`a_full_cluster_recovers_though_its_sparse_packs_are_volumes` failed once, and its message was lost.** We fixed a bug that would explain it, in which `settled` was said too early, but about 300 runs did not reproduce the failure itself.

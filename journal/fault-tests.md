@@ -756,4 +756,4 @@ We then timed that repair by itself, on a nearly idle machine: five servers, `li
 and `bd80ce7` took the same. So a paced link allows 50 MB/s beside a light load, and we blamed the lack of processors.
 
 **That guess was wrong.** Seed 3011 was repeated once, at `d3e62b1a` on a nearly idle machine, and violated the same two checks, with 3.8 GB live. In its 920,125 requests there was again no lost write and no wrong answer.
-The limit stands, and this is [an open bug](bugs.md#seen-and-not-yet-fixed).
+The limit stood, and the bug has since been [fixed](bug-recovering-server-got-a-tenth.md).

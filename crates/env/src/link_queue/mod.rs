@@ -6,7 +6,7 @@
 //! On the way out it holds back the bytes themselves, and on the way in the requests for them.
 //!
 //! - Every waiting message has a [`Rank`]. Bulk work goes only when no live work waits, apart from
-//!   a guaranteed tenth of the link.
+//!   a guaranteed tenth of the link, or half while it is [urgent](LinkQueue::set_bulk_urgent).
 //! - Small messages do not wait, and nor can bytes that arrive unasked. They are
 //!   [charged](LinkQueue::charge) to the link, and so delay the rest.
 //! - While the link's rate is unknown, nothing waits at all.
@@ -102,6 +102,11 @@ impl LinkQueue {
     /// Says what the link's rate is, or that it is unknown.
     pub fn set_bytes_per_s(&self, rate: Option<u64>) {
         self.bytes_per_s.store(rate.unwrap_or(0), Ordering::Relaxed);
+    }
+
+    /// Says whether bulk work is to get half of a busy link, instead of a tenth.
+    pub fn set_bulk_urgent(&self, is_urgent: bool) {
+        self.schedule.lock().is_bulk_urgent = is_urgent;
     }
 
     /// How long a live request that began now would wait.

@@ -15,7 +15,8 @@ const HORIZON: Duration = Duration::from_millis(4);
 const HEAD_START: u64 = 4;
 /// The timer's resolution. It is also the burst that an idle link has earned.
 const TICK: Duration = Duration::from_millis(1);
-/// Bytes that bypass the queue can make the link count as busy for at most this far ahead.
+/// Bytes that bypass the queue can make the link count as busy for at most this far ahead, or for
+/// two quanta if that is longer. A slow link would otherwise be charged less than a quantum takes.
 const MAX_BOOKED: Duration = Duration::from_millis(50);
 /// Queued bytes get at least a quarter of the link, however many bytes bypass the queue. If those
 /// alone fill the link for long, its rate was measured too low, and that must not starve every
@@ -36,6 +37,8 @@ pub(super) struct Schedule<J> {
     /// The live bytes released while bulk work waited, less 9 for each bulk byte. Bulk work goes
     /// next if this is positive.
     owed_to_bulk: i64,
+    /// A bulk byte counts as 1 live byte, not 9.
+    pub(super) is_bulk_urgent: bool,
     arrivals: u64,
 }
 
@@ -62,6 +65,7 @@ impl<J> Default for Schedule<J> {
             busy_until: Moment::ZERO,
             starved_at: Moment::ZERO,
             owed_to_bulk: 0,
+            is_bulk_urgent: false,
             arrivals: 0,
         }
     }
@@ -87,7 +91,7 @@ impl<J> Schedule<J> {
     pub(super) fn charge(&mut self, now: Moment, bytes_per_s: u64, bytes: u64) {
         let start = self.busy_until.max(now.saturating_sub(TICK));
         let end = start + time_for(bytes + MESSAGE_OVERHEAD_BYTES, bytes_per_s);
-        self.busy_until = end.min(now + MAX_BOOKED);
+        self.busy_until = end.min(now + MAX_BOOKED.max(time_for(2 * QUANTUM_BYTES, bytes_per_s)));
     }
 
     pub(super) fn push(&mut self, rank: Rank, bytes_per_s: u64, bytes: u64, job: J) {
@@ -117,7 +121,8 @@ impl<J> Schedule<J> {
                 self.live.entries.is_empty() || do_both_wait && self.owed_to_bulk > 0;
             let queue = if is_bulks_turn { &mut self.bulk } else { &mut self.live };
             let bytes = queue.take_quantum(&mut run);
-            let weight = if is_bulks_turn { -LIVE_BYTES_PER_BULK_BYTE } else { 1 };
+            let bulk_weight = if self.is_bulk_urgent { 1 } else { LIVE_BYTES_PER_BULK_BYTE };
+            let weight = if is_bulks_turn { -bulk_weight } else { 1 };
             self.owed_to_bulk =
                 if do_both_wait { self.owed_to_bulk + weight * bytes as i64 } else { 0 };
             if bytes > 0 {

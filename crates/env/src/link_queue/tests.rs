@@ -61,6 +61,17 @@ fn bytes_go_at_the_links_rate_less_what_has_not_waited() {
 }
 
 #[test]
+fn a_link_on_which_a_quantum_takes_a_second_is_paced_too() {
+    let mut schedule = Schedule::default();
+    (0..10).for_each(|_| schedule.push(live(0, 1), QUANTUM_BYTES, QUANTUM_BYTES, 'a'));
+    let mut now = ms(0);
+    while let Some(wait) = schedule.release(now, QUANTUM_BYTES, |_| true) {
+        now += wait;
+    }
+    assert!((ms(8900)..ms(9100)).contains(&now), "the last went after {now:?}");
+}
+
+#[test]
 fn bulk_work_gets_a_tenth_of_a_busy_link_and_all_of_an_idle_one() {
     let mut schedule = Schedule::default();
     let bulk = Rank { class: Class::Bulk, ..live(0, 1) };

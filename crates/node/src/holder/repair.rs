@@ -8,12 +8,14 @@
 //! try to repair it.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::{PackId, Serial};
 use shardwright_core::model::rows::MAX_PACK_BYTES;
@@ -40,10 +42,13 @@ const ROUND_PACKS: usize = 32_768;
 const ROUND_TIME: Duration = Duration::from_secs(5);
 /// What a pack's messages count in the repair window, in addition to its length.
 const PACK_OVERHEAD_BYTES: u64 = 32 << 10;
-/// While clients write, only a quarter of the repair window is used.
+/// While clients write, only a quarter of the repair window is used, unless the server is recovering.
 const BUSY_DIVISOR: u64 = 4;
-/// A helper gets one request timeout, and one more for every 32 MiB of the pack.
+/// A helper may be silent for one request timeout, and one more for every 32 MiB of the pack.
 const BYTES_PER_TIMEOUT: u32 = 32 << 20;
+/// After that time, one that says that it is at work is given up only if it takes this many times as
+/// long for each byte as another has in the same round.
+const LAGGARD_FACTOR: f64 = 16.0;
 
 pub(super) fn bytes_wanted(code: &Code, pack_len: u32, held: Option<Level>, level: Level) -> u64 {
     let share = |level| code.share_len(pack_len as usize, level) as u64;
@@ -186,9 +191,12 @@ impl Holder {
         let started = env.now();
         let mut wants = wants.iter().peekable();
         let mut coming_bytes = 0;
+        let is_recovering = self.planner.lock().is_recovering();
+        let best_s_per_byte = Mutex::new(f64::INFINITY);
         let (mut repairs, mut in_flight) = (FuturesUnordered::new(), 0);
         loop {
-            let window = if self.is_quiet() { window } else { window.div_ceil(BUSY_DIVISOR) };
+            let is_urgent = is_recovering || self.is_quiet();
+            let window = if is_urgent { window } else { window.div_ceil(BUSY_DIVISOR) };
             while in_flight < window
                 && env.since(started) < ROUND_TIME
                 && let Some(want) = wants
@@ -196,7 +204,7 @@ impl Holder {
             {
                 coming_bytes += bytes(want);
                 in_flight += weight(want);
-                repairs.push(self.repair(*want).map(move |done| (want, done)));
+                repairs.push(self.repair(*want, &best_s_per_byte).map(move |done| (want, done)));
             }
             let Some((want, done)) = repairs.next().await else { return };
             in_flight -= weight(want);
@@ -207,23 +215,45 @@ impl Holder {
         }
     }
 
-    async fn repair(&self, want: RepairTask) -> Option<()> {
+    /// Has a helper rebuild some layers. On slow links that may take any time, so a helper is judged
+    /// against the others.
+    async fn ask_helper(
+        &self,
+        request: Request,
+        pack_len: u32,
+        best_s_per_byte: &Mutex<f64>,
+    ) -> Option<Reply> {
+        let (context, env) = (&self.context, self.env());
+        let helper = context.peers.any(Work::Optional)?;
+        let limit = context.settings.request_timeout() * (1 + pack_len / BYTES_PER_TIMEOUT);
+        let started = env.now();
+        let s_per_byte = || env.since(started).as_secs_f64() / f64::from(pack_len);
+        let mut reply =
+            pin!(context.peers.call_patiently(helper, Lane::Background, request, limit));
+        loop {
+            let reply = env.timeout(limit, &mut reply).await;
+            let mut best = best_s_per_byte.lock();
+            if let Some(Reply::Rebuild(_)) = reply {
+                *best = best.min(s_per_byte());
+            }
+            if reply.is_some() || s_per_byte() > *best * LAGGARD_FACTOR {
+                return reply;
+            }
+        }
+    }
+
+    async fn repair(&self, want: RepairTask, best_s_per_byte: &Mutex<f64>) -> Option<()> {
         let (context, RepairTask { id, pack, held, level, .. }) = (&self.context, want);
         assert!(held < Some(level) && level <= pack.level, "a repair adds layers, up to the floor");
         if !self.planner.lock().is_short(id) {
             return Some(());
         }
         let bytes = bytes_wanted(&context.code, pack.len, held, level);
-        let helper = context.peers.any(Work::Optional)?;
         // A share lies on one disk. If that has no room for more layers, all go to another.
         let first_layer = held.filter(|_| self.can_extend(id, bytes)).map_or(0, |held| held + 1);
-        let reply = context.peers.call(
-            helper,
-            Lane::Background,
-            Request::Rebuild { id, pack, first_layer, level },
-        );
-        let limit = context.settings.request_timeout() * (1 + pack.len / BYTES_PER_TIMEOUT);
-        let Reply::Rebuild(layers) = context.env.timeout(limit, reply).await? else {
+        let request = Request::Rebuild { id, pack, first_layer, level };
+        let Reply::Rebuild(layers) = self.ask_helper(request, pack.len, best_s_per_byte).await?
+        else {
             return None;
         };
 

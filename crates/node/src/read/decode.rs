@@ -48,8 +48,7 @@ impl Reader {
             }
             Some(shares)
         };
-        let limit = self.reply_timeout(lane) + self.wait_for_shares(extent, lane);
-        let shares = self.context.env.timeout(limit, gather).await??;
+        let shares = gather.await?;
         let (context, pack_len, stripe) = (self.context.clone(), extent.pack_len, stripe.clone());
         let decode = move || decode_from_fewest(&context.code, pack_len, &stripe, &shares);
         self.compute(pack_len, decode).await.map(Bytes::from)
@@ -61,7 +60,7 @@ impl Reader {
     }
 
     /// Asks some servers of the set for what these columns need of their shares, and yields the intact
-    /// layers of each.
+    /// layers of each that answers in time.
     pub(super) fn ask_for_shares<I: IntoIterator<Item = ServerId>>(
         &self,
         servers: I,
@@ -74,9 +73,11 @@ impl Reader {
         let by_layer = self.context.code.columns_by_layer(pack_len as usize, columns.clone());
         let start = columns.start as u32;
         let end = columns.end as u32;
+        let limit = self.reply_timeout(lane) + self.wait_for_shares(&extent, lane);
         let ask = |server| {
             let request = Request::Share { pack, pack_len, start, end };
-            self.context.peers.call(server, lane, request).map(move |reply| (server, reply))
+            let reply = self.context.peers.call_patiently(server, lane, request, limit);
+            reply.map(move |reply| (server, reply))
         };
         let replies: FuturesUnordered<_> = servers.into_iter().map(ask).collect();
         replies.filter_map(move |(server, reply)| {

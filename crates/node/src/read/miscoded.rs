@@ -130,8 +130,7 @@ impl Reader {
                 continue;
             }
             let mut asked = self.ask_for_shares([server], &extent, &columns, lane);
-            let share = self.context.env.timeout(self.wait_for_shares(&extent, lane), asked.next());
-            let Some((row, held)) = share.await.flatten() else { continue };
+            let Some((row, held)) = asked.next().await else { continue };
             let right = encode(row, (held.len() - 1) as Level).await;
             let right = right.iter().zip(&by_layer).map(|(layer, range)| &layer[range.clone()]);
             if !right.eq(held.iter().map(|layer| &layer[..])) {

@@ -121,7 +121,7 @@ impl Reader {
                 };
                 Some(Reply::Rebuild(reader.compute(pack.len, code).await))
             };
-            responder.reply(rebuild.await.unwrap_or(Reply::Refused));
+            responder.reply_after(rebuild.map(|reply| reply.unwrap_or(Reply::Refused))).await;
         });
     }
 

@@ -15,6 +15,7 @@ use shardwright_core::policy::health::Work;
 use shardwright_env::Rank;
 use shardwright_erasure::{Code, CodeRow};
 use shardwright_runtime::rpc::message::{Reply, Request};
+use shardwright_runtime::rpc::peers::CallId;
 
 use super::Reader;
 use super::fetch::{lane_of, transfer_time};
@@ -71,6 +72,7 @@ pub(super) struct StripeRead<'a> {
     asked: Vec<bool>,
     /// How many rows may yet come with the whole `columns`, not counting those given up as late.
     expected: usize,
+    calls: Vec<CallId>,
     replies: FuturesUnordered<BoxFuture<'static, (Piece, Reply)>>,
 }
 
@@ -90,6 +92,7 @@ impl<'a> StripeRead<'a> {
             rows: Vec::new(),
             asked: vec![false; reader.context.identity.shape.servers()],
             expected: 0,
+            calls: Vec::new(),
             replies: FuturesUnordered::new(),
         }
     }
@@ -114,6 +117,8 @@ impl<'a> StripeRead<'a> {
             };
             if let Some(reply) = reply {
                 degraded |= !self.take(reply);
+            } else if self.is_only_queued(last_wait) {
+                timer = env.sleep(reader.reply_timeout(lane) + transfer);
             } else if last_wait {
                 observe();
                 return Err(TooFew);
@@ -165,6 +170,15 @@ impl<'a> StripeRead<'a> {
         are_all_asked
     }
 
+    /// Whether the replies are late only because they wait for their holders' links, which only a
+    /// background read is told. If most do, a hedge would queue too. If nobody is left to ask, even
+    /// one is worth waiting for, since whole shares would take longer still.
+    fn is_only_queued(&self, has_asked_all: bool) -> bool {
+        let peers = &self.reader.context.peers;
+        let queued = self.calls.iter().filter(|&&call| peers.is_under_way(call)).count();
+        queued > if has_asked_all { 0 } else { (self.wanted.len() / 2).max(1) }
+    }
+
     fn cost_of_hedging(&self) -> u64 {
         (self.threshold().saturating_sub(self.rows.len()) * self.columns.len()) as u64
     }
@@ -199,7 +213,9 @@ impl<'a> StripeRead<'a> {
             end: range.end as u32,
             priority: self.reader.context.peers.priority(self.rank),
         };
-        let reply = self.reader.context.peers.call(self.server(*row), lane_of(self.rank), request);
+        let (server, lane) = (self.server(*row), lane_of(self.rank));
+        let (call, reply) = self.reader.context.peers.begin_call(server, lane, None, request);
+        self.calls.push(call);
         self.replies.push(reply.map(|reply| (piece, reply)).boxed());
     }
 

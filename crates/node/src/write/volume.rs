@@ -12,7 +12,8 @@
 //! nor the admission control of clients' writes.
 
 use std::ops::RangeInclusive;
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -35,7 +36,8 @@ use super::{Gateway, Ordered};
 
 /// The bytes of shares that are on their way at once. More would fill the links' common queue.
 const SENDING_BYTES: usize = 20 << 20;
-/// A volume may take this many times as long as a client's request.
+/// A volume may take this many times as long as a client's request, apart from the time that its
+/// shares take. That depends on the links.
 const TIMEOUTS: u32 = 8;
 
 #[derive(Default)]
@@ -92,9 +94,17 @@ impl Gateway {
             PendingWrite { action, value, checksum: extent.checksum }
         };
         let packed = env.blocking(move || Packed::new(extents.into_iter().map(as_move).collect()));
-        let commit = self.commit_volume(packed.await, recipients, top_level);
-        let limit = self.context.settings.request_timeout() * TIMEOUTS;
-        env.timeout(limit, commit).await.unwrap_or_else(|| Err(abandoned("it took too long")))
+        let is_dispersing = AtomicBool::new(false);
+        let mut commit =
+            pin!(self.commit_volume(packed.await, recipients, top_level, &is_dispersing));
+        let mut timeouts = 0;
+        while timeouts < TIMEOUTS {
+            match env.timeout(self.context.settings.request_timeout(), &mut commit).await {
+                Some(outcome) => return outcome,
+                None => timeouts += u32::from(!is_dispersing.load(Ordering::Relaxed)),
+            }
+        }
+        Err(abandoned("it took too long"))
     }
 
     /// The length of a pack whose shares at this level are exactly `volume_share_bytes`.
@@ -131,6 +141,7 @@ impl Gateway {
         packed: Packed,
         recipients: &Recipients,
         top_level: Option<Level>,
+        is_dispersing: &AtomicBool,
     ) -> Result<()> {
         let Packed { bytes, writes } = packed;
         let lens = writes.iter().flat_map(|write| &write.slices).map(|slice| u64::from(slice.len));
@@ -144,7 +155,10 @@ impl Gateway {
             let Some(ticket) = self.ticket(set).await else { continue };
             let id = PackId { batch: ticket.id, number: 0 };
             let pack = if set == self.context.identity.set() {
-                self.disperse_volume(id, &bytes, recipients, top_level).await?
+                is_dispersing.store(true, Ordering::Relaxed);
+                let pack = self.disperse_volume(id, &bytes, recipients, top_level).await?;
+                is_dispersing.store(false, Ordering::Relaxed);
+                pack
             } else if bytes.len() > MAX_PACK_BYTES as usize {
                 return Err(abandoned("its set has begun to be drained"));
             } else {
@@ -250,9 +264,9 @@ impl Gateway {
         let to = set_view.member(server).incarnation;
         let purpose = recipients.purpose(place);
         let request = Request::Store { to, purpose, pack, first_layer, layers };
-        let reply = context.peers.call(server, Lane::Background, request);
-        match context.env.timeout(context.settings.request_timeout() / 2, reply).await {
-            Some(Reply::Store(held)) => (place, held),
+        let limit = context.settings.request_timeout() / 2;
+        match context.peers.call_patiently(server, Lane::Background, request, limit).await {
+            Reply::Store(held) => (place, held),
             _ => (place, None),
         }
     }

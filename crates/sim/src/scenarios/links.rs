@@ -1,18 +1,20 @@
 //! Scenarios of servers behind slow links, which they must neither waste nor mistake for slow peers.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use futures::future::{join, join_all};
-use shardwright_api::{Command, Condition, Key, Name, Service};
-use shardwright_env::Lane;
+use futures::future::{join, join_all, select};
+use shardwright_api::{Command, Condition, Key, Name, NodeState, Service};
+use shardwright_env::{DiskImage, Lane};
 use shardwright_node::Settings;
 
-use super::lasting::{end_disk_stalls, run};
+use super::lasting::{end_disk_stalls, run, run_on_sizes};
 use crate::check;
 use crate::client::PERMANENT_BUCKET;
 use crate::cluster::{Cluster, End};
+use crate::faults::replace_disk;
 use crate::history::Value;
 use crate::network::Link;
 
@@ -185,5 +187,88 @@ fn a_share_that_was_never_sent_is_repaired_once_its_pack_is_no_longer_young() {
         assert_eq!(repaired_bytes(), 0);
         keep_writing(&cluster, 15).await;
         assert!(repaired_bytes() > 0);
+    });
+}
+
+const CRAWL_MBIT: u64 = 2;
+const CRAWL_BYTES_PER_S: u64 = CRAWL_MBIT * 1_000_000 / 8;
+const OLD_VALUES: u64 = 160;
+const OLD_VALUE_BYTES: u64 = 128 << 10;
+const OLD_BYTES: u64 = OLD_VALUES * OLD_VALUE_BYTES;
+
+/// A volume takes far longer than a request's timeout to cross one of these links.
+fn crawling(merge_after_ms: u64) -> Settings {
+    Settings { link_mbit: CRAWL_MBIT, merge_after_ms, ..paced() }
+}
+
+async fn write_old_values(cluster: &Arc<Cluster>) {
+    end_disk_stalls(cluster);
+    check::recovers(cluster).await;
+    for first in (0..OLD_VALUES).step_by(5) {
+        let write = |id| put(cluster, id, Value { seed: first + id as u64, size: OLD_VALUE_BYTES });
+        join_all(cluster.ids().map(write)).await;
+    }
+}
+
+async fn within_seconds(cluster: &Cluster, seconds: u64, what: &str, is_done: impl Fn() -> bool) {
+    let started = cluster.world.now();
+    while !is_done() {
+        assert!(
+            (cluster.world.now() - started).as_secs() < seconds,
+            "{what} takes over {seconds} s"
+        );
+        cluster.sleep(Duration::from_millis(250)).await;
+    }
+}
+
+/// Wipes a server, and returns once it has rejoined and found that it lacks its shares.
+async fn wipe(cluster: &Arc<Cluster>, id: usize) {
+    cluster.stop(id, End::Kill);
+    replace_disk(cluster, id, &DiskImage::default());
+    cluster.start(id);
+    let is_repairing = || cluster.own_status(id).is_some_and(|status| status.repair_packs > 0);
+    within_seconds(cluster, 60, "the rejoin", is_repairing).await;
+}
+
+fn is_up(cluster: &Cluster, id: usize) -> bool {
+    cluster.own_status(id).is_some_and(|status| status.state == NodeState::Up)
+}
+
+#[test]
+fn volumes_are_merged_and_repaired_over_crawling_links_and_little_is_sent_in_vain() {
+    run_on_sizes(&[(5, 3)], crawling(60_000), |cluster| async move {
+        write_old_values(&cluster).await;
+        let is_merged = || total(&cluster, "merged_bytes_total") >= OLD_BYTES;
+        within_seconds(&cluster, 600, "merging", is_merged).await;
+        assert_eq!(total(&cluster, "abandoned_volumes_total"), 0);
+        cluster.sleep(Duration::from_secs(30)).await;
+
+        wipe(&cluster, 4).await;
+        let sent_bytes = cluster.network.sent_bytes();
+        within_seconds(&cluster, 400, "repair", || is_up(&cluster, 4)).await;
+        // A helper reads at most the whole pack, and passes on a third of that.
+        let sent_bytes = (cluster.network.sent_bytes() - sent_bytes) as u64;
+        assert!(sent_bytes < OLD_BYTES * 2, "{sent_bytes} bytes were sent to repair {OLD_BYTES}");
+    });
+}
+
+#[test]
+fn a_recovering_server_gets_half_of_links_that_clients_keep_full() {
+    run_on_sizes(&[(5, 3)], crawling(3_600_000), |cluster| async move {
+        write_old_values(&cluster).await;
+        let popular = Value { seed: OLD_VALUES, size: 16 << 10 };
+        put(&cluster, 0, popular).await;
+        let download_for_ever = async |viewer: usize| {
+            loop {
+                read_back(&cluster, viewer % 4, popular).await;
+            }
+        };
+        let repair = async {
+            wipe(&cluster, 4).await;
+            // Four links must carry over a quarter of the values each. A tenth of each is too little.
+            let seconds = OLD_BYTES / 4 / (CRAWL_BYTES_PER_S / 7);
+            within_seconds(&cluster, seconds, "repair", || is_up(&cluster, 4)).await;
+        };
+        select(pin!(repair), join_all((0..12).map(download_for_ever))).await;
     });
 }

@@ -97,6 +97,10 @@ pub enum Body {
     Recovered(Generation),
     /// Servers of the receiver's configuration that have moved. It takes this while it starts, too.
     Moves(Moves),
+    /// These background calls of the receiver are waiting for the sender's link, or being worked on.
+    UnderWay(Vec<u64>),
+    /// The sender no longer waits for these of the calls that it was told are under way.
+    GivenUp(Vec<u64>),
 }
 
 /// How pings measure round trips, without replies and without comparing two servers' clocks.

@@ -11,7 +11,7 @@ use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use shardwright_core::model::ids::{Place, ServerId};
 use shardwright_core::policy::health::Work;
-use shardwright_env::{Lane, Rank};
+use shardwright_env::{Lane, Moment, Rank};
 use tokio::sync::oneshot;
 
 use super::Peers;
@@ -30,7 +30,13 @@ struct Waiting {
     to: ServerId,
     lane: Lane,
     reply: oneshot::Sender<Reply>,
+    /// When the call was last said to be [under way](super::errands).
+    under_way_at: Option<Moment>,
 }
+
+/// Names one of this server's calls.
+#[derive(Clone, Copy)]
+pub struct CallId(u64);
 
 impl Calls {
     pub(super) fn new(first_id: u64) -> Calls {
@@ -42,6 +48,15 @@ impl Calls {
         if let Some(waiting) = waiting.filter(|waiting| waiting.to == from) {
             let _ = waiting.reply.send(reply);
         }
+    }
+
+    /// Returns whether anybody still waits for the call.
+    pub(super) fn note_under_way(&self, id: u64, now: Moment) -> bool {
+        self.waiting.lock().get_mut(&id).map(|waiting| waiting.under_way_at = Some(now)).is_some()
+    }
+
+    fn under_way_at(&self, CallId(id): CallId) -> Option<Moment> {
+        self.waiting.lock().get(&id)?.under_way_at
     }
 
     pub(super) fn fail_all(&self, peer: ServerId, lane: Lane) {
@@ -78,9 +93,52 @@ impl Peers {
         rank: Option<Rank>,
         request: Request,
     ) -> impl Future<Output = Reply> + use<> {
+        self.begin_call(to, lane, rank, request).1
+    }
+
+    /// Makes a call that is refused once it has been silent for `limit`. So the time for which a
+    /// background call is [under way](Peers::is_under_way) does not count.
+    pub fn call_patiently(
+        self: &Arc<Self>,
+        to: ServerId,
+        lane: Lane,
+        request: Request,
+        limit: Duration,
+    ) -> impl Future<Output = Reply> + use<> {
+        let (peers, mut deadline) = (self.clone(), self.env.now() + limit);
+        let (id, reply) = self.begin_call(to, lane, None, request);
+        async move {
+            let mut reply = std::pin::pin!(reply);
+            loop {
+                let left = deadline.saturating_sub(peers.env.now());
+                if let Some(reply) = peers.env.timeout(left, &mut reply).await {
+                    return reply;
+                }
+                match peers.calls.under_way_at(id) {
+                    Some(at) if at + limit > deadline => deadline = at + limit,
+                    _ => return Reply::Refused,
+                }
+            }
+        }
+    }
+
+    /// Whether a background call is unanswered, but has lately been said to be waiting for a link
+    /// or being worked on.
+    pub fn is_under_way(&self, id: CallId) -> bool {
+        self.calls.under_way_at(id).is_some_and(|at| self.env.since(at) < self.ping_timeout)
+    }
+
+    /// Like [`Peers::call_ranked`], and names the call.
+    pub fn begin_call(
+        self: &Arc<Self>,
+        to: ServerId,
+        lane: Lane,
+        rank: Option<Rank>,
+        request: Request,
+    ) -> (CallId, impl Future<Output = Reply> + use<>) {
         let id = self.calls.next_id.fetch_add(1, Ordering::Relaxed);
         let (reply, replied) = oneshot::channel();
-        self.calls.waiting.lock().insert(id, Waiting { to, lane, reply });
+        self.calls.waiting.lock().insert(id, Waiting { to, lane, reply, under_way_at: None });
         if to == self.identity.me {
             self.request(to, lane, id, request);
         } else {
@@ -91,10 +149,11 @@ impl Peers {
             }
         }
         let forget = Forget(self.clone(), id);
-        async move {
+        let reply = async move {
             let _forget = forget;
             replied.await.unwrap_or(Reply::Refused)
-        }
+        };
+        (CallId(id), reply)
     }
 
     /// Sends a request to each server of this set that seems alive, including this one. Yields the
@@ -145,6 +204,17 @@ impl Responder {
     /// The rank in the link queues of the work that the request belongs to.
     pub fn rank(&self) -> Rank {
         self.rank
+    }
+
+    /// Sends the reply that `work` makes. The asker is told meanwhile that its call is under way, so
+    /// `work` must end by itself. It is dropped if the asker gives up.
+    pub async fn reply_after(self, work: impl Future<Output = Reply>) {
+        let errand = self.peers.errands.begin(self.asker, self.id);
+        tokio::select! {
+            biased;
+            () = errand.given_up() => {}
+            reply = work => self.reply(reply),
+        }
     }
 
     /// Sends the reply.

@@ -10,11 +10,12 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::OptionFuture;
+use shardwright_api::NodeState;
 use shardwright_core::model::ids::ServerId;
 use shardwright_env::{Class, Lane, Rank};
 
 use super::Peers;
-use crate::rpc::message::{Body, Priority, Reply};
+use crate::rpc::message::{Body, Priority, Reply, Report};
 
 /// A message smaller than this does not wait in a link queue.
 pub const SMALL_BYTES: u64 = 4096;
@@ -26,6 +27,19 @@ impl Peers {
     pub fn set_link_rate(&self, bytes_per_s: Option<u64>) {
         self.outbound.set_bytes_per_s(bytes_per_s);
         self.inbound.set_bytes_per_s(bytes_per_s);
+    }
+
+    /// Gives background work half of the link while a server of this set counts as a failure for
+    /// lack of its shares or its index.
+    pub(super) fn favour_recovery(&self) {
+        let needs_link = |Report { status, .. }: &Report, is_alive: bool| {
+            let lacks_data = status.repair_packs > 0 || status.snapshot.is_some();
+            is_alive && status.state == NodeState::Recovering && lacks_data
+        };
+        let mut servers = self.identity.set().servers(self.identity.shape);
+        let is_urgent = servers.any(|server| self.with_report(server, needs_link) == Some(true));
+        self.outbound.set_bulk_urgent(is_urgent);
+        self.inbound.set_bulk_urgent(is_urgent);
     }
 
     /// Waits until the inbound link has capacity for this many bytes from a server.
@@ -85,6 +99,7 @@ impl Peers {
         let link = &self.outbound;
         let is_probe = body.is_probe();
         let connection = if self.is_express(to, lane, &body) { Lane::Order } else { lane };
+        let errand = self.errand_of(to, lane, &body);
         let frame = self.frame(body);
         let bytes = frame.iter().map(|piece| piece.len() as u64).sum();
         if !link.is_paced() || connection == Lane::Order || bytes < SMALL_BYTES || is_probe {
@@ -96,13 +111,22 @@ impl Peers {
             return false;
         }
         let network = self.network.clone();
+        let errand = errand.map(|(asker, id)| self.errands.begin(asker, id));
+        let until_gone = errand.clone();
         link.submit(rank, bytes, move || {
+            if errand.is_some_and(|errand| !errand.is_wanted()) {
+                return false;
+            }
             let is_sent = network.send(to, lane, frame);
             if !is_sent {
                 dropped();
             }
             is_sent
         });
+        // A large frame is handed over long before the link has carried the last of it.
+        if let Some(errand) = until_gone {
+            link.submit(rank, 0, move || errand.is_wanted());
+        }
         true
     }
 

@@ -3,6 +3,7 @@
 //! [`Peers`] is one type, with a file for each of its concerns:
 //!
 //! - `calls` matches replies to requests, and `link` paces them to the network link.
+//! - `errands` keeps background calls alive while they queue, and drops those that are given up.
 //! - `pings` tracks the health of this server's set, `distance` the round trip, and `majority` the
 //!   last contact with a majority of the voters.
 //! - `time` tells the time of day by a majority of the set's clocks.
@@ -18,6 +19,7 @@ mod contacts;
 mod continuity;
 mod detour;
 mod distance;
+mod errands;
 mod fence;
 mod halt;
 mod link;
@@ -42,10 +44,11 @@ use shardwright_core::recovery::{Run, Stage};
 use shardwright_env::{Env, Frame, Lane, LinkQueue, Moment, Network, Rank};
 
 use self::calls::Calls;
-pub use self::calls::Responder;
+pub use self::calls::{CallId, Responder};
 use self::contacts::Contacts;
 use self::continuity::Doubts;
 use self::distance::Distance;
+use self::errands::Errands;
 pub use self::halt::Divergence;
 pub use self::link::SMALL_BYTES;
 use self::majority::MajorityContact;
@@ -99,6 +102,7 @@ pub struct Peers {
     /// A peer that has not pinged for this long counts as down.
     ping_timeout: Duration,
     calls: Calls,
+    errands: Errands,
     handler: OnceLock<Weak<dyn Handler>>,
     /// While a voter is loading, the end of its Raft log and its committed history.
     loaded_tail: Mutex<Option<(Tail, Lineage)>>,
@@ -148,6 +152,7 @@ impl Peers {
             max_contacts: settings.other_set_connections as usize,
             contact_idle: Duration::from_millis(settings.other_set_idle_ms),
             calls: Calls::new(env.random()),
+            errands: Errands::default(),
             handler: OnceLock::new(),
             loaded_tail: Mutex::new(None),
             divergence: Watch::new(None),
@@ -223,6 +228,8 @@ impl Peers {
                 self.pinged(from, origin.run, stage, clock, *report)
             }
             Body::Halted(_) | Body::Recovered(_) | Body::Moves(_) => {}
+            Body::UnderWay(ids) => self.told_of_errands(from, ids),
+            Body::GivenUp(ids) => self.errands.give_up(from, &ids),
             Body::PassOn { to, frame } => self.pass_on(from, to, frame),
             Body::PassedOn { from, .. } if !self.accepts_detour(from) => {}
             Body::PassedOn { from, frame } => match Envelope::decode(&frame).map(|it| it.body) {

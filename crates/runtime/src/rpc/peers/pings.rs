@@ -98,6 +98,8 @@ impl Peers {
     /// interval.
     pub fn ping_in_turn(&self, report: Report, interval: usize) {
         let has_changed = self.store_report(report);
+        self.report_errands();
+        self.favour_recovery();
         let round_trip = self.round_trip();
         if !round_trip.is_zero() {
             self.distance.lock().note(self.env.now(), round_trip);
@@ -328,7 +330,11 @@ impl Peers {
         heard.phase.hears_us && heard.at.is_some_and(|at| self.env.since(at) < self.ping_timeout)
     }
 
-    fn with_report<T>(&self, server: ServerId, at: impl FnOnce(&Report, bool) -> T) -> Option<T> {
+    pub(super) fn with_report<T>(
+        &self,
+        server: ServerId,
+        at: impl FnOnce(&Report, bool) -> T,
+    ) -> Option<T> {
         if server == self.identity.me {
             return Some(at(&self.own_report(), true));
         }
