@@ -217,6 +217,12 @@ the README's [known issues](../README.md#known-issues).
 - [A sound majority never served, because a large tail took no detour](bug-large-tail-without-detour.md)
 - [A leader whose checkpoint was stuck stopped all writes, and never resigned](bug-stuck-checkpoint-keeps-the-lead.md)
 - [A download hung, and was cut short, if its key was overwritten or deleted](bug-download-cut-by-overwrite.md)
+- [Behind a slow or busy link, repair and merging timed out for ever](bug-repair-times-out-behind-a-link.md)
+- [A server that counted as a failure got only a tenth of a busy link](bug-recovering-server-got-a-tenth.md)
+- [A link of under 21 Mbit/s was sent more than its rate](bug-slow-links-were-not-paced.md)
+- [One byte written each second kept dead space for ever](bug-trickle-keeps-dead-space.md)
+- [`settled` was said while the index was still being flushed and compacted](bug-settled-before-the-index.md)
+- [With 4 of 25 down and long keys or headers, disk settles over 2.5 times](bug-long-keys-with-four-down.md) (open)
 
 ## History
 

@@ -25,7 +25,7 @@ divide the packs by serial number. `core/src/maintenance/compaction.rs` chooses,
 - **Throttle.** Each server copies one pack at a time, and while clients write it rests twice as long as
   it works, unless a disk is full or the dead bytes are half of the live ones.
 - **Two collectors.** A dead pack still leaves a hole in a file, which [the store](share-store.md) closes
-  by copying locally. It gets a twelfth under steady load, a quarter in a rush, and 1/128 when quiet.
+  by copying locally. It gets 1/32 under steady load, a quarter in a rush, and 1/128 when quiet.
 
 ## Finding a pack's keys
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::ensure;
 
 use crate::harness::{
-    BUCKET, Cluster, KIB, MIB, Request, Value, Values, eventually, files, long_key,
+    BUCKET, Cluster, KIB, MIB, Request, Value, Values, eventually, expect_failure, files, long_key,
 };
 
 /// Sizes from 64 KiB to over a pack, none of them round, which add up to about 240 MiB.
@@ -92,6 +92,22 @@ async fn status_shows_how_much_of_the_disk_is_the_index() {
     assert!(status.index_bytes < status.nodes.iter().map(|node| node.disk_bytes).sum());
 }
 
+#[tokio::test]
+async fn a_large_index_has_its_final_size_when_status_first_says_settled() {
+    let mut cluster = Cluster::new(3).await;
+    let mut values = Values::default();
+    values.overwrite(&cluster.client(), (0..12_000).map(|_| (long_key(1000), 1))).await;
+    cluster.settled().await;
+    let index_bytes = || files::allocated_bytes(&cluster.data_dir(0).join("index"));
+    let settled_bytes = index_bytes();
+    // This outlasts the interval between checkpoints.
+    for _ in 0..28 {
+        tokio::time::sleep(Duration::from_millis(250)).await;
+        let bytes = index_bytes();
+        assert!(bytes.abs_diff(settled_bytes) < bytes / 100, "{settled_bytes} became {bytes}");
+    }
+}
+
 /// An empty server has all its quota free, and so does not yet say that it is full.
 #[tokio::test]
 async fn a_share_that_is_larger_than_the_whole_quota_is_refused() {
@@ -166,4 +182,56 @@ async fn a_full_cluster_refuses_values_serves_reads_and_deletes_and_recovers() {
             .await;
         assert_eq!(status.live_bytes, 0);
     }
+}
+
+#[tokio::test]
+async fn a_trickle_of_writes_does_not_keep_dead_space() {
+    let cluster = Cluster::new(5).await;
+    let client = cluster.client();
+    let trickle = async {
+        loop {
+            client.put(BUCKET, "heartbeat", "x").await.unwrap();
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    };
+    let shrink = async {
+        let mut values = Values::write(&client, [2 * MIB; 80]).await;
+        values.delete_some(&client, 0.6).await;
+        eventually("the disks to shrink", async || {
+            let ratio = cluster.disk_bytes() as f64 / values.live_bytes() as f64;
+            ensure!(ratio < 2.5, "they hold {ratio:.2} times the live bytes");
+            Ok(())
+        })
+        .await;
+        values.check(&client).await;
+    };
+    tokio::select! {
+        () = trickle => {}
+        () = shrink => {}
+    }
+}
+
+/// Only the shares and the index are counted, since all else stays the same as the data grows.
+#[tokio::test]
+async fn disk_stays_under_the_promise_with_four_servers_away_and_long_keys() {
+    let mut cluster = Cluster::uncached(25).await;
+    cluster.kill(&[21, 22, 23, 24]);
+    let mut values = Values::default();
+    values.overwrite(&cluster.client(), (0..1000).map(|_| (long_key(500), 64 * KIB))).await;
+    cluster.settled().await;
+    let ratio_of = |part| {
+        let bytes = |id| files::allocated_bytes(&cluster.data_dir(id).join(part));
+        cluster.running().into_iter().map(bytes).sum::<u64>() as f64 / values.live_bytes() as f64
+    };
+    let verdict = async {
+        let (shares, index) = (ratio_of("shares"), ratio_of("index"));
+        ensure!(shares + index < 2.5, "shares take {shares:.3} times, and the index {index:.3}");
+        Ok(())
+    };
+    eventually("the keys to reach the index's files", async || {
+        ensure!(ratio_of("index") > 0.1);
+        Ok(())
+    })
+    .await;
+    expect_failure("long-keys-with-four-down", verdict.await);
 }

@@ -70,6 +70,9 @@ pub use self::wire::record_bytes;
 use crate::pack_table::PackTableObserver;
 use crate::turns::{self, QueryThreads};
 
+/// A smaller index is not worth making `settled` wait for its next checkpoint.
+const LARGE_INDEX_BYTES: u64 = 4 << 20;
+
 /// A proposal is sent again after this long, in case it was lost. The delay doubles up to the next
 /// constant.
 const FIRST_RETRY: Duration = Duration::from_millis(500);
@@ -302,6 +305,13 @@ impl Voter {
         self.shared.log_disk_bytes.load(Ordering::Relaxed)
             + self.disk_budget().archive_bytes()
             + self.shared.index.disk_bytes()
+    }
+
+    /// Whether the index has yet to be flushed or compacted through this Raft index, during which
+    /// its files can take twice their final size. A small index does not matter.
+    pub fn has_index_work(&self, through: u64) -> bool {
+        let Shared { index, index_rests_at, .. } = &*self.shared;
+        index.disk_bytes() >= LARGE_INDEX_BYTES && index_rests_at.load(Ordering::Relaxed) < through
     }
 
     /// The room that this voter and the others have for the Raft log and the index.

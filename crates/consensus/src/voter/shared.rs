@@ -66,6 +66,8 @@ pub(super) struct Shared {
     pub(super) copying: Watch<Option<SnapshotProgress>>,
     /// From the writer: the size of the Raft log on disk.
     pub(super) log_disk_bytes: AtomicU64,
+    /// The checkpoint at which the index has nothing to compact and no tables to free, or else 0.
+    pub(super) index_rests_at: AtomicU64,
 }
 
 impl Shared {
@@ -99,6 +101,7 @@ impl Shared {
             offered: Watch::new(None),
             copying: Watch::new(None),
             log_disk_bytes: AtomicU64::new(log.disk_bytes()),
+            index_rests_at: AtomicU64::new(0),
         };
         (Arc::new(shared), inbox)
     }

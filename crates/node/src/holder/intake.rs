@@ -154,6 +154,7 @@ impl Holder {
         let Some(memory) = memory.filter(|_| self.is_intact(&delivery)) else {
             return reply(Reply::Refused);
         };
+        self.taken_bytes.fetch_add(bytes, Ordering::Relaxed);
         queue.push(delivery, Sender::new(reply, memory));
     }
 

@@ -97,6 +97,8 @@ pub(crate) struct Holder {
     last_write: Mutex<Moment>,
     pace: Mutex<repair::RepairRate>,
     patience: Mutex<Patience>,
+    /// The bytes of all the shares that have been queued for a disk.
+    taken_bytes: AtomicU64,
     repaired_bytes: AtomicU64,
     damaged_shares: AtomicU64,
 }
@@ -134,6 +136,7 @@ impl Holder {
             pace: Mutex::default(),
             patience: Mutex::default(),
             compaction: Mutex::default(),
+            taken_bytes: AtomicU64::new(0),
             repaired_bytes: AtomicU64::new(0),
             damaged_shares: AtomicU64::new(0),
         })

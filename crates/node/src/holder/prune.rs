@@ -19,6 +19,7 @@
 //! A voter that is too full to follow the log prunes by a peer's pack table instead, in
 //! [`prune_ahead`].
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -28,8 +29,9 @@ use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::Serial;
 use shardwright_core::policy::room::Room;
 use shardwright_core::prune::planner::PrunePlanner;
+use shardwright_env::Moment;
 use shardwright_runtime::divergence;
-use shardwright_store::{ShareStore, StoreError};
+use shardwright_store::{ShareStore, StoreError, Usage};
 
 use super::{Holder, Store, Stores, prune_ahead};
 
@@ -39,10 +41,15 @@ const PRUNE_INTERVAL: Duration = Duration::from_millis(250);
 const STEP_PAUSE: Duration = Duration::from_millis(1);
 const RECLAIM_INTERVAL: Duration = Duration::from_millis(250);
 /// Under load, the store copies shares to free space only once a quarter of it is waste. The bound
-/// on disk use allows less than that. So while waste exceeds 1/12 of the held bytes, segments are
+/// on disk use allows less than that. So while waste exceeds 1/32 of the held bytes, segments are
 /// emptied at a steady 16 MiB/s.
-const STEADY_WASTE_DIVISOR: u64 = 12;
+const STEADY_WASTE_DIVISOR: u64 = 32;
 const STEADY_BYTES_PER_S: u64 = 16 << 20;
+/// The load on a server is measured over this long.
+const LOAD_WINDOW: Duration = Duration::from_secs(10);
+/// It is a trickle if it fills 1/64 of a segment in that time, and light if it fills half of one.
+const TRICKLE_DIVISOR: u64 = 64;
+const LIGHT_DIVISOR: u64 = 2;
 /// How long a dead pack's shares are kept, for readers that looked it up before it died.
 const GRACE: Duration = Duration::from_secs(1);
 
@@ -103,6 +110,31 @@ async fn prune_by_own_table(holder: &Holder) {
     }
 }
 
+/// How many bytes of shares the server had taken at some recent times.
+#[derive(Default)]
+struct Load(VecDeque<(Moment, u64)>);
+
+impl Load {
+    /// The bytes taken in the last [`LOAD_WINDOW`], given those taken in all.
+    fn recent_bytes(&mut self, now: Moment, taken_bytes: u64) -> u64 {
+        if self.0.back().is_none_or(|&(at, _)| at + RECLAIM_INTERVAL <= now) {
+            self.0.push_back((now, taken_bytes));
+        }
+        while self.0.get(1).is_some_and(|&(at, _)| at + LOAD_WINDOW <= now) {
+            self.0.pop_front();
+        }
+        taken_bytes - self.0[0].1
+    }
+}
+
+/// Whether so little is being written that it does not justify the dead space. A busy store keeps
+/// several segments of that, since they are soon overwritten or die by themselves.
+fn is_idle_for(usage: &Usage, recent_bytes: u64, segment_bytes: u64) -> bool {
+    let allowed_bytes = usage.held_bytes / STEADY_WASTE_DIVISOR + recent_bytes;
+    recent_bytes <= segment_bytes / TRICKLE_DIVISOR
+        || recent_bytes <= segment_bytes / LIGHT_DIVISOR && usage.reclaim_bytes > allowed_bytes
+}
+
 /// The task that returns the blocks of pruned and dropped shares to the file system. It ends only
 /// if the store fails.
 pub(super) async fn reclaim(holder: &Holder, store: &Store) -> StoreError {
@@ -110,6 +142,7 @@ pub(super) async fn reclaim(holder: &Holder, store: &Store) -> StoreError {
     let segment_bytes = holder.context.settings.segment_bytes;
     let steady_pause = Duration::from_millis(segment_bytes * 1000 / STEADY_BYTES_PER_S);
     let mut last_steady = env.now();
+    let mut load = Load::default();
     loop {
         if divergence::is_known(&holder.context) {
             env.tick(RECLAIM_INTERVAL).await;
@@ -121,9 +154,12 @@ pub(super) async fn reclaim(holder: &Holder, store: &Store) -> StoreError {
         if is_steady_due {
             last_steady = env.now();
         }
-        // Freeing the last few blocks means copying shares, so do it only when quiet or short of
-        // room.
-        let thorough = holder.is_quiet() || holder.room_of(store) != Room::Plenty;
+        // Freeing the last few blocks means copying shares, so do it only when little is written or
+        // room is short.
+        let recent_bytes = load.recent_bytes(env.now(), holder.taken_bytes.load(Ordering::Relaxed));
+        let thorough = holder.is_quiet()
+            || is_idle_for(&usage, recent_bytes, segment_bytes)
+            || holder.room_of(store) != Room::Plenty;
         let step = move |shares: &ShareStore| match is_steady_due && !thorough {
             true => Ok(shares.write_hints()? | shares.reclaim_steadily()?),
             false => Ok(shares.write_hints()? | shares.reclaim(thorough)?),

@@ -43,7 +43,9 @@ pub(crate) async fn run(server: Arc<Server>) {
             report.index = voter.disk_budget().index_room();
             report.caps = voter.is_leader().then(|| voter.disk_budget().limits().caps);
             report.checkpointed = voter.checkpointed();
-            report.settled_at.take_if(|_| voter.disk_budget().has_excess_archive());
+            report.settled_at.take_if(|&mut at| {
+                voter.disk_budget().has_excess_archive() || voter.has_index_work(at)
+            });
             report.status.index_full = report.index.room >= Room::Reserve;
             report.status.snapshot = voter.snapshot_progress();
             report.is_settled_voter =

@@ -299,6 +299,7 @@ async fn flush(
 
 async fn compact(shared: Arc<Shared>, applies: mpsc::UnboundedSender<Apply>) -> Result<(), Stop> {
     let env = &shared.context.env;
+    let mut idle_at = None;
     loop {
         let flushed = shared.checkpoint.get().applied;
         let index = shared.index.clone();
@@ -309,8 +310,14 @@ async fn compact(shared: Arc<Shared>, applies: mpsc::UnboundedSender<Apply>) -> 
             } else {
                 COMPACTION_PAUSE
             };
+            // The tables that were still pinned at the first idle turn have been freed by the second.
+            if idle_at.replace(flushed) == Some(flushed) {
+                shared.index_rests_at.store(flushed, Ordering::Relaxed);
+            }
             env.timeout(pause, next_flush).await;
         } else {
+            idle_at = None;
+            shared.index_rests_at.store(0, Ordering::Relaxed);
             // The state that was last published pins the tables that compaction has replaced.
             let _ = applies.send(Apply::Entries(VecDeque::new()));
         }
