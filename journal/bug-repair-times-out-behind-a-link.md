@@ -10,7 +10,7 @@ The asker gave up too, and asked another helper. Nobody was told, so the old rep
 The asker answers with those that it has given up, and their frames and their rebuilding are dropped.
 
 - A read does not hedge while most of its fragments are queued, and does not fall back on whole shares while any is.
-- The shares of a volume may queue for any time.
+- The shares of a volume may queue for any time, and a compactor is [taken for idle](bug-idle-server-keeps-its-packs.md) 16 times more slowly while its link has such a queue.
 - A call that waits for a disk is not reported, so a hung disk is given up as before. So is a helper that takes 16 times as long for each byte as another in the same round.
 
 **The cost.** Two new messages, sent only while background work is waiting. An abandoned frame is still sent if its turn comes within a ping's interval.

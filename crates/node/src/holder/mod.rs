@@ -285,7 +285,7 @@ impl Holder {
     /// The holder's part of the status that this server sends its peers.
     pub(crate) fn report(&self) -> Report {
         let repair_level = self.repair_level();
-        let compaction = self.compaction.lock().progress;
+        let compaction = self.compactor_progress();
         // Read the store's usage under this lock, so that a share which has just been pruned shows
         // as space to reclaim.
         let mut planner = self.planner.lock();

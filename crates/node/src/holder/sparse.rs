@@ -7,7 +7,7 @@ use shardwright_core::maintenance::candidates::Partition;
 use shardwright_core::maintenance::compaction::{Emptiest, Scan};
 use shardwright_core::model::ids::{PackId, Serial};
 use shardwright_core::model::rows::Pack;
-use shardwright_env::Moment;
+use shardwright_env::{Class, Moment};
 use shardwright_erasure::Level;
 use shardwright_runtime::rpc::message::Changes;
 
@@ -15,6 +15,8 @@ use super::Holder;
 
 /// A compactor that has work but moves nothing for this long leaves its part to the other servers.
 const STALLED_AFTER: Duration = Duration::from_secs(60);
+/// That time passes this many times more slowly while background work queues for the server's link.
+const QUEUED_DIVISOR: u32 = 16;
 /// It then has no work by which to show that it is well again, so it tries anew after this long.
 const RETRY_AFTER: Duration = Duration::from_secs(600);
 
@@ -43,6 +45,7 @@ pub(super) struct Progress {
     pub(super) compacted_bytes: u64,
     /// Since when the compactor has had work, and has moved nothing.
     fruitless_since: Option<Moment>,
+    looked_at: Moment,
 }
 
 impl Progress {
@@ -118,6 +121,21 @@ impl Holder {
 
     pub(crate) fn compaction_due_bytes(&self) -> u64 {
         self.compaction.lock().progress.due_bytes
+    }
+
+    /// The compactor's progress. One volume may take minutes on a slow link, and to give its packs
+    /// to others would only send them twice. So most of the time spent queueing is forgiven here.
+    pub(super) fn compactor_progress(&self) -> Progress {
+        let (peers, now) = (&self.context.peers, self.env().now());
+        let is_queued =
+            [&peers.outbound, &peers.inbound].iter().any(|it| it.waiting_bytes(Class::Bulk) > 0);
+        let progress = &mut self.compaction.lock().progress;
+        let passed = now.saturating_sub(std::mem::replace(&mut progress.looked_at, now));
+        if is_queued && !progress.is_stalled(now) {
+            let forgiven = passed - passed / QUEUED_DIVISOR;
+            progress.fruitless_since = progress.fruitless_since.map(|at| now.min(at + forgiven));
+        }
+        *progress
     }
 
     /// The compactor begins a round that has packs.
