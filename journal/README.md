@@ -97,6 +97,7 @@ the README's [known issues](../README.md#known-issues).
 **Lost or altered data**
 
 - [Two copies of the directory can give two sets one id](bug-two-sets-with-one-id.md) (open)
+- [A set takes writes in old data directories beneath its mount points](bug-used-mount-points.md) (open)
 - [The mirror follows old copies of the disks once their log has been trimmed](bug-mirror-trimmed-old-disks.md) (open)
 - [`cluster up` deleted the data of a cluster whose creation had been interrupted](bug-cluster-up-deleted-used-directories.md)
 - [A copy of a cluster, configured with other addresses, joined the original](bug-a-copy-joined-the-original.md)
@@ -131,6 +132,7 @@ the README's [known issues](../README.md#known-issues).
 - [The old reading of a wrong clock sided with the next wrong clock](bug-old-clock-reading-votes.md)
 - [`status --wait-up` vouched for the machine that was being replaced](bug-wait-up-vouches-for-the-old-machine.md)
 - [A set that started before its disks were mounted acknowledged writes that the mounts then hid](bug-late-mount-hides-writes.md)
+- [A label that was left beneath a mount point vouched for a late disk](bug-stale-label.md)
 - [One miscoded share gave wrong bytes, and a copy made them permanent](bug-miscoded-share.md)
 
 **Backups and disaster recovery**

@@ -26,6 +26,7 @@ We did not limit rejoins instead. The waiting servers would have served no reads
 ## What is left
 
 Servers whose disks go missing one at a time are each repaired, as after any lost disk. If more than F of those disks are later mounted all at once, that is more than F old disks.
+What they leave beneath the mount points [is a danger too](bug-used-mount-points.md).
 
 ## The cost
 

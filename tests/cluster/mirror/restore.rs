@@ -89,6 +89,26 @@ async fn a_mirror_that_is_far_behind_leaves_the_copy_alone_after_a_recovery_and_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_a_recovery_a_mirror_that_starts_over_keeps_the_objects_that_the_source_has_lost() {
+    let (mut source, copy) = (with_dedicated_voters().await, Cluster::new(1).await);
+    put(&source, "kept deleted", "old").await;
+    stop_the_survivor(&mut source).await;
+    put(&source, "lost", "old").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    recover(&mut source).await;
+
+    let mut mirror = start(&source, &mut command(&source, &copy, "--start-over"));
+    caught_up(&source).await;
+    put(&source, "fresh", "new").await;
+    source.client().delete(BUCKET, "deleted").await.unwrap();
+    caught_up(&source).await;
+    assert_holds(&copy, "kept=old lost=old fresh=new deleted").await;
+    mirror.stop(Signal::TERM).await;
+    succeeds(&mut command(&source, &copy, "--once --delete-extra")).await;
+    assert_copied(&source, &copy).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restoring_last_nights_copy_keeps_the_newer_writes_that_a_recovery_has_kept() {
     let (mut source, copy) = (with_dedicated_voters().await, Cluster::new(1).await);
     put(&source, "unchanged overwritten deleted", "yesterday").await;

@@ -3,10 +3,11 @@
 use std::fs;
 use std::path::PathBuf;
 
+use futures::future::try_join_all;
 use shardwright_client::Status;
 
 use super::{SIZES, two_sets_with_values_in_the_second, write_in_turn};
-use crate::harness::{BUCKET, Cluster, KIB, Values, files};
+use crate::harness::{BUCKET, Cluster, KIB, Values, expect_failure, files};
 
 /// A directory that is a disk of its own, and is not mounted.
 struct Unmounted {
@@ -20,6 +21,14 @@ impl Unmounted {
         fs::rename(&point, &disk).unwrap();
         fs::create_dir(&point).unwrap();
         Unmounted { point, disk }
+    }
+
+    /// Swaps the disk and what is beneath its mount point, as mounting or unmounting it does.
+    fn toggle(&self) {
+        let aside = self.disk.with_extension("aside");
+        for (from, to) in [(&self.point, &aside), (&self.disk, &self.point), (&aside, &self.disk)] {
+            fs::rename(from, to).unwrap();
+        }
     }
 
     fn mount(self) {
@@ -66,6 +75,48 @@ async fn new_values_avoid_a_set_that_started_before_its_data_directories_were_mo
     mount(&mut cluster, 1, disks).await;
     values.check(&cluster.client()).await;
     cluster.settled().await;
+}
+
+/// Each server of the second set runs without its disk once, and is repaired beneath the mount point.
+/// Then all the disks are late at once.
+async fn write_beside_used_mount_points(path: &str) -> (Cluster, Values) {
+    let (mut cluster, mut values) = two_sets_with_values_in_the_second(3).await;
+    let (ids, mut disks) = (cluster.set(1), Vec::new());
+    for &id in &ids {
+        cluster.kill(&[id]);
+        let point = cluster.data_dir(id).join(path).components().collect();
+        let disk = Unmounted::new(&cluster, id, point);
+        cluster.start(&[id]);
+        cluster.recovered().await;
+        cluster.kill(&[id]);
+        disk.toggle();
+        cluster.start(&[id]);
+        cluster.recovered().await;
+        disks.push(disk);
+    }
+    cluster.kill(&ids);
+    disks.iter().for_each(Unmounted::toggle);
+    cluster.start(&ids);
+    cluster.serving().await;
+    for id in cluster.all() {
+        write_in_turn(&cluster, id, &mut values, 3).await;
+    }
+    mount(&mut cluster, 1, disks).await;
+    (cluster, values)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_values_avoid_late_shares_although_each_mount_point_has_been_used_before() {
+    let (cluster, values) = write_beside_used_mount_points("shares").await;
+    values.check(&cluster.client()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_values_avoid_late_data_directories_although_each_mount_point_has_been_used_before() {
+    let (cluster, values) = write_beside_used_mount_points("").await;
+    let server = cluster.at(0);
+    let reads = try_join_all(values.keys().map(|key| values.read(&server, key))).await;
+    expect_failure("used-mount-points", reads.map(drop));
 }
 
 /// With no values to repair, nothing but the label shows that the disks are missing.

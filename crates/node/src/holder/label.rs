@@ -6,6 +6,9 @@
 //!
 //! A server writes its label when it has been repaired while F+1 others have theirs, or when an
 //! operator reopens its set. So once more than F have none, only their disks or an operator can end that.
+//!
+//! A label that was written beneath a mount point stays there, and shows again when the disk is next
+//! late. So each such label has a higher number than the last, and only the newest counts.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -29,6 +32,8 @@ const INTERVAL: Duration = Duration::from_millis(250);
 const PEERS_NOTICE: Duration = Duration::from_secs(2);
 /// The note in the data directory that holds an [`Unlabelled`].
 const UNLABELLED: &str = "unlabelled";
+/// The note in the data directory that holds the number of the newest label, unless that is 0.
+const LABELLED: &str = "labelled";
 
 /// Why a `shares/` has no label yet, although nothing has happened to it.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,24 +51,38 @@ impl Unlabelled {
     }
 }
 
-/// The label is an empty file, so that it can neither rot nor fail to fit.
+/// The label has no blocks, so that it can neither rot nor fail to fit. Its length is its number.
 fn path(context: &Context) -> String {
     let Owner { cluster, server } = context.identity.owner();
     format!("shares/{cluster:016x}-{server}-shares.label")
 }
 
-/// Whether the label is there. An error other than its absence says nothing.
-fn find(context: &Context) -> Option<bool> {
+fn newest_number(context: &Context) -> Result<u64, Stop> {
+    Ok(notes::recall(context, LABELLED)?.unwrap_or(0))
+}
+
+/// Whether the newest label is there. An error other than its absence says nothing.
+fn find(context: &Context, newest: u64) -> Option<bool> {
     match context.disk.stamp(&path(context)) {
-        Ok(_) => Some(true),
+        Ok(stamp) => Some(stamp.size >= newest),
         Err(error) => (error.kind() == ErrorKind::NotFound).then_some(false),
     }
 }
 
-fn write(context: &Context) -> Result<(), StoreError> {
+/// Writes a label that outdates all others.
+fn replace(context: &Context, number: u64) -> Result<(), StoreError> {
+    note::save(&*context.disk, context.identity.owner(), LABELLED, &number)?;
+    write(context, number)
+}
+
+fn write(context: &Context, number: u64) -> Result<(), StoreError> {
     let (disk, path) = (&context.disk, path(context));
     disk.create_dir("shares").map_err(|error| StoreError::io(&path, error))?;
-    disk.create(&path).map_err(|error| StoreError::io(&path, error))?;
+    let file = disk.create(&path).map_err(|error| StoreError::io(&path, error))?;
+    if number > 0 {
+        file.truncate(number).map_err(|error| StoreError::io(&path, error))?;
+        file.sync().map_err(|error| StoreError::sync(&path, error))?;
+    }
     disk.sync_dir("shares").map_err(|error| StoreError::sync(&path, error))?;
     if disk.remove(UNLABELLED).is_ok() {
         disk.sync_dir("").map_err(|error| StoreError::sync(UNLABELLED, error))?;
@@ -74,16 +93,17 @@ fn write(context: &Context) -> Result<(), StoreError> {
 /// Whether `shares/` has its label, which it gets now if it is to be adopted. The share store must be
 /// open. It blocks on the disk.
 pub(crate) fn examine(context: &Context) -> Result<bool, Stop> {
+    let newest = newest_number(context)?;
     let is_adopted = match notes::recall(context, UNLABELLED)? {
-        None => return Ok(find(context) == Some(true)),
+        None => return Ok(find(context, newest) == Some(true)),
         Some(Unlabelled::Founded) => true,
         Some(Unlabelled::Upgraded) => {
-            find(context) == Some(true)
+            find(context, newest) == Some(true)
                 || ShareStore::has_segments(&*context.disk, context.identity.owner())?
         }
     };
     if is_adopted {
-        write(context)?;
+        write(context, newest)?;
     }
     Ok(is_adopted)
 }
@@ -94,11 +114,13 @@ pub(super) async fn keep(holder: Arc<Holder>, order: Order) -> Result<(), Stop> 
     let (context, has_label) = (&holder.context, &holder.has_label);
     let recall = |context: &Context| notes::recall(context, UNLABELLED);
     let is_upgraded = on_disk(context, recall).await? == Some(Unlabelled::Upgraded);
+    let mut newest = on_disk(context, newest_number).await?;
     let mut has_had_label = has_label.load(Ordering::Relaxed);
     // The Raft index at which the label was missed. An operator's word counts only after that.
     let mut missed_at = None;
     loop {
         context.env.tick(INTERVAL).await;
+        let find = move |context: &Context| find(context, newest);
         match (on_disk(context, find).await, has_label.load(Ordering::Relaxed)) {
             (Some(true), _) if !has_had_label => {
                 return Err(Stop::Restart("the disk of shares/ has been mounted".into()));
@@ -120,8 +142,9 @@ pub(super) async fn keep(holder: Arc<Holder>, order: Order) -> Result<(), Stop> 
                         && (is_upgraded && !has_had_label
                             || context.peers.set_health().has_labelled_majority());
                 // If this fails, as on a full disk, it is tried again.
-                if is_due && on_disk(context, write).await.is_ok() {
-                    (has_had_label, missed_at) = (true, None);
+                let replace = move |context: &Context| replace(context, newest + 1);
+                if is_due && on_disk(context, replace).await.is_ok() {
+                    (has_had_label, missed_at, newest) = (true, None, newest + 1);
                     has_label.store(true, Ordering::Relaxed);
                 }
             }
