@@ -97,6 +97,7 @@ the README's [known issues](../README.md#known-issues).
 **Lost or altered data**
 
 - [Two copies of the directory can give two sets one id](bug-two-sets-with-one-id.md) (open)
+- [A server that followed a history that was given up halts the voters again](bug-given-up-history-halts-again.md) (open)
 - [A set takes writes in old data directories beneath its mount points](bug-used-mount-points.md) (open)
 - [The mirror follows old copies of the disks once their log has been trimmed](bug-mirror-trimmed-old-disks.md) (open)
 - [`cluster up` deleted the data of a cluster whose creation had been interrupted](bug-cluster-up-deleted-used-directories.md)

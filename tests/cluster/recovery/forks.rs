@@ -6,13 +6,15 @@
 use std::fs;
 use std::time::Duration;
 
+use anyhow::anyhow;
 use shardwright_client::Status;
 
 use super::{DiskRollback, SIZES, two_sets_with_values_in_the_second, write_in_turn};
 use crate::faults::proxy::{Proxy, both_ways};
 use crate::harness::monitoring::watch;
 use crate::harness::{
-    BUCKET, Cluster, KIB, UNCACHED, Value, Values, fails, files, shardwright, succeeds,
+    BUCKET, Cluster, KIB, UNCACHED, Value, Values, eventually, expect_failure, fails, files,
+    shardwright, succeeds,
 };
 use crate::lost_disks::assert_all_refuse;
 
@@ -271,6 +273,39 @@ async fn voters_halt_on_meeting_a_set_that_followed_a_longer_history_and_lose_no
     fork.keep(&SECOND_SIDE, None).await;
     fork.cluster.serving().await;
     fork.second.check(&fork.cluster.client()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_server_that_was_away_when_its_history_was_given_up_does_not_halt_the_voters() {
+    let plan = Plan { sets: 2, holders_are_dead: true, is_first_followed: true, ..USUAL };
+    let mut fork = Fork::prepare(plan).await;
+    write_in_turn(&fork.cluster, AWAY[0], &mut fork.second, FEW).await;
+    fork.cluster.resume(&fork.cluster.set(1));
+    for id in SECOND_SIDE {
+        fork.cluster.until(id, "the fork to be reported", has_diverged).await;
+    }
+    let absent = fork.cluster.set(1)[0];
+    let note = fork.cluster.data_dir(absent).join("followed");
+    // The note is saved once a second.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    fork.cluster.kill(&fork.cluster.running());
+    let followed = fs::read(&note).unwrap();
+    fork.proxy.cut([]);
+    fork.keep(&SECOND_SIDE, None).await;
+    let cluster = &mut fork.cluster;
+    cluster.serving().await;
+
+    cluster.kill(&[absent]);
+    fs::write(note, followed).unwrap();
+    cluster.start(&[absent]);
+    let verdict = eventually("the server to serve, or the voters to halt", async || {
+        if has_diverged(&cluster.at(AWAY[0]).status().await?) {
+            return Ok(Err(anyhow!("the voters have halted again")));
+        }
+        cluster.at(absent).health().await?;
+        Ok(Ok(()))
+    });
+    expect_failure("given-up-history-halts-again", verdict.await);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -116,7 +116,7 @@ async fn new_values_avoid_late_data_directories_although_each_mount_point_has_be
     let (cluster, values) = write_beside_used_mount_points("").await;
     let server = cluster.at(0);
     let reads = try_join_all(values.keys().map(|key| values.read(&server, key))).await;
-    expect_failure("used-mount-points", reads.map(drop));
+    expect_failure("used-mount-points", reads.map(drop).map_err(Into::into));
 }
 
 /// With no values to repair, nothing but the label shows that the disks are missing.
