@@ -51,10 +51,13 @@ impl Unlabelled {
     }
 }
 
-/// The label has no blocks, so that it can neither rot nor fail to fit. Its length is its number.
-fn path(context: &Context) -> String {
+/// The label is an empty file, so that it can neither rot nor fail to fit.
+fn path(context: &Context, number: u64) -> String {
     let Owner { cluster, server } = context.identity.owner();
-    format!("shares/{cluster:016x}-{server}-shares.label")
+    match number {
+        0 => format!("shares/{cluster:016x}-{server}-shares.label"),
+        _ => format!("shares/{cluster:016x}-{server}-shares{number}.label"),
+    }
 }
 
 fn newest_number(context: &Context) -> Result<u64, Stop> {
@@ -63,8 +66,8 @@ fn newest_number(context: &Context) -> Result<u64, Stop> {
 
 /// Whether the newest label is there. An error other than its absence says nothing.
 fn find(context: &Context, newest: u64) -> Option<bool> {
-    match context.disk.stamp(&path(context)) {
-        Ok(stamp) => Some(stamp.size >= newest),
+    match context.disk.stamp(&path(context, newest)) {
+        Ok(_) => Some(true),
         Err(error) => (error.kind() == ErrorKind::NotFound).then_some(false),
     }
 }
@@ -75,14 +78,14 @@ fn replace(context: &Context, number: u64) -> Result<(), StoreError> {
     write(context, number)
 }
 
+/// Writes label 0 too, which is the one that counts if the note is lost.
 fn write(context: &Context, number: u64) -> Result<(), StoreError> {
-    let (disk, path) = (&context.disk, path(context));
+    let (disk, first, path) = (&context.disk, path(context, 0), path(context, number));
     disk.create_dir("shares").map_err(|error| StoreError::io(&path, error))?;
-    let file = disk.create(&path).map_err(|error| StoreError::io(&path, error))?;
     if number > 0 {
-        file.truncate(number).map_err(|error| StoreError::io(&path, error))?;
-        file.sync().map_err(|error| StoreError::sync(&path, error))?;
+        disk.create(&first).map_err(|error| StoreError::io(&first, error))?;
     }
+    disk.create(&path).map_err(|error| StoreError::io(&path, error))?;
     disk.sync_dir("shares").map_err(|error| StoreError::sync(&path, error))?;
     if disk.remove(UNLABELLED).is_ok() {
         disk.sync_dir("").map_err(|error| StoreError::sync(UNLABELLED, error))?;
