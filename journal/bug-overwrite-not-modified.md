@@ -12,3 +12,6 @@ object that it replaces. If that object's date lies ahead, as when an earlier bu
 As in S3, two writes within one second have the same `Last-Modified`.
 
 **Tests.** `an_overwrite_is_modified_whichever_clock_is_wrong`, and `a_date_that_lies_ahead_moves_only_its_own_key_and_outlives_a_delete`.
+
+**A bug that the fix caused.** A tombstone was at first named by its whole key, twice, so deleting a key whose date lay ahead made the index larger. The simulator found full voters that deletes then
+could not free, in 2 of 150 runs that filled them. A tombstone is now named by a checksum of the key. Test: `deleting_a_long_key_whose_date_lies_ahead_frees_room_in_the_index`.

@@ -166,6 +166,8 @@ class Restarts:
         hidden = [s for s in self.pick(self.tolerated) if s in self.voters]
         lost = self.random.choice([s for s in self.voters if s not in hidden])
         before = self.incarnations(hidden)
+        # A server restarts rather than write into a log that has lost its name.
+        self.note_signal(hidden, None)
         for server in hidden:
             self.cluster.set_aside(server, "raft")
         time.sleep(1)

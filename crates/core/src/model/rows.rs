@@ -5,10 +5,10 @@
 //! | `a` position | an appended [`Value`] |
 //! | `b` number, inverted | a [`Fallback`](super::losses::Fallback), after a recovery |
 //! | `c` bucket | its [`Usage`], if it has any objects |
-//! | `d` the key of an object's row | a tombstone: the date of a deleted object, until that has passed |
+//! | `d` bucket, 0, a checksum of the key | a tombstone: the date of a deleted object, until that has passed |
 //! | `e` rule, first key | when to scan a run of keys for [expiry](crate::maintenance::expiry) |
 //! | `f` rule, that time, first key | nothing: the same runs, by time |
-//! | `g` that date, the key of the object's row | nothing: the tombstones, by date |
+//! | `g` that date, bucket, 0, that checksum | nothing: the tombstones, by date |
 //! | `h` last position | the [`Op`](shardwright_api::Op)s of one batch: history |
 //! | `i` idempotency key | the position and tag of its append, or of a completed upload |
 //! | `j` position | that idempotency key again, so that the oldest can be found |
@@ -254,18 +254,26 @@ pub(crate) fn number_in(key: &[u8]) -> Result<u16> {
     Ok(u16::from_be_bytes(tail(key)?))
 }
 
-pub(crate) fn tombstone(object: &[u8]) -> Vec<u8> {
-    [b"d", object].concat()
+/// What the tombstones of an object's row are named by. It is short however long the key is, so that
+/// a delete frees room in the index. Only keys of one bucket can share a name.
+pub(crate) fn tombstone_name(object: &[u8]) -> Vec<u8> {
+    let bucket = object.split_inclusive(|&byte| byte == 0).next().unwrap_or_default();
+    let checksum = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, object);
+    [bucket.get(1..).unwrap_or_default(), &checksum.to_be_bytes()].concat()
 }
 
-pub(crate) fn tombstone_by_date(date_ms: u64, object: &[u8]) -> Vec<u8> {
-    [b"g", &date_ms.to_be_bytes()[..], object].concat()
+pub(crate) fn tombstone(name: &[u8]) -> Vec<u8> {
+    [b"d", name].concat()
+}
+
+pub(crate) fn tombstone_by_date(date_ms: u64, name: &[u8]) -> Vec<u8> {
+    [b"g", &date_ms.to_be_bytes()[..], name].concat()
 }
 
 /// The reverse of [`tombstone_by_date`].
 pub(crate) fn tombstone_in(key: &[u8]) -> Result<(u64, &[u8])> {
-    let ([_, date @ ..], object) = key.split_first_chunk::<9>().ok_or_else(too_short)?;
-    Ok((u64::from_be_bytes(*date), object))
+    let ([_, date @ ..], name) = key.split_first_chunk::<9>().ok_or_else(too_short)?;
+    Ok((u64::from_be_bytes(*date), name))
 }
 
 pub(crate) fn write_result(id: &WriteId) -> Vec<u8> {

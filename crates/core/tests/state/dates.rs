@@ -37,6 +37,20 @@ fn a_date_that_lies_ahead_moves_only_its_own_key_and_outlives_a_delete() {
 }
 
 #[test]
+fn deleting_a_long_key_whose_date_lies_ahead_frees_room_in_the_index() {
+    let (mut story, now, long) = (Story::new(), Time::exactly(NOW_MS), "k".repeat(300));
+    let bytes = |story: &Story| {
+        let rows = story.state.all_rows().unwrap().into_iter();
+        let of_keys = rows.filter(|(key, _)| b"dgo".contains(&key[0]));
+        of_keys.map(|(key, row)| key.len() + row.len()).sum::<usize>()
+    };
+    dated(&mut story, Time { latest_ms: NOW_MS + HOUR_MS, ..now }, &long);
+    let before = bytes(&story);
+    write(&mut story, now, delete(&long));
+    assert!((1..before / 4).contains(&bytes(&story)));
+}
+
+#[test]
 fn no_date_goes_back_with_a_new_leader_but_dates_follow_clocks_that_were_all_fast() {
     let mut story = Story::new();
     write(&mut story, Time::exactly(NOW_MS), put("k"));

@@ -84,7 +84,7 @@ fn dated_batches_and_what_they_store_are_encoded_as_they_always_were() {
     let index: Vec<u8> = rows.into_iter().flat_map(|(key, value)| [key, value].concat()).collect();
     assert_eq!(
         [(log.len(), checksum(&log)), (index.len(), checksum(&index))],
-        [(132, 620264183), (379, 2447569211)]
+        [(132, 620264183), (391, 3832573959)]
     );
     let meta = &*story.state.meta;
     assert_eq!(ClusterMeta::decode(&meta.encode()).unwrap(), *meta);

@@ -336,8 +336,12 @@ impl Injector {
     /// Waits while a fault lasts, but not past the end of the faults, nor once the budget is
     /// exceeded.
     async fn linger(&mut self, max_ms: u64) {
-        let left = self.until.saturating_sub(self.cluster.world.now());
         let duration = self.rng.millis(2..=max_ms).max(self.rng.millis(2..=max_ms));
+        self.linger_for(duration).await;
+    }
+
+    async fn linger_for(&mut self, duration: Duration) {
+        let left = self.until.saturating_sub(self.cluster.world.now());
         select(
             Box::pin(self.cluster.sleep(duration.min(left))),
             Box::pin(self.early_end.signalled()),

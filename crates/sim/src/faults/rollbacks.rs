@@ -1,5 +1,7 @@
 //! Disks that are rolled back, lose the end of their Raft log, or are lost and then found.
 
+use std::time::Duration;
+
 use shardwright_env::{Disk, DiskImage, MemoryDisk};
 
 use super::{Injector, replace_disk};
@@ -191,6 +193,10 @@ impl Injector {
             cluster.start(id);
         }
         self.linger(12_000).await;
+        // Few of those waits are long enough for a rejoin.
+        if self.rng.chance(0.15) {
+            self.linger_for(Duration::from_secs(7)).await;
+        }
         for id in victims {
             let is_there = |name: &str| {
                 let names = cluster.disk(id).copy().list("").expect("a sound disk");

@@ -47,7 +47,7 @@ impl Machine {
         if !self.is_batch_timed {
             return Ok(now_ms);
         }
-        Ok(match replaced_ms.max(self.take_tombstone(row)?) {
+        Ok(match replaced_ms.max(self.take_tombstone(&rows::tombstone_name(row))?) {
             // HTTP's dates have whole seconds, and the next one may be long in coming.
             Some(last_ms) if last_ms > now_ms.saturating_add(JITTER_MS) => {
                 last_ms.saturating_add(1000)
@@ -57,24 +57,28 @@ impl Machine {
     }
 
     /// Remembers the date of an object that is deleted, unless every later date is after it anyway.
-    pub(super) fn leave_tombstone(&mut self, row: &[u8], date_ms: u64) {
-        let additions = &mut self.meta.additions;
+    pub(super) fn leave_tombstone(&mut self, row: &[u8], date_ms: u64) -> Result<()> {
+        let additions = &self.meta.additions;
         let keeps_time = self.is_batch_timed || additions.passed_ms > 0;
         if keeps_time && date_ms > additions.passed_ms {
+            let name = rows::tombstone_name(row);
+            let date_ms = date_ms.max(self.take_tombstone(&name)?.unwrap_or(0));
+            let additions = &mut self.meta.additions;
             additions.tombstones += 1;
             additions.tombstones_from_ms = additions.tombstones_from_ms.min(date_ms);
-            self.buffer.put(rows::tombstone(row), &date_ms);
-            self.buffer.put(rows::tombstone_by_date(date_ms, row), &());
+            self.buffer.put(rows::tombstone(&name), &date_ms);
+            self.buffer.put(rows::tombstone_by_date(date_ms, &name), &());
         }
+        Ok(())
     }
 
-    fn take_tombstone(&mut self, row: &[u8]) -> Result<Option<u64>> {
+    fn take_tombstone(&mut self, name: &[u8]) -> Result<Option<u64>> {
         if self.meta.additions.tombstones == 0 {
             return Ok(None);
         }
-        let Some(date_ms) = self.buffer.get(&rows::tombstone(row))? else { return Ok(None) };
-        self.buffer.remove(rows::tombstone(row));
-        self.buffer.remove(rows::tombstone_by_date(date_ms, row));
+        let Some(date_ms) = self.buffer.get(&rows::tombstone(name))? else { return Ok(None) };
+        self.buffer.remove(rows::tombstone(name));
+        self.buffer.remove(rows::tombstone_by_date(date_ms, name));
         self.meta.additions.tombstones -= 1;
         Ok(Some(date_ms))
     }
@@ -94,9 +98,9 @@ impl Machine {
                 self.meta.additions.tombstones_from_ms = passed_ms;
                 break;
             };
-            let (date_ms, row) = rows::tombstone_in(&key)?;
+            let (date_ms, name) = rows::tombstone_in(&key)?;
             self.meta.additions.tombstones_from_ms = date_ms;
-            self.take_tombstone(row)?;
+            self.take_tombstone(name)?;
         }
         Ok(())
     }

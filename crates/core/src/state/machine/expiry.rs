@@ -52,7 +52,7 @@ impl Machine {
                             .expect("there is no condition");
                         // A rule with a date can delete an object whose own date lies ahead.
                         if info.modified_ms > time_ms {
-                            self.leave_tombstone(&row, info.modified_ms);
+                            self.leave_tombstone(&row, info.modified_ms)?;
                         }
                         self.buffer.remove(row);
                         self.meta.position += 1;

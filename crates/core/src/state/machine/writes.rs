@@ -170,7 +170,7 @@ impl Machine {
             }
             None => {
                 if let Some(date_ms) = replaced_ms {
-                    self.leave_tombstone(&row, date_ms);
+                    self.leave_tombstone(&row, date_ms)?;
                     self.buffer.remove(row);
                 }
                 Op::Delete { key }
