@@ -23,7 +23,7 @@ The recovery applied the whole Raft log, on the premise that shares are stored b
 ## The fix
 
 Each put, completion, repeated part and move beyond the survivor's commit index leaves a *fallback* row, and what it replaced stays live (`core/src/state/machine/fallbacks.rs`). The new leader asks the sets about the
-write's packs, as `lost` does. If they can be read, the write stands. If they are gone, it is undone, the last write to a key first. If absent servers could decide it, it waits.
+write's packs, as `lost` does. If they can be read, the write stands. If they are gone, it is undone, the last write to a key or to its parts first. If absent servers could decide it, it waits.
 Undoing takes no position, so the key is just as if the write had been lost with the others. A delete has no bytes, and stands. [Neither side's shares are freed](bug-recovery-frees-lost-history.md) until an operator says so.
 
 ## The cost

@@ -103,6 +103,13 @@ impl State {
                 continue;
             }
             let value = self.view.get(&row_key)?.map(|row| rows::decode(&row)).transpose()?;
+            // An object is judged only once the later writes to its parts have been.
+            if let Some(Value { layout: Some(layout), .. }) = &value {
+                let parts = rows::part(layout.upload, 0)..rows::after_parts(layout.upload);
+                if rows_seen.range(parts).next().is_some() {
+                    continue;
+                }
+            }
             let packs = match (value.filter(|value| fallback.applies_to(value)), fallback) {
                 (None, _) => Vec::new(),
                 (Some(_), Fallback::Move { copy, .. }) => vec![(copy.set, copy.pack)],

@@ -20,7 +20,11 @@ impl Story {
     }
 
     fn move_object(&mut self) {
-        let (name, from) = (Name::Key(key("k")), self.object().unwrap().extents[0]);
+        self.move_value(Name::Key(key("k")));
+    }
+
+    fn move_value(&mut self, name: Name) {
+        let from = self.state.value(&name).unwrap().unwrap().extents[0];
         let mut batch = self.batch(1, [put("")]);
         batch.writes[0].action = Action::Move { name, pack: from.pack, offset: from.offset };
         self.outcome(&batch);
@@ -107,4 +111,15 @@ fn a_part_that_was_sent_again_in_doubt_goes_back_to_the_acknowledged_one() {
     story.write([part(upload, 1)]);
     assert_eq!(story.settle(&[story.newest_pack()]), 1);
     assert_eq!(story.state.part_values(upload, &[1]).unwrap(), before);
+}
+
+#[test]
+fn a_doubtful_completion_stands_if_only_a_later_move_of_its_part_is_gone() {
+    let mut story = Story::new();
+    let upload = story.upload([1, 2]);
+    story.machine.doubt_further_entries();
+    story.write([complete(upload, &[1, 2])]);
+    let completed = story.object();
+    story.move_value(Name::Part { upload, number: 1 });
+    assert_eq!((story.settle(&[story.newest_pack()]), story.object()), (2, completed));
 }
