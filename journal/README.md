@@ -159,6 +159,7 @@ the README's [known issues](../README.md#known-issues).
 
 **Wrong answers**
 
+- [Broken links between sets are not counted as failures](bug-links-between-sets-are-not-counted.md)
 - [`may-stop` allowed stopping the only voter that a subscriber reached](bug-may-stop-strands-subscribers.md)
 - [A server judged `settled` by caps that nobody enforced](bug-settled-by-own-caps.md)
 - [One voter's `[tuning]` made a retried append happen twice](bug-tuning-repeated-appends.md)

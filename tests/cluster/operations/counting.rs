@@ -1,13 +1,13 @@
 //! Servers that are faulty although they ping. `status`, `may-stop`, `--wait-up` and `health` must
 //! all count them.
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use rustix::process::Signal;
 use shardwright_client::{NodeState, Status};
 
 use super::command;
 use crate::faults::proxy::{Proxy, both_ways};
-use crate::harness::{Cluster, eventually, fails, succeeds};
+use crate::harness::{Cluster, eventually, expect_failure, fails, succeeds};
 
 async fn may_stop(cluster: &Cluster, ids: &str) {
     let mut command =
@@ -89,6 +89,20 @@ async fn the_only_voter_that_a_subscriber_reaches_takes_it_along_when_it_stops()
     may_stop(&cluster, "1 --server 4").await;
     let refusal = fails(&mut command(&cluster, "may-stop --server 0 --server 4")).await;
     assert!(refusal.contains("do not stop"), "{refusal}");
+}
+
+#[tokio::test]
+async fn may_stop_sees_a_subscribers_only_voter_when_it_is_given_endpoints() {
+    let (cluster, proxy) = proxied(2, 3).await;
+    may_stop(&cluster, "0 --server 4").await;
+    proxy.cut(both_ways(&[3], &[1, 2]));
+    let ask = format!("may-stop --server 0 --server 4 --endpoints {}", cluster.endpoint(0));
+    let answer = tokio::process::Command::from(command(&cluster, &ask)).output().await.unwrap();
+    let verdict = match answer.status.success() {
+        true => Err(anyhow!("it says yes")),
+        false => Ok(()),
+    };
+    expect_failure("links-between-sets-are-not-counted", verdict);
 }
 
 #[tokio::test]
