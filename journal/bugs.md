@@ -695,6 +695,9 @@ the flash was back. It now refuses. `cluster recover` overlooked the drives too,
 **`drive add` accepted a directory inside another drive,** or inside `data_dir` by way of a symbolic link. It also accepted a copy of a listed drive. After a restart the server could then use the stale copy,
 and report the original as failed. Test: `a_new_drive_must_be_separate_from_the_servers_other_disks`.
 
+**The simulator took an old report for the end of a drive's loss** (seed 3955 with three servers). It destroyed a drive that the server had opened 160 ms before, while the server's last report still said "up, and the drive has failed". So the audit
+counted on shares that the simulator itself had destroyed. The server noticed the loss and was `recovering`, as it should. The simulator now waits for a newer report before it destroys that drive.
+
 ## Seen and not yet fixed
 
 **`a_full_cluster_recovers_though_its_sparse_packs_are_volumes` failed once, and its message was lost.** We fixed a bug that would explain it, in which `settled` was said too early, but about 300 runs did not reproduce the failure itself.

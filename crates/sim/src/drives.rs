@@ -31,6 +31,11 @@ pub struct Bay {
 }
 
 impl Bay {
+    /// Whether a process holds the drive's lock.
+    pub fn is_open(&self) -> bool {
+        self.lock.as_ref().is_some_and(|lock| lock.strong_count() > 0)
+    }
+
     /// Makes the server's handles fail. With `loses_power`, unsynced writes are at risk too.
     pub fn disconnect(&mut self, loses_power: bool) {
         self.lock = None;
@@ -123,7 +128,7 @@ impl Drives for Bays {
         if !bay.is_mounted {
             return Ok(self.mount_point.shared());
         }
-        if bay.lock.as_ref().is_some_and(|lock| lock.strong_count() > 0) {
+        if bay.is_open() {
             return Err(io::ErrorKind::ResourceBusy.into());
         }
         let disk = bay.disk.for_process().shared();

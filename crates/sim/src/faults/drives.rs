@@ -227,6 +227,9 @@ impl Injector {
                 with_bay(&cluster, other, |bay| (bay.is_mounted, bay.is_taken) = (true, false));
             }
             self.watch_shares(place, &mut good, 20).await;
+            while reports_an_earlier_loss(&cluster, place) {
+                cluster.sleep(Duration::from_millis(20)).await;
+            }
             with_bay(&cluster, place, erase);
         }
         self.replace_later(place);
@@ -307,6 +310,14 @@ pub fn rot_drive(disk: &MemoryDisk, id: usize) {
         let footer = bytes.last_chunk().map_or(0, |&last| u64::from_le_bytes(last));
         (0..footer.min(bytes.len() as u64)).step_by(29).for_each(|at| disk.flip_bit(path, at, 0));
     }
+}
+
+/// Whether a server has opened a drive again since its last report, which still says that the drive
+/// has failed. That report would be taken for the end of the drive's next loss.
+fn reports_an_earlier_loss(cluster: &Cluster, place @ (id, _): Place) -> bool {
+    let (path, is_open) = with_bay(cluster, place, |bay| (bay.path.clone(), bay.is_open()));
+    let state = cluster.own_status(id).and_then(|status| state_of(&status, &path));
+    is_open && state == Some(DriveState::Failed)
 }
 
 fn erase(bay: &mut Bay) {
