@@ -13,7 +13,7 @@ mod gateways;
 mod merging;
 pub mod proxy;
 mod pruning;
-mod raft_log;
+pub mod raft_log;
 mod volumes;
 mod zones;
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use shardwright_core::model::record::{Batch, Record};
-use shardwright_store::{OsDisk, RaftLog};
+use shardwright_store::{OsDisk, RaftLog, Recovered};
 
 use crate::harness::{Cluster, RAFT_LOG, files};
 
@@ -18,13 +18,18 @@ pub struct Logged {
 
 /// Opens a copy, because opening a log may change it. A copy of a log that is being written may be
 /// invalid, so the caller should retry after an error.
-pub fn read(cluster: &Cluster, id: usize) -> Result<Logged> {
+pub fn recover(cluster: &Cluster, id: usize) -> Result<Recovered> {
     let copy = tempfile::tempdir_in(cluster.site.dir())?;
     fs::create_dir(copy.path().join(RAFT_LOG))?;
     for file in files::under(&cluster.data_dir(id).join(RAFT_LOG)) {
         fs::copy(&file, copy.path().join(file.strip_prefix(cluster.data_dir(id))?))?;
     }
-    let (_, recovered) = RaftLog::open(Arc::new(OsDisk::open(copy.path())?), cluster.owner(id))?;
+    Ok(RaftLog::open(Arc::new(OsDisk::open(copy.path())?), cluster.owner(id))?.1)
+}
+
+/// The batches of what [`recover`] finds.
+pub fn read(cluster: &Cluster, id: usize) -> Result<Logged> {
+    let recovered = recover(cluster, id)?;
     let batches = recovered.entries.iter().filter_map(|entry| match Record::decode(&entry.data)? {
         Record::Batch(batch) => Some((entry.index, batch)),
         _ => None,

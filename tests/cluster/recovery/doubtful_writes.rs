@@ -10,7 +10,10 @@ use bytes::Bytes;
 use md5::{Digest, Md5};
 
 use super::disaster::{recover, with_dedicated_voters};
-use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, eventually, files, shardwright, succeeds};
+use crate::faults::raft_log;
+use crate::harness::{
+    BUCKET, Cluster, KIB, MIB, Value, eventually, files, shardwright, succeeds, within,
+};
 
 fn contains(dir: &Path, bytes: &[u8]) -> bool {
     let mut contents = files::under(dir).into_iter().filter_map(|path| fs::read(path).ok());
@@ -30,6 +33,13 @@ async fn freed(cluster: &Cluster, value: &Bytes) {
     .await
 }
 
+fn has_logged(cluster: &Cluster, id: usize, value: &Bytes) -> anyhow::Result<()> {
+    let md5 = Md5::digest(value);
+    let entries = raft_log::recover(cluster, id)?.entries;
+    ensure!(entries.iter().any(|entry| entry.data.windows(md5.len()).any(|it| it == &md5[..])));
+    Ok(())
+}
+
 /// Kills the voters, the leader last, once it alone has logged a put. Returns the leader.
 pub async fn log_without_committing(cluster: &mut Cluster, key: &str, value: &Bytes) -> usize {
     loop {
@@ -39,10 +49,15 @@ pub async fn log_without_committing(cluster: &mut Cluster, key: &str, value: &By
         cluster.kill(&cluster.all_but(&[&[leader], &cluster.set(1)[..]].concat()));
         let client = cluster.at(leader);
         let put = client.put(BUCKET, key, value.clone());
-        assert!(!matches!(tokio::time::timeout(Duration::from_secs(2), put).await, Ok(Ok(_))));
+        let logged = within(Duration::from_secs(2), async || has_logged(cluster, leader, value));
+        tokio::select! {
+            answer = put => assert!(answer.is_err()),
+            _ = logged => {}
+        }
         cluster.kill(&[leader]);
-        // On a busy machine, the leader may have noticed that it was alone before it got that far.
-        if contains(&cluster.data_dir(leader).join("raft"), &Md5::digest(value)) {
+        // On a busy machine, the leader may have noticed first that it was alone. Then it has not
+        // logged the put, or has taken it back.
+        if has_logged(cluster, leader, value).is_ok() {
             return leader;
         }
         cluster.start(&cluster.set(0));
