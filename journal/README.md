@@ -94,6 +94,9 @@ In this order, they explain why the system is as it is.
 Each file says how a bug showed, what caused it, how it was fixed, what that cost, and which test shows it. Those that are still open are in
 the README's [known issues](../README.md#known-issues).
 
+Together, the fixes since `678a4b7` cost little. On one machine with 25 servers at 450 MB/s, in three runs of each, the servers used 41.8 rather than 41.2 CPU-seconds per GB, and 317 rather than 303 MiB each.
+The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms for puts and from 81 to 85 ms for gets. The highest rate was not measured again.
+
 **Lost or altered data**
 
 - [Two copies of the directory can give two sets one id](bug-two-sets-with-one-id.md) (open)
