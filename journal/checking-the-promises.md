@@ -2,7 +2,7 @@
 
 Three checks in a row passed while data could be lost, because they lacked the right request or fault. So [the promises](../tests/blackbox/PROMISES.md) were listed afresh and frozen, and the black-box
 checker gained conditional reads and 27 [drills](../tests/blackbox/PROMISES.md#drills), by someone who wrote none of the server. This entry has what it found, with every server as its own process.
-All runs were on four cores of a very busy machine, so the load was light. Builds after `678a4b7` had assertions on.
+All runs were on four or eight cores of a very busy machine, so the load was light. Builds after `678a4b7` had assertions on.
 
 ## Random faults
 
@@ -16,43 +16,60 @@ The requests were puts, deletes, appends, conditional writes, ranges, listings, 
 | `2dfe742` | extended | 5, with drives | nine aimed faults, four of drives, kills, pauses, rot, replacement | 152,487 | none |
 | `2dfe742` | extended | 25, with 12 down | 12 killed and then 12 others; 12 of 13 holders wiped; leaders killed; 13 wiped | 16,333 | none |
 | `eb935fc` | the second recorder | 5 | kills, pauses, cuts, lossy links, rot, wrong clocks | about 10,000 | none |
+| `3b64ca5` | extended | 25, with 12 down | 12 killed and then 12 others; 12 of 13 holders wiped; 12 paused; leaders killed; 3 old disks; 13 down; all killed; 13 wiped | 46,536 | none |
+| `3b64ca5` | extended | 5 | [seed 3011](bug-recovering-server-got-a-tenth.md): the 16 aimed faults, behind paced links | 405,926 | none |
+| `3b64ca5` | the second recorder | 5 | kills, pauses, cuts, an empty disk, rot, wrong clocks, over F down | about 32,000 | none |
 
 Two reports were faults of the stricter `survives`, which was corrected. It took for refusals three copies whose source was overwritten meanwhile, which C8 allows. And in a first run of 25 it took for refusals
 62 slow downloads that got 503 within a second, since it had not recorded their code. In the run above, all 57 such answers were `SlowDown`.
 
+The run of 25 at `3b64ca5` had 12 clients instead of 64, offered 1 MB/s of segments instead of 50, and dealt each of its faults once, in 96 s. Its 284 MB were too few to judge the disk.
+Seed 3011 settled at 1.88 times its 3.0 GB. Its checker came from `19ed888`, which counts a hidden Raft log as a fault from the moment that it is hidden.
+
+    python3 tests/blackbox run RECORD --seed 1 --seconds 1 --processes 2 --threads 6 --mb-per-s 1 --live-mb 60 --whole-deck \
+        --faults kill_leader pause_leader kill_half_then_the_other leave_one_holder lose_majority kill_all roll_back
+
 ## Drills
 
-Each ran once on its final form, with 3 or 5 servers in a set. At `678a4b7` the conditional reads also got wrong 416s in every drill whose log could be read. The last column has the latest commit tried: fixes were landing meanwhile.
+Each ran once on each build, with 3 or 5 servers in a set. **At `3b64ca5` all 27 held,** in 227,155 requests. At `678a4b7` the conditional reads also got wrong 416s in every drill whose log could be read.
 
-| drill | at `678a4b7` | later |
-|---|---|---|
-| `return_rotten_drives` | values lost | held at `eb935fc` |
-| `move_files_between_drives` | values lost | held at `eb935fc` |
-| `retire_unreadable_drives` | values lost | held at `eb935fc` |
-| `hang_drives` | no write for 40 s after a restart | held at `eb935fc` |
-| `replace_segments` | values lost | held at `eb935fc` |
-| `replace_raft_logs` | writes lost, positions given twice | held at `eb935fc` |
-| `mount_shares_late` | values lost | held at `06e3c08` |
-| `miscode_shares` | wrong bytes in ranges, then values lost | held at `06e3c08` |
-| `cut_the_power` | held | held at `eb935fc` |
-| `restore_a_copy_and_start_late` | the history diverged | **broken** at `06e3c08` |
-| `resume_a_voter` | the history diverged | held at `06e3c08` |
-| `resume_a_holder` | values lost | held at `06e3c08` |
-| `replace_a_running_machine` | `--wait-up` returned at once, and the majority was lost | held at `a892c49` |
-| `destroy_disks_once_up` | held | held at `eb935fc` |
-| `hang_a_server` | the wiped server was not up in 60 s | **broken** at `a892c49` |
-| `ask_what_may_stop` | yes beside a stopping server; a broken link was not counted | held at `a892c49` |
-| `set_clocks_wrong` | early expiry; 304 after an overwrite | held at `2dfe742` |
-| `repair_behind_paced_links` | not repaired in 60 s | **broken** at `a892c49` |
-| `upload_slowly_into_another_set` | 26 of 30 refused | **broken** at `a892c49` |
-| `drain_beside_a_cut` | the drain did not end | **broken** at `a892c49` |
-| `write_through_haproxy` | writes happened twice | held at `2dfe742` |
-| `write_through_nginx` | writes happened twice | held at `2dfe742` |
-| `mirror_under_faults` | it never caught up | held at `eb935fc` |
-| `mirror_a_new_source` | the copy was emptied | held at `eb935fc` |
-| `recover_from_one_voter` | an intact value lost; the copy overwritten | held at `06e3c08` |
-| `start_a_copy_of_the_cluster` | the original diverged | held at `a892c49` |
-| `lose_too_many_drives` | 12 readable values listed as lost | held at `06e3c08` |
+| drill | at `678a4b7` |
+|---|---|
+| `return_rotten_drives` | values lost |
+| `move_files_between_drives` | values lost |
+| `retire_unreadable_drives` | values lost |
+| `hang_drives` | no write for 40 s after a restart |
+| `replace_segments` | values lost |
+| `replace_raft_logs` | writes lost, positions given twice |
+| `mount_shares_late` | values lost |
+| `miscode_shares` | wrong bytes in ranges, then values lost |
+| `cut_the_power` | held |
+| `restore_a_copy_and_start_late` | the history diverged |
+| `resume_a_voter` | the history diverged |
+| `resume_a_holder` | values lost |
+| `replace_a_running_machine` | `--wait-up` returned at once, and the majority was lost |
+| `destroy_disks_once_up` | held |
+| `hang_a_server` | the wiped server was not up in 60 s |
+| `ask_what_may_stop` | yes beside a stopping server; a broken link was not counted |
+| `set_clocks_wrong` | early expiry; 304 after an overwrite |
+| `repair_behind_paced_links` | not repaired in 60 s |
+| `upload_slowly_into_another_set` | 26 of 30 refused |
+| `drain_beside_a_cut` | the drain did not end |
+| `write_through_haproxy` | writes happened twice |
+| `write_through_nginx` | writes happened twice |
+| `mirror_under_faults` | it never caught up |
+| `mirror_a_new_source` | the copy was emptied |
+| `recover_from_one_voter` | an intact value lost; the copy overwritten |
+| `start_a_copy_of_the_cluster` | the original diverged |
+| `lose_too_many_drives` | 12 readable values listed as lost |
+
+## The cases that first showed the bugs
+
+All 74 were run again, once, at `3b64ca5`, and 72 passed.
+
+- With 4 of 25 down, the disk settled at 2.76 times the data. That is [an open bug](bug-long-keys-with-four-down.md).
+- A server ran beside its clone, and `--wait-up` never returned. The case is wrong: the original had stopped, and the clone listened at an address that `cluster.json` does not name.
+  When that was repeated and the clone was moved to the named address, the command returned and nothing was lost.
 
 ## Excuses that were removed
 
@@ -63,9 +80,9 @@ Each ran once on its final form, with 3 or 5 servers in a set. At `678a4b7` the 
 
 ## Each promise
 
-*Held* means that these runs had evidence for it and no violation, which for some is only a part of the promise. The promises about disk need gigabytes, and these runs were too small.
+*Held* means that these runs had evidence for it and no violation, which for some is only a part of the promise.
 
-At `678a4b7`:
+At `678a4b7`, where the runs were too small for the promises about disk:
 
 | verdict | count | promises |
 |---|---|---|
@@ -73,10 +90,26 @@ At `678a4b7`:
 | **broken** | 31 | B1 B2 B3 B7 B9 B10 D3 D4 D5 D10 D12 C1 C6 O1 O3 A3 M1 M3 S2 S3 P1 P3 P5 P8 R2 R4 E2 T1 T2 T3 T5 |
 | not checked | 34 | B5 D6 D13 O11 O12 A5 A6 A8 K1 K2 K3 K4 S13 S14 X2 X8 X11 X12 X13 X15 X16 P4 P6 P7 P10 P11 P12 T4 I1 I2 I3 I4 I5 I6 |
 
-By the latest commit on which each check ran, which is no verdict on any one build:
+At `3b64ca5`, where a promise that a [known issue](../README.md#known-issues) breaks counts as broken:
 
 | verdict | count | promises |
 |---|---|---|
-| held | 87 | B4 B6 B8 B9 D1 D2 D5 D7 D8 D9 D10 D11 D12 C2 C3 C4 C5 C6 C7 C8 C9 C10 C11 C12 O2 O3 O4 O5 O6 O7 O8 O9 O10 A1 A2 A4 A7 A9 K5 M2 M3 M4 M5 M6 M7 S1 S2 S3 S4 S5 S6 S7 S8 S9 S10 S11 S12 X1 X3 X4 X5 X6 X7 X9 X10 X14 P1 P2 P5 P8 P9 P13 R1 R2 R3 R4 E1 E2 E3 E4 T1 T2 T3 T5 T6 T7 T8 |
-| **broken** | 12 | B1 B2 B3 B7 B10 D3 D4 C1 O1 A3 M1 P3 |
-| not checked | 34 | B5 D6 D13 O11 O12 A5 A6 A8 K1 K2 K3 K4 S13 S14 X2 X8 X11 X12 X13 X15 X16 P4 P6 P7 P10 P11 P12 T4 I1 I2 I3 I4 I5 I6 |
+| held | 83 | B4 B6 B8 B9 D1 D2 D3 D7 D8 D9 D11 D13 C2 C3 C4 C5 C6 C7 C8 C9 C10 C11 C12 O2 O3 O4 O5 O6 O7 O8 O9 O10 A1 A4 A7 K1 K3 K5 M2 M3 M4 M6 M7 S1 S2 S3 S4 S5 S6 S7 S8 S9 S10 S11 S12 X1 X3 X4 X5 X6 X7 X9 X10 X14 X15 P3 P5 P6 P8 P11 P13 R1 R2 R3 E1 E2 E3 E4 T2 T4 T5 T6 T8 |
+| **broken** | 25 | B1 B2 B3 B5 B7 B10 D4 D5 D10 D12 C1 O1 A2 A3 K2 M1 M5 S14 P1 P2 P7 R4 T1 T3 T7 |
+| not checked | 25 | D6 O11 O12 A5 A6 A8 A9 K4 S13 X2 X8 X11 X12 X13 X16 P4 P9 P10 P12 I1 I2 I3 I4 I5 I6 |
+
+These runs broke only B5 and K2. The rest follow from the open bugs, each of which has a test that is expected to fail:
+
+| open bug | promises |
+|---|---|
+| [A resumed leader that is killed at once](bug-resumed-leader-killed-at-once.md) | B1 B2 B3 B7 B10 D4 C1 O1 M1 P7 |
+| [Old data directories beneath mount points](bug-used-mount-points.md) | B1 D10 A2 |
+| [The mirror follows old disks with a trimmed log](bug-mirror-trimmed-old-disks.md) | R4 |
+| [A history that was given up halts the voters again](bug-given-up-history-halts-again.md) | A3 |
+| [Two sets with one id](bug-two-sets-with-one-id.md) | P2 |
+| [A balancer drops pipelined writes](bug-balancer-drops-pipelined-writes.md) | S14 |
+| [nginx's clock is set back](bug-nginx-clock-set-back.md) | D12 M5 |
+| [A bad sector in the index](bug-unreadable-index-stops-server.md) | D5 |
+| [A set that was down while the voters moved](bug-set-down-while-voters-moved.md) | P1 |
+| [Long keys with four down](bug-long-keys-with-four-down.md) | B5 K2 |
+| Broken links between sets are not counted | T1 T3 T7 |
