@@ -3,24 +3,13 @@
 mod common;
 
 use shardwright_erasure::Shape;
-use shardwright_sim::{Counts, Options, run, run_seeds};
+use shardwright_sim::{Options, run, run_seeds};
 
 use crate::common::{passes, threads};
 
-/// Runs this many seeds, and then more until every expected event has been reached. All must pass. Any
-/// change to the servers alters every run, so a rare event may fall just outside the first seeds.
-fn pass_and_reach(seeds: u64, options: Options, expected: &[&str]) -> Counts {
-    let mut totals = passes(0..seeds, options);
-    let mut more = (seeds..4 * seeds).step_by(100);
-    while let Some(what) = expected.iter().find(|&&what| !totals.contains_key(what)) {
-        let first = more.next().unwrap_or_else(|| panic!("no run reached `{what}`"));
-        totals.extend(passes(first..first + 100, options));
-    }
-    totals
-}
-
 #[test]
 fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
+    let totals = passes(0..500, Options::default());
     let expected = [
         "answer: read",
         "answer: unknown",
@@ -150,12 +139,15 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "stop: removed",
         "stop: to rejoin",
     ];
-    let totals = pass_and_reach(500, Options::default(), &expected);
+    for what in expected {
+        assert!(totals.contains_key(what), "no run reached `{what}`");
+    }
     assert!(!totals.contains_key("server: a snapshot was refused"), "no peer lies in these runs");
 }
 
 #[test]
 fn servers_with_drives_pass_and_meet_every_fault_of_drives() {
+    let totals = passes(0..200, Options { drives: true, ..Options::default() });
     let expected = [
         "fault: a drive FailsASync",
         "fault: a drive Fills",
@@ -172,7 +164,9 @@ fn servers_with_drives_pass_and_meet_every_fault_of_drives() {
         "server: a write waits, since the servers' flash is nearly full",
         "server: moved a share to another of this server's disks",
     ];
-    pass_and_reach(200, Options { drives: true, ..Options::default() }, &expected);
+    for what in expected {
+        assert!(totals.contains_key(what), "no run reached `{what}`");
+    }
 }
 
 #[test]
