@@ -112,4 +112,4 @@ These runs broke only B5 and K2. The rest follow from the open bugs, each of whi
 | [A bad sector in the index](bug-unreadable-index-stops-server.md) | D5 |
 | [A set that was down while the voters moved](bug-set-down-while-voters-moved.md) | P1 |
 | [Long keys with four down](bug-long-keys-with-four-down.md) | B5 K2 |
-| Broken links between sets are not counted | T1 T3 T7 |
+| [Broken links between sets are not counted](bug-links-between-sets-are-not-counted.md) | T1 T3 T7 |
