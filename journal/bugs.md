@@ -699,7 +699,7 @@ and report the original as failed. Test: `a_new_drive_must_be_separate_from_the_
 counted on shares that the simulator itself had destroyed. The server noticed the loss and was `recovering`, as it should. The simulator now waits for a newer report before it destroys that drive.
 
 **Two tests of recovery failed every other time, once a deposed leader took back its uncommitted entries.** They need a voter whose log ends with a put that is not committed, and looked for the put's bytes in the log's files. Those bytes stay
-there after the entry has been taken back. The tests now read the log as a restart would, and kill the leader as soon as it has the entry. What they assert is unchanged.
+there after the entry has been taken back. The tests now read the log as a restart would, and kill the leader as soon as it has the entry. What they assert is unchanged. That a leader which is left alone acknowledges nothing now has a test of its own.
 
 ## Seen and not yet fixed
 

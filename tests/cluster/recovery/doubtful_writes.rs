@@ -8,12 +8,17 @@ use std::time::Duration;
 use anyhow::ensure;
 use bytes::Bytes;
 use md5::{Digest, Md5};
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
 
 use super::disaster::{recover, with_dedicated_voters};
 use crate::faults::raft_log;
 use crate::harness::{
     BUCKET, Cluster, KIB, MIB, Value, eventually, files, shardwright, succeeds, within,
 };
+
+/// Long enough for a leader that is alone to step down.
+const PUT_LIMIT: Duration = Duration::from_secs(2);
 
 fn contains(dir: &Path, bytes: &[u8]) -> bool {
     let mut contents = files::under(dir).into_iter().filter_map(|path| fs::read(path).ok());
@@ -33,35 +38,49 @@ async fn freed(cluster: &Cluster, value: &Bytes) {
     .await
 }
 
-fn has_logged(cluster: &Cluster, id: usize, value: &Bytes) -> anyhow::Result<()> {
+fn has_logged(cluster: &Cluster, id: usize, value: &Bytes) -> anyhow::Result<bool> {
     let md5 = Md5::digest(value);
     let entries = raft_log::recover(cluster, id)?.entries;
-    ensure!(entries.iter().any(|entry| entry.data.windows(md5.len()).any(|it| it == &md5[..])));
-    Ok(())
+    Ok(entries.iter().any(|entry| entry.data.windows(md5.len()).any(|it| it == &md5[..])))
+}
+
+/// Kills every voter but the leader, and returns the leader.
+async fn leave_the_leader_alone(cluster: &mut Cluster) -> usize {
+    let leader = cluster.leader().await;
+    // This opens the leader's session in the second set.
+    cluster.client_of(&[leader]).put(BUCKET, "other", "value").await.unwrap();
+    cluster.kill(&cluster.all_but(&[&[leader], &cluster.set(1)[..]].concat()));
+    leader
+}
+
+fn put_in_vain(cluster: &Cluster, id: usize, key: &str, value: &Bytes) -> JoinHandle<()> {
+    let (client, key, value) = (cluster.at(id), key.to_owned(), value.clone());
+    tokio::spawn(async move {
+        let answer = timeout(PUT_LIMIT, client.put(BUCKET, &key, value)).await;
+        assert!(!matches!(answer, Ok(Ok(_))), "a put was acknowledged without a majority");
+    })
 }
 
 /// Kills the voters, the leader last, once it alone has logged a put. Returns the leader.
 pub async fn log_without_committing(cluster: &mut Cluster, key: &str, value: &Bytes) -> usize {
-    loop {
-        let leader = cluster.leader().await;
-        // This opens the leader's session in the second set.
-        cluster.client_of(&[leader]).put(BUCKET, "other", "value").await.unwrap();
-        cluster.kill(&cluster.all_but(&[&[leader], &cluster.set(1)[..]].concat()));
-        let client = cluster.at(leader);
-        let put = client.put(BUCKET, key, value.clone());
-        let logged = within(Duration::from_secs(2), async || has_logged(cluster, leader, value));
-        tokio::select! {
-            answer = put => assert!(answer.is_err()),
-            _ = logged => {}
-        }
+    for _ in 0..20 {
+        let leader = leave_the_leader_alone(cluster).await;
+        let put = put_in_vain(cluster, leader, key, value);
+        _ = within(PUT_LIMIT, async || {
+            ensure!(has_logged(cluster, leader, value)?);
+            Ok(())
+        })
+        .await;
         cluster.kill(&[leader]);
+        put.await.unwrap();
         // On a busy machine, the leader may have noticed first that it was alone. Then it has not
         // logged the put, or has taken it back.
-        if has_logged(cluster, leader, value).is_ok() {
+        if has_logged(cluster, leader, value).unwrap() {
             return leader;
         }
         cluster.start(&cluster.set(0));
     }
+    panic!("no leader has kept the put in its log");
 }
 
 pub async fn recover_from(cluster: &mut Cluster, survivor: usize) {
@@ -74,6 +93,13 @@ pub async fn recover_from(cluster: &mut Cluster, survivor: usize) {
 
 async fn read(cluster: &Cluster, key: &str) -> Bytes {
     cluster.client().get(BUCKET, key).await.unwrap().unwrap().bytes
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_that_is_left_alone_acknowledges_no_put() {
+    let (mut cluster, _) = with_dedicated_voters(3).await;
+    let leader = leave_the_leader_alone(&mut cluster).await;
+    put_in_vain(&cluster, leader, "key", &Value::fresh(1400 * KIB).bytes()).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
