@@ -5,8 +5,6 @@
 //! and its peers are sent the recording. Then it runs on, and is given another delete.
 
 use std::collections::BTreeMap;
-use std::io::Write;
-use std::panic;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +17,7 @@ use shardwright_node::Settings;
 
 use super::lasting::{end_disk_stalls, follower, run_on_sizes};
 use super::old_disks::{key, last_answer, write};
-use super::until;
+use super::{expect_failure, until};
 use crate::check;
 use crate::client::Client;
 use crate::cluster::{Cluster, End};
@@ -165,17 +163,4 @@ fn a_resumed_leader_that_is_killed_at_once_takes_back_what_it_has_appended() {
         })
     };
     expect_failure("resumed-leader-killed-at-once", "two orders", scenario);
-}
-
-/// Reports on a scenario that shows an open bug, by failing with this `symptom`.
-fn expect_failure(name: &str, symptom: &str, scenario: fn()) {
-    let outcome = match panic::catch_unwind(scenario) {
-        Ok(()) => "UNEXPECTED PASS",
-        Err(why) if why.downcast_ref::<String>().is_some_and(|why| why.contains(symptom)) => {
-            "expected failure"
-        }
-        Err(other) => panic::resume_unwind(other),
-    };
-    // Unlike `eprintln!`, this is shown although the test passes.
-    writeln!(std::io::stderr(), "{outcome}, journal/bug-{name}.md").unwrap();
 }

@@ -36,6 +36,8 @@ mod uploads;
 mod volumes;
 mod waiting;
 
+use std::io::Write;
+use std::panic;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -71,11 +73,24 @@ fn run<F: Future<Output = ()> + Send + 'static>(
 #[cfg(feature = "flaws")]
 fn fails_with(flaw: crate::Flaw, complaint: &str, scenario: fn()) {
     shardwright_core::flaws::plant(Some(flaw));
-    let outcome = std::panic::catch_unwind(scenario);
+    let outcome = panic::catch_unwind(scenario);
     shardwright_core::flaws::plant(None);
     let panic = outcome.expect_err("the flaw went unnoticed");
     let said = panic.downcast_ref::<String>().expect("a formatted message");
     assert!(said.contains(complaint), "{flaw:?} fails in another way: {said}");
+}
+
+/// Reports on a scenario that shows an open bug, by failing with this `symptom`.
+fn expect_failure(name: &str, symptom: &str, scenario: fn()) {
+    let outcome = match panic::catch_unwind(scenario) {
+        Ok(()) => "UNEXPECTED PASS",
+        Err(why) if why.downcast_ref::<String>().is_some_and(|why| why.contains(symptom)) => {
+            "expected failure"
+        }
+        Err(other) => panic::resume_unwind(other),
+    };
+    // Unlike `eprintln!`, this is shown although the test passes.
+    writeln!(std::io::stderr(), "{outcome}, journal/bug-{name}.md").unwrap();
 }
 
 async fn until(cluster: &Cluster, condition: impl Fn() -> bool) {
