@@ -183,7 +183,7 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [An encoder's pipelined writes were dropped when it hung up](bug-pipelined-writes-dropped.md)
 - [HAProxy made no second attempt for an encoder that hung up at once](bug-haproxy-skips-retry.md)
 - [A balancer drops an encoder's pipelined writes when it hangs up](bug-balancer-drops-pipelined-writes.md) (open)
-- [After nginx's clock is set back, it gets writes on reused connections refused](bug-nginx-clock-set-back.md) (open)
+- [After nginx's clock was set back, it got writes on reused connections refused](bug-nginx-clock-set-back.md)
 
 **Security, and clients that harm others**
 

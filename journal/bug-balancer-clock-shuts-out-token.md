@@ -7,6 +7,6 @@ ffmpeg never retries, so it would have lost every segment.
 
 **Fix.** It keeps the greatest time and count for each process of a balancer, and a write is refused only if it exceeds neither. Beyond 16 processes, those with the earliest times share one bound, as all did before.
 
-**Cost.** Up to 400 bytes for each token. [A request without a count](bug-nginx-clock-set-back.md) is still refused after its own balancer's clock is set back, since nothing tells it from a late copy.
+**Cost.** Up to 400 bytes for each token. A request without a count is still refused after its own balancer's clock is set back, since nothing tells it from a late copy. nginx [sent such requests](bug-nginx-clock-set-back.md) at first.
 
 **Tests.** `a_balancer_whose_clock_is_behind_or_set_back_has_only_its_copies_refused` and `playlists_are_taken_after_the_balancers_clock_is_set_back`.

@@ -14,8 +14,7 @@ use tokio::net::TcpStream;
 use super::{Balancer, Program, with_each_program};
 use crate::aws::require;
 use crate::harness::{
-    BUCKET, Clocks, MIB, Process, Request, Up, eventually, expect_failure, fails, shardwright,
-    succeeds,
+    BUCKET, Clocks, MIB, Process, Request, Up, eventually, fails, shardwright, succeeds,
 };
 
 const SEGMENTS: usize = 40;
@@ -191,11 +190,7 @@ async fn playlists_are_taken_after_the_balancers_clock_is_set_back(program: Prog
 
     clocks.set(0, -7200);
     let other = put.replace("index", "other").replace("connection: close\r\n", "");
-    let on_a_used_connection = succeed(&(other + &put)).await;
-    match program {
-        Program::Haproxy => on_a_used_connection.unwrap(),
-        Program::Nginx => expect_failure("nginx-clock-set-back", on_a_used_connection),
-    }
+    succeed(&(other + &put)).await.unwrap();
 }
 
 async fn signed_requests_pass_unchanged_over_https(program: Program) {

@@ -119,7 +119,7 @@ fn render(args: &Args, cluster: &ClusterFile) -> Result<String> {
         .replace("{tls}", &tls.unwrap_or_default()))
 }
 
-/// Where HAProxy reaches itself. It takes no further port, and differs for each balancer on a machine.
+/// Where a balancer reaches itself. It takes no further port, and differs for each balancer on a machine.
 fn carrier_address(listen: SocketAddr) -> SocketAddr {
     let [a, b, c, _] = checksum(listen.to_string().as_bytes()).to_be_bytes();
     (Ipv4Addr::new(127, a | 128, b, c.clamp(1, 254)), listen.port()).into()
