@@ -102,7 +102,6 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [Two copies of the directory can give two sets one id](bug-two-sets-with-one-id.md) (open)
 - [A server that followed a history that was given up halts the voters again](bug-given-up-history-halts-again.md) (open)
 - [A set takes writes in old data directories beneath its mount points](bug-used-mount-points.md) (open)
-- [The mirror follows old copies of the disks once their log has been trimmed](bug-mirror-trimmed-old-disks.md) (open)
 - [`cluster up` deleted the data of a cluster whose creation had been interrupted](bug-cluster-up-deleted-used-directories.md)
 - [A copy of a cluster, configured with other addresses, joined the original](bug-a-copy-joined-the-original.md)
 - [A failed drive that returned made its server delete the good shares that had replaced its own](bug-rotten-drive-displaces-repair.md)
@@ -142,6 +141,9 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 **Backups and disaster recovery**
 
 - [The mirror did not know which stores it joined](bug-mirror-other-stores.md)
+- [The mirror followed old copies of the disks once their log had been trimmed](bug-mirror-trimmed-old-disks.md)
+- [The mirror called a copy complete whose own disks were old](bug-mirror-old-destination.md)
+- [The mirror could lose its last notes for a restore](bug-mirror-notes-not-synced.md)
 - [After `cluster recover`, the mirror destroyed the only copies of lost writes](bug-mirror-after-recovery.md)
 - [The runbook for restoring put older values over newer ones](bug-restore-overwrites-newer.md)
 - [The restore did nothing for a cluster whose disks were old copies](bug-restore-after-old-disks.md)

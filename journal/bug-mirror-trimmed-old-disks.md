@@ -1,15 +1,17 @@
-# The mirror follows old copies of the disks once their log has been trimmed
+# The mirror followed old copies of the disks once their log had been trimmed
 
-**Open.** It takes more than F old disks.
+**How it showed.** All of the source's disks were put back from old copies. The cluster then took writes beyond the mirror's position, and its log was trimmed or capped beyond that too.
+The mirror saw an ordinary gap, listed both stores, and deleted or overwrote the only copies of the lost writes. It exited with 0, and so did a restore, which brought back nothing.
+A running mirror could also put a key's old value into the copy before it had read the log again.
 
-**How it shows.** All of the source's disks are put back from old copies, while the mirror is not running. The cluster then takes writes beyond the mirror's position, and its log is trimmed or capped beyond that too.
-The mirror sees an ordinary gap, lists both stores, and deletes or overwrites the only copies of the lost writes. It exits with 0.
+**Cause.** The cluster has the same id, generation and addresses, and the one line by which the mirror knew its history was gone. A key that only the copy has looks just like one that was deleted in the gap.
 
-**Cause.** The cluster has the same id, generation and addresses, and the one line by which the mirror knows its history is gone.
+**Fix.** Clients can ask for [a mark](../docs/http.md#marks) of the history, and whether the history continues from an earlier one. The answer comes from [the list of epochs](divergence.md), which no trim touches.
+The mirror asks between every read of the source and acting on it, and syncs the new mark first. So even after a crash, its mark covers every value in the copy. A restore asks too.
 
-**What was considered.** Sampling stops the mirror if it meets an old key that differs, but a key that only the copy has looks just like one that was deleted in the gap. Stopping at every gap would break the promise
-that the mirror resumes across a trimmed log. A fix needs a name for the history that outlasts a trim. The servers have one (`core/src/model/lineage.rs`), but clients cannot ask for it yet.
+**Cost.** One request and one sync for each round of keys, which adds a round trip and a sync to each key's time. State from earlier versions has no mark. It is taken up if the source still has its last line,
+or the object that this line put. Otherwise nothing tells a trim from old disks, and the mirror stops until it is given `--start-over`. So it does after some 500 elections that it has missed, if that line is gone.
+The source must be upgraded before the mirror.
 
-**Meanwhile,** run `mirror --restore` before the writers are let back in, which [does notice](bug-restore-after-old-disks.md).
-
-**Test.** `a_mirror_stops_for_old_copies_of_the_disks_although_their_log_has_been_trimmed_since` is expected to fail.
+**Test.** `a_mirror_stops_for_old_copies_of_the_disks_although_their_log_has_been_trimmed_since`, `a_key_that_is_on_its_way_when_the_disks_go_back_does_not_go_back_in_the_copy`
+and `a_killed_mirror_resumes_across_restarts_and_a_trim_and_so_does_one_without_marks`.

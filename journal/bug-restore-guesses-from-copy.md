@@ -6,6 +6,6 @@
 
 **Fix.** The mirror notes each write before it makes it, with the value's position (`mirror/src/trail.rs`). The restore deletes only what the mirror is known to have deleted. It tells equal values apart by the position, and names the key if the notes do not reach back far enough.
 
-**Cost.** One line in a file for each write, up to 128 MiB in all, synced with the progress. With older deletes, `--restore --delete-extra` deletes nothing and fails. If the mirror's own machine loses power, the last quarter of a second of notes may be missing, and a value that was written again just then is still taken for the old one.
+**Cost.** One line in a file for each write, up to 128 MiB in all, [synced before the write](bug-mirror-notes-not-synced.md). With older deletes, `--restore --delete-extra` deletes nothing and fails.
 
 **Test.** `a_restore_does_not_take_a_copy_that_has_lost_objects_for_deletes` and `a_restore_brings_back_a_lost_write_of_a_value_that_its_key_had_had_before`.

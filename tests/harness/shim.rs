@@ -57,8 +57,13 @@ impl Shim {
 
     fn command(&self, cluster: &Cluster, id: usize) -> Command {
         let mut command = cluster.command("node", id);
-        command.env("LD_PRELOAD", &self.library).env("SHIM_GATE", self.gate(id, ""));
+        self.preload(&mut command, id);
         command
+    }
+
+    /// Has [`Shim::stall`] treat any program as it does this server.
+    pub fn preload<'a>(&self, command: &'a mut Command, id: usize) -> &'a mut Command {
+        command.env("LD_PRELOAD", &self.library).env("SHIM_GATE", self.gate(id, ""))
     }
 }
 

@@ -10,6 +10,7 @@ mod command;
 mod config;
 mod error;
 pub mod fair;
+mod history;
 mod identity;
 mod location;
 mod loss;
@@ -40,6 +41,7 @@ pub use config::{
 };
 pub use error::{Error, Refusal, Result};
 pub use fair::Client;
+pub use history::{History, Mark};
 pub use identity::ClusterIdentity;
 pub use location::{DomainKind, Location, Tolerance};
 pub use loss::{Loss, LostPage, LostValue, ValueName};
@@ -165,6 +167,9 @@ pub trait Service: Send + Sync + 'static {
 
     /// One page of the log. It is short only if the log has no more lines.
     async fn log(&self, request: LogRequest) -> Result<Vec<Line>>;
+
+    /// The end of the cluster's history, and whether that continues from an earlier mark.
+    async fn history(&self, from: Option<Mark>) -> Result<History>;
 
     /// One page of the values whose bytes cannot be rebuilt. `after` is the `next` of the last page.
     async fn lost(&self, after: Option<&str>) -> Result<LostPage>;

@@ -49,8 +49,8 @@ use std::time::Duration;
 
 pub use shardwright_api::{
     BucketUsage, ClusterIdentity, CredentialKind, DomainKind, DriveState, DriveStatus, Grant,
-    IndexSpace, IssuedCredential, ListedCredential, Loss, LostPage, LostValue, NewCredential,
-    NodeState, NodeStatus, Phase, RequestStats, Right, RoomFor, Secret, SetStatus,
+    History, IndexSpace, IssuedCredential, ListedCredential, Loss, LostPage, LostValue, Mark,
+    NewCredential, NodeState, NodeStatus, Phase, RequestStats, Right, RoomFor, Secret, SetStatus,
     SnapshotProgress, Span, Status, Tolerance, Traffic, ValueName, WriteClass,
 };
 

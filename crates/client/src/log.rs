@@ -8,7 +8,8 @@ use crate::answer::Answer;
 use crate::error::unsent;
 use crate::request::{Effect, Request, Route};
 use crate::{
-    Client, ClusterIdentity, Error, Payload, Position, Refusal, Result, SingleClient, Status,
+    Client, ClusterIdentity, Error, History, Mark, Payload, Position, Refusal, Result,
+    SingleClient, Status,
 };
 
 const LOG: &str = "/shardwright/log";
@@ -174,6 +175,12 @@ impl<R: Route> Client<R> {
                 }
             }
         }
+    }
+
+    /// The end of the cluster's history, and whether that continues from an earlier mark.
+    pub async fn history(&self, from: Option<Mark>) -> Result<History> {
+        let request = Request::new(Method::GET, "/shardwright/history").param_if("from", from);
+        self.route.exchange(&request).await?.json()
     }
 
     /// The cluster as one server sees it.

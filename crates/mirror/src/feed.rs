@@ -13,10 +13,11 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 
 use crate::destination::Destination;
+use crate::history::lacks_write;
 use crate::listing::{self, Page, Pair};
 use crate::schedule::{Approach, Key, MAX_FAILING_KEYS};
 use crate::state::{Bucket, Cursor, Progress, now_ms};
-use crate::stores::{Stores, lacks_write};
+use crate::stores::Stores;
 use crate::{Mirror, RETRY_DELAY};
 
 const PAGE_LINES: usize = 1000;
@@ -157,6 +158,7 @@ impl<'a> Feed<'a> {
                 lines => break lines.context("reading the source's log")?,
             }
         };
+        self.confirm().await?;
         let is_at_end = lines.len() < PAGE_LINES;
         if from == followed {
             let known = self.progress.last_line.as_ref();
@@ -204,6 +206,7 @@ impl<'a> Feed<'a> {
     /// Starts a listing, which stands in for all of the log's lines so far.
     async fn begin_listing(&mut self) -> Result<()> {
         let end = self.source.log_end().await.context("asking for the source's position")?;
+        self.confirm().await?;
         self.progress.followed = Some(end);
         self.progress.last_line = None;
         self.progress.listing = Some(Cursor::default());
@@ -252,6 +255,7 @@ impl<'a> Feed<'a> {
             keys.extend(comparison.keys.into_iter().filter_map(task));
             end = comparison.end;
         }
+        self.confirm().await?;
         self.progress.listing = match end {
             Some(after) => Some(Cursor { bucket: cursor.bucket.clone(), after }),
             None => next.map(|bucket| Cursor { bucket, after: String::new() }),
@@ -323,6 +327,11 @@ impl<'a> Feed<'a> {
             }
             None => Ok(()),
         }
+    }
+
+    /// Comes between reading from the source, and making progress on the strength of that.
+    async fn confirm(&self) -> Result<()> {
+        self.mirror.shared.trail.confirm(&self.source).await
     }
 
     fn schedule(&self, keys: Vec<(Key, Approach)>, again_at: Option<Instant>) {

@@ -9,7 +9,8 @@
 //! the source at P or at some later position. So the copy has every write up to P, or a later write
 //! to the same key. It is not a snapshot: different keys may be ahead of P by different amounts.
 //!
-//! 1. `stores` makes sure that these are the stores of earlier runs, and `sample` that the copy lasts.
+//! 1. `stores` makes sure that these are the stores of earlier runs, `history` that neither has gone
+//!    back, and `sample` that the copy lasts.
 //! 2. `feed` reads the log, and `listing` compares both stores when the log does not reach back far enough.
 //! 3. `schedule` says which key is next and how far all are done, and `workers` takes keys from it.
 //! 4. `copier` brings one key up to date, through `destination`.
@@ -20,6 +21,7 @@
 mod copier;
 mod destination;
 mod feed;
+mod history;
 mod listing;
 mod restore;
 mod sample;
@@ -33,7 +35,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
@@ -58,6 +59,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How long a stop waits for the keys that are being copied, and then for leases to end.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long it waits to learn how far the destination's history has got.
+const MARK_TIMEOUT: Duration = Duration::from_secs(2);
 const WARNING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Where a store is, and how to sign for it.
@@ -240,8 +243,8 @@ impl Mirror {
         };
         let is_drained = workers.stop(STOP_TIMEOUT).await;
         let followed = self.schedule.lock().latest().followed.unwrap_or(0);
-        self.state.known.lock().reach =
-            Some(self.shared.reach.load(Ordering::Relaxed).max(followed));
+        self.state.known.lock().reach = Some(self.shared.trail.reach().max(followed));
+        let _ = timeout(MARK_TIMEOUT, sample::check_history(self, &sampler)).await;
         let saved = self.save(is_drained).await;
         let _ = timeout(STOP_TIMEOUT, sampler.destination.tidy_up()).await;
         match outcome {
@@ -274,8 +277,9 @@ impl Mirror {
         let known = self.state.known.lock().clone();
         let progress = self.schedule.lock().done().clone();
         let has_same_buckets = known.target.names == options.buckets;
+        let mark = self.shared.trail.last_mark()?;
         let check = async {
-            stores.check_source(&known, &progress).await?;
+            let mark = stores.check_source(mark, &known, &progress).await?;
             match progress.followed {
                 Some(_) => stores.check_destination(&known)?,
                 None => stores.check_beginning(options).await?,
@@ -283,24 +287,23 @@ impl Mirror {
             if has_same_buckets {
                 sample::check_every_bucket(self, &self.copier(&stores)?, false).await?;
             }
-            anyhow::Ok(())
+            anyhow::Ok(mark)
         };
-        let is_afresh = match check.await {
-            Err(error) if options.start_over && error.is::<Doubt>() => true,
+        let (is_afresh, mark) = match check.await {
+            Err(error) if options.start_over && error.is::<Doubt>() => (true, None),
             Err(error) => return Err(stores.explain(error).await),
             // Left in a nightly job, the flag would answer questions that nobody has seen.
-            Ok(()) if options.start_over && progress.complete.is_some() => {
+            Ok(_) if options.start_over && progress.complete.is_some() => {
                 let why = "these are the same stores as before, so leave out --start-over";
                 return Err(anyhow!(Error::Invalid(why.into())));
             }
-            Ok(()) => !has_same_buckets || progress.followed.is_none(),
+            Ok(mark) => (!has_same_buckets || progress.followed.is_none(), mark),
         };
         let reach = match known.reach.filter(|_| !is_afresh) {
             Some(reach) => reach,
             None => stores.source.client()?.log_end().await?,
         };
-        self.shared.reach.store(reach, Ordering::Relaxed);
-        self.shared.trail.begin(is_afresh, reach)?;
+        self.shared.trail.begin(is_afresh, reach, mark).await?;
         if is_afresh {
             *self.schedule.lock() = Schedule::new(Progress::default());
             *self.state.known.lock() = Known::default();

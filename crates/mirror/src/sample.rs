@@ -6,12 +6,12 @@
 use anyhow::{Context, Result};
 use shardwright_client::{Error, Listed, Position};
 
-use crate::Mirror;
 use crate::copier::Copier;
 use crate::listing::Page;
 use crate::schedule::Key;
-use crate::state::{Cursor, Progress};
+use crate::state::{Cursor, Known, Progress};
 use crate::stores::Doubt;
+use crate::{Mirror, history};
 
 /// Of the keys that differ in a page, only the oldest are looked into. The rest are newer writes.
 const MAX_SUSPECTS: usize = 16;
@@ -45,6 +45,7 @@ async fn check_start(mirror: &Mirror, copier: &Copier, bucket: String) -> Result
 
 /// Over time this goes through all keys. It stays at a page that is wrong, so later runs stop too.
 pub async fn check_next_page(mirror: &Mirror, copier: &Copier) -> Result<()> {
+    check_history(mirror, copier).await?;
     let cursor = mirror.state.known.lock().sampled.clone();
     let Checked { end, .. } = check_page(mirror, copier, &cursor).await?;
     let mut known = mirror.state.known.lock();
@@ -54,6 +55,16 @@ pub async fn check_next_page(mirror: &Mirror, copier: &Copier) -> Result<()> {
         Some(after) => Cursor { after, ..cursor },
         None => Cursor { bucket: next, after: String::new() },
     };
+    Ok(())
+}
+
+/// A destination that is a cluster can say for all keys at once that it has not gone back.
+pub async fn check_history(mirror: &Mirror, copier: &Copier) -> Result<()> {
+    let Known { destination_cluster, destination_mark, .. } = *mirror.state.known.lock();
+    if destination_cluster.is_some() {
+        let mark = history::confirm_copy(&copier.destination, destination_mark).await?;
+        mirror.state.known.lock().destination_mark = mark;
+    }
     Ok(())
 }
 

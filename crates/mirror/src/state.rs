@@ -10,9 +10,9 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use shardwright_client::{ClusterIdentity, LogLine, Position};
+use shardwright_client::{ClusterIdentity, LogLine, Mark, Position};
 
-use crate::{LATE_WRITE_WINDOW, Totals, trail};
+use crate::{LATE_WRITE_WINDOW, Totals};
 
 const NAME: &str = "progress.json";
 /// Version 1 lacks the fields that have defaults, and is read as if they were unknown.
@@ -98,6 +98,9 @@ pub struct Known {
     /// There is none for another kind of store.
     #[serde(default)]
     pub destination_cluster: Option<ClusterIdentity>,
+    /// How far the destination's history had got when it was last [asked](crate::history).
+    #[serde(default)]
+    pub destination_mark: Option<Mark>,
     /// The last line that was read, whether or not its key has been copied.
     #[serde(default)]
     pub furthest_line: Option<LogLine>,
@@ -214,7 +217,6 @@ fn read(path: &Path) -> Result<Option<Contents>> {
 }
 
 fn write(dir: &Path, contents: &Contents) -> io::Result<()> {
-    trail::sync(dir)?;
     let draft = dir.join(NAME).with_extension("new");
     let mut file = File::create(&draft)?;
     file.write_all(&serde_json::to_vec_pretty(contents)?)?;

@@ -7,8 +7,9 @@
 use std::fmt::Display;
 
 use anyhow::{Context, Result, anyhow};
-use shardwright_client::{Client, ClusterIdentity, Error, LogLine, LogQuery, Refusal};
+use shardwright_client::{Client, ClusterIdentity, Error, Mark};
 
+use crate::history::Proof;
 use crate::listing::Page;
 use crate::state::{Known, Progress, Target, generation_of};
 use crate::{Options, Store};
@@ -51,10 +52,16 @@ impl Stores {
         self.source.config.cluster.expect("`identify` has checked that")
     }
 
-    /// Fails with a [`Doubt`] unless this is the source that the progress is of.
-    pub async fn check_source(&self, known: &Known, progress: &Progress) -> Result<()> {
+    /// Fails with a [`Doubt`] unless this is the source that the progress is of. Returns the mark, if
+    /// the source has vouched for it.
+    pub async fn check_source(
+        &self,
+        mark: Option<Mark>,
+        known: &Known,
+        progress: &Progress,
+    ) -> Result<Option<Mark>> {
         let (cluster, Some(followed)) = (self.source_cluster(), progress.followed) else {
-            return Ok(());
+            return Ok(None);
         };
         if let Some(earlier) = known.source_cluster.filter(|&earlier| earlier != cluster) {
             return Err(other_source(earlier, Some(cluster)).into());
@@ -62,24 +69,19 @@ impl Stores {
         if generation_of(progress.complete.unwrap_or(followed)) < cluster.generation.into() {
             return Err(Doubt(RECOVERED.into()).into());
         }
-        let line = known.furthest_line.as_ref().or(progress.last_line.as_ref());
-        let has_line = match line {
-            Some(line) => has_line(&self.source.client()?, line).await?,
-            None => known.buckets.is_empty(),
-        };
-        // A copy of a cluster's disks has its id, but not its addresses.
-        let is_named =
-            known.source_cluster.is_some() && overlap(&known.source, &self.source.endpoints);
-        if has_line || is_named {
-            return Ok(());
+        let proof = Proof::seek(&self.source.client()?, mark, known, progress).await?;
+        // A copy of a cluster's disks has its id and its history, but not its addresses.
+        if proof.has_line || proof.mark.is_some() && overlap(&known.source, &self.source.endpoints)
+        {
+            return Ok(proof.mark);
         }
-        let why = match known.source_cluster {
+        let why = match proof.mark {
             Some(_) => "it has other addresses now",
-            None => "the progress is from a version that did not note its id",
+            None => "the progress is from an earlier version, or from too long ago",
         };
         Err(Doubt(format!(
-            "the source may be another cluster than before: {why}, and its log no longer has the \
-             line at position {followed}"
+            "the source may be another cluster than before, or an old copy of it: {why}, and its \
+             log no longer has the line at position {followed}"
         ))
         .into())
     }
@@ -176,20 +178,6 @@ fn other_destination(earlier: ClusterIdentity, now: Option<ClusterIdentity>) -> 
 fn change(earlier: ClusterIdentity, now: Option<ClusterIdentity>) -> String {
     let now = now.map_or("a store that names no cluster".into(), |now| now.to_string());
     format!("it was cluster {earlier}, and is now {now}")
-}
-
-/// Whether the log still has a line. It fails with a [`Doubt`] if the log shows that it never had.
-pub async fn has_line(source: &Client, line: &LogLine) -> Result<bool> {
-    let query = LogQuery { from: line.position, limit: Some(1), appends_only: false };
-    match source.read_log(query).await {
-        Err(Error::Refused(Refusal { oldest: Some(_), .. })) => Ok(false),
-        Ok(lines) if lines.first() != Some(line) => Err(lacks_write(line.position).into()),
-        lines => lines.map(|_| true).context("reading the source's log"),
-    }
-}
-
-pub fn lacks_write(position: u64) -> Doubt {
-    other_history(format!("it does not have the write that was read at position {position}"))
 }
 
 /// A store that gains or loses a server is still at the same addresses.

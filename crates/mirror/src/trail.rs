@@ -1,26 +1,30 @@
-//! A record of the mirror's latest writes to the copy, for a [restore](crate::restore).
+//! A durable record of what the mirror has acted on: its latest writes to the copy, and a mark of
+//! the source's [history](crate::history) that covers them.
 //!
-//! The copy alone does not show whether a value is an old one or the same bytes written again, nor
-//! whether a missing key was deleted in the source or lost by the destination. So each write is noted
-//! before it is made, as a line of JSON. The file is replaced when it is full, and one older file is kept.
+//! The copy alone does not show a [restore](crate::restore) whether a value is an old one or the same
+//! bytes written again, nor whether a missing key was deleted in the source or lost by the destination.
+//! So each write is noted before it is made, as a line of JSON. Writes that wait together share one
+//! question to the source and one sync. The file is replaced when it is full, and one older file is kept.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use shardwright_client::Position;
+use shardwright_client::{Client, Info, Mark, Position};
 
+use crate::history;
 use crate::schedule::Key;
 
 const OLDER: &str = "trail.old";
 const NEWER: &str = "trail";
 const FILE_BYTES: u64 = 64 << 20;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Line {
     /// No value that was copied before this line is from after this position.
@@ -28,12 +32,31 @@ enum Line {
     /// A bucket and a key of the source, and the position and ETag of the value.
     Put(String, String, Position, String),
     Delete(String, String),
+    Mark(Mark),
 }
 
 pub struct Trail {
     dir: PathBuf,
-    /// The newer file and its length, once a run has begun. A restore notes nothing.
-    file: Mutex<Option<(File, u64)>>,
+    waiting: Mutex<Waiting>,
+    /// There is one once a run has begun. A restore notes nothing. The lock is held until the file is
+    /// synced, even if the future that took it is dropped.
+    writer: Arc<tokio::sync::Mutex<Option<Writer>>>,
+}
+
+#[derive(Default)]
+struct Waiting {
+    next: u64,
+    /// Each caller's note, if it has one.
+    notes: BTreeMap<u64, Option<Line>>,
+    /// The highest position of any value that has been read from the source.
+    reach: Position,
+}
+
+struct Writer {
+    dir: PathBuf,
+    /// The newer file, and its length.
+    file: (File, u64),
+    mark: Option<Mark>,
 }
 
 /// What the trail says.
@@ -47,38 +70,103 @@ pub struct Recalled {
 
 impl Trail {
     pub fn new(dir: PathBuf) -> Trail {
-        Trail { dir, file: Mutex::default() }
+        Trail { dir, waiting: Mutex::default(), writer: Arc::default() }
     }
 
-    /// Begins to take notes. With `is_afresh` it forgets those of earlier runs.
-    pub fn begin(&self, is_afresh: bool, reach: Position) -> Result<()> {
+    /// Begins to take notes of the history that continues from `mark`. With `is_afresh` it forgets
+    /// those of earlier runs. No value that they copied is from after `reach`.
+    pub async fn begin(&self, is_afresh: bool, reach: Position, mark: Option<Mark>) -> Result<()> {
         let begin = || {
             for name in [OLDER, NEWER].into_iter().filter(|_| is_afresh) {
                 if_found(fs::remove_file(self.dir.join(name)))?;
             }
             open(&self.dir, reach)
         };
-        *self.file.lock() = Some(begin().with_context(|| self.cannot("write"))?);
+        let file = begin().with_context(|| self.cannot("write"))?;
+        self.waiting.lock().reach = reach;
+        *self.writer.lock().await = Some(Writer { dir: self.dir.clone(), file, mark });
         Ok(())
     }
 
-    /// Notes that a key's copy is about to get this value, or to be deleted.
-    pub fn note(&self, key: &Key, value: Option<(Position, &str)>, reach: Position) -> Result<()> {
+    /// The copy has no value from after this position.
+    pub fn reach(&self) -> Position {
+        self.waiting.lock().reach
+    }
+
+    /// Comes between reading from the source and acting on that. It fails unless the source has the
+    /// same history as before.
+    pub async fn confirm(&self, source: &Client) -> Result<()> {
+        self.commit(source, None).await
+    }
+
+    /// Like [`Trail::confirm`], before a key's copy is given this value, or is deleted.
+    pub async fn note(&self, source: &Client, key: &Key, value: Option<&Info>) -> Result<()> {
         let Key { bucket, key } = key.clone();
         let line = match value {
-            Some((position, etag)) => Line::Put(bucket, key, position, etag.into()),
+            Some(info) => Line::Put(bucket, key, info.position.unwrap_or(0), info.etag.clone()),
             None => Line::Delete(bucket, key),
         };
-        let note = || {
-            let mut file = self.file.lock();
-            let Some(file) = file.as_mut() else { return Ok(()) };
-            if file.1 >= FILE_BYTES {
-                if_found(fs::rename(self.dir.join(NEWER), self.dir.join(OLDER)))?;
-                *file = open(&self.dir, reach)?;
-            }
-            append(file, &line)
+        self.commit(source, Some(line)).await
+    }
+
+    async fn commit(&self, source: &Client, note: Option<Line>) -> Result<()> {
+        let number = {
+            let mut waiting = self.waiting.lock();
+            let number = waiting.next;
+            waiting.notes.insert(number, note);
+            waiting.next += 1;
+            number
         };
-        note().with_context(|| self.cannot("write"))
+        let outcome = self.commit_waiting(source, number).await;
+        self.waiting.lock().notes.remove(&number);
+        outcome
+    }
+
+    /// Commits every note that waits, unless another caller has committed that with this number.
+    async fn commit_waiting(&self, source: &Client, number: u64) -> Result<()> {
+        let mut turn = self.writer.clone().lock_owned().await;
+        let Some(earlier) = turn.as_ref().map(|writer| writer.mark) else { return Ok(()) };
+        let (end, reach, mut lines) = {
+            let waiting = self.waiting.lock();
+            if !waiting.notes.contains_key(&number) {
+                return Ok(());
+            }
+            (waiting.next, waiting.reach, Vec::from_iter(waiting.notes.values().flatten().cloned()))
+        };
+        // Each of these callers had its answer from the source before this question is put.
+        let mark = history::confirm(source, earlier).await?;
+        // A later mark with no more writes would only make a harmless loss look like one that matters.
+        let mark = earlier.filter(|earlier| earlier.position >= mark.position).unwrap_or(mark);
+        let position = |line: &Line| if let Line::Put(_, _, at, _) = line { *at } else { 0 };
+        self.waiting.lock().reach = lines.iter().map(position).fold(reach, Position::max);
+        if !lines.is_empty() || earlier != Some(mark) {
+            lines.push(Line::Mark(mark));
+            let written;
+            (turn, written) = tokio::task::spawn_blocking(move || {
+                let writer = turn.as_mut().expect("it was there above");
+                let written = writer.write(&lines, reach).map(|()| writer.mark = Some(mark));
+                (turn, written)
+            })
+            .await?;
+            written.with_context(|| self.cannot("write"))?;
+        }
+        self.waiting.lock().notes.retain(|&number, _| number >= end);
+        drop(turn);
+        Ok(())
+    }
+
+    /// The last mark of earlier runs. There is none if they were of a version that took none.
+    pub fn last_mark(&self) -> Result<Option<Mark>> {
+        for name in [NEWER, OLDER] {
+            let bytes = if_found(fs::read(self.dir.join(name)));
+            let bytes = bytes.with_context(|| self.cannot("read"))?.unwrap_or_default();
+            for line in bytes.rsplit(|&byte| byte == b'\n') {
+                if let Ok(Line::Mark(mark)) = serde_json::from_slice(line) {
+                    return Ok(Some(mark));
+                }
+            }
+        }
+        Ok(None)
     }
 
     pub fn recall(&self) -> Result<Recalled> {
@@ -95,6 +183,7 @@ impl Trail {
                         Ok(Line::Delete(bucket, key)) => {
                             last_writes.insert(Key { bucket, key }, None);
                         }
+                        Ok(Line::Mark(_)) => {}
                         // A note was cut short, so its write was not made.
                         Err(_) => {}
                     }
@@ -110,26 +199,34 @@ impl Trail {
     }
 }
 
-/// Makes the notes so far durable. It blocks on the disk.
-pub fn sync(dir: &Path) -> io::Result<()> {
-    for name in [OLDER, NEWER] {
-        if_found(File::open(dir.join(name)))?.iter().try_for_each(File::sync_data)?;
+impl Writer {
+    /// It blocks on the disk.
+    fn write(&mut self, lines: &[Line], reach: Position) -> io::Result<()> {
+        if self.file.1 >= FILE_BYTES {
+            if_found(fs::rename(self.dir.join(NEWER), self.dir.join(OLDER)))?;
+            self.file = open(&self.dir, reach)?;
+        }
+        append(&mut self.file, lines)?;
+        self.file.0.sync_data()
     }
-    Ok(())
 }
 
 fn open(dir: &Path, reach: Position) -> io::Result<(File, u64)> {
     let file = File::options().create(true).append(true).open(dir.join(NEWER))?;
     let len = file.metadata()?.len();
     let mut file = (file, len);
-    append(&mut file, &Line::Reach(reach))?;
+    append(&mut file, &[Line::Reach(reach)])?;
+    File::open(dir)?.sync_all()?;
     Ok(file)
 }
 
 /// The newline comes first, so that a line that was cut short does not spoil the next.
-fn append((file, len): &mut (File, u64), line: &Line) -> io::Result<()> {
-    let mut bytes = vec![b'\n'];
-    serde_json::to_writer(&mut bytes, line)?;
+fn append((file, len): &mut (File, u64), lines: &[Line]) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    for line in lines {
+        bytes.push(b'\n');
+        serde_json::to_writer(&mut bytes, line)?;
+    }
     *len += bytes.len() as u64;
     file.write_all(&bytes)
 }

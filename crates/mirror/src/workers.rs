@@ -11,8 +11,7 @@ use tracing::warn;
 use crate::copier::{Copied, Copier, Differs};
 use crate::destination::PATIENCE;
 use crate::schedule::{Key, Task};
-use crate::state::Progress;
-use crate::stores::Stores;
+use crate::stores::{Doubt, Stores};
 use crate::{LATE_WRITE_WINDOW, Mirror, is_other_cluster};
 
 /// How often delayed keys are looked for.
@@ -78,7 +77,7 @@ impl<'a> Workers<'a> {
     fn start_all(&mut self) {
         let Mirror { options, schedule, .. } = self.mirror;
         let mut schedule = schedule.lock();
-        let (complete, followed) = (schedule.done().complete, schedule.latest().followed);
+        let complete = schedule.done().complete;
         let most_retries = options.workers.div_ceil(WORKERS_PER_RETRY);
         while !self.idle.is_empty()
             && let Some(task) = schedule.start(Instant::now(), most_retries)
@@ -87,14 +86,13 @@ impl<'a> Workers<'a> {
             let mut copier = self.idle.pop().expect("there is an idle worker");
             copier.set_patience(if task.failures == 0 { FIRST_PATIENCE } else { PATIENCE });
             self.busy.spawn(async move {
-                let progress = Progress { complete, followed, ..Progress::default() };
-                let outcome = copier.update(&task, &copy, &progress).await;
+                let outcome = copier.update(&task, &copy, complete).await;
                 Ended { copier, task, outcome }
             });
         }
     }
 
-    /// Records what came of a task. It fails if another store has answered.
+    /// Records what came of a task. It fails if another store has answered, or another history.
     fn finish(&mut self, Ended { mut copier, task, outcome }: Ended) -> Result<()> {
         let (mirror, now) = (self.mirror, Instant::now());
         let is_hopeless = |error: &anyhow::Error| {
@@ -126,7 +124,7 @@ impl<'a> Workers<'a> {
                 mirror.totals.lock().count(&copied);
                 return Ok(());
             }
-            Err(error) if is_other_cluster(&error) => return Err(error),
+            Err(error) if error.is::<Doubt>() || is_other_cluster(&error) => return Err(error),
             Err(error) => error,
         };
         mirror.totals.lock().failures += 1;

@@ -8,14 +8,14 @@ use std::time::Duration;
 use async_trait::async_trait;
 use shardwright_api::{
     Author, Bucket, BucketConfig, Change, Client, ClusterIdentity, Command, Download, Error,
-    HeldKeyring, Info, Key, KeyWatch, Keyring, Line, ListRequest, Listing, LogRequest, LostPage,
-    Meter, Name, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Position, Refusal,
-    Result, Secret, Select, Service, Status, Time, TokenRecord, TokenSerial, Upload, UploadListing,
-    UploadsRequest, WriteClass,
+    HeldKeyring, History, Info, Key, KeyWatch, Keyring, Line, ListRequest, Listing, LogRequest,
+    LostPage, Mark, Meter, Name, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest,
+    Position, Refusal, Result, Secret, Select, Service, Status, Time, TokenRecord, TokenSerial,
+    Upload, UploadListing, UploadsRequest, WriteClass,
 };
 use shardwright_consensus::unavailable;
 use shardwright_core::model::record::Action;
-use shardwright_core::state::query::TokensAfter;
+use shardwright_core::state::query::{HistoryFrom, TokensAfter};
 use shardwright_runtime::context::Context;
 use shardwright_runtime::errors;
 use shardwright_runtime::set_report;
@@ -187,6 +187,10 @@ impl Service for Node {
 
     async fn log(&self, request: LogRequest) -> Result<Vec<Line>> {
         self.serve(async |server| server.order.ask(request).await).await
+    }
+
+    async fn history(&self, from: Option<Mark>) -> Result<History> {
+        self.serve(async |server| server.order.ask(HistoryFrom(from)).await).await
     }
 
     async fn lost(&self, after: Option<&str>) -> Result<LostPage> {

@@ -153,6 +153,10 @@ impl Dispatcher {
                 Box::pin(log::read(service, connection, pool, caller, request, is_closing)).await
             }
             Operation::Trim => Box::pin(log::trim(service, caller.author()?, query)).await,
+            Operation::History => {
+                let history = service.history(query.parsed("from")?).await;
+                Ok(reply::json(&history.map_err(from_service)?))
+            }
             Operation::Status if let Some(ids) = query.get("voters") => {
                 let ids = ids.split(',').map(str::parse).collect::<Result<Vec<u16>, _>>();
                 let ids = ids.map_err(|_| s3_error!(InvalidArgument, "voters must list ids"))?;

@@ -67,6 +67,7 @@ pub enum Operation {
     Append,
     ReadLog,
     Trim,
+    History,
     Status,
     /// One page of the values that cannot be rebuilt.
     ListLost,
@@ -218,6 +219,7 @@ fn own_route(method: &str, path: &str) -> S3Result<Route> {
         ("POST", "log", _) => (Operation::Append, &[]),
         ("GET", "log", _) => (Operation::ReadLog, &["from", "limit", "follow", "op"]),
         ("DELETE", "log", _) => (Operation::Trim, &["before"]),
+        ("GET", "history", _) => (Operation::History, &["from"]),
         ("GET", "status", _) => (Operation::Status, &["voters"]),
         ("GET", "lost", _) => (Operation::ListLost, &["after"]),
         ("POST", "lost/give-up", _) => (Operation::Change(Change::GiveUpLostWrites), &[]),
@@ -230,7 +232,8 @@ fn own_route(method: &str, path: &str) -> S3Result<Route> {
             let invalid = |_| s3_error!(InvalidArgument, "{position:?} is not a position");
             (Operation::Read(Name::Position(position.parse().map_err(invalid)?)), &READ[1..])
         }
-        (_, "log" | "keys" | "lost" | "status" | "health" | "metrics", _) | (_, _, Some(_)) => {
+        (_, "log" | "history" | "keys" | "lost" | "status" | "health" | "metrics", _)
+        | (_, _, Some(_)) => {
             return Err(s3_error!(MethodNotAllowed, "this route does not take {method}"));
         }
         ("GET" | "HEAD", ..) => {

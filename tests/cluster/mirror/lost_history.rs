@@ -11,11 +11,11 @@ use super::restore::{assert_holds, recover, stop_the_survivor, with_dedicated_vo
 use super::{assert_copied, command, command_through, put, value};
 use crate::harness::drill::restore_as_documented;
 use crate::harness::mirror::{caught_up, start};
-use crate::harness::{BUCKET, Cluster, eventually, expect_failure, fails, files, succeeds};
+use crate::harness::{BUCKET, Cluster, eventually, fails, files, succeeds};
 use crate::recovery::doubtful_writes::{log_without_committing, recover_from};
 
 /// Copies the disk of a server that is stopped.
-fn keep_disk(cluster: &Cluster, id: usize) {
+pub(super) fn keep_disk(cluster: &Cluster, id: usize) {
     files::copy(cluster.data_dir(id), &cluster.site.path("old-disk"));
 }
 
@@ -26,7 +26,7 @@ fn put_disk_back(cluster: &mut Cluster, id: usize) {
 }
 
 /// A source with a copy of its disk, and a mirror's copy that has a write from after that.
-async fn source_with_an_old_disk() -> (Cluster, Cluster) {
+pub(super) async fn source_with_an_old_disk() -> (Cluster, Cluster) {
     let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
     put(&source, "unchanged overwritten", "old").await;
     source.kill(&[0]);
@@ -38,7 +38,7 @@ async fn source_with_an_old_disk() -> (Cluster, Cluster) {
     (source, copy)
 }
 
-async fn go_back(source: &mut Cluster) {
+pub(super) async fn go_back(source: &mut Cluster) {
     put_disk_back(source, 0);
     source.start(&[0]);
     source.serving().await;
@@ -61,17 +61,6 @@ async fn a_restore_brings_back_what_old_copies_of_the_disks_lack() {
     restore_as_documented(&source, (copy.endpoint(0), &copy.credentials())).await;
     assert_holds(&source, "unchanged=old overwritten=new fresh=new later=new").await;
     assert_copied(&source, &copy).await;
-}
-
-#[tokio::test]
-async fn a_mirror_stops_for_old_copies_of_the_disks_although_their_log_has_been_trimmed_since() {
-    let (mut source, copy) = source_with_an_old_disk().await;
-    go_back(&mut source).await;
-    put(&source, "later later later", "new").await;
-    source.client().trim(u64::MAX).await.unwrap();
-    command(&source, &copy, "--once").output().unwrap();
-    let kept = value(&copy, "fresh").await.ok_or(anyhow::anyhow!("the only copy was deleted"));
-    expect_failure("mirror-trimmed-old-disks", kept.map(drop));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

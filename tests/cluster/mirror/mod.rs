@@ -3,6 +3,7 @@
 mod bad_keys;
 mod late_writes;
 mod lost_history;
+mod old_disks;
 mod proxy;
 mod restore;
 mod stores;

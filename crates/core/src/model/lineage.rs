@@ -25,6 +25,13 @@ pub struct Epoch {
     id: u64,
 }
 
+impl Epoch {
+    /// The hash that covers it and all epochs before it.
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+}
+
 impl std::fmt::Display for Epoch {
     /// Servers that show the same text have the same history, as far as the shorter one goes.
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -128,6 +135,14 @@ impl Lineage {
         }
     }
 
+    /// Whether this history has an entry at `index`, in the epoch with this id, if it remembers.
+    pub fn has(&self, index: u64, epoch_id: u64) -> Option<bool> {
+        match index <= self.last_index {
+            true => self.epoch_at(index).map(|epoch| epoch.id == epoch_id),
+            false => Some(false),
+        }
+    }
+
     fn epoch_at(&self, index: u64) -> Option<Epoch> {
         let mut newest_first = std::iter::once(&self.current).chain(self.earlier.iter().rev());
         newest_first.find(|epoch| epoch.start <= index).copied()
@@ -178,6 +193,8 @@ mod tests {
             };
             assert_eq!(ours.compare(&theirs.since(ours.last_index)), expected);
             assert_eq!(theirs.compare(&ours.since(theirs.last_index)), expected);
+            let has_theirs = ours.has(theirs.last_index, theirs.current.id);
+            assert_eq!(has_theirs, Some(log.starts_with(&other_log)));
             forks += usize::from(!is_prefix);
         }
         assert!(forks > 500);
@@ -193,5 +210,6 @@ mod tests {
         assert_eq!(ahead.earlier.len(), EPOCHS_KEPT);
         assert_eq!(behind.compare(&ahead.since(0)), Relation::Consistent);
         assert_eq!(ahead.compare(&behind), Relation::Consistent);
+        assert_eq!(ahead.has(0, 0), None);
     }
 }

@@ -8,8 +8,9 @@ use std::ops::RangeInclusive;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
-    BucketUsage, Line, ListRequest, Listing, LogRequest, Name, ObjectParts, ObjectPartsRequest,
-    PartListing, PartsRequest, TokenRecord, TokenSerial, UploadId, UploadListing, UploadsRequest,
+    BucketUsage, History, Line, ListRequest, Listing, LogRequest, Mark, Name, ObjectParts,
+    ObjectPartsRequest, PartListing, PartsRequest, TokenRecord, TokenSerial, UploadId,
+    UploadListing, UploadsRequest,
 };
 
 use crate::model::contents::{Entry, LiveExtent, LiveExtents};
@@ -86,6 +87,10 @@ pub struct AllUsage;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TokensAfter(pub TokenSerial);
 
+/// The end of the history, and whether it continues from this mark.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HistoryFrom(pub Option<Mark>);
+
 impl AnyQuery {
     /// The bucket, if this is a listing.
     pub fn listed_bucket(&self) -> Option<&str> {
@@ -151,4 +156,5 @@ queries! {
     ValuesIn -> Suspects, Upkeep: |state, asked| state.values_in(&asked.packs, &asked.from).map(Ok);
     AllUsage -> Vec<BucketUsage>, Upkeep: |state, _| state.usage().map(Ok);
     TokensAfter -> Vec<(TokenSerial, TokenRecord)>, Upkeep: |state, asked| state.tokens_after(asked.0).map(Ok);
+    HistoryFrom -> History, Row: |state, asked| Ok(Ok(state.history(asked.0)));
 }

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use shardwright_api::{
-    BucketUsage, Line, LogRequest, Name, Op, Position, Refusal, TOKENS_PER_PAGE, TokenRecord,
-    TokenSerial,
+    BucketUsage, History, Line, LogRequest, Mark, Name, Op, Position, Refusal, TOKENS_PER_PAGE,
+    TokenRecord, TokenSerial,
 };
 
 use crate::model::ids::{PackId, SetId};
@@ -96,6 +96,18 @@ impl State {
         }
         lines.truncate(limit);
         Ok(Ok(lines))
+    }
+
+    /// The end of this history, and whether it continues from an earlier mark.
+    pub fn history(&self, from: Option<Mark>) -> History {
+        let ClusterMeta { lineage, catalog, position, .. } = &*self.meta;
+        // The indexes that a recovery skips seem to belong to the epoch before it.
+        let has = |mark: Mark| match catalog.recovery_that_lost(Position(mark.position)) {
+            Some(_) => Some(false),
+            None => lineage.has(mark.index, mark.epoch),
+        };
+        let (index, epoch) = (lineage.last_index(), lineage.current().id());
+        History { mark: Mark { position: position.0, index, epoch }, continues: from.and_then(has) }
     }
 
     /// What each bucket holds, by name. It reads one row for each bucket, and none of the objects'.

@@ -7,22 +7,18 @@ mod parts;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::BytesMut;
 use md5::{Digest, Md5};
-use shardwright_client::{
-    Client, Download, Error, Info, LogQuery, Metadata, Payload, Position, Refusal,
-};
+use shardwright_client::{Client, Download, Info, Metadata, Payload, Position};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 
 use crate::Store;
 use crate::destination::{Destination, Leases};
 use crate::schedule::{Approach, Key, Task};
-use crate::state::Progress;
 use crate::trail::Trail;
 
 /// How many parts and large objects are in transit at once, whatever the number of workers.
@@ -52,8 +48,6 @@ pub struct Differs;
 /// What all copiers have in common.
 pub struct Shared {
     pub leases: Arc<Leases>,
-    /// The highest position of any value that has been read from the source.
-    pub reach: AtomicU64,
     pub trail: Trail,
     large_transfers: Semaphore,
     spool_dir: PathBuf,
@@ -63,15 +57,7 @@ impl Shared {
     pub fn new(spool_dir: PathBuf) -> Arc<Shared> {
         let large_transfers = Semaphore::new(LARGE_TRANSFERS);
         let (leases, trail) = (Arc::default(), Trail::new(spool_dir.clone()));
-        Arc::new(Shared { leases, reach: 0.into(), trail, large_transfers, spool_dir })
-    }
-
-    /// Comes before a key's copy is given a value of the source, or is deleted.
-    fn note(&self, key: &Key, info: Option<&Info>) -> Result<()> {
-        let value = info.map(|info| (info.position.unwrap_or(0), info.etag.as_str()));
-        let position = value.map_or(0, |(position, _)| position);
-        let reach = self.reach.fetch_max(position, Ordering::Relaxed);
-        self.trail.note(key, value, reach)
+        Arc::new(Shared { leases, trail, large_transfers, spool_dir })
     }
 }
 
@@ -98,12 +84,12 @@ impl Copier {
     }
 
     /// Updates a key in `copy_bucket` to a state that the source had at some time during this call.
-    /// The copy is `complete` up to one position, and the log has been `followed` to another.
+    /// The copy is `complete` up to a position.
     pub async fn update(
         &self,
         Task { key, approach, .. }: &Task,
         copy_bucket: &str,
-        Progress { complete, followed, .. }: &Progress,
+        complete: Option<Position>,
     ) -> Result<Copied> {
         self.destination.settle(copy_bucket, Some(&key.key)).await.context(DESTINATION)?;
         if *approach != Approach::Replace
@@ -111,7 +97,7 @@ impl Copier {
             && let Some(original) = self.head_original(key).await?
         {
             // Two values can be made to have one MD5, so a write since `complete` is always copied.
-            let is_old = complete.is_none() || original.0.position <= *complete;
+            let is_old = complete.is_none() || original.0.position <= complete;
             match is_same(&original, &copy) {
                 true if is_old => return Ok(Copied::Nothing),
                 false if *approach == Approach::Spare => return Err(Differs.into()),
@@ -121,8 +107,7 @@ impl Copier {
         if let Some(bytes) = self.copy(key, copy_bucket).await? {
             return Ok(Copied::Object { bytes });
         }
-        self.check_source_has_reached(followed.unwrap_or(0)).await?;
-        self.shared.note(key, None)?;
+        self.shared.trail.note(&self.source, key, None).await?;
         self.delete(key, copy_bucket).await
     }
 
@@ -133,9 +118,10 @@ impl Copier {
             let download = self.source.download_part(&key.bucket, &key.key, None).await;
             let Some(download) = download.context(SOURCE)? else { return Ok(None) };
             let (info, metadata) = (download.info.clone(), download.metadata());
-            self.shared.note(key, Some(&info))?;
+            let note = || self.shared.trail.note(&self.source, key, Some(&info));
             if let Some((_, parts)) = info.etag.split_once('-') {
                 drop((download, turn));
+                note().await?;
                 let parts = parts.parse().context("the source's ETag has no count of parts")?;
                 self.copy_in_parts(key, copy_bucket, (&info, &metadata), parts).await?;
                 return Ok(Some(info.size));
@@ -152,6 +138,7 @@ impl Copier {
             }
             let ((value, md5), client) = (self.receive(download).await?, &self.destination.client);
             check_etag(&info, &hex::encode(md5))?;
+            note().await?;
             let put = |condition| {
                 let value = (value.clone(), md5);
                 client.put_with_metadata(copy_bucket, &key.key, value, &metadata, condition)
@@ -186,21 +173,6 @@ impl Copier {
             found => found,
         };
         found.context("reading the copy")
-    }
-
-    /// Fails unless the source has reached the position that was followed. A cluster whose disks
-    /// were all put back from old copies lacks the later keys, and the mirror must not delete their
-    /// copies before the feed notices.
-    async fn check_source_has_reached(&self, position: Position) -> Result<()> {
-        let query = LogQuery { from: position.max(1), limit: Some(1), appends_only: false };
-        match self.source.read_log(query).await {
-            Err(Error::Refused(Refusal { oldest: Some(_), .. })) => {}
-            lines => ensure!(
-                position == 0 || !lines.context(SOURCE)?.is_empty(),
-                "the source's log no longer reaches position {position}, so nothing is deleted"
-            ),
-        }
-        Ok(())
     }
 
     pub async fn delete(&self, key: &Key, copy_bucket: &str) -> Result<Copied> {

@@ -18,10 +18,11 @@ use shardwright_client::{
 };
 
 use crate::copier::is_same;
+use crate::history::Proof;
 use crate::schedule::Key;
 use crate::state::{Known, Progress, generation_of};
-use crate::stores::{Doubt, Stores, has_line};
-use crate::trail::Recalled;
+use crate::stores::{Doubt, Stores};
+use crate::trail::{Recalled, Trail};
 
 const PAGE_LINES: usize = 1000;
 
@@ -73,7 +74,7 @@ impl Evidence {
         stores: &Stores,
         known: &Known,
         progress: &Progress,
-        trail: Recalled,
+        trail: &Trail,
     ) -> Result<Evidence> {
         let (client, cluster) = (stores.source.client()?, stores.source_cluster());
         let generation = u64::from(cluster.generation);
@@ -81,16 +82,15 @@ impl Evidence {
         let furthest = known.furthest_line.as_ref().or(progress.last_line.as_ref());
         let read = furthest.map_or(0, |line| line.position);
         let seen = known.reach.unwrap_or(0).max(read).max(progress.complete.unwrap_or(0));
-        let lacks_line = match furthest {
-            Some(line) => match has_line(&client, line).await {
-                Err(error) if !error.is::<Doubt>() => return Err(error),
-                outcome => outcome.is_err(),
-            },
-            None => false,
-        };
+        let (lacks_line, is_proven) =
+            match Proof::seek(&client, trail.last_mark()?, known, progress).await {
+                Ok(proof) => (false, proof.has_line || proof.mark.is_some()),
+                Err(error) if error.is::<Doubt>() => (true, false),
+                Err(error) => return Err(error),
+            };
         let end = client.log_end().await.context("asking for the cluster's position")?;
         // Nothing tells the writes since then from earlier ones, so P is of no use.
-        let has_gone_back = generation_of(seen) >= generation && (lacks_line || end < seen);
+        let has_gone_back = generation_of(seen) >= generation && (!is_proven || end < seen);
         let complete = progress.complete.filter(|&complete| match known.source_cluster {
             Some(_) => !is_another && !has_gone_back,
             // Progress that names no cluster is trusted only after a recovery, which a new one lacks.
@@ -108,7 +108,7 @@ impl Evidence {
             },
             is_recovered: complete.is_some_and(|complete| generation_of(complete) < generation),
             with_extra: extra.map(|(name, _)| name.clone()).collect(),
-            trail,
+            trail: trail.recall()?,
             ..Evidence::default()
         };
         evidence.read_changes(&client).await?;

@@ -7,7 +7,7 @@ mod evidence;
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::{StreamExt, stream};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
@@ -15,10 +15,11 @@ use tracing::warn;
 
 use self::evidence::{Evidence, Verdict};
 use crate::copier::{Copied, Copier};
+use crate::destination::Destination;
 use crate::listing::{self, Page, Pair};
 use crate::schedule::Key;
 use crate::stores::{Doubt, Stores};
-use crate::{Mirror, STOP_TIMEOUT, is_other_cluster};
+use crate::{Mirror, STOP_TIMEOUT, history, is_other_cluster};
 
 struct Restore<'a> {
     mirror: &'a Mirror,
@@ -36,9 +37,13 @@ pub async fn run(mirror: &Mirror) -> Result<()> {
     let progress = mirror.schedule.lock().done().clone();
     let other_copy =
         "this is not the copy that the state directory is of, so name another directory";
-    stores
-        .check_destination(&known)
-        .map_err(|Doubt(why)| anyhow::anyhow!("{why}; {other_copy}"))?;
+    stores.check_destination(&known).map_err(|Doubt(why)| anyhow!("{why}; {other_copy}"))?;
+    if known.destination_mark.is_some() {
+        let copy = Destination::new(&stores.destination, &mirror.shared.leases)?;
+        history::confirm_copy(&copy, known.destination_mark).await.map_err(|error| {
+            error.downcast().map_or_else(|error| error, |Doubt(why)| anyhow!("{why}; {other_copy}"))
+        })?;
+    }
     let is_same = known.target.endpoints.is_empty()
         || known.target.names == options.buckets
         || !options.buckets.is_empty()
@@ -59,8 +64,7 @@ pub async fn run(mirror: &Mirror) -> Result<()> {
         };
         buckets = names.into_iter().map(|name| (name.clone(), name)).collect();
     }
-    let trail = mirror.shared.trail.recall()?;
-    let evidence = Evidence::gather(&stores, &known, &progress, trail).await?;
+    let evidence = Evidence::gather(&stores, &known, &progress, &mirror.shared.trail).await?;
     let mut restore = Restore { mirror, copiers, evidence, deleted: Vec::new(), unsure_keys: 0 };
     let outcome = restore.all(&buckets).await;
     let _ = timeout(STOP_TIMEOUT, restore.copiers[0].destination.tidy_up()).await;

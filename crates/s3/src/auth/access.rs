@@ -47,7 +47,7 @@ impl<'a> Need<'a> {
             ("", "") if reads => Need::Filtered,
             ("", _) => Need::Cluster,
             (RESERVED, "status" | "metrics" | "") if reads => Need::Watch,
-            (RESERVED, "log") if reads => Need::Filtered,
+            (RESERVED, "log" | "history") if reads => Need::Filtered,
             (RESERVED, "log") if posts => Need::Bucket(Right::Write, RESERVED),
             (RESERVED, route) if route == "keys" || route.starts_with("keys/") => Need::Keys,
             (RESERVED, route) => match route.strip_prefix("log/").map(str::parse) {

@@ -272,6 +272,10 @@ impl Service for Memory {
         })
     }
 
+    async fn history(&self, _: Option<shardwright_api::Mark>) -> Result<shardwright_api::History> {
+        Ok(Default::default())
+    }
+
     async fn lost(&self, _: Option<&str>) -> Result<shardwright_api::LostPage> {
         Ok(Default::default())
     }

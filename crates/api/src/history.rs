@@ -1,0 +1,61 @@
+//! Telling whether a cluster still has the history that a client saw.
+//!
+//! If all its disks are put back from old copies, a cluster keeps its id, and gives out the same
+//! positions again. The log shows that only until it is trimmed. A mark outlasts the log.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+/// A name for all of a cluster's history up to some moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct Mark {
+    /// The position of the last write by then.
+    pub position: u64,
+    /// The index of the last Raft entry.
+    pub index: u64,
+    /// A hash that covers that entry's leader, and every leader before it.
+    pub epoch: u64,
+}
+
+/// A cluster's history, as of some moment during the request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// Its end.
+    pub mark: Mark,
+    /// Whether it continues from the mark that was given. That is not known if none was, or if
+    /// hundreds of leaders have come and gone since.
+    pub continues: Option<bool>,
+}
+
+impl fmt::Display for Mark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}.{:016x}", self.position, self.index, self.epoch)
+    }
+}
+
+impl FromStr for Mark {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Mark, Self::Err> {
+        let mut parts = text.splitn(3, '.');
+        let mut next = |radix| u64::from_str_radix(parts.next().unwrap_or_default(), radix);
+        Ok(Mark { position: next(10)?, index: next(10)?, epoch: next(16)? })
+    }
+}
+
+impl From<Mark> for String {
+    fn from(mark: Mark) -> String {
+        mark.to_string()
+    }
+}
+
+impl TryFrom<String> for Mark {
+    type Error = std::num::ParseIntError;
+
+    fn try_from(text: String) -> Result<Mark, Self::Error> {
+        text.parse()
+    }
+}

@@ -1,0 +1,139 @@
+//! A cluster whose disks are all old copies has its id and its addresses, and may have trimmed the log
+//! that would give it away.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::ensure;
+use rustix::process::Signal;
+
+use super::lost_history::{go_back, keep_disk, source_with_an_old_disk};
+use super::proxy::withholding;
+use super::restore::assert_holds;
+use super::{assert_copied, command, put, value};
+use crate::harness::drill::restore_as_documented;
+use crate::harness::mirror::{caught_up, start};
+use crate::harness::{BUCKET, Cluster, Shim, eventually, fails, succeeds};
+
+async fn write_and_trim(source: &Cluster) {
+    put(source, "later later later later later", "new").await;
+    source.client().trim(u64::MAX).await.unwrap();
+}
+
+async fn restart(cluster: &mut Cluster) {
+    cluster.start(&[0]);
+    cluster.serving().await;
+}
+
+/// Leaves the state as a version that took no marks would have.
+fn forget_marks(source: &Cluster) {
+    let path = source.site.path("mirror/trail");
+    let trail = fs::read_to_string(&path).unwrap();
+    let lines = trail.lines().filter(|line| !line.starts_with("{\"mark\""));
+    fs::write(path, Vec::from_iter(lines).join("\n")).unwrap();
+}
+
+#[tokio::test]
+async fn a_mirror_stops_for_old_copies_of_the_disks_although_their_log_has_been_trimmed_since() {
+    let (mut source, copy) = source_with_an_old_disk().await;
+    go_back(&mut source).await;
+    write_and_trim(&source).await;
+    for has_marks in [true, false] {
+        if !has_marks {
+            forget_marks(&source);
+        }
+        let outcome = command(&source, &copy, "--once").output().unwrap();
+        assert_holds(&copy, "fresh=new later").await;
+        assert!(!outcome.status.success());
+        // The key may as well have been deleted in the lines that are gone.
+        let complaint = fails(&mut command(&source, &copy, "--restore --delete-extra")).await;
+        assert!(complaint.contains("\"fresh\""), "{complaint}");
+    }
+    succeeds(&mut command(&source, &copy, "--restore --overwrite")).await;
+    restore_as_documented(&source, (copy.endpoint(0), &copy.credentials())).await;
+    assert_holds(&source, "unchanged=old overwritten=old fresh=new later=new").await;
+    assert_copied(&source, &copy).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_that_is_on_its_way_when_the_disks_go_back_does_not_go_back_in_the_copy() {
+    let (mut source, copy) = source_with_an_old_disk().await;
+    let read = format!("GET /{BUCKET}/overwritten");
+    put(&source, "overwritten", "new").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    let (proxy, mut withheld) = withholding(&source, read, |answer| answer).await;
+    let endpoints = format!("--endpoints {proxy}");
+    let mut mirror = start(&source, &mut command(&source, &copy, &endpoints));
+    put(&source, "overwritten", "newest").await;
+    let read = withheld.recv().await.unwrap();
+
+    mirror.signal(Signal::STOP);
+    go_back(&mut source).await;
+    write_and_trim(&source).await;
+    _ = read.answer.send(read.request.send(source.endpoint(0)).await);
+    mirror.signal(Signal::CONT);
+    assert_eq!(mirror.exit().await.code(), Some(1));
+    assert_holds(&copy, "overwritten=new fresh=new later").await;
+}
+
+#[tokio::test]
+async fn a_killed_mirror_resumes_across_restarts_and_a_trim_and_so_does_one_without_marks() {
+    let (mut source, copy) = source_with_an_old_disk().await;
+    forget_marks(&source);
+    source.client().delete(BUCKET, "unchanged").await.unwrap();
+    write_and_trim(&source).await;
+    let mirror = start(&source, &mut command(&source, &copy, ""));
+    caught_up(&source).await;
+    drop(mirror);
+    source.kill(&[0]);
+    restart(&mut source).await;
+    source.client().delete(BUCKET, "fresh").await.unwrap();
+    write_and_trim(&source).await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    assert_copied(&source, &copy).await;
+}
+
+#[tokio::test]
+async fn a_copy_whose_own_disks_are_old_is_neither_called_complete_nor_restored_from() {
+    let (source, mut copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "kept deleted", "value").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    copy.kill(&[0]);
+    keep_disk(&copy, 0);
+    restart(&mut copy).await;
+    source.client().delete(BUCKET, "deleted").await.unwrap();
+    succeeds(&mut command(&source, &copy, "--once")).await;
+
+    go_back(&mut copy).await;
+    for option in ["--once", "--restore"] {
+        let complaint = fails(&mut command(&source, &copy, option)).await;
+        assert!(complaint.contains("the destination has lost writes"), "{complaint}");
+    }
+    succeeds(&mut command(&source, &copy, "--once --start-over --delete-extra")).await;
+    assert_copied(&source, &copy).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nothing_is_written_to_the_copy_until_the_note_of_it_is_on_disk() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    let shim = Shim::new(&source).await;
+    let (proxy, mut withheld) = withholding(&source, format!("GET /{BUCKET}/key"), |it| it).await;
+    let mut command = command(&source, &copy, &format!("--endpoints {proxy}"));
+    let _mirror = start(&source, shim.preload(&mut command, 0));
+    caught_up(&source).await;
+    put(&source, "key", "value").await;
+    let read = withheld.recv().await.unwrap();
+
+    let stall = shim.stall(&[0], "mirror");
+    _ = read.answer.send(read.request.send(source.endpoint(0)).await);
+    eventually("the note to be written", async || {
+        ensure!(fs::read_to_string(source.site.path("mirror/trail"))?.contains("\"key\""));
+        Ok(())
+    })
+    .await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(value(&copy, "key").await, None);
+    drop(stall);
+    caught_up(&source).await;
+    assert_copied(&source, &copy).await;
+}
