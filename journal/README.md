@@ -164,7 +164,7 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 
 **Wrong answers**
 
-- [Broken links between sets are not counted as failures](bug-links-between-sets-are-not-counted.md)
+- [Broken links between sets were not counted as failures](bug-links-between-sets-are-not-counted.md)
 - [`may-stop` allowed stopping the only voter that a subscriber reached](bug-may-stop-strands-subscribers.md)
 - [A server judged `settled` by caps that nobody enforced](bug-settled-by-own-caps.md)
 - [One voter's `[tuning]` made a retried append happen twice](bug-tuning-repeated-appends.md)

@@ -5,9 +5,6 @@ One such server is enough, and is a single failure: stopping its voter and one o
 
 **The cause.** Pings stay within a set, and a subscriber keeps a link to one voter only. So nobody knew that its other links were broken.
 
-**The fix.** If voters are to be stopped, `may-stop` asks every other set's servers whether they reach one that would remain. Any that does not say yes counts as stopped too.
-
-**The cost.** One request to each of those servers, and up to 6 s if one is silent. With `--endpoints` the command does not know where they are, and does not ask.
-`status` still does not show a broken link between two sets that is not in use.
+**The fix.** At first `may-stop` asked each server of `cluster.json` whether it reached a voter that would remain. Now [the servers try all links between sets](bug-links-between-sets-are-not-counted.md), and that entry has the cost.
 
 **The test.** `the_only_voter_that_a_subscriber_reaches_takes_it_along_when_it_stops`.

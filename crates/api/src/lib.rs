@@ -54,7 +54,7 @@ pub use read::{
     Bucket, Download, Info, Line, ListRequest, Listing, LogRequest, Name, Op, Select, Span,
 };
 pub use status::{
-    BucketUsage, DriveState, DriveStatus, IndexSpace, NodeState, NodeStatus, Phase, RoomFor,
+    Links,    BucketUsage, DriveState, DriveStatus, IndexSpace, NodeState, NodeStatus, Phase, RoomFor,
     SetStatus, SnapshotProgress, Status,
 };
 pub use time::Time;
@@ -183,9 +183,9 @@ pub trait Service: Send + Sync + 'static {
     /// The status of the whole cluster, gathered from one server of each set. It needs no majority.
     async fn cluster_status(&self) -> Status;
 
-    /// Whether any of these voters answers this server now.
-    async fn reaches_any(&self, _voters: &[u16]) -> bool {
-        true
+    /// The same, but it first tries the links between sets, which takes seconds if any is broken.
+    async fn checked_status(&self, _links: Links) -> Status {
+        self.cluster_status().await
     }
 
     /// The time of day, by a majority of this server's set. Use it instead of the machine's clock.

@@ -59,6 +59,26 @@ pub struct Status {
     pub buckets: Option<Vec<BucketUsage>>,
 }
 
+/// Which links between sets to try.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Links {
+    /// Those from each server to the voters, and to one server of each other set. In a cluster of up
+    /// to 100 servers, all.
+    Main,
+    /// All of them, which opens a connection between any two servers.
+    All,
+}
+
+impl Links {
+    /// The word for it, in `?links=`.
+    pub fn name(self) -> &'static str {
+        match self {
+            Links::Main => "main",
+            Links::All => "all",
+        }
+    }
+}
+
 /// What one bucket holds. The parts of unfinished multipart uploads are not included.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BucketUsage {
@@ -134,7 +154,7 @@ pub struct NodeStatus {
     /// Why it counts as a failure although it runs, unless it is catching up or has broken links.
     #[serde(default)]
     pub fault: Option<String>,
-    /// The servers of its set to which its link is broken, if nothing else is wrong with either.
+    /// The servers to which its link is broken, if nothing else is wrong with either.
     /// One end of each such link counts as a failure.
     #[serde(default)]
     pub cut_off_from: Vec<u16>,

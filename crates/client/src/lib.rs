@@ -49,7 +49,7 @@ use std::time::Duration;
 
 pub use shardwright_api::{
     BucketUsage, ClusterIdentity, CredentialKind, DomainKind, DriveState, DriveStatus, Grant,
-    History, IndexSpace, IssuedCredential, ListedCredential, Loss, LostPage, LostValue, Mark,
+    History, Links, IndexSpace, IssuedCredential, ListedCredential, Loss, LostPage, LostValue, Mark,
     NewCredential, NodeState, NodeStatus, Phase, RequestStats, Right, RoomFor, Secret, SetStatus,
     SnapshotProgress, Span, Status, Tolerance, Traffic, ValueName, WriteClass,
 };

@@ -8,7 +8,7 @@ use crate::answer::Answer;
 use crate::error::unsent;
 use crate::request::{Effect, Request, Route};
 use crate::{
-    Client, ClusterIdentity, Error, History, Mark, Payload, Position, Refusal, Result,
+    Client, ClusterIdentity, Error, History, Links, Mark, Payload, Position, Refusal, Result,
     SingleClient, Status,
 };
 
@@ -188,10 +188,9 @@ impl<R: Route> Client<R> {
         self.route.exchange(&Request::new(Method::GET, "/shardwright/status")).await?.json()
     }
 
-    /// Whether any of these voters answers the server that is asked.
-    pub async fn reaches_any(&self, voters: &[u16]) -> Result<bool> {
-        let ids = Vec::from_iter(voters.iter().map(u16::to_string)).join(",");
-        let request = Request::new(Method::GET, "/shardwright/status").param("voters", ids);
+    /// The same, but the server first tries the links between sets, which can take 5 s.
+    pub async fn checked_status(&self, links: Links) -> Result<Status> {
+        let request = Request::new(Method::GET, "/shardwright/status").param("links", links.name());
         self.route.exchange(&request).await?.json()
     }
 

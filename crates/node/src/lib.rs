@@ -21,6 +21,7 @@ mod admission;
 mod fuzz;
 mod holder;
 mod keyring;
+mod links;
 mod maintenance;
 mod node;
 mod read;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use shardwright_api::{
     Author, Bucket, BucketConfig, Change, Client, ClusterIdentity, Command, Download, Error,
-    HeldKeyring, History, Info, Key, KeyWatch, Keyring, Line, ListRequest, Listing, LogRequest,
+    HeldKeyring, History, Links, Info, Key, KeyWatch, Keyring, Line, ListRequest, Listing, LogRequest,
     LostPage, Mark, Meter, Name, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest,
     Position, Refusal, Result, Secret, Select, Service, Status, Time, TokenRecord, TokenSerial,
     Upload, UploadListing, UploadsRequest, WriteClass,
@@ -20,6 +20,7 @@ use shardwright_runtime::context::Context;
 use shardwright_runtime::errors;
 use shardwright_runtime::set_report;
 
+use crate::links;
 use crate::node::Node;
 use crate::server::Server;
 use crate::telemetry::{status, survey};
@@ -213,8 +214,11 @@ impl Service for Node {
         }
     }
 
-    async fn reaches_any(&self, voters: &[u16]) -> bool {
-        survey::reaches_any(&self.context, voters).await
+    async fn checked_status(&self, links: Links) -> Status {
+        match self.server.get() {
+            Some(server) => survey::checked_survey(&server, links).await,
+            None => self.status(),
+        }
     }
 
     fn time(&self) -> Time {
@@ -246,6 +250,14 @@ impl Service for Node {
         // Such a server does what it can through other sets, but any other server does better.
         if let Some(problem) = set_report::gather(&self.context).problem(identity.shape) {
             return Err(Error::Unavailable(format!("in this server's set, {problem}")));
+        }
+        if server.order.peek_catalog(|catalog| catalog.phases.len() > 1) {
+            let (context, order) = (self.context.clone(), server.order.clone());
+            let check = move || links::lost_sets(context.clone(), order.clone());
+            if let Some(set) = server.links.lost_sets.refreshed(&self.context, check).first() {
+                let problem = format!("this server cannot reach set {set}, though its peers can");
+                return Err(Error::Unavailable(problem));
+            }
         }
         let ready = async {
             server.order.current().await;

@@ -9,7 +9,7 @@ use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
 use hyper::{StatusCode, Uri};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
-use shardwright_api::{Credential, Service};
+use shardwright_api::{Credential, Links, Service};
 
 use crate::auth::caller::Caller;
 use crate::auth::keys::{self, KeyOperation};
@@ -157,10 +157,11 @@ impl Dispatcher {
                 let history = service.history(query.parsed("from")?).await;
                 Ok(reply::json(&history.map_err(from_service)?))
             }
-            Operation::Status if let Some(ids) = query.get("voters") => {
-                let ids = ids.split(',').map(str::parse).collect::<Result<Vec<u16>, _>>();
-                let ids = ids.map_err(|_| s3_error!(InvalidArgument, "voters must list ids"))?;
-                Ok(reply::json(&service.reaches_any(&ids).await))
+            Operation::Status if let Some(name) = query.get("links") => {
+                let links = [Links::Main, Links::All].into_iter().find(|it| it.name() == name);
+                let links =
+                    links.ok_or_else(|| s3_error!(InvalidArgument, "links must be main or all"))?;
+                Ok(reply::json(&service.checked_status(links).await))
             }
             Operation::Status => Ok(reply::json(&service.cluster_status().await)),
             Operation::ListLost => {

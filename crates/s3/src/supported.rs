@@ -220,7 +220,7 @@ fn own_route(method: &str, path: &str) -> S3Result<Route> {
         ("GET", "log", _) => (Operation::ReadLog, &["from", "limit", "follow", "op"]),
         ("DELETE", "log", _) => (Operation::Trim, &["before"]),
         ("GET", "history", _) => (Operation::History, &["from"]),
-        ("GET", "status", _) => (Operation::Status, &["voters"]),
+        ("GET", "status", _) => (Operation::Status, &["links"]),
         ("GET", "lost", _) => (Operation::ListLost, &["after"]),
         ("POST", "lost/give-up", _) => (Operation::Change(Change::GiveUpLostWrites), &[]),
         ("POST", "keys", _) => (Operation::Keys(KeyOperation::Create), &[]),

@@ -1,13 +1,13 @@
 //! Servers that are faulty although they ping. `status`, `may-stop`, `--wait-up` and `health` must
 //! all count them.
 
-use anyhow::{anyhow, ensure};
+use anyhow::ensure;
 use rustix::process::Signal;
 use shardwright_client::{NodeState, Status};
 
 use super::command;
 use crate::faults::proxy::{Proxy, both_ways};
-use crate::harness::{Cluster, eventually, expect_failure, fails, succeeds};
+use crate::harness::{Cluster, eventually, fails, succeeds};
 
 async fn may_stop(cluster: &Cluster, ids: &str) {
     let mut command =
@@ -79,16 +79,16 @@ async fn a_subscriber_that_reaches_no_voter_counts_as_a_failure() {
     is_counted(&mut cluster, 3, "4", is_seen).await;
 }
 
-/// Server 3 follows the log through voter 0, so it notices nothing, and no status shows the fault.
+/// Server 3 follows the log through voter 0, so it notices nothing by itself.
 #[tokio::test]
 async fn the_only_voter_that_a_subscriber_reaches_takes_it_along_when_it_stops() {
     let (cluster, proxy) = proxied(2, 3).await;
     may_stop(&cluster, "0 --server 4").await;
     proxy.cut(both_ways(&[3], &[1, 2]));
-    may_stop(&cluster, "0").await;
-    may_stop(&cluster, "1 --server 4").await;
     let refusal = fails(&mut command(&cluster, "may-stop --server 0 --server 4")).await;
     assert!(refusal.contains("do not stop"), "{refusal}");
+    may_stop(&cluster, "0").await;
+    may_stop(&cluster, "1 --server 3").await;
 }
 
 #[tokio::test]
@@ -97,12 +97,20 @@ async fn may_stop_sees_a_subscribers_only_voter_when_it_is_given_endpoints() {
     may_stop(&cluster, "0 --server 4").await;
     proxy.cut(both_ways(&[3], &[1, 2]));
     let ask = format!("may-stop --server 0 --server 4 --endpoints {}", cluster.endpoint(0));
-    let answer = tokio::process::Command::from(command(&cluster, &ask)).output().await.unwrap();
-    let verdict = match answer.status.success() {
-        true => Err(anyhow!("it says yes")),
-        false => Ok(()),
-    };
-    expect_failure("links-between-sets-are-not-counted", verdict);
+    let refusal = fails(&mut command(&cluster, &ask)).await;
+    assert!(refusal.contains("do not stop"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_broken_link_between_sets_that_nobody_uses_counts_as_one_failure() {
+    let (mut cluster, proxy) = proxied(2, 3).await;
+    may_stop(&cluster, "0 --server 4").await;
+    proxy.cut(both_ways(&[3], &[1]));
+    let is_seen =
+        |status: &Status| status.spare_failures == 0 && status.nodes[3].cut_off_from == [1];
+    is_counted(&mut cluster, 0, "0,4", is_seen).await;
+    proxy.cut([]);
+    cluster.until(0, "the link to work", |status| status.spare_failures == 1).await;
 }
 
 #[tokio::test]

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use shardwright_client::{Client, ClusterFile, ClusterNode, Config, Retries, Status, Trust};
+use shardwright_client::{Client, ClusterFile, ClusterNode, Config, Links, Retries, Status, Trust};
 
-use super::fetch_status::fetch_status;
+use super::fetch_status::{fetch_checked_status, fetch_status};
 use super::machines::hold_against;
 use crate::files::load_cluster_file;
 
@@ -78,6 +78,14 @@ impl Connect {
     pub async fn status(&self) -> Result<Status> {
         let (endpoints, config) = self.resolve()?;
         let mut status = fetch_status(&endpoints, &config).await?;
+        hold_against(&mut status, &self.listed()?);
+        Ok(status)
+    }
+
+    /// The same, once the links between sets have been tried.
+    pub async fn checked_status(&self, links: Links) -> Result<Status> {
+        let (endpoints, config) = self.resolve()?;
+        let mut status = fetch_checked_status(&endpoints, &config, links).await?;
         hold_against(&mut status, &self.listed()?);
         Ok(status)
     }

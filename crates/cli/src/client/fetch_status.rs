@@ -9,11 +9,12 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::stream::{FuturesUnordered, StreamExt};
 use rand::seq::IndexedRandom;
-use shardwright_client::{Client, Config, Status};
+use shardwright_client::{Client, Config, Links, Status};
 use tokio::time::timeout;
 
 /// A healthy server waits only briefly for other sets, so it answers well within this time.
 const TIMEOUT: Duration = Duration::from_secs(3);
+const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 const STAGGER: Duration = Duration::from_millis(100);
 /// This many of the first servers are asked, since voters know the most, and then as many others at
 /// random.
@@ -21,16 +22,36 @@ const SAMPLE: usize = 16;
 
 /// Returns the status from a server that can serve, or failing that from any server that answers.
 pub async fn fetch_status(endpoints: &[String], config: &Config) -> Result<Status> {
+    Ok(first_status(endpoints, config).await?.1)
+}
+
+/// The same, but that server has first tried the links between sets.
+pub async fn fetch_checked_status(
+    endpoints: &[String],
+    config: &Config,
+    links: Links,
+) -> Result<Status> {
+    let (endpoint, status) = first_status(endpoints, config).await?;
+    if status.sets.len() <= 1 || status.problem.is_some() {
+        return Ok(status);
+    }
+    let client = Client::single(endpoint, &config.clone().with_timeout(CHECK_TIMEOUT))?;
+    client.checked_status(links).await.context("the links between sets could not be tried")
+}
+
+async fn first_status<'a>(endpoints: &'a [String], config: &Config) -> Result<(&'a str, Status)> {
     let config = config.clone().with_timeout(TIMEOUT);
-    let ask = async |address: &String| Client::single(address, &config)?.status().await;
+    let ask = async |address: &'a String| {
+        Client::single(address, &config)?.status().await.map(|status| (address.as_str(), status))
+    };
     let mut unasked = sample(endpoints).into_iter();
     let mut answers = FuturesUnordered::new();
     let mut fallback = None;
     loop {
         answers.extend(unasked.next().map(ask));
         match timeout(STAGGER, answers.next()).await {
-            Ok(Some(Ok(status))) if status.leader.is_some() && status.problem.is_none() => {
-                return Ok(status);
+            Ok(Some(Ok(answer))) if answer.1.leader.is_some() && answer.1.problem.is_none() => {
+                return Ok(answer);
             }
             Ok(Some(answer)) if !matches!(fallback, Some(Ok(_))) => fallback = Some(answer),
             Ok(Some(_)) | Err(_) => {}

@@ -1,19 +1,13 @@
 //! `may-stop`: whether every set would keep its majority if some servers were stopped now.
 
 use std::io::{self, Write};
-use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::{ArgGroup, Args};
-use futures::{StreamExt, stream};
-use shardwright_client::{Client, DomainKind, NodeState, NodeStatus, Phase, SetStatus, Status};
+use shardwright_client::{DomainKind, Links, NodeStatus, Phase, SetStatus, Status};
 use shardwright_core::policy::faults::cost_of_stop;
 
 use super::connect::Connect;
-
-/// A server gives up on the voters after 4 s.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(6);
-const REQUESTS_AT_ONCE: usize = 64;
 
 #[derive(Args)]
 #[command(
@@ -40,46 +34,9 @@ pub struct MayStop {
 
 impl MayStop {
     pub async fn run(self) -> Result<()> {
-        let status = self.connect.status().await?;
-        let targets = self.targets(&status)?;
-        let mut verdict = judge(&status, &targets)?;
-        let stranded = self.stranded(&status, &targets).await?;
-        if !stranded.is_empty() {
-            let ids = Vec::from_iter(stranded.iter().map(|node| node.id.to_string())).join(", ");
-            let note =
-                format!("these servers are not seen to reach a voter that would remain: {ids}");
-            verdict = judge(&status, &[targets, stranded].concat()).context(note.clone())?;
-            verdict += &format!("; {note}");
-        }
+        let status = self.connect.checked_status(Links::All).await?;
+        let verdict = judge(&status, &self.targets(&status)?)?;
         Ok(writeln!(io::stdout(), "{verdict}")?)
-    }
-
-    /// The servers of other sets that would have no voter left. Pings stay within a set, so no status
-    /// shows the links from them to the voters, and each has to be asked.
-    async fn stranded<'a>(
-        &self,
-        status: &'a Status,
-        targets: &[&NodeStatus],
-    ) -> Result<Vec<&'a NodeStatus>> {
-        if self.connect.has_endpoints() || targets.iter().all(|node| node.set != 0) {
-            return Ok(Vec::new());
-        }
-        let remains = |node: &&NodeStatus| {
-            let is_well = node.state == NodeState::Up || !node.cut_off_from.is_empty();
-            is_well && targets.iter().all(|target| target.id != node.id)
-        };
-        let (voters, others): (Vec<_>, Vec<_>) =
-            status.nodes.iter().filter(remains).partition(|node| node.set == 0);
-        let voters = Vec::from_iter(voters.iter().map(|voter| voter.id));
-        let listed = self.connect.listed()?;
-        let config = self.connect.resolve()?.1.with_timeout(ANSWER_TIMEOUT);
-        let reaches = async |id| {
-            let endpoint = &listed.iter().find(|named| named.id == id)?.endpoint;
-            Client::single(endpoint, &config).ok()?.reaches_any(&voters).await.ok()
-        };
-        let answers = stream::iter(others).map(async |node| (node, reaches(node.id).await));
-        let answers: Vec<_> = answers.buffered(REQUESTS_AT_ONCE).collect().await;
-        Ok(answers.into_iter().filter(|(_, it)| *it != Some(true)).map(|(node, _)| node).collect())
     }
 
     /// The servers that are named. A name that matches none is an error, since a misspelt one must
@@ -117,11 +74,9 @@ fn judge(status: &Status, targets: &[&NodeStatus]) -> Result<String> {
     if let Some(problem) = &status.problem {
         bail!("do not stop anything now: {problem}");
     }
-    let spare_after = |set: &SetStatus| {
-        let members = status.nodes.iter().filter(|node| node.set == set.id);
-        let cost = cost_of_stop(members, |node| targets.iter().any(|it| it.id == node.id));
-        (set.spare_failures - cost, set.id, set.spare_failures)
-    };
+    let cost = cost_of_stop(&status.nodes, |node| targets.iter().any(|it| it.id == node.id));
+    let spare_after =
+        |set: &SetStatus| (set.spare_failures - cost(set.id), set.id, set.spare_failures);
     let sets = status.sets.iter().filter(|set| set.phase != Phase::Removed);
     let worst = sets.map(spare_after).min().filter(|_| status.leader.is_some());
     let Some((after, set, now)) = worst else {

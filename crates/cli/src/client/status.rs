@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use shardwright_client::{
+use shardwright_client::{Links, 
     BucketUsage, DriveState, IndexSpace, NodeState, NodeStatus, Phase, RequestStats, SetStatus,
     SnapshotProgress, Tolerance,
 };
@@ -51,7 +51,7 @@ impl Status {
         let limit = Duration::from_secs(self.timeout);
         let status = match goal {
             Some(goal) => wait::until(goal, limit, &self.connect).await?,
-            None => self.connect.status().await?,
+            None => self.connect.checked_status(Links::Main).await?,
         };
         let text = match self.json {
             true => serde_json::to_string(&status)? + "\n",

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, stream};
-use shardwright_client::{Client, ClusterNode, Config, NodeState, NodeStatus, SetStatus, Status};
+use shardwright_client::{Client, ClusterNode, Config, Links, NodeState, NodeStatus, SetStatus, Status};
 use tokio::time::sleep;
 
 use super::connect::Connect;
@@ -32,7 +32,11 @@ pub async fn until(goal: Goal, limit: Duration, connect: &Connect) -> Result<Sta
     bar.set_prefix("Waiting");
     let mut healthy = BTreeSet::new();
     loop {
-        let obstacle = match connect.status().await {
+        let mut status = connect.status().await;
+        if status.as_ref().is_ok_and(|it| it.sets.len() > 1 && obstacle(goal, it).is_none()) {
+            status = connect.checked_status(Links::Main).await;
+        }
+        let obstacle = match status {
             Ok(status) => {
                 let up = status.nodes.iter().filter(|node| node.state == NodeState::Up);
                 bar.set_length(status.nodes.len() as u64);

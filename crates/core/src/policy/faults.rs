@@ -1,10 +1,14 @@
-//! Counting a set's faulty servers when some of its links are broken.
+//! Counting the faulty servers when some links are broken.
 //!
 //! A broken link makes one of its ends faulty, and we count the fewest servers that explain all the
 //! faults. So the sound servers are the largest group in which all reach each other. Every figure
 //! that an operator sees comes from the states that [`blame_broken_links`] leaves.
 
-use shardwright_api::{NodeState, NodeStatus};
+use std::collections::BTreeSet;
+
+use shardwright_api::{NodeState, NodeStatus, Phase, Status};
+
+use super::domains;
 
 /// The search for the largest group is exponential at worst, so after this many steps it keeps the
 /// best so far. That may count too many failures, but never too few.
@@ -27,21 +31,61 @@ pub fn blame_broken_links(nodes: &mut [NodeStatus], is_unheard: impl Fn(u16, u16
     }
 }
 
-/// How many sound servers a set would lose if those that `is_stopped` picks were stopped now.
+/// Adds the `broken` links between sets to a status, and counts the failures again.
+pub fn blame_links_between_sets(status: &mut Status, broken: &BTreeSet<(u16, u16)>) {
+    if broken.is_empty() {
+        return;
+    }
+    let before = status.nodes.clone();
+    let mut broken = broken.clone();
+    for node in status.nodes.iter_mut().filter(|node| is_well(node)) {
+        broken.extend(node.cut_off_from.iter().map(|&other| (node.id, other)));
+        node.state = NodeState::Up;
+    }
+    blame_broken_links(&mut status.nodes, |from, to| broken.contains(&(from, to)));
+    for set in &mut status.sets {
+        let gained = up_in(&status.nodes, set.id) - up_in(&before, set.id);
+        let is_short = set.lost_packs > 0 || set.unreachable_packs > 0;
+        set.spare_failures += if is_short { gained.min(0) } else { gained };
+    }
+    let sets = status.sets.iter().filter(|set| set.phase != Phase::Removed);
+    let servers = status.nodes.chunk_by(|a, b| a.set == b.set);
+    let sets: Vec<_> = sets.map(|set| set.spare_failures).zip(servers).collect();
+    status.spare_failures = sets.iter().map(|set| set.0).fold(status.spare_failures, i16::min);
+    status.tolerance = domains::tolerance(&sets);
+}
+
+/// How many sound servers each set would lose if those that `is_stopped` picks were stopped now.
 /// Stopping one that is faulty costs nothing, and neither does stopping either end of a broken link.
-pub fn cost_of_stop<'a>(
-    set: impl Iterator<Item = &'a NodeStatus> + Clone,
+pub fn cost_of_stop(
+    nodes: &[NodeStatus],
     is_stopped: impl Fn(&NodeStatus) -> bool,
-) -> i16 {
-    let up = set.clone().filter(|node| node.state == NodeState::Up).count();
-    up.saturating_sub(largest_group(set.filter(|node| !is_stopped(node))).len()) as i16
+) -> impl Fn(u16) -> i16 {
+    let sound = largest_group(nodes.iter().filter(|node| !is_stopped(node)));
+    move |set| {
+        let left = nodes.iter().filter(|node| node.set == set && sound.contains(&node.id));
+        (up_in(nodes, set) - left.count() as i16).max(0)
+    }
+}
+
+/// Whether nothing is wrong with a server, unless with its links.
+pub fn is_well(node: &NodeStatus) -> bool {
+    node.state == NodeState::Up || !node.cut_off_from.is_empty()
+}
+
+fn up_in(nodes: &[NodeStatus], set: u16) -> i16 {
+    nodes.iter().filter(|node| node.set == set && node.state == NodeState::Up).count() as i16
 }
 
 /// The most servers that have nothing wrong with themselves, and all reach each other.
 fn largest_group<'a>(nodes: impl Iterator<Item = &'a NodeStatus>) -> Vec<u16> {
-    let is_well = |node: &&NodeStatus| node.state == NodeState::Up || !node.cut_off_from.is_empty();
+    let well: Vec<_> = nodes.filter(|node| is_well(node)).collect();
+    let (whole, mut cut): (Vec<&NodeStatus>, Vec<_>) =
+        well.iter().partition(|node| node.cut_off_from.is_empty());
+    // Of two ends that are alike the later is blamed, so let that be in the set with more to spare.
+    cut.sort_by_cached_key(|node| well.iter().filter(|other| other.set == node.set).count());
     let mut search = Search { best: Vec::new(), steps_left: SEARCH_STEPS };
-    search.extend(Vec::new(), nodes.filter(is_well).collect());
+    search.extend(whole.iter().map(|node| node.id).collect(), cut);
     search.best
 }
 
@@ -58,7 +102,7 @@ impl Search {
             return;
         }
         self.steps_left = self.steps_left.saturating_sub(1);
-        let ids: Vec<_> = candidates.iter().map(|node| node.id).collect();
+        let ids: BTreeSet<_> = candidates.iter().map(|node| node.id).collect();
         let cuts =
             |node: &NodeStatus| node.cut_off_from.iter().filter(|id| ids.contains(id)).count();
         let worst = candidates.iter().map(|node| cuts(node)).zip(0..).max();
@@ -105,7 +149,7 @@ mod tests {
             let nodes = blamed(6, |a, b| broken.contains(&(a, b)));
             assert_eq!(up(&nodes) as i16, most(1 << 6), "{broken:?}");
             assert_eq!(
-                cost_of_stop(nodes.iter(), |node| node.id >= 4),
+                cost_of_stop(&nodes, |node| node.id >= 4)(0),
                 most(1 << 6) - most(1 << 4)
             );
         }

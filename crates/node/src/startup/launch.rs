@@ -64,6 +64,7 @@ pub(crate) async fn launch(
         gateway: Gateway::start(context, &order, &reader),
         reader,
         waiting: Waiting::start(context, &order, keyring_cache),
+        links: Default::default(),
         order,
     });
     context.peers.serve(Arc::downgrade(&server) as Weak<dyn Handler>);

@@ -1,28 +1,58 @@
 //! The status of the whole cluster, gathered when somebody wants it from one server of each set.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use shardwright_api::{BucketUsage, NodeState, NodeStatus, Phase, SetStatus, Status, Tally};
+use shardwright_api::{BucketUsage, Links, NodeState, NodeStatus, Phase, SetStatus, Status, Tally};
 use shardwright_core::model::ids::SetId;
-use shardwright_core::policy::domains;
+use shardwright_core::policy::{domains, faults};
 use shardwright_core::state::query::AllUsage;
 use shardwright_env::Lane;
 use shardwright_erasure::Shape;
-use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Reply, Request, SetReport};
 use shardwright_runtime::set_report;
 
 use super::status;
 use super::window::WINDOW;
+use crate::links::{self, Broken};
 use crate::server::Server;
 
 const HEDGE: Duration = Duration::from_millis(100);
 const WAIT: Duration = Duration::from_millis(1000);
-/// Enough to try 32 voters, since the number that are asked doubles with each wait.
-const REACH_WAIT: Duration = Duration::from_secs(4);
 
-pub(crate) async fn survey(server: &Server) -> Status {
+/// The status, with those broken links between sets that are known. It has them tried in the background.
+pub(crate) async fn survey(server: &Arc<Server>) -> Status {
+    let mut status = gather(server).await;
+    if status.sets.len() > 1 {
+        let checker = Arc::downgrade(server);
+        let check = move || {
+            let server = checker.upgrade();
+            async move {
+                let Some(server) = server else { return Broken::new() };
+                links::check(&server.context, &gather(&server).await, Links::Main).await
+            }
+        };
+        let broken = server.links.broken.refreshed(&server.context, check);
+        faults::blame_links_between_sets(&mut status, &broken);
+    }
+    status
+}
+
+/// The status, once the links between sets have been tried.
+pub(crate) async fn checked_survey(server: &Server, links: Links) -> Status {
+    let status = gather(server).await;
+    if status.sets.len() <= 1 {
+        return status;
+    }
+    let broken = links::check(&server.context, &status, links).await;
+    // That may have taken seconds.
+    let mut status = gather(server).await;
+    faults::blame_links_between_sets(&mut status, &broken);
+    status
+}
+
+async fn gather(server: &Server) -> Status {
     let (context, order) = (&server.context, &server.order);
     let (identity, env) = (context.identity, &context.env);
     // A subscriber hears of its own clients' writes a moment late, and would call that settled.
@@ -93,18 +123,6 @@ pub(crate) async fn survey(server: &Server) -> Status {
     let sets: Vec<_> = sets.map(|set| set.spare_failures).zip(servers).collect();
     status.tolerance = domains::tolerance(&sets);
     Status { traffic: tally.traffic(WINDOW), ..status }
-}
-
-/// A subscriber keeps a link to one voter only, so it must ask to learn whether it reaches others.
-pub(crate) async fn reaches_any(context: &Context, voters: &[u16]) -> bool {
-    let mut contacts = context.peers.contacts(SetId::FIRST, None, None);
-    contacts.retain(|voter| voters.contains(&voter.0));
-    if contacts.contains(&context.identity.me) {
-        return true;
-    }
-    let take = |reply| matches!(reply, Reply::SetReport(_)).then_some(());
-    let asked = context.peers.ask_any(contacts, (Lane::Order, || Request::SetReport), HEDGE, take);
-    context.env.timeout(REACH_WAIT, asked).await.flatten().is_some()
 }
 
 /// A voter reads its own index as it is, so that it needs no majority. A subscriber asks its relay.

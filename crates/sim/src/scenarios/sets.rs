@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use shardwright_api::{Change, Command, Condition, Error, Key, Name, NodeState, Service};
+use shardwright_api::{Change, Command, Condition, Error, Key, Links, Name, NodeState, Service};
 use shardwright_env::Lane;
 use shardwright_node::Settings;
 
@@ -202,5 +202,30 @@ fn subscribers_that_ping_in_turn_see_a_paused_peer_as_down_and_no_other() {
         cluster.world.pause(cluster.process(4).expect("it runs").0);
         cluster.sleep(Duration::from_millis(1800)).await;
         assert_eq!(node.status().spare_failures, 0);
+    });
+}
+
+#[test]
+fn a_server_that_is_cut_off_from_a_whole_set_fails_health_unless_all_are() {
+    run_on_sets(3, 3, Settings::default(), |cluster| async move {
+        check::recovers(&cluster).await;
+        let (voter, third) = (follower(&cluster), [6, 7, 8]);
+        let health_in_the_end = async |id| {
+            let node = cluster.process(id).expect("it runs").1;
+            node.health().await.ok();
+            cluster.sleep(Duration::from_secs(20)).await;
+            node.health().await.map_err(|error| error.to_string())
+        };
+        cluster.network.cut(&both_ways(&[voter, 4], &third));
+        for id in [voter, 4] {
+            let said = health_in_the_end(id).await.expect_err("its reads of that set fail");
+            assert!(said.contains("cannot reach set 2"), "it says `{said}`");
+        }
+        assert_eq!(health_in_the_end(3).await, Ok(()));
+        let status = cluster.process(3).expect("it runs").1.checked_status(Links::Main).await;
+        assert_eq!(Vec::from_iter(status.sets.iter().map(|set| set.spare_failures)), [0, 0, 1]);
+
+        third.into_iter().for_each(|id| cluster.stop(id, End::Kill));
+        assert_eq!(health_in_the_end(4).await, Ok(()));
     });
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use shardwright_api::Location;
-use shardwright_client::{Client, ClusterNode, NodeState};
+use shardwright_client::{Links, Client, ClusterNode, NodeState};
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::policy::faults::cost_of_stop;
 
@@ -20,7 +20,7 @@ use super::https;
 use super::layout::Layout;
 use super::roster::RosterLock;
 use super::terminal::say;
-use crate::client::fetch_status::fetch_status;
+use crate::client::fetch_status::fetch_checked_status;
 use crate::client::machines::{hold_against, is_another_machine};
 use crate::server::config::Config;
 
@@ -123,7 +123,7 @@ async fn ensure_spared(
     let mut asked = listed.to_vec();
     asked.sort_by_key(|node| node.set != set);
     let endpoints: Vec<_> = asked.into_iter().map(|node| node.endpoint).collect();
-    let mut status = match fetch_status(&endpoints, config).await {
+    let mut status = match fetch_checked_status(&endpoints, config, Links::Main).await {
         Ok(status) => status,
         Err(_) if !answers => return Ok(()),
         Err(error) => return Err(error.context(format!("server {id} still runs"))),
@@ -138,7 +138,7 @@ async fn ensure_spared(
     }
     hold_against(&mut status, listed);
     let members = status.nodes.iter().filter(|node| node.set == set);
-    let cost = cost_of_stop(members.clone(), |node| node.id == id);
+    let cost = cost_of_stop(&status.nodes, |node| node.id == id)(set);
     let spare = status.sets.iter().find(|it| it.id == set).map_or(-1, |it| it.spare_failures);
     let others = members.filter(|node| node.id != id && node.state != NodeState::Up);
     let others: Vec<_> = others.map(|node| node.id.to_string()).collect();

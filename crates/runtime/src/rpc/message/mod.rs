@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shardwright_api::{NodeStatus, Tally};
+use shardwright_api::{Links, NodeStatus, Tally};
 use shardwright_core::model::catalog::Address;
 use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{Generation, Incarnation, PackId, Serial, ServerId};
@@ -269,6 +269,20 @@ pub enum Request {
     MajorityAge,
     /// To a voter: tell the asker of puts to some keys.
     Watch(WatchRequest),
+    /// Does the link work?
+    Echo,
+    /// Try the receiver's links to other sets. The reply is [`Reply::Silent`].
+    CheckLinks(LinkCheck),
+    /// The same, for each server of the receiver's set.
+    CheckSetLinks(LinkCheck),
+}
+
+/// Which links to try.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LinkCheck {
+    /// Only those to these servers.
+    pub servers: Vec<ServerId>,
+    pub links: Links,
 }
 
 /// Where the parts of a pack can be fetched during a fan-out.
@@ -353,6 +367,8 @@ impl Request {
                 | Request::LostPacks(_)
                 | Request::MajorityAge
                 | Request::Watch(_)
+                | Request::Echo
+                | Request::CheckSetLinks(_)
         )
     }
 }
@@ -424,6 +440,9 @@ pub enum Reply {
     LostPacks(LostPacks),
     MajorityAge(Duration),
     Watch(WatchReply),
+    Echo,
+    /// For each server that has tried its links, those that did not answer it.
+    Silent(BTreeMap<ServerId, Vec<ServerId>>),
 }
 
 impl Envelope {

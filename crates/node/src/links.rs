@@ -1,0 +1,175 @@
+//! Finding the broken links between sets.
+//!
+//! Pings stay within a set, and connections between sets are opened on demand. So these links are
+//! tried only while somebody asks for the status or for a server's health, and for as long after
+//! that as any is broken. Both ends try each link, so a server that does not report hides nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use shardwright_api::{Links, Phase, Status};
+use shardwright_consensus::order::Order;
+use shardwright_core::model::ids::{ServerId, SetId};
+use shardwright_core::policy::faults;
+use shardwright_core::policy::health::Work;
+use shardwright_env::{Lane, Moment};
+use shardwright_runtime::context::Context;
+use shardwright_runtime::rpc::message::{LinkCheck, Reply, Request};
+
+/// A link is broken if nothing comes back for this long.
+const SILENCE: Duration = Duration::from_secs(2);
+/// Each server that passes a check on waits this much longer than the next.
+const MARGIN: Duration = Duration::from_millis(500);
+const RETRY: Duration = Duration::from_millis(250);
+/// The pause between two checks in the background.
+const PAUSE: Duration = Duration::from_secs(1);
+/// In a cluster of up to this many servers, all links are among the main ones.
+const FEW_SERVERS: usize = 100;
+
+/// Pairs of server ids, of which the first does not reach the second.
+pub(crate) type Broken = BTreeSet<(u16, u16)>;
+
+/// What this server has found, in the background, of the links between sets.
+#[derive(Default)]
+pub(crate) struct Findings {
+    pub(crate) broken: Arc<Lasting<(u16, u16)>>,
+    /// The sets that this server does not reach, although one of its peers does.
+    pub(crate) lost_sets: Arc<Lasting<SetId>>,
+}
+
+/// The faults that the last two checks have both found. One check alone also finds a server that has
+/// just died, or a moment's overload.
+pub(crate) struct Lasting<T>(Mutex<(BTreeSet<T>, Moment)>);
+
+impl<T> Default for Lasting<T> {
+    fn default() -> Self {
+        Lasting(Mutex::default())
+    }
+}
+
+impl<T: Ord + Copy + Send + 'static> Lasting<T> {
+    /// What is known now. If it is time, this begins to `check`, until that finds nothing.
+    pub(crate) fn refreshed<F: Future<Output = BTreeSet<T>> + Send>(
+        self: &Arc<Self>,
+        context: &Context,
+        check: impl Fn() -> F + Send + 'static,
+    ) -> BTreeSet<T> {
+        let (known, due_at) = &mut *self.0.lock();
+        if context.env.now() >= *due_at {
+            *due_at = Moment::MAX;
+            let (lasting, env) = (self.clone(), context.env.clone());
+            context.env.spawn(async move {
+                let mut last = check().await;
+                while !last.is_empty() {
+                    env.sleep(PAUSE).await;
+                    let found = check().await;
+                    lasting.0.lock().0 = &found & &last;
+                    last = found;
+                }
+                lasting.0.lock().1 = env.now() + PAUSE;
+            });
+        }
+        known.clone()
+    }
+}
+
+/// Has the servers that have no other fault in this `status` try their links to each other's sets.
+pub(crate) async fn check(context: &Context, status: &Status, links: Links) -> Broken {
+    let shape = context.identity.shape;
+    let well = status.nodes.iter().filter(|node| faults::is_well(node));
+    let servers: Vec<_> = well.map(|node| ServerId(node.id)).collect();
+    let links = if status.nodes.len() <= FEW_SERVERS { Links::All } else { links };
+    let check = &LinkCheck { servers: servers.clone(), links };
+    let of_set = async |set| {
+        if set == context.identity.set() {
+            return Some(check_set(context, check).await);
+        }
+        let request = (Lane::Background, || Request::CheckSetLinks(check.clone()));
+        let (contacts, wait) = (context.peers.contacts(set, None, None), SILENCE + MARGIN * 2);
+        let asked = context.peers.ask_any(contacts, request, wait, silent_of);
+        context.env.timeout(wait, asked).await.flatten()
+    };
+    let sets = servers.iter().map(|server| server.set(shape)).dedup();
+    let silent: Silent = join_all(sets.map(of_set)).await.into_iter().flatten().flatten().collect();
+    let found = silent.iter().flat_map(|(from, all)| all.iter().map(|to| (from.0, to.0)));
+    // Nobody vouches for a link of which neither end has reported.
+    let mute: Vec<_> = servers.iter().filter(|server| !silent.contains_key(server)).collect();
+    let unknown = mute.iter().cartesian_product(&mute).filter(|(a, b)| a.set(shape) < b.set(shape));
+    found.chain(unknown.map(|(a, b)| (a.0, b.0))).collect()
+}
+
+/// For each server that has tried its links, those that did not answer it.
+type Silent = BTreeMap<ServerId, Vec<ServerId>>;
+
+fn silent_of(reply: Reply) -> Option<Silent> {
+    if let Reply::Silent(silent) = reply { Some(silent) } else { None }
+}
+
+/// Has each server of this set try its links.
+pub(crate) async fn check_set(context: &Context, check: &LinkCheck) -> Silent {
+    let ask = async |server| {
+        let reply = context.peers.call(server, Lane::Read, Request::CheckLinks(check.clone()));
+        silent_of(context.env.timeout(SILENCE + MARGIN, reply).await?)
+    };
+    let members = context.identity.set().servers(context.identity.shape);
+    let alive = members.filter(|&server| context.peers.can_do(server, Work::Necessary));
+    join_all(alive.map(ask)).await.into_iter().flatten().flatten().collect()
+}
+
+/// Tries this server's links to other sets. The main ones lead to the voters, and to the server of
+/// each set that it would ask first.
+pub(crate) async fn check_own(context: &Context, check: &LinkCheck) -> Silent {
+    let (identity, shape) = (context.identity, context.identity.shape);
+    let foreign: BTreeSet<_> = check.servers.iter().filter(|it| identity.is_foreign(**it)).collect();
+    let mut tried = Vec::new();
+    for set in foreign.iter().map(|server| server.set(shape)).dedup() {
+        let is_whole = check.links == Links::All || set == SetId::FIRST;
+        let mut members: Vec<_> = set.servers(shape).collect();
+        members.rotate_left(identity.me.place(shape).index());
+        members.retain(|server| foreign.contains(server));
+        tried.extend(members.into_iter().take(if is_whole { usize::MAX } else { 1 }));
+    }
+    let silent = async |server| (!answers(context, server).await).then_some(server);
+    let silent = join_all(tried.into_iter().map(silent)).await;
+    Silent::from([(identity.me, silent.into_iter().flatten().collect())])
+}
+
+/// A subscriber uses the lane on which only it dials a voter, since a firewall may stop one end alone.
+async fn answers(context: &Context, server: ServerId) -> bool {
+    let is_voter = server.set(context.identity.shape) == SetId::FIRST;
+    let lane = if is_voter { Lane::Order } else { Lane::Read };
+    let echo = async {
+        while !matches!(context.peers.call(server, lane, Request::Echo).await, Reply::Echo) {
+            context.env.sleep(RETRY).await;
+        }
+    };
+    context.env.timeout(SILENCE, echo).await.is_some()
+}
+
+/// The other sets in which no server answers this one, although some answer its peers. A set that
+/// nobody reaches is no reason for clients to go elsewhere.
+pub(crate) async fn lost_sets(context: Arc<Context>, order: Order) -> BTreeSet<SetId> {
+    let (identity, peers) = (context.identity, &context.peers);
+    let is_lost = async |set: SetId| {
+        let echo = |reply| matches!(reply, Reply::Echo).then_some(());
+        let contacts = peers.contacts(set, None, None);
+        let asked = peers.ask_any(contacts, (Lane::Read, || Request::Echo), RETRY, echo);
+        if context.env.timeout(SILENCE * 2, asked).await.flatten().is_some() {
+            return None;
+        }
+        // Each peer tries one server, so that a set which is down costs few connections.
+        let check = LinkCheck { servers: set.servers(identity.shape).collect(), links: Links::Main };
+        let silent = check_set(&context, &check).await;
+        let is_back = silent.get(&identity.me).is_some_and(Vec::is_empty);
+        (!is_back && silent.values().any(Vec::is_empty)).then_some(set)
+    };
+    let catalog = order.set_view().catalog;
+    let sets = [Phase::Active, Phase::Draining].into_iter().flat_map(|phase| catalog.sets(phase));
+    // A server that has lost the voters knows that already.
+    let others = sets.filter(|&set| set != identity.set() && set != SetId::FIRST);
+    join_all(others.map(is_lost)).await.into_iter().flatten().collect()
+}
