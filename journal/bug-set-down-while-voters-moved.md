@@ -1,14 +1,16 @@
-# A set that was down while all voters moved does not find them
+# A set that was down while all voters moved did not find them
 
-**This bug is open.**
+**How it showed.** Every server of a set was down while each voter in turn was replaced by a machine at a new address. When the set started again, it dialled the old addresses for ever, and its values could not be read. Nothing was lost.
 
-**How it shows.** Every server of a set is down while each voter in turn is replaced by a machine at a new address. When the set starts again, it dials the old addresses for ever, and its values cannot be read.
-Nothing is lost. Copying the configuration that `cluster replace` has rewritten to any one of its servers, and restarting that, brings the whole set back.
-
-**The cause.** The set knows no voter's address, so a voter must dial first. But after a move the voters dial only servers that have confirmed their addresses since, because they
+**The cause.** The set knew no voter's address, so a voter had to dial first. But after a move the voters dialled only servers that had confirmed their addresses since, because they
 [might be a copy of the cluster](bug-a-copy-joined-the-original.md), and that set the original's.
 
-**What was considered.** The catalog does not record whether the voters moved one by one, or all at once as in a copy. An address could be confirmed again when any server that was known beside it
-turns out not to have moved, which needs a history of addresses in the catalog. That has not been built: an error there would let a copy change the original's data.
+**The fix.** The catalog notes which move put each address in doubt. A voter that then announces its old address again shows that the cluster has not been copied, so it confirms the subscribers that the same move put in doubt
+(`core/src/state/machine/sets.rs`). The voters that have moved then tell those where they are, as they always did.
 
-**The test.** `a_set_that_was_down_while_all_voters_moved_finds_them`, which is expected to fail.
+In a copy every voter has a new address, so none ever shares a doubt with the original's servers. A voter that never ran in the original would, so a voter's first address counts as a move if any subscriber has one.
+Voters that all move at once cannot be told from a copy. There is no majority to tell anybody then, so every server needs new files anyway.
+
+**The cost.** A new record, and a new value of an address's standing in the catalog. Old records have the effect that they had.
+
+**The tests.** `a_set_that_was_down_while_all_voters_moved_finds_them`, and `a_voter_that_has_stayed_confirms_the_subscribers_but_none_of_a_copy_does`.

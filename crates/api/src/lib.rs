@@ -54,7 +54,7 @@ pub use read::{
     Bucket, Download, Info, Line, ListRequest, Listing, LogRequest, Name, Op, Select, Span,
 };
 pub use status::{
-    Links,    BucketUsage, DriveState, DriveStatus, IndexSpace, NodeState, NodeStatus, Phase, RoomFor,
+    BucketUsage, DriveState, DriveStatus, IndexSpace, Links, NodeState, NodeStatus, Phase, RoomFor,
     SetStatus, SnapshotProgress, Status,
 };
 pub use time::Time;

@@ -49,9 +49,9 @@ use std::time::Duration;
 
 pub use shardwright_api::{
     BucketUsage, ClusterIdentity, CredentialKind, DomainKind, DriveState, DriveStatus, Grant,
-    History, Links, IndexSpace, IssuedCredential, ListedCredential, Loss, LostPage, LostValue, Mark,
-    NewCredential, NodeState, NodeStatus, Phase, RequestStats, Right, RoomFor, Secret, SetStatus,
-    SnapshotProgress, Span, Status, Tolerance, Traffic, ValueName, WriteClass,
+    History, IndexSpace, IssuedCredential, Links, ListedCredential, Loss, LostPage, LostValue,
+    Mark, NewCredential, NodeState, NodeStatus, Phase, RequestStats, Right, RoomFor, Secret,
+    SetStatus, SnapshotProgress, Span, Status, Tolerance, Traffic, ValueName, WriteClass,
 };
 
 pub use buckets::Expiry;

@@ -124,7 +124,8 @@ pub(crate) async fn check_set(context: &Context, check: &LinkCheck) -> Silent {
 /// each set that it would ask first.
 pub(crate) async fn check_own(context: &Context, check: &LinkCheck) -> Silent {
     let (identity, shape) = (context.identity, context.identity.shape);
-    let foreign: BTreeSet<_> = check.servers.iter().filter(|it| identity.is_foreign(**it)).collect();
+    let foreign: BTreeSet<_> =
+        check.servers.iter().filter(|it| identity.is_foreign(**it)).collect();
     let mut tried = Vec::new();
     for set in foreign.iter().map(|server| server.set(shape)).dedup() {
         let is_whole = check.links == Links::All || set == SetId::FIRST;
@@ -162,7 +163,8 @@ pub(crate) async fn lost_sets(context: Arc<Context>, order: Order) -> BTreeSet<S
             return None;
         }
         // Each peer tries one server, so that a set which is down costs few connections.
-        let check = LinkCheck { servers: set.servers(identity.shape).collect(), links: Links::Main };
+        let check =
+            LinkCheck { servers: set.servers(identity.shape).collect(), links: Links::Main };
         let silent = check_set(&context, &check).await;
         let is_back = silent.get(&identity.me).is_some_and(Vec::is_empty);
         (!is_back && silent.values().any(Vec::is_empty)).then_some(set)

@@ -8,10 +8,10 @@ use std::time::Duration;
 use async_trait::async_trait;
 use shardwright_api::{
     Author, Bucket, BucketConfig, Change, Client, ClusterIdentity, Command, Download, Error,
-    HeldKeyring, History, Links, Info, Key, KeyWatch, Keyring, Line, ListRequest, Listing, LogRequest,
-    LostPage, Mark, Meter, Name, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest,
-    Position, Refusal, Result, Secret, Select, Service, Status, Time, TokenRecord, TokenSerial,
-    Upload, UploadListing, UploadsRequest, WriteClass,
+    HeldKeyring, History, Info, Key, KeyWatch, Keyring, Line, Links, ListRequest, Listing,
+    LogRequest, LostPage, Mark, Meter, Name, ObjectParts, ObjectPartsRequest, PartListing,
+    PartsRequest, Position, Refusal, Result, Secret, Select, Service, Status, Time, TokenRecord,
+    TokenSerial, Upload, UploadListing, UploadsRequest, WriteClass,
 };
 use shardwright_consensus::unavailable;
 use shardwright_core::model::record::Action;
@@ -251,7 +251,7 @@ impl Service for Node {
         if let Some(problem) = set_report::gather(&self.context).problem(identity.shape) {
             return Err(Error::Unavailable(format!("in this server's set, {problem}")));
         }
-        if server.order.peek_catalog(|catalog| catalog.phases.len() > 1) {
+        if server.order.set_view().catalog.phases.len() > 1 {
             let (context, order) = (self.context.clone(), server.order.clone());
             let check = move || links::lost_sets(context.clone(), order.clone());
             if let Some(set) = server.links.lost_sets.refreshed(&self.context, check).first() {

@@ -10,7 +10,7 @@ use shardwright_client::{NodeState, NodeStatus};
 
 use super::command;
 use crate::harness::{Cluster, KIB, MIB, Process, UNCACHED, Values, files};
-use crate::harness::{expect_failure, fails, shardwright, succeeds};
+use crate::harness::{fails, shardwright, succeeds};
 
 const SIZES: [usize; 4] = [100, 30 * KIB, 300 * KIB, MIB];
 
@@ -339,10 +339,5 @@ async fn a_set_that_was_down_while_all_voters_moved_finds_them() {
         fleet.cluster.until(id, "the move", |it| it.nodes.iter().take(3).all(is_up)).await;
     }
     fleet.start(&others);
-    let waited = command(&fleet.cluster, "status --wait-up --timeout 8").output().unwrap();
-    let verdict = match waited.status.success() {
-        true => Ok(()),
-        false => Err(anyhow::anyhow!("{}", String::from_utf8_lossy(&waited.stderr).trim())),
-    };
-    expect_failure("set-down-while-voters-moved", verdict);
+    succeeds(&mut command(&fleet.cluster, "status --wait-up --timeout 30")).await;
 }

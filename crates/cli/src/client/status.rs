@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use shardwright_client::{Links, 
-    BucketUsage, DriveState, IndexSpace, NodeState, NodeStatus, Phase, RequestStats, SetStatus,
-    SnapshotProgress, Tolerance,
+use shardwright_client::{
+    BucketUsage, DriveState, IndexSpace, Links, NodeState, NodeStatus, Phase, RequestStats,
+    SetStatus, SnapshotProgress, Tolerance,
 };
 
 use super::connect::Connect;

@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, stream};
-use shardwright_client::{Client, ClusterNode, Config, Links, NodeState, NodeStatus, SetStatus, Status};
+use shardwright_client::{
+    Client, ClusterNode, Config, Links, NodeState, NodeStatus, SetStatus, Status,
+};
 use tokio::time::sleep;
 
 use super::connect::Connect;

@@ -82,6 +82,13 @@ pub enum Standing {
     UnconfirmedOriginal,
     /// As `Moved`, but it is not confirmed.
     UnconfirmedMove,
+    /// It is not confirmed. Those that have the same `since` were last confirmed together.
+    Doubted {
+        /// Whether it may differ from the one in the original configuration files.
+        has_moved: bool,
+        /// The Raft index at which another server announced a new address.
+        since: u64,
+    },
 }
 
 impl Standing {
@@ -97,11 +104,17 @@ impl Standing {
 
     /// Whether the address may differ from the one in the original configuration files.
     pub fn has_moved(self) -> bool {
-        matches!(self, Standing::Moved | Standing::UnconfirmedMove)
+        use Standing::{Doubted, Moved, UnconfirmedMove};
+        matches!(self, Moved | UnconfirmedMove | Doubted { has_moved: true, .. })
     }
 
-    /// Whether its server has announced it since any other last changed its address. If not, this
-    /// may be a copy of the cluster, and the address that of the original's server.
+    /// Since when it has been in doubt, if it is and that is known.
+    pub fn doubted_since(self) -> Option<u64> {
+        if let Standing::Doubted { since, .. } = self { Some(since) } else { None }
+    }
+
+    /// Whether it is known to belong with the newest address of any server. If not, this may be a
+    /// copy of the cluster, and the address that of the original's server.
     pub fn is_confirmed(self) -> bool {
         matches!(self, Standing::Original | Standing::Moved)
     }

@@ -77,11 +77,14 @@ pub enum Record {
         /// nothing happens.
         seen: u64,
     },
-    /// Like `SetAddress`, which only earlier releases write. It also confirms the address, and if
-    /// that is another than before, it makes all other servers' unconfirmed.
+    /// Like `SetAddress`. It also confirms the address, and if that is another than before, it makes
+    /// all other servers' unconfirmed. Only earlier releases write either.
     Announce(ServerId, Incarnation, String, u64),
     /// Keeps or undoes some of the writes that `cluster recover` applied in doubt.
     Settle(Vec<Settlement>),
+    /// Like `Announce`. A voter that has not moved also confirms the subscribers' addresses that were
+    /// last confirmed together with its own.
+    Locate(ServerId, Incarnation, String, u64),
 }
 
 /// The writes that reached one gateway together.

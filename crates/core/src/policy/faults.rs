@@ -148,10 +148,7 @@ mod tests {
                 |of: u32| (0..of).filter(is_whole).map(u32::count_ones).max().unwrap() as i16;
             let nodes = blamed(6, |a, b| broken.contains(&(a, b)));
             assert_eq!(up(&nodes) as i16, most(1 << 6), "{broken:?}");
-            assert_eq!(
-                cost_of_stop(&nodes, |node| node.id >= 4)(0),
-                most(1 << 6) - most(1 << 4)
-            );
+            assert_eq!(cost_of_stop(&nodes, |node| node.id >= 4)(0), most(1 << 6) - most(1 << 4));
         }
     }
 

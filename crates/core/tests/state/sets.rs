@@ -150,3 +150,22 @@ fn a_new_address_makes_all_others_unconfirmed_until_they_are_announced_again() {
     assert_eq!(announce(1, "b:1"), [Standing::Moved, Standing::Original]);
     assert_eq!(announce(1, "d:1"), [Standing::UnconfirmedMove, Standing::Moved]);
 }
+
+/// Announces these addresses in turn, and says whether that of a silent subscriber is then confirmed.
+fn is_silent_subscriber_confirmed(addresses: &[(u16, &str)]) -> bool {
+    let mut story = Story::new();
+    story.apply(Record::AddSet(SetId(1)));
+    let silent = SetId(1).servers(story.state.meta.shape).next().unwrap();
+    for &(server, at) in [(0, "a"), (1, "b"), (silent.0, "s")].iter().chain(addresses) {
+        story.apply(Record::Locate(ServerId(server), Incarnation(1), at.into(), 0));
+    }
+    story.state.meta.catalog.addresses[&silent].standing.is_confirmed()
+}
+
+#[test]
+fn a_voter_that_has_stayed_confirms_the_subscribers_but_none_of_a_copy_does() {
+    assert!(is_silent_subscriber_confirmed(&[(0, "A"), (1, "b"), (1, "B"), (0, "A")]));
+    assert!(!is_silent_subscriber_confirmed(&[(0, "A"), (1, "B"), (0, "A"), (1, "B")]));
+    // Voter 2 has never run in the original.
+    assert!(!is_silent_subscriber_confirmed(&[(2, "C"), (0, "A"), (2, "C"), (1, "B"), (2, "C")]));
+}

@@ -196,6 +196,7 @@ fn any_record(random: &mut StdRng, meta: &ClusterMeta) -> Record {
         0 => Record::CloseSession(set, session),
         1 => Record::Release(set, session, Release { below: meta.applied, except: vec![1, 2] }),
         8 => Record::RemoveSet(set),
+        9 if nonce % 4 == 1 => Record::Locate(server, incarnation, nonce.to_string(), nonce % 3),
         9 if nonce % 2 == 0 => Record::Announce(server, incarnation, nonce.to_string(), nonce % 3),
         9 => Record::SetAddress(server, incarnation, nonce.to_string(), nonce % 3),
         2 => Record::Rejoin(Rejoin { server, nonce, replaces: incarnation }),

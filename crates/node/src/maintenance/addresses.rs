@@ -9,7 +9,8 @@
 //! A copy of a cluster has the original's addresses in those notes and in its catalog, and must never
 //! dial them. So a server believes either only if it has the server's own address right. And when a
 //! server announces another address than the catalog had, all others become unconfirmed there, until
-//! their servers announce them again. In a copy, the original's servers never do.
+//! their servers announce them again. In a copy, the original's servers never do. A voter that is
+//! still where it was shows that this is no copy, so it confirms the subscribers that are down too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -104,7 +105,7 @@ pub(crate) async fn announce(context: Arc<Context>, order: Order, incarnation: I
                 && known.standing.is_confirmed()
         });
         if !is_known {
-            order.propose_once(Record::Announce(me, incarnation, own.at.clone(), own.cert_version));
+            order.propose_once(Record::Locate(me, incarnation, own.at.clone(), own.cert_version));
         }
         let has_moved = own.cert_version > 0 || known.is_some_and(|it| it.standing.has_moved());
         for to in may_be_lost(&context, &catalog, has_moved) {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use shardwright_api::Location;
-use shardwright_client::{Links, Client, ClusterNode, NodeState};
+use shardwright_client::{Client, ClusterNode, Links, NodeState};
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::policy::faults::cost_of_stop;
 

@@ -178,6 +178,9 @@ impl Machine {
             Record::Announce(server, incarnation, at, cert_version) => {
                 self.announce(server, incarnation, at, cert_version)
             }
+            Record::Locate(server, incarnation, at, cert_version) => {
+                self.locate(server, incarnation, at, cert_version)
+            }
             Record::Expire(expiry) => self.expire(expiry)?,
             Record::Lead(_) => {}
             Record::Unschedule(record) => self.unschedule(record)?,

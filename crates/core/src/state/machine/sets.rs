@@ -100,7 +100,47 @@ impl Machine {
     }
 
     /// Stores or confirms a server's address. A new one may mean that this is a copy of the cluster,
-    /// so every other server must then say again where it is.
+    /// so all others are then in doubt. In a copy no voter is where it was. So one that is lifts that
+    /// doubt from the subscribers too, which may be down, and unable to find the voters later.
+    pub(super) fn locate(
+        &mut self,
+        server: ServerId,
+        incarnation: Incarnation,
+        at: String,
+        cert_version: u64,
+    ) {
+        let (shape, applied) = (self.meta.shape, self.meta.applied);
+        let is_voter = |server: ServerId| server.set(shape) == SetId::FIRST;
+        let before = self.meta.catalog.addresses.get(&server).cloned();
+        self.set_address(server, incarnation, at.clone(), cert_version);
+        let addresses = &self.meta.catalog.addresses;
+        let Some(after) = addresses.get(&server).cloned() else { return };
+        let is_new = match &before {
+            Some(before) => before.at != after.at,
+            // It may have first started in a copy, and must not vouch for the original's subscribers.
+            None => is_voter(server) && !addresses.keys().all(|&other| is_voter(other)),
+        };
+        if is_new {
+            for (&other, Address { standing, .. }) in &mut self.catalog().addresses {
+                if other != server && standing.is_confirmed() {
+                    *standing =
+                        Standing::Doubted { has_moved: standing.has_moved(), since: applied };
+                }
+            }
+        } else if (after.at, after.cert_version) == (at, cert_version)
+            && !after.standing.is_confirmed()
+        {
+            let since = after.standing.doubted_since().filter(|_| is_voter(server));
+            for (&other, Address { standing, .. }) in &mut self.catalog().addresses {
+                let is_beside = since.is_some() && standing.doubted_since() == since;
+                if other == server || is_beside && !is_voter(other) {
+                    *standing = Standing::of(standing.has_moved(), true);
+                }
+            }
+        }
+    }
+
+    /// Like `locate`, for the record of an earlier release. It confirms no other server's address.
     pub(super) fn announce(
         &mut self,
         server: ServerId,
