@@ -4,6 +4,7 @@ A disaster is beyond the promises that most checks make, so what follows one is 
 """
 
 import contextlib
+import itertools
 import json
 import shutil
 import time
@@ -15,12 +16,13 @@ import readback
 from client import Client
 from disk_drills import SMALL_VOLUMES
 from drill import READ_S, plan, wait_for
-from recorder import Recorder, note, read_meta, succeeded
+from recorder import LOG, Recorder, note, read_meta, succeeded
 from sandbox import Sandbox
 from values import MIN_BYTES, digest, value
 
 CATCH_UP_S = 60
 """After a crash the mirror stands still for 30 s."""
+ATTEMPTS = 10
 
 
 class Mirror:
@@ -136,19 +138,56 @@ def _is_stored(drill, body):
     return False
 
 
+def _has_logged(drill, server, body):
+    with contextlib.suppress(FileNotFoundError):
+        return any(bytes.fromhex(digest(body)) in path.read_bytes() for path in Path(drill.cluster.nodes[server]["data_dir"], "raft").iterdir())
+
+
+def _log_without_committing(drill, path, body):
+    """Kills the voters, and returns the one that led. It dies as soon as it has the put, since it would soon take that back."""
+    for _ in range(ATTEMPTS):
+        leader = drill.await_leader()
+        drill.call([leader], "PUT", f"{path}-warm", body=value("warm", len(body)))
+        drill.do("pause", [s for s in drill.voters if s != leader])
+        with ThreadPoolExecutor(1) as pool:
+            put, deadline = pool.submit(drill.call, [leader], "PUT", path, seconds=1, body=body), time.monotonic() + 1
+            while not _has_logged(drill, leader, body) and time.monotonic() < deadline:
+                time.sleep(0.002)
+            drill.cluster.kill([leader])
+        drill.saw("puts to a leader that was alone", path, put.result().status, None, 503)
+        drill.do("kill", drill.voters)
+        if _has_logged(drill, leader, body):
+            return leader
+        drill.do("restart", drill.voters)
+    raise SystemExit("no leader has logged the put")
+
+
+def _note_the_gap(drill, bucket, lacked):
+    """`lacked` has the positions of the lost history's writes."""
+    lines = drill.call(drill.everyone, "GET", LOG, query={"from": 1, "limit": 10**6}).body.splitlines()
+    lines = [json.loads(line) for line in lines]
+    gaps = [(before, line) for before, line in zip(lines, lines[1:]) if line["position"] != before["position"] + 1]
+    drill.saw("gaps in the log", "after a recovery", [[line["op"], line.get("lost_from", 0) - before["position"]] for before, line in gaps], [["recover", 1]])
+    drill.saw("positions given twice", lacked, [line for line in lines if line["position"] in lacked], [])
+    for server, position in itertools.product(drill.everyone, lacked):
+        answers = drill.call([server], "GET", LOG, query={"from": position + 1}), drill.call([server], "GET", f"{LOG}/{position}")
+        drill.saw("readers of lost lines", [server, position], [answer.status for answer in answers], [410, 410])
+    position = drill.call(drill.everyone, "PUT", f"/{bucket}/afterwards", body=b"new").headers["x-shardwright-position"]
+    drill.saw("positions beyond the lost ones", position, int(position) > max(lacked), True)
+
+
 def _recover(drill, mirror, doubtful, overwritten):
     reader = drill.reader("before")
     wanted = {e["key"]: [e["etag"]] for e in readback.live_entries(reader.log(reader.meta["first"])) if "key" in e}
-    survivor = drill.await_leader()
-    lost, body = [s for s in drill.voters if s != survivor], value("doubtful", 1_400_000)
+    body = value("doubtful", 1_400_000)
     wanted[doubtful].append(digest(body))
-    drill.call([survivor], "PUT", f"/{mirror.bucket}/warm", body=value("warm", len(body)))
-    drill.do("pause", lost)
-    drill.call([survivor], "PUT", f"/{mirror.bucket}/{doubtful}", seconds=1, body=body)
-    drill.do("kill", drill.voters)
+    survivor = _log_without_committing(drill, f"/{mirror.bucket}/{doubtful}", body)
+    lost = [s for s in drill.voters if s != survivor]
     drill.felt("writes that never committed", _is_stored(drill, body))
     drill.do("restart", lost)
-    drill.felt("writes that the survivor lacks", drill.call(lost, "PUT", f"/{mirror.bucket}/{overwritten}", body=b"new").status == 200)
+    answers = [drill.call(lost, "PUT", f"/{mirror.bucket}/{overwritten}", body=b"new") for _ in range(2)]
+    lacked = [int(answer.headers["x-shardwright-position"]) for answer in answers if answer.status == 200]
+    drill.felt("writes that the survivor lacks", len(lacked))
     drill.felt("mirrors that caught up", mirror.once() == 0)
     wait_for(lambda: time.sleep(1) or not _is_stored(drill, body), CATCH_UP_S)
     drill.do("kill", lost)
@@ -165,8 +204,13 @@ def _recover(drill, mirror, doubtful, overwritten):
             listed = answer.status != 200 and key in drill.ask("lost").stdout
             facts = {"status": answer.status, "got": digest(answer.body), "listed": listed, "freed": key == overwritten}
             note(drill.directory, "recovered", key=key, wanted=wanted[key], **facts)
+            if key == doubtful:
+                # The entry's bytes stay in the log's files even if it was taken back, so only its fate shows that it was there.
+                is_undone = any("write_undone" in (drill.cluster.logs / f"node-{s}.log").read_text() for s in drill.voters)
+                drill.felt("such writes that the recovery met", is_undone or answer.body == body or answer.status != 200)
             if answer.status != 200 and key not in (doubtful, overwritten):
                 break
+        _note_the_gap(drill, mirror.bucket, lacked)
         shutil.rmtree(mirror.state)
         shutil.move(f"{mirror.state}-early", mirror.state)
         mirror.expect_no_change("a recovery")

@@ -191,11 +191,19 @@ def _first_fragments(drill, server, writes):
                         yield write["key"], path, offset, length
 
 
+def crc_change(flipped):
+    """A CRC is linear: flipping these bits at the end of any text flips the returned bits of its CRC-32C."""
+    change = 0
+    for byte in flipped:
+        change ^= byte
+        for _ in range(8):
+            change = change >> 1 ^ 0x82F63B78 * (change & 1)
+    return change
+
+
 def _miscode(path, offset, length):
-    """Flips the fragment's first bit. A CRC-32C for each block lies just before it, and a CRC is linear, so the first is easily mended."""
-    change = 1
-    for _ in range(8 * BLOCK_BYTES):
-        change = change >> 1 ^ 0x82F63B78 * (change & 1)
+    """Flips the fragment's first bit, and mends its checksum. One for each block lies just before the fragment."""
+    change = crc_change((1).to_bytes(BLOCK_BYTES, "little"))
     with open(path, "r+b") as file:
         for place, size, bits in ((offset, 1, 1), (offset - 4 * math.ceil(length / BLOCK_BYTES), 4, change)):
             old = int.from_bytes(os.pread(file.fileno(), size, place), "little")

@@ -52,6 +52,10 @@ class Drill(Faults):
         """A drill whose fault struck nothing proves nothing."""
         note(self.directory, "felt", what=what, count=int(count))
 
+    def saw(self, what, case, got, *documented):
+        """Notes an outcome beside those that the documents allow."""
+        note(self.directory, "outcome", what=what, case=case, got=got, documented=documented)
+
     def reader(self, phase, servers=None, seconds=READ_S):
         endpoints = list(map(self.endpoint, servers or self.everyone))
         return readback.Reader(self.target, self.directory, f"{phase}-{time.monotonic_ns()}", endpoints, seconds)
@@ -87,7 +91,7 @@ class Drill(Faults):
         with contextlib.closing(Client(self.target.access_key, self.target.secret_key, seconds)) as client:
             while True:
                 answer = client.request(self.endpoint(random.choice(servers)), method, path, **request)
-                if (answer.status or 500) < 500 or time.monotonic() > deadline:
+                if (answer.status or 500) < 500 or answer.status == 501 or time.monotonic() > deadline:
                     return answer
                 time.sleep(0.1)
 

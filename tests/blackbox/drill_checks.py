@@ -62,6 +62,13 @@ def lost_values(history, finding):
         finding.expect("values asked for", note["status"] in statuses, "`lost` and the read disagree", note)
 
 
+def as_documented(history, finding):
+    finding.needs("outcomes")
+    for note in _notes(history, "outcome"):
+        finding.evidence["outcomes"] += 1
+        finding.expect(note["what"], note["got"] in note["documented"], "the documents say otherwise", note)
+
+
 def drills(history, finding):
     finding.needs("drills that ran to their end")
     finding.evidence["drills that ran to their end"] = len(_notes(history, "drilled"))
@@ -70,4 +77,4 @@ def drills(history, finding):
         finding.evidence[note["what"]] += note["count"]
 
 
-CHECKS = [read_conditions, advice, mirror, recovery, lost_values, drills]
+CHECKS = [read_conditions, advice, mirror, recovery, lost_values, as_documented, drills]

@@ -14,8 +14,11 @@ import backup_drills  # noqa: F401. Importing these enters their drills in `PLAN
 import balancer_drills  # noqa: F401
 import disk_drills  # noqa: F401
 import readback
+import request_drills  # noqa: F401
 import sandbox
+import security_drills  # noqa: F401
 import server_drills  # noqa: F401
+import upkeep_drills  # noqa: F401
 import workload
 from drill import PLANS, READ_S, Drill
 from finding import NOT_EXERCISED, PASSED, VIOLATED

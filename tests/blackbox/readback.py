@@ -171,13 +171,13 @@ def _note_disk(target, directory, settle_s):
         settled=calm_polls == 3,
         waited_s=round(time.monotonic() - began),
         down=max(Counter(node.get("set") for node in nodes if node["state"] != "up").values(), default=0),
-        disk_bytes=sum(map(_allocated_bytes, target.data_dirs)) or reported_bytes,
+        disk_bytes=sum(map(allocated_bytes, target.data_dirs)) or reported_bytes,
         measured=bool(target.data_dirs),
         status=status,
     )
 
 
-def _allocated_bytes(directory):
+def allocated_bytes(directory):
     total = 0
     for parent, directories, files in os.walk(directory):
         for name in directories + files:

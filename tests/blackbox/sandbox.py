@@ -4,6 +4,7 @@ import ctypes
 import fcntl
 import os
 import re
+import shutil
 import struct
 import subprocess
 from pathlib import Path
@@ -110,6 +111,11 @@ class Sandbox(Cluster):
     def _mount(self, server):
         directory = self.nodes[server]["data_dir"]
         _run("mount", "-o", "loop,noinit_itable", f"{directory}.image", directory)
+
+    def wipe(self, server):
+        """A file system of its own stays mounted."""
+        for path in Path(self.nodes[server]["data_dir"]).iterdir():
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
 
     def cut_power(self, servers):
         self.pause(servers)

@@ -4,6 +4,7 @@ import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from email.utils import parsedate_to_datetime
 from functools import partial
 
 import background
@@ -149,6 +150,27 @@ def set_clocks_wrong(drill):
             time.sleep(4)
             for server in servers:
                 drill.cluster.shift_clock(server, 0)
+
+
+@plan()
+def pass_wrong_clocks_around(drill):
+    """F clocks are behind, and are put right just as the leader's and others go ahead. Values are written at once, and must get the right date."""
+    for _ in range(10):
+        leader = drill.await_leader()
+        others = drill.random.sample(drill.others([leader]), 2 * drill.tolerated - 1)
+        for wrong, seconds in ((others[: drill.tolerated], -12 * MINUTE), ([leader, *others[drill.tolerated :]], 40 * DAY)):
+            for server in sorted(drill.everyone, key=wrong.__contains__):
+                drill.cluster.shift_clock(server, seconds * (server in wrong))
+            with drill.reader("dated").open() as recorder:
+                writes = [recorder.put(drill.endpoint(s), f"dated/{recorder.new_value()}", 1000) for s in drill.everyone * 6]
+                for write in filter(succeeded, writes):
+                    if modified := recorder.head(write["endpoint"], write["key"]).get("modified"):
+                        error_s = round(parsedate_to_datetime(modified).timestamp() - time.time())
+                        drill.saw("dates of values", [write["key"], error_s], abs(error_s) < MINUTE, True)
+            drill.felt("values written beside wrong clocks", sum(map(succeeded, writes)))
+            time.sleep(1)
+    for server in drill.everyone:
+        drill.cluster.shift_clock(server, 0)
 
 
 def _restart_with(drill, **settings):

@@ -33,6 +33,7 @@ class DrillStory(Story):
         self.recovered(status=503, freed=True, listed=True)
         self.note("after-losses", status=503, listed=True)
         self.note("after-losses", status=200, listed=False)
+        self.note("outcome", what="drains of the last set", got=409, documented=[409])
         self.note("felt", what="files moved", count=1)
         self.note("drilled")
         super().finish()
@@ -74,6 +75,7 @@ DOCTORINGS = {
     "readable_value_listed": ("lost_values", lambda s: s.note("after-losses", status=200, listed=True)),
     "unreadable_value_not_listed": ("lost_values", lambda s: s.note("after-losses", status=503, listed=False)),
     "lost_value_called_absent": ("lost_values", lambda s: s.note("after-losses", status=404, listed=True)),
+    "undocumented_outcome": ("as_documented", lambda s: s.note("outcome", what="drains of the last set", got=204, documented=[409])),
     "value_altered": ("recovery", lambda s: s.recovered(got="2")),
     "loss_not_listed": ("recovery", lambda s: s.recovered(status=503, freed=True)),
     "loss_called_absence": ("recovery", lambda s: s.recovered(status=404, freed=True, listed=True)),

@@ -157,7 +157,7 @@ class FeatureChecks(unittest.TestCase):
             del verdicts[promise]
         for promise in ("large_segments", "waiting_reads", "tokens", "usage", "drives"):
             del verdicts[promise]
-        for promise in ("read_conditions", "advice", "mirror", "recovery", "lost_values", "drills"):
+        for promise in ("read_conditions", "advice", "mirror", "recovery", "lost_values", "as_documented", "drills"):
             del verdicts[promise]
         self.assertEqual(verdicts, dict.fromkeys(verdicts, PASSED))
 
