@@ -123,7 +123,7 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [A server that was resumed with its memory was trusted as it was](bug-resumed-server-trusted.md)
 - [A resumed gateway acknowledged a write that never happened](bug-resumed-gateway-reuses-ids.md)
 - [A resumed leader put other entries in the places of committed ones](bug-resumed-leader-rewrites-its-term.md)
-- [A resumed leader that is killed at once keeps entries that it should not have made](bug-resumed-leader-killed-at-once.md) (open)
+- [A resumed leader that was killed at once kept entries that it should not have made](bug-resumed-leader-killed-at-once.md)
 - [`lost` called values `gone` that an absent server might rebuild](bug-gone-while-a-server-is-silent.md)
 - [`lost` called values `gone` that could be read](bug-readable-values-listed-as-gone.md)
 - [A failed `get` truncated the target of a link](bug-get-through-link.md)
@@ -232,6 +232,7 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [A link of under 21 Mbit/s was sent more than its rate](bug-slow-links-were-not-paced.md)
 - [One byte written each second kept dead space for ever](bug-trickle-keeps-dead-space.md)
 - [`settled` was said while the index was still being flushed and compacted](bug-settled-before-the-index.md)
+- [A cluster said `settled` a moment before its archive was removed](bug-settled-before-the-archive-was-removed.md)
 - [With 4 of 25 down and long keys or headers, disk settles over 2.5 times](bug-long-keys-with-four-down.md) (open)
 
 ## History

@@ -1,15 +1,24 @@
-# A resumed leader that is killed at once keeps entries that it should not have made
+# A resumed leader that was killed at once kept entries that it should not have made
 
-**This is open.**
+**How it showed.** A leader was resumed from a snapshot with its memory, appended an entry, and was killed before it had heard a peer or given up the lead. After its restart it applied that entry where the others had
+committed another, and nothing halted. The same happened with no kill if a follower was resumed along with it, or if it went back by less than a ping, so that nobody noticed.
 
-**How it shows.** A leader is resumed from a snapshot with its memory, appends an entry, and is killed before it has heard a peer or given up the lead, which takes a second or two. After its restart it applies that entry where the others have
-committed another, and nothing halts. It gives wrong answers from then on. Wipe such a server before it starts again.
+**Cause.** It is [the same](bug-resumed-leader-rewrites-its-term.md) as for a leader that lives on: Raft takes two entries with one term and index for the same. Our first fix had a deposed leader take such entries back. A restarted one could not, since the commit index
+on its disk lags, and a follower never did.
 
-**Cause.** It is [the same](bug-resumed-leader-rewrites-its-term.md) as for a leader that lives on, which takes such entries back. A restarted one cannot: the commit index on its disk lags, so it may have counted them towards a commit.
+**Fix.** The second entry is never made. A leader first settles a round's entries, then has a majority confirm that it still leads, as for a read, and only then appends them (`core/src/voting/confirmation.rs`).
+A resumed leader gets no such majority, so it can append only what was settled before the snapshot, as its later self did too. The taking back of entries is gone.
 
-The same follows if nobody notices the resumption at all. That needs a snapshot that is only a few pings old, less than 2 s of silence, and connections that are not all lost at once.
+Each round is also marked with a hash of its entries, its time and the mark before. A follower that has heard the later self goes on echoing that self's mark, which confirms nothing and makes the leader restart. That needs no ping and no clock.
 
-**What was tried.** Taking the entries back closes every other case that we found. Doing so at a restart would lose acknowledged writes when F+1 voters restart and the rest are dead.
-What is left to try is for a leader to write an entry only once a follower has acknowledged it, or to compare entries by their contents.
+| other ways | what is wrong with them |
+|---|---|
+| Compare entries by their contents, and repair the uncommitted one. | Neither may be known to be committed. If the resumed leader's log is the longer, it wins the election, and the acknowledged entry is the one that is repaired. |
+| The leader alone waits with its write. | A follower that was resumed with it would keep the entry. |
 
-**Test.** `a_resumed_leader_that_is_killed_at_once_takes_back_what_it_has_appended`, which is expected to fail.
+**Cost.** Every write takes one more round trip from the leader to a majority, which needs no disk. With 25 voters a round has 76 messages instead of 48, unless reads were being confirmed anyway. Each message is 8 bytes longer. No stored format has changed.
+
+**Test.** `a_resumed_leader_that_is_killed_at_once_contradicts_nothing`, `a_leader_and_a_follower_that_are_resumed_together_contradict_nothing` and `a_leader_that_is_resumed_without_a_break_contradicts_nothing`.
+The model has `a_resumed_leader_that_takes_another_write` and `a_resumed_leader_contradicts_its_later_self_only_with_f_followers_that_never_heard_it`, which catch the flaws `AppendUnconfirmed` and `TrustUnmarkedEchoes`.
+
+Tests that need a minority with longer logs used to cut it off. They now hang the others' Raft logs, since a leader that is alone appends nothing.

@@ -6,10 +6,9 @@ the second delete at the position at which the others had the first. Nothing hal
 **Cause.** Raft takes two entries with the same term and index for the same, and so does the hash of a history. An old disk never breaks that, since a restarted voter does not lead in its old term. A resumed one does, until it notices.
 The [rules for resumed servers](bug-resumed-server-trusted.md) kept its messages from the others, but not its entries from its own log. Their tests used a restarted copy for the later self, which leads in no old term.
 
-**Fix.** A leader that loses the lead, for whatever reason, first removes the entries of its own term that it has not committed, in memory and on disk. Nothing rests on its copies, since it alone could have counted them.
-A leader that is told to stop, because a peer has heard its later self, does so only after that. [One case is still open](bug-resumed-leader-killed-at-once.md).
+**Fix.** At first, a leader that lost the lead removed the entries of its own term that it had not committed. That left [other cases](bug-resumed-leader-killed-at-once.md), and their fix has replaced it: a leader appends nothing until a majority has confirmed that it still leads.
 
-**Cost.** A deposed leader is sent its last few entries again. One whose disk hangs does not stop until the disk is back, although it takes no further part in Raft.
+**Cost.** That of the other fix.
 
-**Test.** `a_resumed_leader_that_hears_nobody_takes_back_what_it_has_appended`, `a_resumed_leader_that_hears_its_successor_first_takes_back_what_it_has_appended` and
-`a_resumed_leader_that_is_told_so_takes_back_what_it_has_appended_before_it_restarts`.
+**Test.** `a_resumed_leader_that_hears_nobody_contradicts_nothing`, `a_resumed_leader_that_hears_its_successor_first_contradicts_nothing` and
+`a_resumed_leader_that_is_told_so_contradicts_nothing`.

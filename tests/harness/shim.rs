@@ -150,12 +150,13 @@ impl Shim {
             ("SHIM_LOST", "lost"),
             ("SHIM_HOLD_FREES", "hold-frees"),
             ("SHIM_HELD", "held"),
+            DriveFault::Hang.names(),
         ] {
             command.env(variable, self.link(id, fault));
         }
         if cluster.drive(id, 0).parent().is_some_and(Path::exists) {
             command.env("SHIM_DRIVE_SIZES", "1");
-            for fault in [DriveFault::Dead, DriveFault::ReadOnly, DriveFault::Hang] {
+            for fault in [DriveFault::Dead, DriveFault::ReadOnly] {
                 let (variable, name) = fault.names();
                 command.env(variable, self.link(id, name));
             }
@@ -216,6 +217,13 @@ impl Shim {
     /// Whether the server has begun such a removal or truncation.
     pub fn is_holding_a_free(&self, id: usize) -> bool {
         self.link(id, "held").exists()
+    }
+
+    /// Lets nothing more reach these servers' Raft logs. They go on answering their leader.
+    pub fn hang_raft_logs(&self, ids: &[usize]) {
+        for &id in ids {
+            self.break_drive(id, &self.data_dirs[id].join(RAFT_LOG), DriveFault::Hang);
+        }
     }
 
     /// Afflicts whichever drive is at a path. A server can have each fault at one path at a time.

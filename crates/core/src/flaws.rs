@@ -81,6 +81,10 @@ pub enum Flaw {
     KeepCommitsQuiet,
     /// A server that is resumed from a snapshot with its memory carries on, and is believed.
     TrustResumedRun,
+    /// A leader appends entries at once, without asking whether a majority still follows it.
+    AppendUnconfirmed,
+    /// The rounds in which a leader asks that are told apart by their numbers alone.
+    TrustUnmarkedEchoes,
     /// A server asks to rejoin the first time that it cannot use its directory.
     RejoinInHaste,
     /// A server removes its identity as soon as it finds a file missing or damaged.
@@ -142,7 +146,7 @@ pub(crate) fn spoils_tables() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 39] = [
+    pub const ALL: [Flaw; 41] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -175,6 +179,8 @@ impl Flaw {
         Flaw::CountForgottenVote,
         Flaw::KeepCommitsQuiet,
         Flaw::TrustResumedRun,
+        Flaw::AppendUnconfirmed,
+        Flaw::TrustUnmarkedEchoes,
         Flaw::RejoinInHaste,
         Flaw::DiscardIdentity,
         Flaw::DeposeFoundDisk,

@@ -1,7 +1,6 @@
 //! The handle by which a program starts a server, passes it its peers' frames, and sees it stop.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use prometheus::proto::MetricFamily;
@@ -37,7 +36,7 @@ impl Node {
         let node =
             Arc::new(Node { context: context.clone(), server: Watch::new(None), keyring_cache });
         context.spawn_vital(startup::await_recovery(context.clone()));
-        context.spawn_vital(stop_when_ousted(node.clone()));
+        context.spawn_vital(stop_when_ousted(context.clone()));
         let starting = node.clone();
         context.spawn_vital(async move {
             let context = &starting.context;
@@ -79,20 +78,9 @@ impl Node {
 }
 
 /// Stops the server once a peer has shown that it has gone back in time, or has a twin.
-///
-/// A leader first takes back its uncommitted entries, since a restart would take them for sound.
-async fn stop_when_ousted(node: Arc<Node>) -> Result<(), Stop> {
-    let ousted = node.context.peers.ousted().await;
-    let has_own_tail =
-        |server: Arc<Server>| server.order.voter().is_some_and(|it| it.may_have_own_tail());
-    while node.server.get().is_some_and(has_own_tail) {
-        node.context.env.sleep(Duration::from_millis(10)).await;
-    }
-    Err(match ousted {
-        (peer, Verdict::WentBack) => Stop::Restart(format!(
-            "server {peer} has heard from a later state of this server, so this one has been \
-             resumed from a snapshot, or a copy of it has run"
-        )),
+async fn stop_when_ousted(context: Arc<Context>) -> Result<(), Stop> {
+    Err(match context.peers.ousted().await {
+        (peer, Verdict::WentBack) => Stop::went_back(peer),
         (_, Verdict::HasTwin) => Stop::Twin,
     })
 }

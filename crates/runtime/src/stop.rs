@@ -1,5 +1,6 @@
 //! Why a server stops, and which reason follows from each error of its storage.
 
+use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::index::IndexError;
 use shardwright_core::prune::planner::Contradiction;
 use shardwright_store::StoreError;
@@ -34,6 +35,16 @@ pub enum Stop {
          the other has been switched off"
     )]
     Twin,
+}
+
+impl Stop {
+    /// The restart that follows when a peer shows that this run has gone back in time.
+    pub fn went_back(peer: ServerId) -> Stop {
+        Stop::Restart(format!(
+            "server {peer} has heard from a later state of this server, so this one has been \
+             resumed from a snapshot, or a copy of it has run"
+        ))
+    }
 }
 
 impl From<StoreError> for Stop {

@@ -63,7 +63,7 @@ pub fn both_ways(one: &[usize], other: &[usize]) -> Vec<Link> {
     pairs.flat_map(|(from, to)| LANES.map(|lane| Link { from, to, lane })).collect()
 }
 
-/// The frames that one server has sent, each with its time.
+/// The frames that some servers have sent, each with its time.
 pub type Tape = Vec<(Duration, Link, Bytes)>;
 
 struct State {
@@ -80,8 +80,8 @@ struct State {
     busy_until: Vec<[Duration; 2]>,
     /// The bytes that have been sent on any link.
     sent_bytes: usize,
-    /// The server whose frames are being recorded.
-    recording: Option<(usize, Tape)>,
+    /// The servers whose frames are being recorded.
+    recording: Option<(Vec<usize>, Tape)>,
     listeners: Vec<Option<(Pid, Arc<dyn Inbox>)>>,
     /// For each process, the servers that it has been told of or has heard from. Its configuration
     /// names only its own set and the voters.
@@ -176,10 +176,10 @@ impl SimNetwork {
         self.state.lock().sent_bytes
     }
 
-    /// Records what a server sends during some work.
+    /// Records what these servers send during some work.
     #[cfg(test)]
-    pub async fn record(&self, server: usize, work: impl Future<Output = ()>) -> Tape {
-        self.state.lock().recording = Some((server, Tape::new()));
+    pub async fn record(&self, servers: &[usize], work: impl Future<Output = ()>) -> Tape {
+        self.state.lock().recording = Some((servers.to_vec(), Tape::new()));
         work.await;
         self.state.lock().recording.take().expect("one recording is made at a time").1
     }
@@ -252,7 +252,9 @@ impl SimNetwork {
             return false;
         }
         state.sent_bytes += frame.len();
-        if let Some((_, tape)) = state.recording.as_mut().filter(|(from, _)| *from == link.from) {
+        if let Some((_, tape)) =
+            state.recording.as_mut().filter(|(from, _)| from.contains(&link.from))
+        {
             tape.push((self.world.now(), link, frame.clone()));
         }
         let reachable = *state.cuts(link) == 0 && state.listeners[link.to].is_some();

@@ -14,7 +14,8 @@ use tokio::time::timeout;
 use super::disaster::{recover, with_dedicated_voters};
 use crate::faults::raft_log;
 use crate::harness::{
-    BUCKET, Cluster, KIB, MIB, Value, eventually, files, shardwright, succeeds, within,
+    BUCKET, Cluster, DriveFault, KIB, MIB, Shim, Value, eventually, files, shardwright, succeeds,
+    within,
 };
 
 /// Long enough for a leader that is alone to step down.
@@ -44,13 +45,12 @@ fn has_logged(cluster: &Cluster, id: usize, value: &Bytes) -> anyhow::Result<boo
     Ok(entries.iter().any(|entry| entry.data.windows(md5.len()).any(|it| it == &md5[..])))
 }
 
-/// Kills every voter but the leader, and returns the leader.
-async fn leave_the_leader_alone(cluster: &mut Cluster) -> usize {
+/// Returns the leader and the other voters.
+async fn leader_with_session(cluster: &mut Cluster) -> (usize, Vec<usize>) {
     let leader = cluster.leader().await;
     // This opens the leader's session in the second set.
     cluster.client_of(&[leader]).put(BUCKET, "other", "value").await.unwrap();
-    cluster.kill(&cluster.all_but(&[&[leader], &cluster.set(1)[..]].concat()));
-    leader
+    (leader, cluster.all_but(&[&[leader], &cluster.set(1)[..]].concat()))
 }
 
 fn put_in_vain(cluster: &Cluster, id: usize, key: &str, value: &Bytes) -> JoinHandle<()> {
@@ -61,26 +61,30 @@ fn put_in_vain(cluster: &Cluster, id: usize, key: &str, value: &Bytes) -> JoinHa
     })
 }
 
-/// Kills the voters, the leader last, once it alone has logged a put. Returns the leader.
+/// Kills the voters, once the leader alone has logged a put. Returns the leader.
 pub async fn log_without_committing(cluster: &mut Cluster, key: &str, value: &Bytes) -> usize {
+    let shim = Shim::new(cluster).await;
     for _ in 0..20 {
-        let leader = leave_the_leader_alone(cluster).await;
+        cluster.kill(&cluster.running_in(0));
+        cluster.set(0).into_iter().for_each(|id| shim.start_server(cluster, id));
+        cluster.recovered().await;
+        let (leader, followers) = leader_with_session(cluster).await;
+        shim.hang_raft_logs(&followers);
         let put = put_in_vain(cluster, leader, key, value);
         _ = within(PUT_LIMIT, async || {
             ensure!(has_logged(cluster, leader, value)?);
             Ok(())
         })
         .await;
-        cluster.kill(&[leader]);
+        cluster.kill(&cluster.set(0));
+        followers.iter().for_each(|&id| shim.mend_drive(id, DriveFault::Hang));
         put.await.unwrap();
-        // On a busy machine, the leader may have noticed first that it was alone. Then it has not
-        // logged the put, or has taken it back.
+        // On a busy machine, the leader may have been deposed first.
         if has_logged(cluster, leader, value).unwrap() {
             return leader;
         }
-        cluster.start(&cluster.set(0));
     }
-    panic!("no leader has kept the put in its log");
+    panic!("no leader has logged the put");
 }
 
 pub async fn recover_from(cluster: &mut Cluster, survivor: usize) {
@@ -98,7 +102,8 @@ async fn read(cluster: &Cluster, key: &str) -> Bytes {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_leader_that_is_left_alone_acknowledges_no_put() {
     let (mut cluster, _) = with_dedicated_voters(3).await;
-    let leader = leave_the_leader_alone(&mut cluster).await;
+    let (leader, followers) = leader_with_session(&mut cluster).await;
+    cluster.kill(&followers);
     put_in_vain(&cluster, leader, "key", &Value::fresh(1400 * KIB).bytes()).await.unwrap();
 }
 

@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use super::SIZES;
 use crate::faults::allow_open_files;
 use crate::faults::proxy::{Proxy, both_ways};
-use crate::harness::{BUCKET, Cluster, KIB, Shim, Site, UNCACHED, Values, eventually};
+use crate::harness::{BUCKET, Cluster, DriveFault, KIB, Shim, Site, Values, eventually};
 
 const LIMIT: Duration = Duration::from_secs(20);
 /// How long a server in a crash loop runs: long enough to be heard, and too short to be of use.
@@ -32,21 +32,21 @@ impl Crashed {
     /// Opens a formatted cluster and kills it. The logs of the `faulty` servers then end with an
     /// entry that no sound server has, and the first sound server has a longer log than the other
     /// ones.
-    async fn with_longest_logs(mut cluster: Cluster, faulty: usize) -> Crashed {
-        cluster.tune(&cluster.all(), &UNCACHED);
-        cluster.open().await;
+    async fn with_longest_logs(cluster: Cluster, faulty: usize) -> Crashed {
+        let (mut cluster, shim) = Shim::open(cluster, &[], None).await;
         let values = Values::write(&cluster.client(), SIZES).await;
         cluster.settled().await;
         let faulty = cluster.leader_and_others(faulty).await;
         let sound = cluster.all_but(&faulty);
         let leader = cluster.at(faulty[0]);
         leader.delete(BUCKET, "absent").await.unwrap();
-        // A delete has no shares, so it reaches the leader's log without the help of a majority.
+        // A delete has no shares, so it reaches the leader's log without the help of their disks.
         for left_behind in [&sound[1..], &sound[..1]] {
-            cluster.pause(left_behind);
+            shim.hang_raft_logs(left_behind);
             _ = timeout(Duration::from_millis(200), leader.delete(BUCKET, "absent")).await;
         }
         cluster.kill(&cluster.all());
+        sound.iter().for_each(|&id| shim.mend_drive(id, DriveFault::Hang));
         Crashed { cluster, values, faulty, sound }
     }
 

@@ -7,7 +7,8 @@
 
 use protobuf::Message as _;
 use raft::eraftpb::{
-    ConfChangeTransition, ConfChangeType, ConfChangeV2, Entry, HardState, Message, MessageType,
+    ConfChangeTransition, ConfChangeType, ConfChangeV2, Entry, EntryType, HardState, Message,
+    MessageType,
 };
 use raft::{
     Config, GetEntriesContext, INVALID_ID, Progress, ProgressState, RawNode, Ready, SnapshotStatus,
@@ -67,10 +68,6 @@ impl RaftNode {
     /// Appends the first record of this server's term as leader.
     pub(super) fn propose_first(&mut self, record: Vec<u8>) {
         self.0.propose(Vec::new(), record).expect("a new leader takes proposals");
-    }
-
-    pub(super) fn propose_membership(&mut self, step: Step) {
-        let _ = self.0.propose_conf_change(Vec::new(), conf_change(step));
     }
 
     /// Applies a committed change of membership, and returns the membership after it.
@@ -326,16 +323,6 @@ impl RaftNode {
         self.0.raft.raft_log.maybe_append(after.index, after.term, after.index, entries);
     }
 
-    /// Forgets the entries after `index`, which this server made as leader and has not committed.
-    pub(super) fn drop_after(&mut self, index: u64) {
-        self.log_mut().drop_after(index);
-        self.0.raft.msgs.retain(|message| message.msg_type != MessageType::MsgAppend);
-        let log = &mut self.0.raft.raft_log;
-        log.persisted = log.persisted.min(index);
-        log.unstable.entries.clear();
-        (log.unstable.entries_size, log.unstable.offset) = (0, index + 1);
-    }
-
     /// Sends one follower its next entries.
     pub(super) fn send_append(&mut self, to: RaftId) {
         self.0.raft.send_append(to);
@@ -392,7 +379,8 @@ fn server(id: RaftId) -> Option<ServerId> {
     (id != INVALID_ID).then(|| server_of(id))
 }
 
-fn conf_change(step: Step) -> ConfChangeV2 {
+/// The entry that takes a step in a change of membership.
+pub(super) fn membership_entry(step: Step) -> Entry {
     let mut change = ConfChangeV2::default();
     let mut add = |kind: ConfChangeType, id: RaftId| {
         let single = change.changes.push_default();
@@ -410,5 +398,6 @@ fn conf_change(step: Step) -> ConfChangeV2 {
         }
         Step::Finish => {}
     }
-    change
+    let data = change.write_to_bytes().expect("a change of membership serializes").into();
+    Entry { entry_type: EntryType::EntryConfChangeV2, data, ..Entry::default() }
 }

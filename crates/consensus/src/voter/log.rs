@@ -155,7 +155,7 @@ impl Log {
     }
 
     /// Forgets the entries after this one.
-    pub(super) fn drop_after(&mut self, index: u64) {
+    fn drop_after(&mut self, index: u64) {
         self.end_bytes -= self.bytes_after(index);
         self.entries.truncate(self.offset(index + 1));
     }

@@ -265,11 +265,6 @@ impl Voter {
         self.shared.awaited.get()
     }
 
-    /// Whether its disk may have uncommitted entries that it made as leader, and has yet to take back.
-    pub fn may_have_own_tail(&self) -> bool {
-        self.shared.may_have_own_tail.load(Ordering::Relaxed)
-    }
-
     /// Why no deadline will end that wait, if none will.
     pub fn endless_wait(&self) -> Option<String> {
         let context = &self.shared.context;

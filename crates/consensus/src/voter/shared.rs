@@ -50,8 +50,6 @@ pub(super) struct Shared {
     /// The Raft log was restored by copying files. The driver clears this once the log has caught
     /// up, and so does the task in `copied` at an operator's word.
     pub(super) is_copy: AtomicBool,
-    /// From the driver: this voter leads, or has led and has not finished writing since.
-    pub(super) may_have_own_tail: AtomicBool,
 
     /// From the driver: who leads.
     pub(super) leadership: Watch<Leadership>,
@@ -94,7 +92,6 @@ impl Shared {
             change_log: Mutex::new(change_log),
             is_superseded: AtomicBool::new(false),
             is_copy: AtomicBool::new(storage.is_copy),
-            may_have_own_tail: AtomicBool::new(false),
             leadership: Watch::new(Leadership::default()),
             awaited: Watch::new(Vec::new()),
             is_electing: AtomicBool::new(true),

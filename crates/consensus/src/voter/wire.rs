@@ -10,6 +10,7 @@ use shardwright_core::model::ids::{COUNTER_LIMIT, ServerId};
 use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::membership::{Membership, RaftId, server_of};
 use shardwright_core::recovery::Run;
+use shardwright_core::voting::confirmation::Stamp;
 use shardwright_env::MAX_FRAME_BYTES;
 use shardwright_runtime::rpc::message::RaftMessage;
 use shardwright_store::{Base, Entry};
@@ -21,7 +22,7 @@ const MIN_COMPRESSED_BYTES: usize = 512;
 pub(super) struct Received {
     pub(super) message: Message,
     /// The leader's latest round of confirmation, or a follower's echo of it.
-    pub(super) round: u64,
+    pub(super) round: Stamp,
     /// The end of what the sender knows to be committed.
     pub(super) history: Lineage,
     /// The sender's run, which comes with a vote.
@@ -73,7 +74,7 @@ fn decompress(compressed: &[u8]) -> Option<Vec<(u64, u8, Bytes)>> {
 /// Puts one of the library's messages into our encoding.
 pub(super) fn encode(
     mut message: Message,
-    round: u64,
+    round: Stamp,
     history: Lineage,
     run: Option<Run>,
 ) -> RaftMessage {
@@ -216,7 +217,7 @@ mod tests {
             log_term: 3,
             ..Message::default()
         };
-        let mut append = encode(append, 0, Lineage::default(), None);
+        let mut append = encode(append, Stamp::default(), Lineage::default(), None);
         append.entries = vec![(3, 0, Bytes::new()), (5, 0, Bytes::new())];
         change(&mut append);
         decode(append, ServerId(0)).is_some()
@@ -226,7 +227,7 @@ mod tests {
     fn round(term: u64) -> RaftMessage {
         let (msg_type, from, to) = (MessageType::MsgAppend, 1 << 16, 1 << 16 | 1);
         let append = Message { msg_type, from, to, term, ..Message::default() };
-        let mut append = encode(append, 0, Lineage::default(), None);
+        let mut append = encode(append, Stamp::default(), Lineage::default(), None);
         append.entries = vec![(term, 0, vec![term as u8; 100].into()); 50];
         append
     }

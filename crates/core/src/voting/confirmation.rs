@@ -1,4 +1,4 @@
-//! The leader's side of a linearizable read: confirming that it still leads.
+//! Confirming that a leader still leads, before it answers a read or adds to its log.
 //!
 //! **Invariant: a request is answered only after a majority has acknowledged this leader in a round
 //! that began after the request arrived.** No later leader can then have been elected before that
@@ -7,27 +7,39 @@
 //! [restarted voter](crate::recovery::restart) that asks what it may have forgotten waits for a
 //! round in the same way.
 //!
-//! The leader numbers its rounds, and every append and heartbeat carries the latest number. In its
-//! answers, a follower *echoes* the highest number that it received while it was in that leader's
-//! term. A round that begins together with an append therefore needs no messages of its own.
+//! **Invariant: an entry enters the log only after a majority has acknowledged a round that began
+//! with it.** Raft takes two entries with one term and index for the same. A leader that is
+//! [resumed from a snapshot](crate::recovery::continuity) would break that, by making others than
+//! its later self did. But no majority acknowledges it any more, so it can append only what was
+//! settled before the snapshot, as its later self did too.
 //!
-//! Any other round sends heartbeats to the followers that were quickest last time: enough for a
-//! majority, and a few spares, which by default makes 14 of 24. If the round is still unconfirmed
-//! at its second tick, all the others are asked too.
+//! The leader numbers its rounds, and *marks* each with a hash of its entries, its time and the mark
+//! before. Every append and heartbeat carries the latest [`Stamp`]. In its answers, a follower
+//! *echoes* the latest that it received while it was in that leader's term. A follower that has heard
+//! a later self goes on echoing that, and so shows the leader that it has gone back.
+//!
+//! A round sends heartbeats to the followers that were quickest last time: enough for a majority,
+//! and a few spares, which by default makes 14 of 24. If the round is still unconfirmed at its
+//! second tick, all the others are asked too.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use shardwright_erasure::Shape;
 
 use super::raft::RaftView;
 use crate::flaws::Flaw;
 use crate::model::ids::ServerId;
 use crate::model::membership::{Membership, RaftId};
+use crate::model::seal::{checksum, checksum_of};
 use crate::recovery::Run;
 use crate::recovery::tail::LogEnd;
 
 /// While this many rounds are unconfirmed, no other begins, and new requests share the next one.
+/// So a resumed leader gets no further than this past its snapshot, and a stamp has as many marks.
 const ROUNDS_IN_FLIGHT: usize = 2;
 /// A round is late at this tick of its life. A tick is 20 ms, so that is after 20 to 40 ms.
 const LATE_TICKS: u32 = 2;
@@ -36,12 +48,15 @@ pub const MAX_WAITING: usize = 4096;
 
 /// One voter's part in confirming leadership, as a leader and as a follower. `R` is whatever
 /// answers a request for a read index.
+#[derive(Clone)]
 pub struct Confirmation<R> {
     shape: Shape,
     /// How many followers a round asks beyond a bare majority.
     spares: usize,
-    /// The number of the latest round. It is never reused, so a late echo confirms nothing newer.
-    round: u64,
+    /// The latest round. Its number is never reused, so a late echo confirms nothing newer.
+    latest: Stamp,
+    /// The number of the last round that has been confirmed.
+    confirmed: u64,
     /// The requests that arrived after the latest round began.
     waiting: Vec<R>,
     /// The restarted voters that asked after the latest round began.
@@ -53,19 +68,40 @@ pub struct Confirmation<R> {
     /// Each follower's highest echo in this term.
     echoes: BTreeMap<RaftId, Echo>,
     echo_count: u64,
-    /// As a follower: the latest round that any leader has sent.
-    heard: Stamp,
+    /// As a follower: the latest round that any leader has sent, and that leader's term.
+    heard: (u64, Stamp),
 }
 
-/// A round's number, and the term of the message that carries it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+/// What a message says of a round.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
-    /// The message's term.
-    pub term: u64,
     /// The round's number, or 0 for none.
     pub round: u64,
+    /// Its mark, and that of the round before it.
+    marks: [[u8; 4]; ROUNDS_IN_FLIGHT],
 }
 
+impl Stamp {
+    fn next(self, now: Duration, entries: &[Bytes]) -> Stamp {
+        let entries = checksum_of(entries).to_le_bytes();
+        let mark =
+            checksum(&[&self.marks[0], &entries[..], &now.as_nanos().to_le_bytes()].concat());
+        Stamp { round: self.round + 1, marks: [mark.to_le_bytes(), self.marks[0]] }
+    }
+
+    /// Whether this may be the `other` round, or follow from it.
+    fn may_follow(self, other: Stamp) -> bool {
+        let Some(age) = self.round.checked_sub(other.round) else { return false };
+        self.marks.get(age as usize).is_none_or(|&mark| mark == other.marks[0])
+            || Flaw::TrustUnmarkedEchoes.is_planted()
+    }
+}
+
+/// A follower has echoed a round of this leader's term that this leader has not begun.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WentBack;
+
+#[derive(Clone)]
 struct Round<R> {
     number: u64,
     /// The commit index when it began.
@@ -89,14 +125,15 @@ impl<R> Confirmation<R> {
         Confirmation {
             shape,
             spares,
-            round: 0,
+            latest: Stamp::default(),
+            confirmed: 0,
             waiting: Vec::new(),
             restarted: BTreeMap::new(),
             confirmed_restarts: BTreeMap::new(),
             unconfirmed: VecDeque::new(),
             echoes: BTreeMap::new(),
             echo_count: 0,
-            heard: Stamp::default(),
+            heard: Default::default(),
         }
     }
 
@@ -124,65 +161,93 @@ impl<R> Confirmation<R> {
         self.unconfirmed.iter().map(|round| round.reads.len()).sum()
     }
 
-    /// Begins a round for the waiting requests, if one may begin. Returns the followers to send
-    /// heartbeats to. There are none if `is_appending`, since entries are about to go to them all.
-    pub fn begin(&mut self, raft: &impl RaftView, is_appending: bool) -> Option<Vec<RaftId>> {
+    /// Whether a round may begin.
+    pub fn has_room(&self) -> bool {
+        self.unconfirmed.len() < ROUNDS_IN_FLIGHT
+    }
+
+    /// Begins a round for these entries and the waiting requests, if there are any and it
+    /// [may](Confirmation::has_room). Returns the followers to send heartbeats to.
+    ///
+    /// The entries must be the next that this leader appends after those of earlier rounds, and it
+    /// must wait until the round [is confirmed](Confirmation::is_confirmed).
+    pub fn begin(
+        &mut self,
+        raft: &impl RaftView,
+        now: Duration,
+        entries: &[Bytes],
+    ) -> Option<Vec<RaftId>> {
         // Until a new leader has committed an entry, its commit index may lack acknowledged writes.
         // A restarted voter need not wait for that: it is not told the commit index, and the leader
         // may need its acknowledgement to commit the entry.
         let has_reads = !self.waiting.is_empty() && raft.has_committed_in_term();
-        if !has_reads && self.restarted.is_empty() || self.unconfirmed.len() >= ROUNDS_IN_FLIGHT {
+        if !has_reads && self.restarted.is_empty() && entries.is_empty() || !self.has_room() {
             return None;
         }
-        self.round += 1;
+        self.latest = self.latest.next(now, entries);
         self.unconfirmed.push_back(Round {
-            number: self.round,
+            number: self.latest.round,
             read_index: LogEnd { index: raft.committed(), term: raft.term() },
             reads: if has_reads { std::mem::take(&mut self.waiting) } else { Vec::new() },
             restarted: std::mem::take(&mut self.restarted),
             ticks: 0,
         });
-        if is_appending {
-            return Some(Vec::new());
-        }
         let mut followers = self.quickest_first(raft);
         followers.truncate(followers.len().div_ceil(2) + self.spares);
         Some(followers)
     }
 
     /// The round that a leader's appends and heartbeats carry.
-    pub fn latest_round(&self) -> u64 {
-        self.round
+    pub fn latest(&self) -> Stamp {
+        self.latest
     }
 
-    /// As a follower, notes the round in an append or a heartbeat, before Raft is given the
-    /// message.
-    pub fn receive_round(&mut self, raft: &impl RaftView, stamp: Stamp) {
+    /// Whether [`Confirmation::take_confirmed`] has taken the round with this number.
+    pub fn is_confirmed(&self, round: u64) -> bool {
+        round <= self.confirmed || Flaw::AppendUnconfirmed.is_planted()
+    }
+
+    /// As a follower, notes the round in an append or a heartbeat of this term, before Raft is given
+    /// the message.
+    pub fn receive_round(&mut self, raft: &impl RaftView, term: u64, stamp: Stamp) {
+        let (heard_in, heard) = self.heard;
         // An answer from an earlier term may still be waiting for the disk. It must not echo a
         // round that arrived after this voter had left that term.
-        if stamp.term >= raft.term() {
-            self.heard = self.heard.max(stamp);
+        if term >= raft.term() && (term > heard_in || term == heard_in && stamp.may_follow(heard)) {
+            self.heard = (term, stamp);
         }
     }
 
-    /// The round that a follower's answer in this term echoes, or 0 for none.
-    pub fn echo(&self, term: u64) -> u64 {
-        if term == self.heard.term { self.heard.round } else { 0 }
+    /// The round that a follower's answer in this term echoes.
+    pub fn echo(&self, term: u64) -> Stamp {
+        if term == self.heard.0 { self.heard.1 } else { Stamp::default() }
     }
 
-    /// As a leader, notes the echo in a follower's answer, before Raft is given the message.
-    pub fn receive_echo(&mut self, raft: &impl RaftView, follower: RaftId, stamp: Stamp) {
-        let is_new = (self.echoed(follower) + 1..=self.round).contains(&stamp.round);
-        if is_new && stamp.term == raft.term() && raft.replica(follower).is_some() {
+    /// Notes the echo in a follower's answer of this term, before Raft is given the message. After
+    /// an error the server must restart.
+    pub fn receive_echo(
+        &mut self,
+        raft: &impl RaftView,
+        follower: RaftId,
+        term: u64,
+        stamp: Stamp,
+    ) -> Result<(), WentBack> {
+        if term != raft.term() || !raft.is_leader() {
+            return Ok(());
+        }
+        if !self.latest.may_follow(stamp) {
+            return Err(WentBack);
+        }
+        if stamp.round > self.echoed(follower) && raft.replica(follower).is_some() {
             self.echo_count += 1;
             let echo = Echo { round: Reverse(stamp.round), arrival: self.echo_count };
             self.echoes.insert(follower, echo);
         }
+        Ok(())
     }
 
     /// Advances time by one tick. If that makes a round late, returns all the followers that have
-    /// yet to echo it, which need heartbeats. Those that were asked may be paused or dead, and the
-    /// answer to an append waits for a disk, which may be stuck.
+    /// yet to echo it, which need heartbeats. Those that were asked may be paused or dead.
     pub fn tick(&mut self, raft: &impl RaftView) -> Option<Vec<RaftId>> {
         self.unconfirmed.iter_mut().for_each(|round| round.ticks = round.ticks.saturating_add(1));
         let late = self.unconfirmed.iter().rfind(|round| round.ticks == LATE_TICKS);
@@ -204,6 +269,7 @@ impl<R> Confirmation<R> {
             return None;
         }
         let round = self.unconfirmed.pop_front()?;
+        self.confirmed = round.number;
         self.confirmed_restarts.extend(round.restarted);
         Some((round.read_index, round.reads))
     }

@@ -8,7 +8,7 @@
 //! | module | the question that it answers |
 //! |---|---|
 //! | [`reads`] | Which reads may use a read index that the leader has sent? |
-//! | [`confirmation`] | When may the leader give out a read index? |
+//! | [`confirmation`] | When may the leader give out a read index, or append an entry? |
 //! | [`messages`] | Which of a peer's messages may reach Raft, and in what form? |
 //! | [`disk_budget`] | Which writes must be refused as the voters' disks fill? |
 //! | [`pacing`] | How fast may the leader's log grow while disks are nearly full? |

@@ -6,11 +6,13 @@ use shardwright_core::model::membership::{Membership, RaftId, raft_id, server_of
 use shardwright_core::model::record::Rejoin;
 use shardwright_core::recovery::tail::{self, LogEnd, Tail};
 
-/// What an entry says. Writes need no values, since a term and an index tell them apart.
+/// What an entry says. A term and an index tell writes apart, unless their leader has gone back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Payload {
     /// A client's write, or a new leader's first entry.
     Write,
+    /// A write that is given to a resumed leader.
+    OtherWrite,
     Rejoin(Rejoin),
     AddLearner(RaftId),
     RemoveLearner(RaftId),
@@ -70,10 +72,10 @@ impl Disk {
         end.index as usize <= self.log.len() && self.end_at(end.index as usize) == end
     }
 
-    /// Raft's rule for appending: the log is cut only where it conflicts with `entries`.
+    /// Raft's rule for appending: the log is cut only where its terms conflict with `entries`.
     pub fn merge(&mut self, after: usize, entries: &[Entry]) {
         for (at, entry) in (after..).zip(entries) {
-            if self.log.get(at) != Some(entry) {
+            if self.log.get(at).is_none_or(|own| own.term != entry.term) {
                 self.log.truncate(at);
                 self.log.push(*entry);
             }
@@ -110,7 +112,7 @@ impl Disk {
         let mut admitted_by = vec![None; servers];
         for entry in &self.log[..self.commit] {
             match entry.payload {
-                Payload::Write => {}
+                Payload::Write | Payload::OtherWrite => {}
                 Payload::Rejoin(rejoin @ Rejoin { server, replaces, .. }) => {
                     let at = usize::from(server.0);
                     if newest[at] == raft_id(server, replaces) {

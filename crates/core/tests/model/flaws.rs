@@ -66,6 +66,17 @@ fn trust_resumed_run() {
 }
 
 #[test]
+fn append_unconfirmed() {
+    assert_found(Flaw::AppendUnconfirmed, resumed_leader());
+}
+
+#[test]
+fn trust_unmarked_echoes() {
+    shardwright_core::flaws::plant(Some(Flaw::TrustUnmarkedEchoes));
+    assert!(crate::later_selves::contradictions(3).any(|ignorant| ignorant == 0));
+}
+
+#[test]
 fn keep_commits_quiet() {
     shardwright_core::flaws::plant(Some(Flaw::KeepCommitsQuiet));
     assert!(crate::late_holders::loses_the_write_to_a_slow_start(true));

@@ -15,7 +15,7 @@
 //!
 //! Read the modules in this order: [`disk`], [`server`], [`world`], [`search`], [`timed`],
 //! [`progress`], [`scenario`], and then the tests in [`scenarios`], [`moving_faults`],
-//! [`late_holders`], [`resuming`] and `flaws`.
+//! [`late_holders`], [`resuming`], [`later_selves`] and `flaws`.
 //! `journal/model-checking.md` has the results, and says what the model leaves out.
 //!
 //! ```text
@@ -28,8 +28,11 @@ mod disk;
 #[cfg(feature = "flaws")]
 mod flaws;
 mod late_holders;
+mod later_selves;
 mod moving_faults;
 mod progress;
+#[path = "../common/raft.rs"]
+mod raft;
 mod resuming;
 mod scenario;
 mod scenarios;

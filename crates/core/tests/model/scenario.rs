@@ -222,6 +222,7 @@ impl Chooser<Scenario> for MostlyCalm {
                 Step::Crash(_) | Step::Hide(_) | Step::Stand(_) => 0.05,
                 Step::RollBack(_)
                 | Step::Resume(_)
+                | Step::Notice(_)
                 | Step::Arrive(_)
                 | Step::RecoverAtFormerLeader { .. } => 0.2,
                 _ => 1.0,

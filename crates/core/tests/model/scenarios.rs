@@ -53,6 +53,13 @@ pub fn one_resumed_server() -> Scenario {
     Scenario::new(Bounds { resumes: true, ..one_old_disk().bounds })
 }
 
+/// The leader commits a write with server 1, goes back to before that, and may be killed at once.
+pub fn resumed_leader() -> Scenario {
+    let bounds = Bounds { writes: 1, crashes: 1, resumes: true, ..THREE };
+    let write = [Write(0), Replicate { leader: 0, follower: 1, last: 2 }];
+    Scenario::new(bounds).after([Snapshot(0)]).after(write).after([Resume(0)])
+}
+
 /// Server 2 misses a write, all three crash, and one of the two holders comes back without it.
 pub fn restart_of_all(victim: usize, bounds: Bounds) -> Scenario {
     Scenario::new(bounds).after(forget_a_write(victim)).after([Crash(1 - victim), Crash(2)])
@@ -96,6 +103,11 @@ mod safety_on_three {
     #[test]
     fn a_server_that_is_resumed_with_its_memory() {
         holds(one_resumed_server());
+    }
+
+    #[test]
+    fn a_resumed_leader_that_takes_another_write() {
+        holds(resumed_leader());
     }
 
     #[test]

@@ -29,7 +29,7 @@ use shardwright_core::recovery::{Run, Stage, startup};
 use crate::disk::{Disk, Payload};
 use crate::resuming;
 use crate::scenario::Bounds;
-use crate::server::{DEADLINE, Envelope, Io, Message, Raft, Role, Server};
+use crate::server::{DEADLINE, Envelope, Io, Message, Purpose, Raft, Role, Server};
 use crate::world::{Violation, World};
 
 /// This lets a server ask to rejoin twice between two looks at its directory.
@@ -45,6 +45,8 @@ pub enum Step {
         voter: usize,
     },
     Write(usize),
+    /// The same, with the round of confirmation that comes before it.
+    ConfirmedWrite(usize),
     /// A leader sends a follower its log, as far as index `last`.
     Replicate {
         leader: usize,
@@ -89,6 +91,8 @@ pub enum Step {
     Snapshot(usize),
     /// A server goes back to that snapshot, and runs on from there.
     Resume(usize),
+    /// A resumed server hears a peer. Until then no other message passes, as [`resuming`] shows.
+    Notice(usize),
     /// A server's files go out of sight, which restarts it.
     Hide(usize),
     Reveal(usize),
@@ -211,6 +215,10 @@ impl State {
         let mut steps: Vec<_> = (0..self.late.len()).map(Step::Arrive).collect();
         for me in self.world.servers() {
             match self.world.running(me) {
+                Some(server) if server.is_unaware => {
+                    steps.push(Step::Notice(me));
+                    steps.extend(self.write_step(server, bounds));
+                }
                 Some(server) => {
                     self.raft_steps(server, bounds, &mut steps);
                     self.recovery_steps(server, bounds, &mut steps);
@@ -226,6 +234,11 @@ impl State {
         self.world.servers().filter(move |&peer| peer != me)
     }
 
+    fn write_step(&self, server: &Server, bounds: &Bounds) -> Option<Step> {
+        let write = if bounds.resumes { Step::ConfirmedWrite } else { Step::Write };
+        (server.leads() && self.writes > 0).then(|| write(server.me()))
+    }
+
     fn raft_steps(&self, server: &Server, bounds: &Bounds, steps: &mut Vec<Step>) {
         let me = server.me();
         let disk = &server.disk;
@@ -236,7 +249,7 @@ impl State {
             steps.extend(self.peers(me).map(|voter| Step::RequestVote { candidate: me, voter }));
         }
         if server.leads() {
-            steps.extend((self.writes > 0).then_some(Step::Write(me)));
+            steps.extend(self.write_step(server, bounds));
             let latest = self.world.committed.last().map_or(0, |entry| entry.term);
             steps.extend((disk.term < latest).then_some(Step::BeginStaleRead(me)));
             for follower in self.peers(me) {
@@ -366,6 +379,12 @@ impl Unfinished {
                 state.writes = state.writes.saturating_sub(1);
                 world.act(me, io, |server, _| server.propose(Payload::Write));
             }
+            Step::ConfirmedWrite(me) => {
+                state.writes = state.writes.saturating_sub(1);
+                let is_old = world.machine(me).damage.is_old;
+                let payload = if is_old { Payload::OtherWrite } else { Payload::Write };
+                world.act(me, io, |server, io| server.propose_once_confirmed(payload, io));
+            }
             Step::Replicate { leader, follower, last } => {
                 world.machine(leader).server.replicate(follower, last, io)
             }
@@ -373,7 +392,7 @@ impl Unfinished {
                 world.machine(leader).server.heartbeat(follower, io)
             }
             Step::BeginStaleRead(me) => {
-                world.act(me, io, |server, io| server.confirm_lead(None, io))
+                world.act(me, io, |server, io| server.confirm_lead(Purpose::Read, io))
             }
             Step::Recover { asker, helper } => self.ask_for_help(asker, helper),
             Step::RecoverAtFormerLeader { asker, helper } => {
@@ -405,12 +424,17 @@ impl Unfinished {
                 state.roll_backs = state.roll_backs.saturating_sub(1);
                 state.inquiries.retain(|&(inquirer, asker)| inquirer != me && asker != me);
                 let machine = world.machine_mut(me);
-                let next_run = Run(machine.server.run.0 + 1);
+                let later_run = machine.server.run;
                 machine.server = *state.snapshot.take().expect("a snapshot has been taken");
                 machine.damage.is_old = true;
                 if resuming::is_noticed(machine.server.servers) {
-                    machine.server.doubt(next_run);
+                    // The run is of no use until it notices, and no later one may repeat it.
+                    (machine.server.run, machine.server.is_unaware) = (later_run, true);
                 }
+            }
+            Step::Notice(me) => {
+                let server = &mut world.machine_mut(me).server;
+                server.doubt(Run(server.run.0 + 1));
             }
             Step::Hide(me) => {
                 state.hidings = state.hidings.saturating_sub(1);

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use shardwright_core::flaws::Flaw;
 use shardwright_core::model::ids::{Incarnation, ServerId};
 use shardwright_core::model::membership::{self, Membership, RaftId, raft_id, server_of};
 use shardwright_core::recovery::election::Tally;
@@ -75,9 +76,16 @@ pub struct Leader {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Round {
     number: u32,
-    /// The restarted voter that waits for it. Without one, it is for a client's read.
-    asker: Option<(ServerId, Run)>,
+    purpose: Purpose,
     echoes: BTreeSet<RaftId>,
+}
+
+/// What waits for a round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Purpose {
+    Read,
+    Restart(ServerId, Run),
+    Append(Payload),
 }
 
 /// What a server is given besides its input, and what it puts out.
@@ -102,6 +110,8 @@ pub struct Server {
     pub is_stuck: bool,
     /// It has read its Raft log, and is still opening its shares.
     pub is_loading: bool,
+    /// It has been resumed from a snapshot, and has heard nobody since.
+    pub is_unaware: bool,
 }
 
 impl Server {
@@ -119,12 +129,13 @@ impl Server {
             has_seen_successor: false,
             is_stuck: false,
             is_loading: false,
+            is_unaware: false,
         }
     }
 
     /// Leaves Raft as a restart would, because it may have gone back in time.
     pub fn doubt(&mut self, run: Run) {
-        self.run = run;
+        (self.run, self.is_unaware) = (run, false);
         self.recovery.doubt(run);
         self.role = Role::Follower(None);
     }
@@ -250,6 +261,15 @@ impl Server {
         self.disk.log.push(Entry { term: self.disk.term, payload });
     }
 
+    /// Appends an entry once a round has confirmed the lead, as the real leader always does. That
+    /// matters only if it may be resumed, so other searches save themselves the states.
+    pub fn propose_once_confirmed(&mut self, payload: Payload, io: &mut Io) {
+        match Flaw::AppendUnconfirmed.is_planted() {
+            true => self.propose(payload),
+            false => self.confirm_lead(Purpose::Append(payload), io),
+        }
+    }
+
     /// Sends a peer the entries that it has not acknowledged, as far as `last`.
     pub fn replicate(&self, peer: usize, last: usize, io: &mut Io) {
         let Role::Leader(leader) = &self.role else { return };
@@ -276,13 +296,13 @@ impl Server {
 
     /// Begins a round of confirmation, unless one is under way. A read also needs a commit in this
     /// term.
-    pub fn confirm_lead(&mut self, asker: Option<(ServerId, Run)>, io: &mut Io) {
+    pub fn confirm_lead(&mut self, purpose: Purpose, io: &mut Io) {
         let has_committed = self.disk.end_at(self.disk.commit).term == self.disk.term;
         if let Role::Leader(Leader { round: round @ None, .. }) = &mut self.role
-            && (has_committed || asker.is_some())
+            && (has_committed || purpose != Purpose::Read)
         {
             let echoes = BTreeSet::from([self.disk.id]);
-            *round = Some(Round { number: io.fresh_round, asker, echoes });
+            *round = Some(Round { number: io.fresh_round, purpose, echoes });
             io.fresh_round += 1;
         }
     }
@@ -332,7 +352,9 @@ impl Server {
                     let blocking_vote = vote.map(|leader| raft_id(leader, Incarnation(u32::MAX)));
                     self.disk.vote = blocking_vote.or(self.disk.vote);
                 }
-                Action::ConfirmLead(asker, run) => self.confirm_lead(Some((asker, run)), io),
+                Action::ConfirmLead(asker, run) => {
+                    self.confirm_lead(Purpose::Restart(asker, run), io)
+                }
             }
         }
         if let Some(tail) = self.recovery.tail(self.state())
@@ -464,8 +486,9 @@ impl Server {
     /// committed.
     fn change_membership(&mut self) {
         let Role::Leader(Leader { matched, .. }) = &self.role else { return };
-        let is_change =
-            |entry: &Entry| !matches!(entry.payload, Payload::Write | Payload::Rejoin(_));
+        let is_change = |entry: &Entry| {
+            !matches!(entry.payload, Payload::Write | Payload::OtherWrite | Payload::Rejoin(_))
+        };
         if self.disk.log[self.disk.commit..].iter().any(is_change)
             || self.disk.end_at(self.disk.commit).term < self.disk.term
         {
@@ -492,7 +515,11 @@ impl Server {
             voters.is_majority(|id| round.echoes.contains(&id))
         };
         let Some(round) = open.take_if(is_confirmed) else { return };
-        let Some((asker, run)) = round.asker else { return io.has_served_read = true };
+        let (asker, run) = match round.purpose {
+            Purpose::Read => return io.has_served_read = true,
+            Purpose::Append(payload) => return self.propose(payload),
+            Purpose::Restart(asker, run) => (asker, run),
+        };
         if let Some(message) = self.recovery.lead_confirmed(self.state(), run) {
             self.send_recovery(asker, message, io);
         }

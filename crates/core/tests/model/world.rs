@@ -154,11 +154,16 @@ impl World {
     }
 
     pub fn deliver(&mut self, Envelope { from, to, message }: Envelope, io: &mut Io) {
-        self.act(to, io, |server, io| server.receive(from, message, io));
+        if !self.machine(to).server.is_unaware {
+            self.act(to, io, |server, io| server.receive(from, message, io));
+        }
     }
 
     fn record(&mut self, server: usize) -> Result<(), Violation> {
         let server @ Server { disk, run, .. } = &self.machines[server].server;
+        if server.is_unaware {
+            return Ok(());
+        }
         if server.leads() && self.winners.entry(disk.term).or_insert(*run) != run {
             return Err(Violation::TwoLeadersInOneTerm);
         }
@@ -171,6 +176,7 @@ impl World {
         let term = self.committed.last().map_or(0, |entry| entry.term);
         let lacks_entries = |server: &Server| {
             server.leads()
+                && !server.is_unaware
                 && server.disk.term >= term
                 && !server.disk.log.starts_with(&self.committed)
         };

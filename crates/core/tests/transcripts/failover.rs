@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::error::Error;
+use std::time::Duration;
 
 use itertools::Itertools;
 use shardwright_api::{Name, Position};
@@ -18,7 +19,7 @@ use shardwright_core::recovery::Run;
 use shardwright_core::recovery::election::Tally;
 use shardwright_core::state::machine::{Machine, Payload};
 use shardwright_core::state::read::State;
-use shardwright_core::voting::confirmation::{Confirmation, Stamp};
+use shardwright_core::voting::confirmation::Confirmation;
 use shardwright_core::voting::raft::RaftView;
 use shardwright_erasure::Shape;
 
@@ -189,8 +190,8 @@ impl Cluster {
 
     fn begin_round(&mut self, server: u16) -> bool {
         let Voter { raft, confirmation, .. } = self.voter(server);
-        let has_begun = confirmation.begin(raft, true).is_some();
-        let (round, index) = (confirmation.latest_round(), raft.committed);
+        let has_begun = confirmation.begin(raft, Duration::ZERO, &[]).is_some();
+        let (round, index) = (confirmation.latest().round, raft.committed);
         if has_begun {
             self.lines.push(format!("{server} begins round {round}, with read index {index}"));
         }
@@ -205,15 +206,15 @@ impl Cluster {
                 self.enter_term(server, later_term);
                 return Ok(());
             }
-            let round = leader.confirmation.latest_round();
-            follower.confirmation.receive_round(&follower.raft, Stamp { term, round });
+            let round = leader.confirmation.latest();
+            follower.confirmation.receive_round(&follower.raft, term, round);
             follower.raft.term = term;
             follower.raft.log.clone_from(&leader.raft.log);
             follower.records.clone_from(&leader.records);
             follower.commit(leader.raft.committed);
 
-            let echo = Stamp { term, round: follower.confirmation.echo(term) };
-            leader.confirmation.receive_echo(&leader.raft, id(to), echo);
+            let echo = follower.confirmation.echo(term);
+            leader.confirmation.receive_echo(&leader.raft, id(to), term, echo).unwrap();
             leader.raft.replicas[usize::from(to)].matched = follower.raft.last_index();
         }
         self.commit(server);

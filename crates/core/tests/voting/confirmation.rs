@@ -1,7 +1,10 @@
+use std::time::Duration;
+
+use bytes::Bytes;
 use shardwright_core::model::ids::{Incarnation, ServerId};
 use shardwright_core::model::membership::raft_id;
 use shardwright_core::recovery::Run;
-use shardwright_core::voting::confirmation::{Confirmation, MAX_WAITING, Stamp};
+use shardwright_core::voting::confirmation::{Confirmation, MAX_WAITING, Stamp, WentBack};
 use shardwright_erasure::Shape;
 
 use crate::leader;
@@ -11,18 +14,26 @@ use crate::raft::{PlainRaft, id};
 struct Leader {
     raft: PlainRaft,
     rounds: Confirmation<&'static str>,
+    /// The stamp of each round, from round 0.
+    stamps: Vec<Stamp>,
 }
 
 impl Leader {
     fn of(servers: u16) -> Leader {
         let rounds = Confirmation::new(Shape::new(servers.into()).unwrap(), 2);
-        Leader { raft: leader(servers, 7), rounds }
+        Leader { raft: leader(servers, 7), rounds, stamps: vec![Stamp::default()] }
     }
 
     /// Takes a read, and returns whom its round asks.
     fn read(&mut self, name: &'static str) -> Option<Vec<u64>> {
         self.rounds.request(name).unwrap();
-        self.rounds.begin(&self.raft, false)
+        self.begin(&[])
+    }
+
+    fn begin(&mut self, entries: &[Bytes]) -> Option<Vec<u64>> {
+        let asked = self.rounds.begin(&self.raft, Duration::ZERO, entries)?;
+        self.stamps.push(self.rounds.latest());
+        Some(asked)
     }
 
     /// Takes some followers' echoes, and returns the read index and the reads that they confirm.
@@ -30,10 +41,10 @@ impl Leader {
         &mut self,
         followers: &[u16],
         term: u64,
-        round: u64,
+        round: usize,
     ) -> Option<(u64, Vec<&'static str>)> {
         for &follower in followers {
-            self.rounds.receive_echo(&self.raft, id(follower), Stamp { term, round });
+            self.rounds.receive_echo(&self.raft, id(follower), term, self.stamps[round]).unwrap();
         }
         self.rounds.take_confirmed(&self.raft).map(|(entry, reads)| (entry.index, reads))
     }
@@ -56,9 +67,28 @@ fn a_read_needs_a_majority_in_a_round_that_began_after_it_arrived() {
 fn echoes_of_other_terms_and_of_rounds_that_have_not_begun_count_for_nothing() {
     let mut leader = Leader::of(5);
     leader.read("read");
-    for (term, round) in [(1, 1), (3, 1), (2, 0), (2, 2)] {
+    for (term, round) in [(1, 1), (3, 1), (2, 0)] {
         assert_eq!(leader.echo(&[1, 2, 3, 4], term, round), None, "term {term}, round {round}");
     }
+    let mut later_self = Leader::of(5);
+    let [_, _] = ["read", "another"].map(|name| later_self.read(name));
+    for follower in (1..5).map(id) {
+        let outcome = leader.rounds.receive_echo(&leader.raft, follower, 2, later_self.stamps[2]);
+        assert_eq!(outcome, Err(WentBack));
+    }
+    assert_eq!(leader.echo(&[], 2, 0), None);
+}
+
+#[test]
+fn entries_wait_for_a_majority_in_their_own_round() {
+    let mut leader = Leader::of(5);
+    leader.read("read");
+    assert_eq!(leader.begin(&["entry".into()]), Some((1..5).map(id).collect()));
+    leader.echo(&[1, 2, 3, 4], 2, 1).unwrap();
+    assert_eq!(leader.echo(&[1], 2, 2), None);
+    assert!(!leader.rounds.is_confirmed(2));
+    leader.echo(&[2], 2, 2).unwrap();
+    assert!(leader.rounds.is_confirmed(2));
 }
 
 #[test]
@@ -78,14 +108,14 @@ fn until_a_new_leader_has_committed_an_entry_it_answers_restarted_voters_but_no_
     leader.raft.term = 3;
     assert_eq!(leader.read("read"), None);
     leader.rounds.request_for_restart(ServerId(2), Run(9));
-    leader.rounds.begin(&leader.raft, false).unwrap();
+    leader.begin(&[]).unwrap();
     assert!(leader.rounds.take_confirmed_restarts().is_empty());
     assert_eq!(leader.echo(&[1], 3, 1), Some((7, Vec::new())));
     assert_eq!(leader.rounds.take_confirmed_restarts(), [(ServerId(2), Run(9))].into());
 
     leader.raft.log.push(3);
     leader.raft.committed = 8;
-    assert_eq!(leader.rounds.begin(&leader.raft, true), Some(Vec::new()), "the append asks them");
+    leader.begin(&[]).unwrap();
     assert_eq!(leader.echo(&[1], 3, 2), Some((8, vec!["read"])));
 }
 
@@ -104,13 +134,18 @@ fn a_deposed_leader_refuses_every_read_and_never_reuses_a_round() {
 fn a_follower_does_not_echo_a_round_that_arrived_after_it_had_left_the_term() {
     let mut raft = PlainRaft { term: 2, ..PlainRaft::new(1, 3) };
     let mut rounds = Confirmation::<()>::new(Shape::new(3).unwrap(), 0);
-    rounds.receive_round(&raft, Stamp { term: 2, round: 5 });
-    rounds.receive_round(&raft, Stamp { term: 2, round: 4 });
+    let mut leader = Leader::of(3);
+    for round in 1..=6 {
+        leader.read("read");
+        leader.echo(&[1], 2, round);
+    }
+    rounds.receive_round(&raft, 2, leader.stamps[5]);
+    rounds.receive_round(&raft, 2, leader.stamps[4]);
     raft.term = 3;
-    rounds.receive_round(&raft, Stamp { term: 2, round: 6 });
-    assert_eq!([2, 3].map(|term| rounds.echo(term)), [5, 0]);
-    rounds.receive_round(&raft, Stamp { term: 3, round: 1 });
-    assert_eq!([2, 3].map(|term| rounds.echo(term)), [0, 1]);
+    rounds.receive_round(&raft, 2, leader.stamps[6]);
+    assert_eq!([2, 3].map(|term| rounds.echo(term).round), [5, 0]);
+    rounds.receive_round(&raft, 3, leader.stamps[1]);
+    assert_eq!([2, 3].map(|term| rounds.echo(term).round), [0, 1]);
 }
 
 #[test]

@@ -11,9 +11,12 @@ use crate::check;
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
 use crate::history::Request;
-use crate::network::{LANES, Link, both_ways};
+use crate::network::{LANES, Link};
 use crate::rng::SimRng;
 use crate::trace::{count, say};
+
+/// A delay of a disk that outlasts [`crash_with_longest_logs_on`].
+const HANG: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug)]
 enum FailureMode {
@@ -150,7 +153,7 @@ fn split(cluster: &Cluster, lost: Option<usize>, rng: &mut SimRng) -> (Vec<usize
 }
 
 /// Cuts the power of all voters just after a minority of them, with the leader first, has appended
-/// entries that the others never get. The `runners_up` get the first of those entries. Returns
+/// entries that the others never write. The `runners_up` get the first of those entries. Returns
 /// whether the logs have ended up in that order.
 pub async fn crash_with_longest_logs_on(
     cluster: &Arc<Cluster>,
@@ -159,16 +162,20 @@ pub async fn crash_with_longest_logs_on(
 ) -> bool {
     let ahead = [minority, runners_up].concat();
     let behind = Vec::from_iter(cluster.members(0).filter(|id| !ahead.contains(id)));
-    let cuts = [both_ways(&ahead, &behind), both_ways(minority, runners_up)];
-    for cut in &cuts {
-        cluster.network.cut(cut);
-        // A delete has no shares, so it reaches the leader's log without the help of a majority.
+    // A leader appends only while a majority answers it, so the others' disks hang instead.
+    let delays =
+        Vec::from_iter(cluster.members(0).map(|id| cluster.server(id).timing.lock().disk_delay));
+    for hung in [&behind, runners_up] {
+        hung.iter().for_each(|&id| cluster.server(id).timing.lock().disk_delay = HANG);
+        // A delete has no shares, so it reaches the leader's log without the help of those disks.
         let key = Key { bucket: PERMANENT_BUCKET.into(), key: "last".into() };
         let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
         Client::prompt(cluster).ask(minority[0], delete, Duration::from_millis(250)).await;
     }
-    cluster.members(0).for_each(|id| cluster.stop(id, End::PowerCut));
-    cuts.iter().for_each(|cut| cluster.network.heal(cut));
+    for (id, delay) in cluster.members(0).zip(delays) {
+        cluster.stop(id, End::PowerCut);
+        cluster.server(id).timing.lock().disk_delay = delay;
+    }
     let groups = [minority, runners_up, &behind].into_iter().filter(|group| !group.is_empty());
     let longest = groups.map(|group| group.iter().map(|&id| cluster.last_entry(id)).max());
     longest.is_sorted_by(|longer, shorter| longer > shorter)

@@ -14,10 +14,11 @@ use shardwright_api::{Command, Condition, Name};
 use shardwright_core::model::ids::ServerId;
 use shardwright_env::{Inbox, Lane};
 use shardwright_node::Settings;
+use shardwright_runtime::rpc::message::{Body, Envelope, Notice};
 
 use super::lasting::{end_disk_stalls, follower, run_on_sizes};
 use super::old_disks::{key, last_answer, write};
-use super::{expect_failure, until};
+use super::until;
 use crate::check;
 use crate::client::Client;
 use crate::cluster::{Cluster, End};
@@ -40,6 +41,13 @@ fn delete(name: &str) -> Request {
     Request::Write(Command::Delete { key: key(name), condition: Condition::Always })
 }
 
+/// Whether a frame answers a leader. That leader's rounds are not the same in the second play.
+fn is_echo(frame: &Bytes) -> bool {
+    const ANSWERS: [u8; 2] = [4, 9];
+    let body = Envelope::decode(frame).map(|envelope| envelope.body);
+    matches!(body, Some(Body::Notice(Notice::Raft(it))) if ANSWERS.contains(&it.kind))
+}
+
 /// Has the server that is `chosen` delete the key `first`, and go on for `lasts`. Then takes it back
 /// to before that, and plays the `sequel`, which must resume it.
 fn go_back<F: Future<Output = ()> + Send + 'static>(
@@ -47,35 +55,54 @@ fn go_back<F: Future<Output = ()> + Send + 'static>(
     lasts: Duration,
     sequel: fn(Arc<Cluster>, usize) -> F,
 ) {
+    let alone = move |cluster: &Cluster| vec![chosen(cluster)];
+    go_back_together(&SIZES, alone, lasts, move |cluster, ids| sequel(cluster, ids[0]));
+}
+
+/// The same for several servers, the first of which makes the delete.
+fn go_back_together<F: Future<Output = ()> + Send + 'static>(
+    sizes: &[(usize, u64)],
+    chosen: impl Fn(&Cluster) -> Vec<usize> + Copy + Send + 'static,
+    lasts: Duration,
+    sequel: impl Fn(Arc<Cluster>, Vec<usize>) -> F + Copy + Send + 'static,
+) {
     let tapes: &Mutex<BTreeMap<u64, Tape>> = Box::leak(Box::default());
     let scenario = move |cluster: Arc<Cluster>| async move {
         end_disk_stalls(&cluster);
-        let id = chosen(&cluster);
+        let ids = chosen(&cluster);
         for name in ["first", "second"] {
-            write(&cluster, id, name).await;
+            write(&cluster, ids[0], name).await;
         }
         check::recovers(&cluster).await;
         cluster.sleep(Duration::from_secs(3)).await;
         let moment = cluster.world.fingerprint();
-        let Some(tape) = tapes.lock().remove(&moment) else {
+        let Some(mut tape) = tapes.lock().remove(&moment) else {
             let later_self = async {
-                Client::prompt(&cluster).retry(id, || delete("first")).await;
+                Client::prompt(&cluster).retry(ids[0], || delete("first")).await;
                 cluster.sleep(lasts).await;
             };
-            let tape = cluster.network.record(id, later_self).await;
+            let tape = cluster.network.record(&ids, later_self).await;
             tapes.lock().insert(moment, tape);
             return;
         };
-        cluster.server(id).may_rejoin = true;
-        let (pid, node) = cluster.process(id).expect("it runs");
-        cluster.world.pause(pid);
-        cluster.network.listen(id, Pid::HARNESS, Arc::new(LaterSelf));
+        tape.retain(|(.., frame)| !is_echo(frame));
+        let processes = Vec::from_iter(ids.iter().map(|&id| cluster.process(id).expect("it runs")));
+        for (&id, &(pid, _)) in ids.iter().zip(&processes) {
+            cluster.world.pause(pid);
+            cluster.network.listen(id, Pid::HARNESS, Arc::new(LaterSelf));
+        }
+        // A recorded ping may answer one that its receiver sends a moment later in this play. That
+        // server has gone back in time too, and may say so.
+        cluster.ids().for_each(|id| cluster.server(id).may_rejoin = true);
         cluster.network.replay(tape).await;
         cluster.sleep(Duration::from_millis(50)).await;
-        cluster.network.listen(id, pid, node);
-        sequel(cluster, id).await;
+        cluster.ids().for_each(|id| cluster.server(id).may_rejoin = ids.contains(&id));
+        for (&id, (pid, node)) in ids.iter().zip(processes) {
+            cluster.network.listen(id, pid, node);
+        }
+        sequel(cluster, ids).await;
     };
-    (0..2).for_each(|_| run_on_sizes(&SIZES, Settings::default(), scenario));
+    (0..2).for_each(|_| run_on_sizes(sizes, Settings::default(), scenario));
     assert!(tapes.lock().is_empty(), "a seed has not played the same twice");
 }
 
@@ -105,7 +132,7 @@ fn a_resumed_gateway_does_not_take_its_later_selfs_batch_for_its_own() {
     });
 }
 
-/// The leader appends a delete where its later self had put another, before it hears anybody.
+/// The leader is given a delete for the place where its later self had put another, before it hears anybody.
 async fn lead_on(cluster: &Arc<Cluster>, id: usize) -> Vec<Link> {
     let links = both_ways(&[id], &others(cluster, id));
     cluster.network.cut(&links);
@@ -119,7 +146,7 @@ fn leader(cluster: &Cluster) -> usize {
 }
 
 #[test]
-fn a_resumed_leader_that_hears_nobody_takes_back_what_it_has_appended() {
+fn a_resumed_leader_that_hears_nobody_contradicts_nothing() {
     go_back(leader, Duration::ZERO, |cluster, id| async move {
         let links = lead_on(&cluster, id).await;
         cluster.sleep(Duration::from_secs(5)).await;
@@ -129,7 +156,7 @@ fn a_resumed_leader_that_hears_nobody_takes_back_what_it_has_appended() {
 }
 
 #[test]
-fn a_resumed_leader_that_hears_its_successor_first_takes_back_what_it_has_appended() {
+fn a_resumed_leader_that_hears_its_successor_first_contradicts_nothing() {
     go_back(leader, Duration::ZERO, |cluster, id| async move {
         let rest = others(&cluster, id);
         let links = both_ways(&[id], &rest);
@@ -143,7 +170,7 @@ fn a_resumed_leader_that_hears_its_successor_first_takes_back_what_it_has_append
 }
 
 #[test]
-fn a_resumed_leader_that_is_told_so_takes_back_what_it_has_appended_before_it_restarts() {
+fn a_resumed_leader_that_is_told_so_contradicts_nothing() {
     go_back(leader, Duration::from_secs(3), |cluster, id| async move {
         let links = lead_on(&cluster, id).await;
         cluster.network.heal(&links);
@@ -152,15 +179,44 @@ fn a_resumed_leader_that_is_told_so_takes_back_what_it_has_appended_before_it_re
 }
 
 #[test]
-fn a_resumed_leader_that_is_killed_at_once_takes_back_what_it_has_appended() {
-    let scenario = || {
-        go_back(leader, Duration::ZERO, |cluster, id| async move {
-            let links = lead_on(&cluster, id).await;
-            cluster.stop(id, End::Kill);
-            cluster.network.heal(&links);
-            cluster.start(id);
-            assert_deleted(&cluster, "first").await;
-        })
-    };
-    expect_failure("resumed-leader-killed-at-once", "two orders", scenario);
+fn a_resumed_leader_that_is_killed_at_once_contradicts_nothing() {
+    go_back(leader, Duration::ZERO, |cluster, id| async move {
+        let links = lead_on(&cluster, id).await;
+        cluster.stop(id, End::Kill);
+        cluster.network.heal(&links);
+        cluster.start(id);
+        assert_deleted(&cluster, "first").await;
+    });
+}
+
+#[test]
+fn a_leader_and_a_follower_that_are_resumed_together_contradict_nothing() {
+    let pair = |cluster: &Cluster| vec![leader(cluster), follower(cluster)];
+    go_back_together(&[(5, 8)], pair, Duration::ZERO, |cluster, ids| async move {
+        let links = both_ways(&ids, &Vec::from_iter(cluster.ids().filter(|id| !ids.contains(id))));
+        cluster.network.cut(&links);
+        ids.iter().for_each(|&id| resume(&cluster, id));
+        Client::prompt(&cluster).ask(ids[0], delete("second"), Duration::from_secs(5)).await;
+        cluster.network.heal(&links);
+        assert_deleted(&cluster, "first").await;
+    });
+}
+
+/// It has gone back by less than a ping, and all its links work.
+#[test]
+fn a_leader_that_is_resumed_without_a_break_contradicts_nothing() {
+    go_back(leader, Duration::ZERO, |cluster, id| async move {
+        resume(&cluster, id);
+        Client::prompt(&cluster).retry(id, || delete("second")).await;
+        for name in ["first", "second"] {
+            assert_deleted(&cluster, name).await;
+        }
+    });
+}
+
+#[cfg(feature = "flaws")]
+#[test]
+fn appending_without_confirmation_is_caught() {
+    let scenario = a_resumed_leader_that_is_killed_at_once_contradicts_nothing;
+    super::fails_with(crate::Flaw::AppendUnconfirmed, "two orders", scenario);
 }

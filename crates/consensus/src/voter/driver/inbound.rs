@@ -5,18 +5,21 @@ use std::sync::atomic::Ordering;
 use raft::eraftpb::{Message, MessageType};
 use shardwright_core::model::membership::server_of;
 use shardwright_core::recovery::tail::LogEnd;
+use shardwright_core::voting::confirmation::WentBack;
 use shardwright_core::voting::messages::{self, Content, Verdict};
 use shardwright_core::voting::raft::RaftView;
+use shardwright_runtime::stop::Stop;
 
 use super::{Driver, confirmation, election, full_disk};
 use crate::voter::wire::Received;
 
 impl Driver {
-    pub(super) fn receive(&mut self, Received { mut message, round, history, run }: Received) {
+    pub(super) fn receive(&mut self, received: Received) -> Result<(), Stop> {
+        let Received { mut message, round, history, run } = received;
         let sender = server_of(message.from);
         self.history.follow(&self.raft);
         if !self.history.admits(sender, &history) {
-            return;
+            return Ok(());
         }
         let content = content(&message);
         let is_vote_request = matches!(content, Content::VoteRequest(_));
@@ -27,22 +30,15 @@ impl Driver {
             self.shared.is_superseded.store(true, Ordering::Relaxed);
         }
         if !admission.is_admitted {
-            return;
+            return Ok(());
         }
         message.to = self.raft.id();
-        let is_from_leader = matches!(
-            message.msg_type,
-            MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgSnapshot
-        );
-        if self.raft.is_leader() && is_from_leader && message.term > self.raft.term() {
-            self.raft.step_down();
-            self.note_lead();
-        }
-        confirmation::receive(&mut self.confirmation, &self.raft, &message, round);
+        confirmation::receive(&mut self.confirmation, &self.raft, &message, round)
+            .map_err(|WentBack| Stop::went_back(sender))?;
         self.throttle.receive(&message);
         full_disk::probe_after_commit(&self.shared, &mut self.raft, &message);
         if self.must_shed(&message) {
-            return;
+            return Ok(());
         }
         match messages::judge(&self.raft, &self.recovery, message.from, message.term, content) {
             Verdict::Deliver => self.raft.step(message),
@@ -80,6 +76,7 @@ impl Driver {
             }
             Verdict::FetchSnapshot => self.shared.offered.set(Some(message)),
         }
+        Ok(())
     }
 
     /// Whether to drop a message that is safe, but that this voter cannot cope with at present.

@@ -3,14 +3,15 @@
 //!
 //! A round of Raft costs a message to and from every voter, and a sync on each, however little it
 //! carries. So under load the rounds are [spaced out](super::spacing), and whatever arrives
-//! meanwhile shares the next one.
+//! meanwhile shares the next one. Its entries are [staged](super::staging) first, for one round trip
+//! that needs no disk, and which the reads share.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use raft::eraftpb::{Entry, Message, MessageType};
 use shardwright_core::model::ids::ServerId;
-use shardwright_core::model::membership::{RaftId, server_of};
+use shardwright_core::model::membership::{RaftId, Step, server_of};
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::Record;
 use shardwright_core::policy::room::Room;
@@ -22,8 +23,9 @@ use shardwright_runtime::rpc::message::{Commit, Notice, Reply};
 
 use super::confirmation::Confirmation;
 use super::spacing::{self, RoundSpacing};
+use super::staging::{Staged, Staging};
 use crate::voter::event::Proposal;
-use crate::voter::library::RaftNode;
+use crate::voter::library::{RaftNode, membership_entry};
 use crate::voter::log::cost;
 use crate::voter::shared::Shared;
 use crate::voter::watches::COMMIT_LEASE;
@@ -45,12 +47,19 @@ pub(super) struct Leading {
     term: u64,
     /// The last term in which this server has proposed a [`Record::Lead`].
     led_in: u64,
+    /// The nonce for that record. It is drawn before the votes that confirm the lead are asked for.
+    nonce: u64,
     proposals: VecDeque<Proposal>,
     proposal_bytes: u64,
     proposal_writes: usize,
     /// While the log may not grow for lack of space, the proposals that have arrived since. Their
     /// proposers keep resending them, and this keeps the copies out of the log.
     held_back: Option<BTreeSet<Bytes>>,
+    /// A change of membership that has yet to be staged.
+    step: Option<Step>,
+    staging: Staging,
+    /// Whether proposals have waited for a tick, and so go with the next round.
+    is_overdue: bool,
     /// The last index of each uncommitted round, and the servers that wait for it.
     rounds: VecDeque<(u64, BTreeSet<ServerId>)>,
     /// Spaces all rounds while there are many writes, so that reads share the writes' rounds.
@@ -80,10 +89,14 @@ impl Leading {
         Leading {
             term: 0,
             led_in: 0,
+            nonce: 0,
             proposals: VecDeque::new(),
             proposal_bytes: 0,
             proposal_writes: 0,
             held_back: None,
+            step: None,
+            staging: Staging::default(),
+            is_overdue: false,
             rounds: VecDeque::new(),
             write_spacing: RoundSpacing::new(context.settings.round_interval_from_requests),
             read_spacing: RoundSpacing::new(context.settings.round_interval_from_requests),
@@ -99,7 +112,7 @@ impl Leading {
     }
 
     pub(super) fn propose(&mut self, raft: &RaftNode, proposal: Proposal) {
-        let uncommitted_bytes = raft.log().bytes_after(raft.committed());
+        let uncommitted_bytes = raft.log().bytes_after(raft.committed()) + self.staging.bytes();
         if uncommitted_bytes + self.proposal_bytes >= MAX_UNCOMMITTED_BYTES {
             tracing::debug!("dropped a proposal, since too much is uncommitted");
             return;
@@ -118,7 +131,7 @@ impl Leading {
     }
 
     pub(super) fn has_proposals(&self) -> bool {
-        !self.proposals.is_empty()
+        !self.proposals.is_empty() || self.staging.rounds() > 0
     }
 
     pub(super) fn drop_proposals(&mut self) {
@@ -160,54 +173,79 @@ impl Leading {
     ) {
         let context = &shared.context;
         let is_leader = raft.is_leader();
+        if raft.term() != self.term {
+            self.nonce = context.env.random();
+        }
         if is_leader && self.led_in < raft.term() {
             self.led_in = raft.term();
-            raft.propose_first(Record::Lead(context.env.random()).encode());
+            raft.propose_first(Record::Lead(self.nonce).encode());
         }
         if !is_leader || raft.term() != self.term {
             self.term = raft.term();
             self.rounds.clear();
+            (self.step, self.staging) = Default::default();
             confirmation.abandon().into_iter().for_each(|read| read.reply(Reply::Refused));
         }
         if !is_leader {
             return self.drop_proposals();
         }
+        let allowance_bytes = allowance_bytes.saturating_sub(self.staging.bytes());
         self.held_back = (allowance_bytes == 0).then(|| self.held_back.take().unwrap_or_default());
         let now = context.env.now();
         let ticked = std::mem::take(&mut self.ticked);
         let commit = Commit { index: raft.committed(), term: raft.term() };
         let may_append = self.write_spacing.allows(now);
         let mut owed = self.take_owed(commit, ticked && may_append, shared);
+        self.finish_rounds(raft, confirmation, commit, &mut owed);
 
         // Records that nobody waits for go with the next round, or at the next tick.
         let is_awaited = || self.proposals.iter().any(|proposal| proposal.waiter.is_some());
         if ticked && !may_append && !self.proposals.is_empty() {
             tracing::debug!("proposals wait for the round interval");
         }
+        self.is_overdue = (self.is_overdue || ticked && may_append) && !self.proposals.is_empty();
         let may_read = self.read_spacing.allows(now) && may_append;
-        let is_appending = may_append
-            && !self.proposals.is_empty()
-            && (ticked || self.rounds.len() < ROUNDS_IN_FLIGHT && is_awaited())
-            && allowance_bytes > 0
-            && !raft.is_transferring_leadership();
-        if is_appending {
-            self.append(raft, shared, allowance_bytes, now);
-            // The new entries carry the commit index to everyone.
-            (self.announced, self.is_busy) = (commit.index, true);
-            owed.clear();
+        let may_stage = may_append && confirmation.has_room() && !raft.is_transferring_leadership();
+        let has_room = self.rounds.len() + self.staging.rounds() < ROUNDS_IN_FLIGHT;
+        let mut staged = Staged::default();
+        if may_stage && allowance_bytes > 0 && (self.is_overdue || has_room && is_awaited()) {
+            staged = self.take_proposals(shared, allowance_bytes, now);
         }
-        answer_reads(confirmation, raft, commit, &mut owed);
-        if (may_read || is_appending)
-            && let Some(followers) = confirmation.begin(raft, is_appending)
+        staged.entries.extend(self.step.take_if(|_| may_stage).map(membership_entry));
+        let entries: Vec<_> = staged.entries.iter().map(|entry| entry.data.clone()).collect();
+        if (may_read || !entries.is_empty())
+            && let Some(followers) = confirmation.begin(raft, now, &entries)
         {
+            self.staging.push(confirmation, staged);
             followers.into_iter().for_each(|follower| raft.send_heartbeat(follower));
             let reads = confirmation.unconfirmed_reads();
             self.read_spacing.begin(now, reads, spacing::period(context) / READ_INTERVAL_DIVISOR);
         }
         // A lone voter confirms a round as soon as it begins.
-        answer_reads(confirmation, raft, commit, &mut owed);
+        self.finish_rounds(raft, confirmation, commit, &mut owed);
         for server in owed.into_iter().filter(|&server| server != context.identity.me) {
             context.peers.notify(server, Notice::Committed(commit));
+        }
+    }
+
+    /// Answers the reads and appends the entries of the rounds that have been confirmed.
+    fn finish_rounds(
+        &mut self,
+        raft: &mut RaftNode,
+        confirmation: &mut Confirmation,
+        commit: Commit,
+        owed: &mut BTreeSet<ServerId>,
+    ) {
+        answer_reads(confirmation, raft, commit, owed);
+        // Raft would drop the entries while it hands over, and the hand-over may yet fail.
+        while !raft.is_transferring_leadership()
+            && let Some(Staged { entries, waiters }) = self.staging.pop(confirmation)
+        {
+            raft.propose(entries);
+            self.rounds.push_back((raft.last_index(), waiters));
+            // The new entries carry the commit index to everyone.
+            (self.announced, self.is_busy) = (commit.index, true);
+            owed.clear();
         }
     }
 
@@ -234,8 +272,8 @@ impl Leading {
         owed
     }
 
-    /// Begins a round with the oldest proposals, until they amount to `bytes`.
-    fn append(&mut self, raft: &mut RaftNode, shared: &Shared, bytes: u64, now: Moment) {
+    /// Takes the oldest proposals for a round, until they amount to `bytes`.
+    fn take_proposals(&mut self, shared: &Shared, bytes: u64, now: Moment) -> Staged {
         let mut entries = Vec::new();
         let mut waiters = BTreeSet::new();
         let mut writes = 0;
@@ -251,10 +289,10 @@ impl Leading {
         if shared.disk_budget.room() >= Room::Reserve {
             entries.iter_mut().for_each(refuse_new_rows);
         }
-        raft.propose(entries);
-        self.rounds.push_back((raft.last_index(), waiters));
         self.proposal_writes -= writes;
+        self.is_overdue = false;
         self.write_spacing.begin(now, writes, spacing::period(&shared.context));
+        Staged { entries, waiters }
     }
 
     /// Whether to drop an outgoing message. Raft follows every heartbeat that finds entries in
@@ -298,7 +336,8 @@ impl Leading {
             raft.retry_snapshot(id);
         }
 
-        if raft.has_pending_membership() {
+        if raft.has_pending_membership() || self.step.is_some() || self.staging.changes_membership()
+        {
             return;
         }
         // A leader that has itself been superseded still promotes other servers' new incarnations,
@@ -310,7 +349,7 @@ impl Leading {
 
         if let Some(step) = raft.membership().next_step(&meta.newest_voters(), caught_up) {
             tracing::info!(?step, "changing Raft's membership");
-            raft.propose_membership(step);
+            self.step = Some(step);
         }
     }
 }

@@ -15,6 +15,7 @@ mod persistence;
 mod recovery;
 mod retention;
 mod spacing;
+mod staging;
 mod unpersisted;
 mod votes;
 
@@ -80,8 +81,6 @@ pub(super) struct Driver {
     doubts: u64,
     /// A log that was restored from a copy has caught up once this entry is durable.
     caught_up_at: Option<u64>,
-    /// The term in which this voter was last seen to lead, until it is seen not to.
-    leads_in: Option<u64>,
     /// Answers to restarted voters' inquiries, which must wait until Raft's pending writes are
     /// durable.
     answers: BTreeMap<ServerId, restart::Message>,
@@ -135,7 +134,6 @@ impl Driver {
             ),
             doubts,
             caught_up_at: None,
-            leads_in: None,
             answers: BTreeMap::new(),
             votes: Votes::new(run),
             history: History::new(context.clone(), meta.lineage.clone()),
@@ -183,37 +181,21 @@ impl Driver {
             }
             for event in events.drain(..) {
                 self.handle(event)?;
-                self.note_lead();
             }
             self.append_fetched_tail();
             self.check_votes();
             self.advance(None)?;
-            self.note_lead();
             self.hold_answers();
-            if self.raft.is_leader() || self.persistence.unpersisted.is_empty() {
-                self.shared.may_have_own_tail.store(self.raft.is_leader(), Ordering::Relaxed);
-            }
             self.persistence.save_commit_if_idle(&self.raft);
             self.feeder.read_pages(&self.shared, &self.raft);
         }
     }
 
-    /// Has a deposed leader take back its uncommitted entries. That must be done before it compares
-    /// its log with another's.
-    fn note_lead(&mut self) {
-        let leads_in = self.raft.is_leader().then(|| self.raft.term());
-        let led_in = std::mem::replace(&mut self.leads_in, leads_in);
-        if let Some(term) = led_in.filter(|_| leads_in.is_none()) {
-            self.persistence.take_back(&mut self.raft, term);
-        }
-    }
-
     fn handle(&mut self, event: Event) -> Result<(), Stop> {
         self.recover_if_in_doubt();
-        self.note_lead();
         match event {
             Event::Tick => self.tick()?,
-            Event::Message(received) => self.receive(*received),
+            Event::Message(received) => self.receive(*received)?,
             Event::Recovery { from, message, history } => {
                 self.history.follow(&self.raft);
                 if self.history.admits(from, &history) {

@@ -71,22 +71,6 @@ impl Persistence {
         self.save(LogWrite::Compact(base));
     }
 
-    /// Takes back the entries that this voter made as the leader of `term`, and has not committed.
-    ///
-    /// If it has been resumed from a snapshot, its later self has made other entries with the same
-    /// term and indexes, and Raft would take the two for the same. Nothing rests on its copies, since
-    /// it alone could have counted them towards a commit.
-    pub(super) fn take_back(&mut self, raft: &mut RaftNode, term: u64) {
-        let mut uncommitted = raft.committed() + 1..=raft.last_index();
-        let Some(first) = uncommitted.find(|&index| raft.term_at(index) == term) else { return };
-        raft.drop_after(first - 1);
-        // Writing an entry again drops all after it.
-        self.save(match raft.log().after(first.saturating_sub(2)).next() {
-            Some(last) => LogWrite::Entries(vec![last.clone()]),
-            None => LogWrite::Reset(raft.log().tail_base()),
-        });
-    }
-
     /// Makes a write that nothing waits for.
     fn save(&mut self, write: LogWrite) {
         self.unpersisted.push(Some(Job { after: None, writes: vec![write] }), Held::default());

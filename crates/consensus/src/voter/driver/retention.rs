@@ -59,6 +59,8 @@ pub(super) struct Retention {
     down_since: BTreeMap<ServerId, Moment>,
     /// Files that the log has given up, and that are still on the disk.
     unwanted: VecDeque<ArchiveFile>,
+    /// The size of the unwanted files that a job is removing.
+    removing_bytes: u64,
     /// The file that this run last wrote. No other is appended to, since a crash may have torn its
     /// end.
     open: Option<ArchiveFile>,
@@ -172,6 +174,7 @@ impl Retention {
     fn begin_job(&mut self, shared: &Arc<Shared>, log: &Log, last: Option<Base>, budget: Budget) {
         let count = self.unwanted.len().min(REMOVALS_PER_JOB);
         let unwanted: Vec<_> = self.unwanted.drain(..count).collect();
+        self.removing_bytes = unwanted.iter().map(|file| file.bytes).sum();
         let after = log.tail_base();
         let last = last.unwrap_or(after);
         let entries: Vec<_> = log.between(after.index, last.index).cloned().collect();
@@ -200,7 +203,7 @@ impl Retention {
 
     /// Takes the outcome of a job. Returns the tail's new base, if it has one.
     pub(super) fn finish_job(&mut self, log: &mut Log, job: Archived) -> Option<Base> {
-        self.is_busy = false;
+        (self.is_busy, self.removing_bytes) = (false, 0);
         if !std::mem::take(&mut self.is_storing) {
             return None;
         }
@@ -240,7 +243,9 @@ impl Retention {
 
     fn report(&self, shared: &Shared, log: &Log) {
         let unwanted_bytes: u64 = self.unwanted.iter().map(|file| file.bytes).sum();
-        shared.disk_budget.set_archive_bytes(log.archive.bytes() + unwanted_bytes);
+        shared
+            .disk_budget
+            .set_archive_bytes(log.archive.bytes() + unwanted_bytes + self.removing_bytes);
     }
 }
 

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::membership::RaftId;
 use shardwright_core::recovery::Run;
+use shardwright_core::voting::confirmation::Stamp;
 
 /// A Raft message. The fields up to `context` are those of the library's message.
 #[derive(Debug, Serialize, Deserialize)]
@@ -25,8 +26,8 @@ pub struct RaftMessage {
     pub entries: Vec<(u64, u8, Bytes)>,
     /// The entries, encoded and compressed. If this is set, `entries` is empty.
     pub compressed: Option<Bytes>,
-    /// The leader's latest round of read confirmation, or a follower's echo of it.
-    pub round: u64,
+    /// The leader's latest round of confirmation, or a follower's echo of it.
+    pub round: Stamp,
     /// The end of the history that the sender knows to be committed.
     pub history: Lineage,
     /// The sender's run, which comes with a vote.
