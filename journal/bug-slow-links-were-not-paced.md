@@ -6,4 +6,6 @@
 
 **The fix.** The link may be booked for two quanta, if that is longer. Nothing changes above 42 Mbit/s.
 
+**The cost.** A server with such a `link_mbit` now sends no faster than that, and an urgent frame may wait behind two quanta.
+
 **The test.** `a_link_on_which_a_quantum_takes_a_second_is_paced_too`.

@@ -123,14 +123,12 @@ fn an_import_of_small_values_yields_too() {
 /// Each of the 100 packs takes a round trip of 125 ms on average.
 #[test]
 fn an_import_does_not_take_a_long_network_for_a_queue() {
-    super::expect_failure("import-pauses-on-a-long-network", "it paused for", || {
-        run(3, Settings { pack_bytes: 1000, ..Settings::default() }, |cluster| async move {
-            end_disk_stalls(&cluster);
-            cluster.network.set_conditions(Conditions { latency_us: 100_000, ..Conditions::FAIR });
-            cluster.sleep(Duration::from_secs(30)).await;
-            let paused_s = beside_live_writes(&cluster, import(&cluster, 50, 1)).await;
-            assert!(paused_s < 1.0, "it paused for {paused_s} s");
-        })
+    run(3, Settings { pack_bytes: 1000, ..Settings::default() }, |cluster| async move {
+        end_disk_stalls(&cluster);
+        cluster.network.set_conditions(Conditions { latency_us: 100_000, ..Conditions::FAIR });
+        cluster.sleep(Duration::from_secs(30)).await;
+        let paused_s = beside_live_writes(&cluster, import(&cluster, 50, 1)).await;
+        assert!(paused_s < 1.0, "it paused for {paused_s} s");
     });
 }
 

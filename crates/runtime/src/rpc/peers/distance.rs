@@ -2,7 +2,8 @@
 //!
 //! Queues only ever add to a round trip, so the smallest recent one measures the distance.
 //! Admission control subtracts it from the latency of requests, or it would mistake a long network
-//! for a congested one.
+//! for a congested one. Where round trips vary by themselves, the smallest of hundreds is a fluke. So
+//! one counts only if a few in a row were as short.
 
 use std::time::Duration;
 
@@ -11,9 +12,11 @@ use shardwright_env::Moment;
 /// A round trip is remembered for one or two of these periods: long enough to outlast a burst, and
 /// short enough to follow a change of route.
 const PERIOD: Duration = Duration::from_secs(15);
+const IN_A_ROW: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Distance {
+    latest: [Duration; IN_A_ROW],
     period_began: Moment,
     least_in_period: Option<Duration>,
     least_before: Option<Duration>,
@@ -21,6 +24,9 @@ pub(super) struct Distance {
 
 impl Distance {
     pub(super) fn note(&mut self, now: Moment, round_trip: Duration) {
+        self.latest.rotate_right(1);
+        self.latest[0] = round_trip;
+        let round_trip = self.latest.into_iter().fold(Duration::ZERO, Duration::max);
         if now >= self.period_began + PERIOD {
             self.period_began = now;
             self.least_before = self.least_in_period.take();
@@ -47,5 +53,15 @@ mod tests {
         assert_eq!(distance.round_trip(), near);
         distance.note(2 * PERIOD, far);
         assert_eq!(distance.round_trip(), far);
+    }
+
+    #[test]
+    fn a_shorter_round_trip_counts_only_once_it_has_been_repeated() {
+        let (near, far) = (Duration::from_millis(60), Duration::from_millis(100));
+        let mut distance = Distance::default();
+        [far, near, near].into_iter().for_each(|time| distance.note(Moment::ZERO, time));
+        assert_eq!(distance.round_trip(), far);
+        distance.note(Moment::ZERO, near);
+        assert_eq!(distance.round_trip(), near);
     }
 }
