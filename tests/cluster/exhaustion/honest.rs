@@ -16,6 +16,8 @@ use crate::harness::Cluster;
 
 /// A write of one byte that takes this long to sync is a stall. A server's write syncs several times.
 const STALL: Duration = Duration::from_secs(2);
+/// No test is forgiven more rounds than this, however often the disk stalls.
+const MOST_REPEATS: usize = 3;
 
 /// Does `honest` until it has succeeded `rounds` times, with a pause after each.
 pub async fn keep_working(
@@ -25,12 +27,17 @@ pub async fn keep_working(
     honest: impl AsyncFn() -> Result<()>,
 ) {
     let disk = DiskWatch::start(cluster);
-    let (mut done, mut slowest) = (0, Duration::ZERO);
+    let (mut done, mut repeats, mut slowest) = (0, 0, Duration::ZERO);
     while done < rounds {
         let began = Instant::now();
         match honest().await.map_err(|error| format!("{error:#}")) {
             Ok(()) => done += 1,
             Err(error) if error.contains("ServiceUnavailable") && disk.has_stalled_since(began) => {
+                repeats += 1;
+                assert!(
+                    repeats <= MOST_REPEATS,
+                    "round {done} failed, on a disk that keeps stalling: {error}"
+                );
                 println!("a round is repeated, since the disk stalled: {error}");
             }
             Err(error) => panic!("round {done} failed after {:?}: {error}", began.elapsed()),

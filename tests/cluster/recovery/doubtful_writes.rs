@@ -104,7 +104,9 @@ async fn a_leader_that_is_left_alone_acknowledges_no_put() {
     let (mut cluster, _) = with_dedicated_voters(3).await;
     let (leader, followers) = leader_with_session(&mut cluster).await;
     cluster.kill(&followers);
-    put_in_vain(&cluster, leader, "key", &Value::fresh(1400 * KIB).bytes()).await.unwrap();
+    let answer = cluster.at(leader).put(BUCKET, "key", Value::fresh(1400 * KIB).bytes()).await;
+    let refusal = answer.expect_err("a put was acknowledged without a majority").to_string();
+    assert!(refusal.contains("503 ServiceUnavailable"), "{refusal}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
