@@ -701,11 +701,10 @@ counted on shares that the simulator itself had destroyed. The server noticed th
 **Two tests of recovery failed every other time, once a deposed leader took back its uncommitted entries.** They need a voter whose log ends with a put that is not committed, and looked for the put's bytes in the log's files. Those bytes stay
 there after the entry has been taken back. The tests now read the log as a restart would, and kill the leader as soon as it has the entry. What they assert is unchanged. That a leader which is left alone acknowledges nothing now has a test of its own.
 
-## Seen and not yet fixed
-
 **`an_old_leader_of_twenty_five_that_reaches_a_single_peer_holds_up_no_restart` failed in two of three runs of the whole suite, and never alone.** For 15 s no server reached any other through the test's proxy. The proxy runs in the tests' process, which has grown to 1.6 GB by then.
-Every server that any test starts forks that process, and its threads were seen waiting for the lock on its memory map. So this test now waits until it has the machine to itself. Its limit is unchanged.
-That is a stopgap: it also spares the test the load of the others, and we have not ruled out that the servers reconnect too slowly under load. The fix is to start servers without a fork, and then to let the test share the machine again.
+Every server that any test started forked that process, and its threads were seen waiting for the lock on its memory map. The harness now starts programs without a fork. The test is as it was, and shares the machine with the others.
+
+## Seen and not yet fixed
 
 **`a_full_cluster_recovers_though_its_sparse_packs_are_volumes` failed once, and its message was lost.** We fixed a bug that would explain it, in which `settled` was said too early, but about 300 runs did not reproduce the failure itself.
 

@@ -1,6 +1,7 @@
 //! Running programs: to their end, or in the background without ever outliving the test.
 
 use std::fs::OpenOptions;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
 
@@ -41,8 +42,11 @@ async fn run(command: &mut Command) -> (ExitStatus, String, String) {
     (status.unwrap_or_else(|_| panic!("{command:?} hangs:\n{stdout}{stderr}")), stdout, stderr)
 }
 
-/// A child that is killed when this is dropped.
-pub struct Process(Child);
+/// A child that is killed, with all that it has started, when this is dropped.
+pub struct Process {
+    child: Child,
+    _guard: Guard,
+}
 
 impl Process {
     /// Starts a command, with all that it prints appended to `log`.
@@ -52,32 +56,32 @@ impl Process {
     }
 
     pub fn spawn(command: &mut Command) -> Process {
-        #[cfg(target_os = "linux")]
-        die_with_this_thread(command);
-        Process(command.spawn().unwrap_or_else(|error| {
+        let guard = Guard::new();
+        let child = command.process_group(guard.0.id() as i32).spawn().unwrap_or_else(|error| {
             let program = command.get_program().display();
             panic!("this test needs {program}; `scripts/test install` installs it ({error})")
-        }))
+        });
+        Process { child, _guard: guard }
     }
 
     pub fn pid(&self) -> u32 {
-        self.0.id()
+        self.child.id()
     }
 
     pub fn signal(&self, signal: Signal) {
-        kill_process(Pid::from_child(&self.0), signal).unwrap();
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
     }
 
     /// Returns only once every thread has stopped, which a signal alone does not promise.
     pub fn pause(&self) {
         self.signal(Signal::STOP);
         let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
-        waitid(WaitId::Pid(Pid::from_child(&self.0)), options).unwrap();
+        waitid(WaitId::Pid(Pid::from_child(&self.child)), options).unwrap();
     }
 
     /// How it ended, if it has.
     pub fn ended(&mut self) -> Option<ExitStatus> {
-        self.0.try_wait().unwrap()
+        self.child.try_wait().unwrap()
     }
 
     /// Sends a signal that should end it, and waits for that.
@@ -94,17 +98,36 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
+        let _ = self.child.kill();
+        let _ = self.child.wait();
     }
 }
 
-/// Has the kernel kill the child if the tests themselves are killed, when no destructor runs.
-#[cfg(target_os = "linux")]
-#[allow(unsafe_code)]
-fn die_with_this_thread(command: &mut Command) {
-    use std::os::unix::process::CommandExt;
-    let ask = || Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?);
-    // SAFETY: between fork and exec this makes one system call, and neither allocates nor locks.
-    unsafe { command.pre_exec(ask) };
+/// A shell that leads a process group, and kills that group when its input ends. So it also does if
+/// the tests themselves are killed, when no destructor runs.
+///
+/// The kernel could do this, but asking for it takes a fork. A fork of the tests' large process
+/// stops all its threads for a moment, and with them the proxies and clients of every other test.
+struct Guard(Child);
+
+impl Guard {
+    fn new() -> Guard {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", "read -r _; kill -s KILL -- -$$"]).process_group(0);
+        Guard(
+            shell
+                .stdin(Stdio::piped())
+                .stdout(Stdio::null())
+                .stderr(Stdio::null())
+                .spawn()
+                .unwrap(),
+        )
+    }
+}
+
+impl Drop for Guard {
+    fn drop(&mut self) {
+        // This closes its input first.
+        let _ = self.0.wait();
+    }
 }

@@ -39,17 +39,6 @@ fn machine_servers() -> usize {
     USUAL_CLUSTER.max(SERVERS_PER_CORE * cores)
 }
 
-async fn share_for(servers: usize) -> Arc<SemaphorePermit<'static>> {
-    let share = match TESTS_SHARE.with_borrow(Weak::upgrade) {
-        Some(share) => share,
-        None => {
-            Arc::new(MACHINE.acquire_many(servers.min(machine_servers()) as u32).await.unwrap())
-        }
-    };
-    TESTS_SHARE.set(Arc::downgrade(&share));
-    share
-}
-
 pub struct Site {
     dir: TempDir,
     first_port: u16,
@@ -59,15 +48,15 @@ pub struct Site {
 }
 
 impl Site {
-    /// Waits until no other test has a cluster, and keeps it so until the result is dropped. It must
-    /// come before the test's own cluster.
-    pub async fn whole_machine() -> impl Sized {
-        share_for(usize::MAX).await
-    }
-
     /// Waits until the machine has room for this many more servers.
     pub async fn new(servers: usize) -> Site {
-        let _share = share_for(servers).await;
+        let _share = match TESTS_SHARE.with_borrow(Weak::upgrade) {
+            Some(share) => share,
+            None => {
+                Arc::new(MACHINE.acquire_many(servers.min(machine_servers()) as u32).await.unwrap())
+            }
+        };
+        TESTS_SHARE.set(Arc::downgrade(&_share));
         // The system's temporary directory is often in memory, so it would not test a real disk.
         let dir =
             tempfile::tempdir_in(fs::canonicalize(env!("CARGO_TARGET_TMPDIR")).unwrap()).unwrap();

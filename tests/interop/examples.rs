@@ -2,38 +2,21 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
-use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::time::Duration;
 
 use anyhow::ensure;
-use rustix::process::{Pid, Signal, kill_process_group};
 use tokio::time::{sleep, timeout};
 
 use crate::aws::require;
 use crate::harness::{Cluster, PATIENCE, Process, Site, binary, eventually, succeeds};
 
-/// An example and all that it starts, which are killed together when this is dropped.
-struct Example(Process);
-
-impl Example {
-    fn start(
-        site: &Site,
-        name: &str,
-        arrange: impl FnOnce(&mut Command) -> &mut Command,
-    ) -> Example {
-        require("ffmpeg", "ffmpeg", &["-version"]);
-        require("jq", "jq", &["--version"]);
-        let mut command = Command::new(format!("{}/examples/{name}", env!("CARGO_MANIFEST_DIR")));
-        command.env("SHARDWRIGHT", binary()).process_group(0);
-        Example(Process::logged(arrange(&mut command), &site.path("example.log")))
-    }
-}
-
-impl Drop for Example {
-    fn drop(&mut self) {
-        let _ = kill_process_group(Pid::from_raw(self.0.pid() as i32).unwrap(), Signal::KILL);
-    }
+fn start(site: &Site, name: &str, arrange: impl FnOnce(&mut Command) -> &mut Command) -> Process {
+    require("ffmpeg", "ffmpeg", &["-version"]);
+    require("jq", "jq", &["--version"]);
+    let mut command = Command::new(format!("{}/examples/{name}", env!("CARGO_MANIFEST_DIR")));
+    command.env("SHARDWRIGHT", binary());
+    Process::logged(arrange(&mut command), &site.path("example.log"))
 }
 
 fn output(site: &Site) -> String {
@@ -43,10 +26,10 @@ fn output(site: &Site) -> String {
 #[tokio::test]
 async fn live_video_loses_no_frame_when_the_leader_is_killed() {
     let site = Site::new(5).await;
-    let mut example = Example::start(&site, "live-video", |command| {
+    let mut example = start(&site, "live-video", |command| {
         command.env("PORT", site.port().to_string()).env("TMPDIR", site.dir())
     });
-    let (status, output) = (example.0.exit().await, output(&site));
+    let (status, output) = (example.exit().await, output(&site));
     assert!(status.success(), "{output}");
     for said in ["h264,640,360", "mpegurl cache-control: max-age=1", "all 600 frames"] {
         assert!(output.contains(said), "no `{said}` in:\n{output}");
@@ -58,17 +41,17 @@ async fn a_browser_plays_without_a_stall_while_its_server_and_the_leader_are_kil
     let site = Site::new(5).await;
     let hls_js =
         concat!(env!("CARGO_TARGET_TMPDIR"), "/../hls/node_modules/hls.js/dist/hls.min.js");
-    let mut example = Example::start(&site, "browser/run", |command| {
+    let mut example = start(&site, "browser/run", |command| {
         command.env("PORT", site.port().to_string()).env("TMPDIR", site.dir()).env("HLS_JS", hls_js)
     });
     // It plays for most of a minute, and has a deadline of its own for each step.
     let ends = async {
-        while example.0.ended().is_none() {
+        while example.ended().is_none() {
             sleep(Duration::from_millis(200)).await;
         }
     };
     timeout(5 * PATIENCE, ends).await.expect("the example hangs");
-    let (status, output) = (example.0.exit().await, output(&site));
+    let (status, output) = (example.exit().await, output(&site));
     assert!(status.success(), "{output}");
     for said in ["and no stall", "live/init-stream0.m4s", "live/master.m3u8"] {
         assert!(output.contains(said), "no `{said}` in:\n{output}");
@@ -93,7 +76,7 @@ async fn a_transcoder_that_is_killed_goes_on_from_its_last_position() {
     symlink(binary(), site.path("bin/shardwright")).unwrap();
     let path = format!("{}:{}", site.path("bin").display(), std::env::var("PATH").unwrap());
     let start = || {
-        Example::start(site, "transcoder", |command| {
+        start(site, "transcoder", |command| {
             command.env_remove("SHARDWRIGHT").env("PATH", &path);
             command.env("SHARDWRIGHT_CLUSTER", site.dir()).arg(site.path("position"))
         })

@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use super::SIZES;
 use crate::faults::allow_open_files;
 use crate::faults::proxy::{Proxy, both_ways};
-use crate::harness::{BUCKET, Cluster, DriveFault, KIB, Shim, Site, Values, eventually};
+use crate::harness::{BUCKET, Cluster, DriveFault, KIB, Shim, Values, eventually};
 
 const LIMIT: Duration = Duration::from_secs(20);
 /// How long a server in a crash loop runs: long enough to be heard, and too short to be of use.
@@ -159,8 +159,6 @@ async fn two_of_five_with_the_longest_logs_that_each_reach_one_sound_peer_hold_u
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn an_old_leader_of_twenty_five_that_reaches_a_single_peer_holds_up_no_restart() {
-    // The proxy for all 600 links runs in this process, and stands still whenever another test forks it.
-    let _alone = Site::whole_machine().await;
     partial_links_hold_up_no_restart(25, 1).await;
 }
 
