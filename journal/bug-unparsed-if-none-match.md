@@ -4,7 +4,7 @@
 
 **Cause.** Tags that did not parse were dropped, and no tag left meant that any value differs.
 
-**Fix.** Such a write gets 400. A quoted tag that could be another store's still matches nothing, as HTTP says.
+**Fix.** Such a write gets 400. A tag that could be another store's still matches nothing, as HTTP says. At first it had to be quoted, which failed three of ceph's s3-tests: S3 takes it bare too.
 
 **Cost.** None.
 

@@ -85,6 +85,7 @@ async fn a_write_whose_if_none_match_does_not_parse_is_refused() {
     }
     assert_eq!(cluster.client().get(BUCKET, "key").await.unwrap().unwrap().bytes, "old");
     assert_eq!(write("PUT", "\"another-stores-tag\"").await, 200);
+    assert_eq!(write("PUT", "unquoted").await, 200);
 }
 
 #[cfg(target_os = "linux")]

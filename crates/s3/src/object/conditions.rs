@@ -156,10 +156,11 @@ fn tags(list: &str) -> impl Iterator<Item = &str> + Clone {
     list.split(',').map(str::trim)
 }
 
-/// Whether this could be some other store's tag. `""` and `"*"` are taken for mistakes of quoting.
+/// Whether this could be some other store's tag, which S3 also takes without its quotes. `""` and
+/// `"*"` are taken for mistakes of quoting, and `true` for a mistake about the header.
 fn is_foreign_tag(tag: &str) -> bool {
-    let inner = tag.strip_prefix('"').and_then(|tag| tag.strip_suffix('"'));
-    inner.is_some_and(|inner| !inner.is_empty() && !inner.contains(['"', '*', ' ', '\\']))
+    let inner = tag.strip_prefix('"').and_then(|tag| tag.strip_suffix('"')).unwrap_or(tag);
+    !inner.is_empty() && !inner.contains(['"', '*', ' ', '\\']) && !tag.eq_ignore_ascii_case("true")
 }
 
 /// `None` for a tag that is weak or not one of ours, which matches nothing.
