@@ -158,6 +158,7 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [The mirror did not check an object that it copied in parts](bug-mirror-unchecked-parts.md)
 - [The mirror skipped a value that had the MD5 of the one before](bug-mirror-trusts-md5.md)
 - [A recovery destroyed an intact value, by applying a write that never committed](bug-recovery-applies-dead-entry.md)
+- [A recovery can give a position to a second write](bug-recovery-reuses-positions.md) (open)
 - [A recovery freed the shares of every write that its source had missed](bug-recovery-frees-lost-history.md)
 - [After a fork, another set acknowledged values and dropped them](bug-fork-drops-guest-values.md)
 - [One voter's index from before a recovery halted the whole cluster](bug-old-index-after-recovery.md)

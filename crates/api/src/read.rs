@@ -157,4 +157,10 @@ pub enum Op {
     Recover {
         lost_from: Position,
     },
+    /// The same, from a voter that did not know whether the writes from `doubtful_from` on had been
+    /// committed. The lost history may have had other writes at their positions.
+    RecoverInDoubt {
+        lost_from: Position,
+        doubtful_from: Position,
+    },
 }

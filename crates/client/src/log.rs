@@ -41,6 +41,10 @@ pub struct LogLine {
     /// are never used.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lost_from: Option<Position>,
+    /// For a recovery, the first position whose line may not be what it was before. Whoever read
+    /// that line before the recovery must read it again, and all that follow.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub doubtful_from: Option<Position>,
 }
 
 /// The kinds of write.

@@ -204,13 +204,37 @@ struct JsonLine<'a> {
 #[derive(Serialize)]
 #[serde(tag = "op", rename_all = "snake_case")]
 enum JsonOp<'a> {
-    CreateBucket { bucket: &'a str },
-    DeleteBucket { bucket: &'a str },
-    Put { bucket: &'a str, key: &'a str, size: u64, etag: String },
-    Delete { bucket: &'a str, key: &'a str },
-    Append { size: u64, etag: String },
-    Trim { before: Position },
-    Recover { lost_from: Position },
+    CreateBucket {
+        bucket: &'a str,
+    },
+    DeleteBucket {
+        bucket: &'a str,
+    },
+    Put {
+        bucket: &'a str,
+        key: &'a str,
+        size: u64,
+        etag: String,
+    },
+    Delete {
+        bucket: &'a str,
+        key: &'a str,
+    },
+    Append {
+        size: u64,
+        etag: String,
+    },
+    Trim {
+        before: Position,
+    },
+    Recover {
+        lost_from: Position,
+    },
+    #[serde(rename = "recover")]
+    RecoverInDoubt {
+        lost_from: Position,
+        doubtful_from: Position,
+    },
 }
 
 impl<'a> JsonLine<'a> {
@@ -225,6 +249,9 @@ impl<'a> JsonLine<'a> {
             Op::Append { size, etag } => JsonOp::Append { size, etag: etag.to_string() },
             Op::Trim { before } => JsonOp::Trim { before },
             Op::Recover { lost_from } => JsonOp::Recover { lost_from },
+            Op::RecoverInDoubt { lost_from, doubtful_from } => {
+                JsonOp::RecoverInDoubt { lost_from, doubtful_from }
+            }
         };
         JsonLine { position: line.position, op }
     }

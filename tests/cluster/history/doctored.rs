@@ -21,7 +21,17 @@ fn found(position: u64, value: &str) -> Answer {
 
 fn line(position: u64, op: LogOp, key: Option<&str>, value: Option<&str>) -> LogLine {
     let (key, etag) = (key.map(Into::into), value.map(Into::into));
-    LogLine { position, op, bucket: None, key, size: None, etag, before: None, lost_from: None }
+    LogLine {
+        position,
+        op,
+        bucket: None,
+        key,
+        size: None,
+        etag,
+        before: None,
+        lost_from: None,
+        doubtful_from: None,
+    }
 }
 
 fn story() -> Story {

@@ -5,17 +5,18 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use bytes::Bytes;
 use md5::{Digest, Md5};
+use shardwright_client::{LogOp, LogQuery};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use super::disaster::{recover, with_dedicated_voters};
 use crate::faults::raft_log;
 use crate::harness::{
-    BUCKET, Cluster, DriveFault, KIB, MIB, Shim, Value, eventually, files, shardwright, succeeds,
-    within,
+    BUCKET, Cluster, DriveFault, KIB, MIB, Shim, Value, eventually, expect_failure, files,
+    shardwright, succeeds, within,
 };
 
 /// Long enough for a leader that is alone to step down.
@@ -121,6 +122,29 @@ async fn a_recovery_undoes_an_uncommitted_write_whose_bytes_are_gone() {
     recover_from(&mut cluster, survivor).await;
     assert!(read(&cluster, "key").await == old);
     cluster.settled().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recovery_tells_the_logs_readers_from_which_position_its_lines_may_have_changed() {
+    let (mut cluster, _) = with_dedicated_voters(3).await;
+    let survivor = log_without_committing(&mut cluster, "key", &"never committed".into()).await;
+    cluster.start(&cluster.all_but(&[&[survivor], &cluster.set(1)[..]].concat()));
+    cluster.serving().await;
+    let lost = cluster.client().put(BUCKET, "lost", "value").await.unwrap().position.unwrap();
+
+    recover_from(&mut cluster, survivor).await;
+    let lines = cluster.client().read_log(LogQuery::from(lost)).await.unwrap();
+    let recovery = lines.iter().find(|line| line.op == LogOp::Recover).unwrap();
+    let read_again_from = recovery.doubtful_from.or(recovery.lost_from).unwrap();
+    assert!(read_again_from <= lost, "nothing says that {lost} has changed: {lines:?}");
+
+    let is_reused = lines[0].position == lost;
+    let verdict = if is_reused {
+        Err(anyhow!("{:?} has the lost write's position", lines[0]))
+    } else {
+        Ok(())
+    };
+    expect_failure("recovery-reuses-positions", verdict);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -159,6 +159,11 @@ impl View {
             return Ok(writeln!(io::stdout(), "{}", printable(&serde_json::to_string(line)?))?);
         }
         let subject = match (&line.bucket, &line.key, line.before) {
+            _ if let Some((lost, doubtful)) = line.lost_from.zip(line.doubtful_from) => {
+                format!(
+                    "any writes from {lost} on are lost, and lines from {doubtful} on may have changed"
+                )
+            }
             _ if let Some(from) = line.lost_from => format!("any writes from {from} on are lost"),
             (Some(bucket), Some(key), _) => format!("{bucket}/{}", key.escape_debug()),
             (Some(bucket), None, _) => bucket.clone(),

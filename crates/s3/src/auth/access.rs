@@ -166,7 +166,7 @@ pub fn shows(caller: &Caller, line: &Line) -> bool {
         Op::Put { key, .. } | Op::Delete { key } => caller.may_read(&key.bucket),
         Op::Append { .. } => caller.may_read(RESERVED),
         // A trim or a recovery removes history from every reader, so every reader must see it.
-        Op::Trim { .. } | Op::Recover { .. } => true,
+        Op::Trim { .. } | Op::Recover { .. } | Op::RecoverInDoubt { .. } => true,
     }
 }
 

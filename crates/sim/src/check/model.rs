@@ -45,7 +45,7 @@ impl Contents {
                 self.trimmed_before = self.trimmed_before.max(*before);
                 self.appends = self.appends.split_off(before);
             }
-            Op::Recover { .. } => {}
+            Op::Recover { .. } | Op::RecoverInDoubt { .. } => {}
         }
     }
 

@@ -61,7 +61,11 @@ impl Machine {
                 *standing = Standing::of(false, standing.is_confirmed());
             }
         }
-        self.add_history(&[Op::Recover { lost_from }]);
+        let line = match self.doubtful_from.take().filter(|&from| from < lost_from) {
+            Some(doubtful_from) => Op::RecoverInDoubt { lost_from, doubtful_from },
+            None => Op::Recover { lost_from },
+        };
+        self.add_history(&[line]);
     }
 
     /// Lets the servers free the shares that they have kept since a recovery. Returns whether there

@@ -25,6 +25,7 @@ impl Machine {
     /// Leaves a [`Fallback`] for each write of a value from now on. Only `cluster recover` does this.
     pub fn doubt_further_entries(&mut self) {
         self.certainty = Certainty::Doubtful;
+        self.doubtful_from.get_or_insert(self.meta.position + 1);
     }
 
     pub(super) fn apply_doubtful(

@@ -29,7 +29,7 @@ mod writes;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use shardwright_api::Op;
+use shardwright_api::{Op, Position};
 use shardwright_erasure::Shape;
 
 use self::buckets::UsageChange;
@@ -82,6 +82,8 @@ pub struct Machine {
     /// The clients' writes that took effect in the entry that was applied last.
     last_writes: Vec<Op>,
     certainty: Certainty,
+    /// The position at which the certainty ended.
+    doubtful_from: Option<Position>,
 }
 
 impl Machine {
@@ -106,6 +108,7 @@ impl Machine {
             audit_events: Vec::new(),
             last_writes: Vec::new(),
             certainty: Certainty::default(),
+            doubtful_from: None,
         })
     }
 

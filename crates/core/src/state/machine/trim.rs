@@ -64,7 +64,7 @@ impl Machine {
                 let mut ops: Vec<Op> = rows::decode(&row)?;
                 let kept = match ops[..] {
                     // It may also end among the unused positions before a recovery's line.
-                    [Op::Recover { .. }] => 1,
+                    [Op::Recover { .. } | Op::RecoverInDoubt { .. }] => 1,
                     _ => (last + 1 - retained.oldest()) as usize,
                 };
                 let first_kept = ops.len().checked_sub(kept).ok_or_else(miscounted)?;
