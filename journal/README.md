@@ -190,7 +190,7 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 
 **Security, and clients that harm others**
 
-- [Open: at its limit of connections, a server can take more than 1 GiB](bug-memory-at-the-connection-limit.md)
+- [Open: at its limit of connections, a server can take more than 1 GiB](bug-memory-at-the-connection-limit.md) (open)
 - [Each DeleteBucket scanned all of the bucket's deleted uploads on the applier](bug-delete-bucket-rescans-uploads.md)
 - [Abandoned bulk deletes piled up in front of other writes](bug-abandoned-deletes-pile-up.md)
 - [One bucket's many rules held up every other bucket's expiry](bug-rules-starve-expiry.md)
@@ -215,12 +215,10 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 
 - [A stream of slow uploads into another set failed completely](bug-live-guest-is-fenced.md)
 - [One slow or hung disk kept all returning servers `recovering`, and stopped pruning](bug-repair-waits-for-idle-server.md)
-- [A bad sector in the index stops its server at every start](bug-unreadable-index-stops-server.md)
+- [A bad sector in the index stops its server at every start](bug-unreadable-index-stops-server.md) (open)
 - [A server that pinged but moved nothing kept its part of compaction and merging](bug-idle-server-keeps-its-packs.md)
-- [An import sometimes takes a long network for a queue](bug-import-pauses-on-a-long-network.md) (open)
-- [A set that was down while all voters moved did not find them](bug-set-down-while-voters-moved.md)
 - [An import sometimes takes a long network for a queue](bug-import-pauses-on-a-long-network.md)
-- [A set that was down while all voters moved does not find them](bug-set-down-while-voters-moved.md) (open)
+- [A set that was down while all voters moved did not find them](bug-set-down-while-voters-moved.md)
 - [A drain never ended if one server could not reach the other sets](bug-drain-waits-for-one-server.md)
 - [`rotate-ca check` passed keys with which no server could start](bug-check-passed-unusable-keys.md)
 - [Rotating the CA from an old copy of the directory shut out a set](bug-rotation-from-a-stale-directory.md)

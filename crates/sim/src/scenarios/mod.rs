@@ -81,6 +81,7 @@ fn fails_with(flaw: crate::Flaw, complaint: &str, scenario: fn()) {
 }
 
 /// Reports on a scenario that shows an open bug, by failing with this `symptom`.
+#[allow(dead_code, reason = "there may be no known issue")]
 fn expect_failure(name: &str, symptom: &str, scenario: fn()) {
     let outcome = match panic::catch_unwind(scenario) {
         Ok(()) => "UNEXPECTED PASS",
