@@ -99,8 +99,6 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 
 **Lost or altered data**
 
-- [Two copies of the directory can give two sets one id](bug-two-sets-with-one-id.md) (open)
-- [A server that followed a history that was given up halts the voters again](bug-given-up-history-halts-again.md) (open)
 - [A set takes writes in old data directories beneath its mount points](bug-used-mount-points.md) (open)
 - [`cluster up` deleted the data of a cluster whose creation had been interrupted](bug-cluster-up-deleted-used-directories.md)
 - [A copy of a cluster, configured with other addresses, joined the original](bug-a-copy-joined-the-original.md)
@@ -161,6 +159,9 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [A recovery can give a position to a second write](bug-recovery-reuses-positions.md) (open)
 - [A recovery freed the shares of every write that its source had missed](bug-recovery-frees-lost-history.md)
 - [After a fork, another set acknowledged values and dropped them](bug-fork-drops-guest-values.md)
+- [A server that had followed a history that was given up halted the voters again](bug-given-up-history-halts-again.md)
+- [A server that had rejoined in a history that was given up never recovered](bug-given-up-incarnation.md)
+- [Two copies of the directory gave two sets one id](bug-two-sets-with-one-id.md)
 - [One voter's index from before a recovery halted the whole cluster](bug-old-index-after-recovery.md)
 
 **Wrong answers**

@@ -23,7 +23,7 @@ Voters that had all been formatted by mistake did the same. They served as an em
 - A server that has halted, or hears a voter that has, drops no share and frees no block.
 
 A history is given up by removing `followed` from the servers that followed it, as [the runbook](../docs/operations.md#the-history-has-diverged) says, or by `cluster recover`.
-A server that was left out of that halts the voters again, and they name it.
+A server that was left out of that [is told so](bug-given-up-history-halts-again.md).
 
 ## The cost
 

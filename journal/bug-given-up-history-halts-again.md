@@ -1,12 +1,17 @@
-# A server that followed a history that was given up halts the voters again
+# A server that had followed a history that was given up halted the voters again
 
-**Open.** It costs availability, after a fork, and loses nothing.
+**How it showed.** An operator settled [a fork](bug-fork-drops-guest-values.md) by [the runbook](../docs/operations.md#the-history-has-diverged), while a server of another set was away. So that server kept its note `followed`.
+When it returned, all the voters halted again, and named it.
 
-**How it shows.** An operator settles [a fork](bug-fork-drops-guest-values.md) by [the runbook](../docs/operations.md#the-history-has-diverged), while a server of another set is away. So that server keeps its note `followed`.
-When it returns, all the voters halt again, and name it.
+**Cause.** A history is given up by removing files, so the voters had no record of it.
 
-**Cause.** A history is given up by removing files, so the voters have no record of it. They would have to keep one in the replicated state, and tell such a server to forget what it has followed. That has not been tried.
+**Fix.** A voter that halts also saves a term, the next multiple of 2³², and enters that if it is ever let run again. So the kept history's terms show that a fork was settled, to voters that rejoin later too.
+A history that conflicts with it, and whose terms are from before that, has been given up. A conflict within one *era* still halts the voters.
+A list of the histories that were given up would not have done: the absent server may have followed a leader that no voter of the kept side heard of.
 
-**Meanwhile,** stop that server, remove its `followed`, and remove `diverged` on the voters again.
+Such a server forgets what it has followed, and then drops the shares that only that history had. It does so only once F+1 others of its set follow the kept history, which takes an operator's word.
+Until then it waits, and says why. So removing `diverged` from voters that were formatted by mistake destroys nothing in the other sets.
 
-**Test.** `a_server_that_was_away_when_its_history_was_given_up_does_not_halt_the_voters` is expected to fail.
+**Cost.** One more note on a voter that has halted, and four more bytes for each term from then on. A voter halts for a server of another set only after a linearizable read, so not while there is no leader.
+
+**Test.** `a_server_that_was_away_when_its_history_was_given_up_does_not_halt_the_voters`, `a_set_that_missed_the_runbook_keeps_its_shares_and_waits_while_the_voters_serve` and `only_a_rival_from_before_the_operators_choice_has_been_given_up`.

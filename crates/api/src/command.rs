@@ -215,4 +215,6 @@ pub enum Change {
     Reopen { set: u16 },
     /// Lets the servers free the shares that they have kept since `cluster recover`.
     GiveUpLostWrites,
+    /// Takes an id for a set that has yet to start. It is refused if the id has been taken before.
+    ReserveSet { set: u16 },
 }

@@ -110,4 +110,6 @@ pub enum Refusal {
     TooLate,
     #[error("a version of this playlist that was sent later has been stored already")]
     Overtaken,
+    #[error("another set has that id, or has had it")]
+    SetExists,
 }

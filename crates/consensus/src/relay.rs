@@ -14,6 +14,7 @@ use shardwright_core::flaws::Flaw;
 use shardwright_core::model::ids::{PackId, ServerId, SetId};
 use shardwright_core::model::index;
 use shardwright_core::model::lineage::{Lineage, Relation};
+use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::policy::health::Work;
 use shardwright_core::policy::room::Room;
 use shardwright_core::state::query::{AnyQuery, Reach};
@@ -89,12 +90,15 @@ impl Relay {
         });
     }
 
-    /// Halts this voter if the asker has followed another history. An asker that is ahead may only
-    /// show that this voter lags, so a linearizable read decides, beside the request.
+    /// Halts this voter if the asker has followed another history, unless that has been given up. This
+    /// voter may only lag behind the asker, or behind that decision. So a linearizable read decides,
+    /// beside the request.
     fn check_for_fork(self: &Arc<Self>, asker: ServerId, followed: &Lineage) {
         let state = self.voter.state();
         let ours = &state.meta.lineage;
-        if divergence::compare(&self.context, ours, asker, followed) != Relation::Unknown {
+        if divergence::relate(ours, followed) == Relation::Consistent
+            || ours.kept_over(followed).is_some()
+        {
             return;
         }
         let Ok(permit) = self.fork_check.clone().try_acquire_owned() else { return };
@@ -109,6 +113,9 @@ impl Relay {
     async fn current_after(&self, asker: ServerId, followed: &Lineage) -> Option<State> {
         let state = self.voter.current().await;
         let ours = &state.meta.lineage;
+        if ours.kept_over(followed).is_some() {
+            return None;
+        }
         let relation = divergence::compare_with_current(&self.context, ours, asker, followed);
         (relation == Relation::Consistent).then_some(state)
     }
@@ -142,7 +149,7 @@ impl Relay {
                 RelayReply::IsRemoved(self.voter.state().meta.catalog.is(set, Phase::Removed))
             }
             RelayRequest::PackTable { from, followed } => {
-                let state = self.state_after(asker, &followed).await?;
+                let state = self.state_after(&followed).await?;
                 let set_view = state.meta.set_view(set).filter(|_| from < PackId::END)?;
                 let rows = self.context.settings.change_log_rows as usize;
                 let page = self.voter.read(move || state.pack_page(set, from..PackId::END, rows));
@@ -153,10 +160,10 @@ impl Relay {
 
     /// This voter's state, if it continues the history that the asker has followed. An asker that
     /// switched to a conflicting history would take its shares for orphans, and drop them.
-    async fn state_after(&self, asker: ServerId, followed: &Lineage) -> Option<State> {
+    async fn state_after(&self, followed: &Lineage) -> Option<State> {
         self.catch_up(followed.last_index()).await?;
         let state = self.voter.state();
-        let relation = divergence::compare(&self.context, &state.meta.lineage, asker, followed);
+        let relation = divergence::relate(&state.meta.lineage, followed);
         (relation == Relation::Consistent).then_some(state)
     }
 
@@ -215,11 +222,14 @@ impl Relay {
     async fn follow(&self, asker: ServerId, follow: Follow) -> Option<FollowReply> {
         let set = asker.set(self.context.identity.shape);
         let voter = &self.voter;
+        if let Some(reply) = given_up(&voter.state().meta, asker, &follow.followed) {
+            return Some(reply);
+        }
         if follow.is_urgent {
             voter.current().await;
         }
         self.catch_up(follow.since).await?;
-        let state = self.state_after(asker, &follow.followed).await?;
+        let state = self.state_after(&follow.followed).await?;
         assert!(state.meta.applied >= follow.since, "a subscriber is never sent an older state");
         let Some(set_view) = state.meta.set_view(set) else {
             let is_removed = state.meta.catalog.is(set, Phase::Removed);
@@ -251,6 +261,18 @@ impl Relay {
         }
         Some(FollowReply::Update(Box::new(update)))
     }
+}
+
+/// The answer to a subscriber whose history has been given up. If it forgets that, it drops the
+/// shares that only that history had. So an operator must have said so for most of its set.
+fn given_up(meta: &ClusterMeta, asker: ServerId, followed: &Lineage) -> Option<FollowReply> {
+    let kept_at = meta.lineage.kept_over(followed)?;
+    let set = asker.set(meta.shape);
+    let sessions = meta.sets.get(&set).into_iter().flat_map(|set| &set.sessions);
+    let followers = sessions.filter(|(id, open)| {
+        id.0 >= kept_at && open.server != asker && open.server.set(meta.shape) == set
+    });
+    Some(FollowReply::GivenUp { may_forget: followers.count() >= meta.shape.threshold() })
 }
 
 /// What a subscriber must load if the change log no longer reaches back to its state. A pass that

@@ -5,6 +5,9 @@
 //! as they are. It saves the evidence, so that it halts again after a restart, and sends it to the
 //! other voters, so that both sides stop. `docs/operations.md` says how an operator chooses between
 //! the histories.
+//!
+//! A voter that has halted runs again only if an operator has kept its history. So it also saves the
+//! first term of the next [era](shardwright_core::model::lineage), in which it will then go on.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,15 +24,19 @@ use crate::stop::Stop;
 
 /// The file in the data directory that holds the evidence.
 pub const DIVERGED: &str = "diverged";
+/// The file that holds the least term of a voter that has ever halted.
+pub const ERA: &str = "era";
 /// How often a halted server sends the evidence to the other voters.
 const INTERVAL: Duration = Duration::from_millis(250);
 
-/// Compares this voter's history with one that `peer` has sent, and halts if they conflict.
+/// Compares this voter's history with one that a peer has sent.
+pub fn relate(ours: &Lineage, theirs: &Lineage) -> Relation {
+    if Flaw::IgnoreDivergence.is_planted() { Relation::Consistent } else { ours.compare(theirs) }
+}
+
+/// Like [`relate`], and halts if the two conflict.
 pub fn compare(context: &Context, ours: &Lineage, peer: ServerId, theirs: &Lineage) -> Relation {
-    if Flaw::IgnoreDivergence.is_planted() {
-        return Relation::Consistent;
-    }
-    let relation = ours.compare(theirs);
+    let relation = relate(ours, theirs);
     if let Relation::Diverged(index) = relation {
         context.peers.halt(Divergence { histories: [ours.clone(), theirs.clone()], peer, index });
     }
@@ -58,6 +65,7 @@ pub fn is_known(context: &Context) -> bool {
 
 /// Halts again if an earlier run halted, and returns whether it did. It blocks on the disk.
 pub fn recall(context: &Context) -> Result<bool, Stop> {
+    context.startup_status.least_term.set(notes::recall(context, ERA)?.unwrap_or(0));
     // A recovery settles the forks that came before it.
     let divergence = notes::recall::<Divergence>(context, DIVERGED)?
         .filter(|divergence| !predates(divergence.index, context.peers.generation()));
@@ -72,11 +80,13 @@ pub fn recall(context: &Context) -> Result<bool, Stop> {
 pub async fn publish(context: Arc<Context>) -> Result<(), Stop> {
     let divergence = context.peers.halted().await;
     tracing::error!(event = "history_diverged", "{}", explain(&divergence));
+    let next_era = divergence.histories.iter().map(Lineage::next_era).fold(0, u64::max);
     let mut is_saved = false;
     loop {
         context.peers.show_divergence(&divergence);
         if !is_saved {
-            is_saved = notes::save_note(&context, DIVERGED, Divergence::clone(&divergence)).await?;
+            is_saved = notes::save_note(&context, DIVERGED, Divergence::clone(&divergence)).await?
+                && notes::save_note(&context, ERA, next_era).await?;
             context.has_recorded_divergence.set(true);
         }
         context.env.sleep(INTERVAL).await;

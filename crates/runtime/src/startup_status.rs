@@ -14,6 +14,8 @@ pub struct StartupStatus {
     pub obstacle: Watch<Option<String>>,
     /// How long a superseded voter must have run before it may restart in order to rejoin.
     pub retirement_delay: Watch<Duration>,
+    /// The term that a voter must enter if its own is lower, since its history was kept after a fork.
+    pub least_term: Watch<u64>,
 }
 
 impl StartupStatus {
@@ -22,6 +24,7 @@ impl StartupStatus {
             incarnation: Watch::new(Incarnation::default()),
             obstacle: Watch::new(None),
             retirement_delay: Watch::new(Duration::ZERO),
+            least_term: Watch::new(0),
         }
     }
 

@@ -215,6 +215,11 @@ fn own_route(method: &str, path: &str) -> S3Result<Route> {
     {
         return Ok((Operation::Change(Change::Reopen { set: set_id(set)? }), &[]));
     }
+    if let Some(set) = path.strip_prefix("sets/").and_then(|rest| rest.strip_suffix("/reserve"))
+        && method == "POST"
+    {
+        return Ok((Operation::Change(Change::ReserveSet { set: set_id(set)? }), &[]));
+    }
     Ok(match (method, path, path.strip_prefix("log/")) {
         ("POST", "log", _) => (Operation::Append, &[]),
         ("GET", "log", _) => (Operation::ReadLog, &["from", "limit", "follow", "op"]),

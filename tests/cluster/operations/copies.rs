@@ -6,11 +6,13 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::sync::Arc;
 
+use futures::future::join_all;
 use rustix::process::Signal;
 
 use crate::harness::{
-    BUCKET, Cluster, KIB, Site, Up, Values, expect_failure, files, shardwright, succeeds,
+    BUCKET, Cluster, KIB, Process, Site, Up, Values, files, shardwright, succeeds,
 };
+use crate::recovery::two_sets_with_values_in_the_second;
 
 const SERVERS: usize = 6;
 
@@ -61,9 +63,37 @@ async fn two_copies_of_the_directory_do_not_give_two_sets_one_id() {
     succeeds(shardwright("cluster add-set --hosts 127.0.0.2 --dir").arg(cluster.site.dir())).await;
     let mut add = shardwright("cluster add-set --hosts 127.0.0.3 --dir");
     add.arg(&other).output().unwrap();
-    let verdict = match other.join("node-1.toml").exists() {
-        true => Err(anyhow::anyhow!("both directories have a server 1")),
-        false => Ok(()),
+    assert!(!other.join("node-1.toml").exists(), "both directories have a server 1");
+    assert!(other.join("node-2.toml").exists());
+}
+
+#[tokio::test]
+async fn a_second_set_with_the_same_id_is_refused_and_the_first_keeps_its_values() {
+    let (mut cluster, mut values) = two_sets_with_values_in_the_second(3).await;
+    // Its files are as another copy of the directory would have written them, without a reservation.
+    let first = cluster.set(1);
+    let port = cluster.site.more_ports(2 * SERVERS, SERVERS);
+    let address = |at: usize| format!("127.0.0.1:{}", port + at as u16);
+    let start = async |(at, &id): (usize, &usize)| {
+        let mut config: toml::Table =
+            fs::read_to_string(cluster.config(id)).unwrap().parse().unwrap();
+        config["data_dir"] = format!("second-{id}").into();
+        config["s3_listen"] = address(first.len() + at).into();
+        config["peer_listen"] = address(at).into();
+        config["peers"] = Vec::from_iter((0..first.len()).map(address)).into();
+        let path = cluster.site.path(&format!("second-{id}.toml"));
+        fs::write(&path, config.to_string()).unwrap();
+        succeeds(shardwright("format --config").arg(&path)).await;
+        for _ in 0..2 {
+            let log = path.with_extension("log");
+            let mut server = Process::logged(shardwright("node --config").arg(&path), &log);
+            assert_eq!(server.exit().await.code(), Some(1));
+            let log = fs::read_to_string(log).unwrap();
+            assert!(log.contains(&format!("already has a server {id}")), "{log}");
+        }
     };
-    expect_failure("two-sets-with-one-id", verdict);
+    join_all(first.iter().enumerate().map(start)).await;
+    cluster.recovered().await;
+    values.write_more(&cluster.client(), [200 * KIB; 3]).await;
+    values.check(&cluster.client()).await;
 }

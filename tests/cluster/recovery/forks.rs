@@ -13,8 +13,7 @@ use super::{DiskRollback, SIZES, two_sets_with_values_in_the_second, write_in_tu
 use crate::faults::proxy::{Proxy, both_ways};
 use crate::harness::monitoring::watch;
 use crate::harness::{
-    BUCKET, Cluster, KIB, UNCACHED, Value, Values, eventually, expect_failure, fails, files,
-    shardwright, succeeds,
+    BUCKET, Cluster, KIB, UNCACHED, Value, Values, eventually, fails, files, shardwright, succeeds,
 };
 use crate::lost_disks::assert_all_refuse;
 
@@ -61,7 +60,7 @@ struct Fork {
     second: Values,
 }
 
-fn has_diverged(status: &Status) -> bool {
+pub(super) fn has_diverged(status: &Status) -> bool {
     status.problem.as_ref().is_some_and(|problem| problem.contains("diverged"))
 }
 
@@ -305,7 +304,7 @@ async fn a_server_that_was_away_when_its_history_was_given_up_does_not_halt_the_
         cluster.at(absent).health().await?;
         Ok(Ok(()))
     });
-    expect_failure("given-up-history-halts-again", verdict.await);
+    verdict.await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

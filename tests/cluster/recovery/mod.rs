@@ -11,6 +11,7 @@ mod faulty_minorities;
 #[cfg(target_os = "linux")]
 mod forks;
 mod found_disks;
+mod given_up;
 mod hidden_logs;
 #[cfg(target_os = "linux")]
 mod late_holders;
@@ -114,7 +115,7 @@ async fn write_in_turn(cluster: &Cluster, id: usize, values: &mut Values, count:
 }
 
 /// A settled cluster of two sets without caches, and values of which some lie in the second set.
-async fn two_sets_with_values_in_the_second(set_size: usize) -> (Cluster, Values) {
+pub async fn two_sets_with_values_in_the_second(set_size: usize) -> (Cluster, Values) {
     let mut cluster = Cluster::formatted_sets(2, set_size).await;
     cluster.tune(&cluster.all(), &UNCACHED);
     cluster.open().await;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_core::model::ids::{Incarnation, PackId, SetId};
+use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::rows::PackPage;
 use shardwright_core::model::set::{SetView, Size};
 use shardwright_core::prune::planner::Contradiction;
@@ -26,6 +27,7 @@ use crate::pack_table::PackTableObserver;
 use crate::superseded::is_superseded;
 
 const INTERVAL: Duration = Duration::from_millis(250);
+const GIVEN_UP: &str = "this server has followed a history that has been given up";
 
 /// How far a subscriber has followed the state.
 pub struct Feed {
@@ -97,6 +99,20 @@ impl Feed {
                 );
             }
             FollowReply::Removed => return Err(Stop::Removed),
+            FollowReply::GivenUp { .. } if self.set_view.is_some() => {
+                return Err(Stop::Restart(GIVEN_UP.into()));
+            }
+            FollowReply::GivenUp { may_forget: true } => {
+                tracing::warn!("{GIVEN_UP}, and now follows the one that was kept");
+                *self.context.followed.lock() = Lineage::default();
+                self.context.startup_status.obstacle.set(None);
+            }
+            FollowReply::GivenUp { may_forget: false } => {
+                self.context.startup_status.explain(format!(
+                    "{GIVEN_UP}; it keeps its shares, and waits until most of its set follows the \
+                     one that was kept, or it is restarted without its file `followed`"
+                ));
+            }
             FollowReply::Update(update) if self.is_valid(&update, since) => {
                 match self.take(*update).await {
                     Ok(set_view) => return Ok(Step::Later(set_view)),
@@ -184,10 +200,11 @@ pub(super) async fn run(
     };
     // The set view that was loaded at the start may already name a successor.
     check_incarnation(&subscriber.set_view())?;
+    let is_unknown = || subscriber.set_view().member(context.identity.me).incarnation < incarnation;
     loop {
         urgent.append(&mut subscriber.urgent.take());
         urgent.retain(|caller| !caller.is_closed());
-        match feed.step(!urgent.is_empty()).await? {
+        match feed.step(!urgent.is_empty() || is_unknown()).await? {
             Step::Unanswered => continue,
             Step::Unchanged => {}
             Step::Later(set_view) => {
@@ -197,6 +214,10 @@ pub(super) async fn run(
                 *subscriber.sizes.lock() = feed.sizes.clone();
                 subscriber.set_view.set(set_view);
             }
+        }
+        // That view was current, so this incarnation was granted in a history that has been given up.
+        if is_unknown() {
+            return Err(Stop::Superseded);
         }
         urgent.drain(..).for_each(|caller| drop(caller.send(subscriber.set_view())));
         if feed.stale.is_some() {

@@ -6,6 +6,9 @@
 //! another with the random nonce that each leader commits as its first record. An epoch's id is a
 //! hash that covers the id before it, and all the entries of an epoch come from one leader. Two
 //! histories are therefore equal up to an index exactly when they have the same epoch there.
+//!
+//! When an operator keeps one of two histories, its terms skip ahead to the next *era*. So whatever
+//! conflicts with it, and is of an earlier era, has been given up.
 
 use std::sync::Arc;
 
@@ -15,6 +18,9 @@ use serde::{Deserialize, Serialize};
 /// How many epochs are remembered. Each election adds two, so a server that has missed over 512
 /// elections cannot be compared any more, and is assumed to have the same history.
 const EPOCHS_KEPT: usize = 1024;
+
+/// Elections alone never get from one multiple of this to the next.
+const ERA_TERMS: u64 = 1 << 32;
 
 /// A run of committed entries from one leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +35,10 @@ impl Epoch {
     /// The hash that covers it and all epochs before it.
     pub fn id(&self) -> u64 {
         self.id
+    }
+
+    fn era(&self) -> u64 {
+        self.term / ERA_TERMS
     }
 }
 
@@ -135,6 +145,21 @@ impl Lineage {
         }
     }
 
+    /// The first term of the era after this history's.
+    pub fn next_era(&self) -> u64 {
+        (self.current.era() + 1).saturating_mul(ERA_TERMS)
+    }
+
+    /// The index from which this history has gone on after `other` was given up, if it was.
+    pub fn kept_over(&self, other: &Lineage) -> Option<u64> {
+        if self.current.era() <= other.current.era() || self.compare(other) == Relation::Consistent
+        {
+            return None;
+        }
+        let first = self.earlier.iter().find(|epoch| epoch.era() > other.current.era());
+        Some(first.unwrap_or(&self.current).start)
+    }
+
     /// Whether this history has an entry at `index`, in the epoch with this id, if it remembers.
     pub fn has(&self, index: u64, epoch_id: u64) -> Option<bool> {
         match index <= self.last_index {
@@ -198,6 +223,25 @@ mod tests {
             forks += usize::from(!is_prefix);
         }
         assert!(forks > 500);
+    }
+
+    #[test]
+    fn only_a_rival_from_before_the_operators_choice_has_been_given_up() {
+        let grown = |from: &Lineage, term, nonce, entries| {
+            let mut lineage = from.clone();
+            lineage.extend(term, Some(nonce));
+            (1..entries).for_each(|_| lineage.extend(term, None));
+            lineage
+        };
+        let common = grown(&Lineage::default(), 1, 1, 3);
+        let (halted, short) = (grown(&common, 2, 2, 2), grown(&common, 2, 3, 1));
+        let long = grown(&grown(&short, 3, 4, 50), 9, 5, 1);
+        let kept = grown(&halted, halted.next_era() + 1, 6, 2);
+        let [later, new_rival] = [7, 8].map(|nonce| grown(&kept, halted.next_era() + 2, nonce, 2));
+        let since = |ours: &Lineage, it: &Lineage| ours.kept_over(&it.since(it.last_index));
+        assert_eq!([&short, &long].map(|it| since(&later, it)), [Some(6); 2]);
+        assert_eq!([&common, &halted, &kept, &new_rival].map(|it| since(&later, it)), [None; 4]);
+        assert_eq!([since(&halted, &short), since(&long, &kept)], [None; 2]);
     }
 
     #[test]

@@ -22,6 +22,7 @@
 //! | `s` number | a [`PartGc`] task |
 //! | `t` serial number | a [`TokenRecord`](shardwright_api::TokenRecord) |
 //! | `u` bucket, 0, key, 0, upload | a [`Pending`](shardwright_api::Pending) upload |
+//! | `w` set | nothing: its id has been reserved |
 //! | `x` time of expiry, serial number | nothing: the tokens that expire, by time |
 //! | `z` | a version and the [`ClusterMeta`](super::meta::ClusterMeta), as of the last checkpoint |
 //!
@@ -303,6 +304,10 @@ pub(crate) fn fallback(number: u64) -> Vec<u8> {
 
 pub(crate) fn fallback_in(key: &[u8]) -> Result<u64> {
     Ok(!u64::from_be_bytes(tail(key)?))
+}
+
+pub(crate) fn reserved_set(set: SetId) -> Vec<u8> {
+    [b"w", &set.0.to_be_bytes()[..]].concat()
 }
 
 pub(crate) fn token(serial: TokenSerial) -> Vec<u8> {

@@ -45,6 +45,7 @@ pub(crate) fn is_well_formed(key: &[u8], row: &[u8]) -> bool {
         b'r' => exactly::<(Result<Position, Refusal>, Option<Etag>)>(row).is_some(),
         b's' => is_number && exactly::<PartGc>(row).is_some(),
         b't' => is_number && exactly::<TokenRecord>(row).is_some(),
+        b'w' => name.len() == size_of::<u16>() && row.is_empty(),
         b'x' => name.len() == 2 * size_of::<u64>() && row.is_empty(),
         b'u' => name.len() >= 2 + size_of::<UploadId>() && exactly::<Pending>(row).is_some(),
         _ => false,

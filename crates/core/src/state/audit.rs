@@ -43,6 +43,7 @@ pub(crate) fn describe_change(change: &Change, next_token: TokenSerial) -> Strin
     match change {
         Change::Drain { set } => format!("drain set {set}"),
         Change::Keep { set } => format!("stop draining set {set}"),
+        Change::ReserveSet { set } => format!("reserve the id of set {set}"),
         Change::Reopen { set } => format!("reopen set {set}"),
         Change::GiveUpLostWrites => "give up the writes that a recovery lost".into(),
         Change::Issue(key) => {

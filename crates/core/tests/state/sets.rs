@@ -79,6 +79,16 @@ fn a_set_is_removed_only_when_draining_and_empty_and_then_for_good() {
 }
 
 #[test]
+fn an_id_is_reserved_only_once_and_not_if_a_set_has_it() {
+    let mut story = guest();
+    let outcomes = [1, 2, 2, u16::MAX].map(|set| change(&mut story, Change::ReserveSet { set }));
+    let taken = || Err(Refusal::SetExists);
+    assert_eq!(outcomes, [taken(), Ok(()), taken(), Err(Refusal::NoSuchSet)]);
+    story.apply(Record::AddSet(SetId(2)));
+    assert!(story.state.meta.catalog.is(SetId(2), Phase::Active));
+}
+
+#[test]
 fn the_first_set_can_be_drained_but_stays_and_some_set_always_takes_values() {
     let mut story = guest();
     assert_eq!(change(&mut story, Change::Drain { set: 0 }), Ok(()));

@@ -24,7 +24,7 @@ use shardwright_runtime::stop::Stop;
 use shardwright_runtime::surroundings::IndexDir;
 use shardwright_store::{Base, RaftLog, ShareStore, StoreError, archive, note};
 
-use super::generation;
+use super::{generation, newcomer};
 use crate::holder::label::Unlabelled;
 
 pub(super) const IDENTITY: &str = "identity";
@@ -70,6 +70,7 @@ pub(crate) struct Contents {
     /// Only a voter has this.
     pub(crate) durable: Option<VoterStorage>,
     pub(crate) shares: ShareStore,
+    pub(crate) is_newcomer: bool,
 }
 
 /// Prepares the directory of one of a cluster's founding servers. It may wait for the disk.
@@ -88,6 +89,9 @@ pub fn format(
         return Err(Stop::Fatal(format!("the data directory already holds `{name}`; {advice}")));
     }
     Unlabelled::Founded.save(&**disk, identity.owner())?;
+    if !identity.is_voter() {
+        newcomer::mark(identity, &**disk)?;
+    }
     create(identity, generation, Incarnation::FIRST, disk, index)
 }
 
@@ -284,7 +288,7 @@ pub(super) fn load(context: &Context) -> Result<Contents, Stop> {
     let shares =
         ShareStore::open(context.disk.clone(), identity.owner(), context.env.random(), options)?;
     [SUSPECT, SUPERSEDED].into_iter().try_for_each(|name| remove(disk, name))?;
-    Ok(Contents { incarnation, durable, shares })
+    Ok(Contents { incarnation, durable, shares, is_newcomer: newcomer::recall(context)? })
 }
 
 pub(super) fn load_identity(expected: Identity, disk: &dyn Disk) -> Result<Incarnation, Stop> {

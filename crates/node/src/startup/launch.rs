@@ -13,6 +13,7 @@ use shardwright_runtime::rpc::peers::Handler;
 use shardwright_runtime::stop::Stop;
 
 use super::directory::{Contents, retry_while_full};
+use super::newcomer;
 use crate::holder::{Holder, label};
 use crate::keyring::KeyringCache;
 use crate::maintenance::addresses::{self, Moves};
@@ -35,7 +36,7 @@ pub(crate) async fn launch(
     loaded: Loaded,
 ) -> Result<Arc<Server>, Stop> {
     let Loaded { contents, moves } = loaded;
-    let Contents { incarnation, durable, shares } = contents;
+    let Contents { incarnation, durable, shares, is_newcomer } = contents;
     let has_label = retry_while_full(context, label::examine).await?;
     let holder = Holder::new(context, incarnation, shares, has_label);
     holder.recall_accusations().await?;
@@ -50,8 +51,12 @@ pub(crate) async fn launch(
         }
         None => {
             let (subscriber, feed) = Subscriber::connect(context, holder.clone()).await?;
+            let order = Order::Subscriber(subscriber.clone());
+            if is_newcomer {
+                newcomer::admit(context, &order.set_view().catalog).await?;
+            }
             subscriber.start(incarnation, feed);
-            Order::Subscriber(subscriber)
+            order
         }
     };
     holder.start(&order);

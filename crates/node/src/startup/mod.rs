@@ -9,6 +9,7 @@ mod directory;
 mod followed;
 mod generation;
 mod launch;
+mod newcomer;
 mod refounding;
 mod rejoin;
 
@@ -63,7 +64,8 @@ async fn start(context: &Arc<Context>) -> Result<Loaded, Stop> {
     let (identity, env, peers) = (context.identity, &context.env, &context.peers);
     on_disk(context, directory::check_origin).await?;
     // Load these before listening, so that a machine which has been replaced is refused.
-    let moves = on_disk(context, addresses::recall).await?;
+    let recall = |context: &Context| newcomer::recall(context).and(addresses::recall(context));
+    let moves = on_disk(context, recall).await?;
     context.spawn_vital(divergence::publish(context.clone()));
     recall_notes(context).await?;
 

@@ -56,6 +56,7 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         Refusal::IdempotencyMismatch => custom(StatusCode::CONFLICT, "IdempotencyMismatch"),
         Refusal::IndexFull => custom(StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage"),
         Refusal::NoSuchSet => custom(StatusCode::NOT_FOUND, "NoSuchSet"),
+        Refusal::SetExists => custom(StatusCode::CONFLICT, "SetExists"),
         Refusal::LastSet => custom(StatusCode::CONFLICT, "LastSet"),
         Refusal::NoSuchCredential => custom(StatusCode::NOT_FOUND, "NoSuchCredential"),
         Refusal::CredentialExists => custom(StatusCode::CONFLICT, "CredentialExists"),

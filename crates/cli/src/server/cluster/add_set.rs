@@ -1,7 +1,7 @@
 //! `shardwright cluster add-set`: one more set for a running cluster.
 //!
 //! A formatted server with the cluster's certificate adds its set to the cluster when it starts. So
-//! this command only has to find a set id that has never been used, and write the files.
+//! this command only has to reserve a set id that has never been used, and write the files.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -9,13 +9,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
-use shardwright_client::{ClusterFile, ClusterNode, NodeState, Status};
+use shardwright_client::{Client, ClusterFile, ClusterNode, NodeState, Status};
 use shardwright_core::model::ids::{Place, ServerId, SetId};
 use shardwright_erasure::Shape;
 use tokio::time::{sleep, timeout};
 
 use super::directory::Directory;
-use super::hosts::{self, Host, Hosts, OnHost};
+use super::hosts::{self, Host, Hosts, OnHost, Placement};
 use super::layout::Layout;
 use super::loopback::{Loopback, ensure_ports_free};
 use super::overrides::Overrides;
@@ -72,14 +72,33 @@ pub async fn run(args: Args) -> Result<()> {
         let given = hosts.len();
         ensure!(given == wanted, "a set needs {wanted} in --hosts or --hosts-file, not {given}");
     }
-    let status =
-        fetch_status(&dir.read_cluster_file()?.endpoints(), &dir.client_config(&voter)).await;
+    let (endpoints, key) = (dir.read_cluster_file()?.endpoints(), dir.client_config(&voter));
+    let status = fetch_status(&endpoints, &key).await;
     let status = status.context("cannot learn which sets the cluster has had")?;
 
     let roster_lock = RosterLock::take(dir.path())?;
     let set = unused_set(&dir, shape, &status)?;
-    let addition = Addition { args: &args, dir: &dir, roster_lock, voter, shape, set };
-    if is_local { wait_for(&dir, &addition.here()?).await } else { addition.on(hosts) }
+    let authority = dir.read_authority()?;
+    let mut addition = Addition { args: &args, dir: &dir, roster_lock, voter, shape, set };
+    let client = Client::new(&endpoints, &key)?;
+    // A command that is refused takes no id. Another copy of the directory may have taken this one.
+    let (configs, placements) = loop {
+        let plan =
+            if is_local { addition.plan_here()? } else { addition.plan_on(hosts.clone())? };
+        if client.reserve_set(addition.set.0).await.context("cannot reserve an id for the set")? {
+            break plan;
+        }
+        addition.set = set_after(Some(addition.set.0), shape)?;
+    };
+    dir.populate(&authority, &configs)?;
+    if !is_local {
+        return addition.publish(&configs, &placements);
+    }
+    // `cluster up` starts them.
+    dir.format(&configs)?;
+    addition.roster_lock.note_added(addition.set)?;
+    drop(addition);
+    wait_for(&dir, &configs).await
 }
 
 /// The next set id that has never been used. Both sources are needed: the directory knows of sets
@@ -94,25 +113,26 @@ fn unused_set(dir: &Directory, shape: Shape, status: &Status) -> Result<SetId> {
     let on_disk =
         added.into_iter().chain(removed).chain(dir.last_server()?.map(|id| id.set(shape)));
     let last = on_disk.map(|set| set.0).chain(status.sets.iter().map(|set| set.id)).max();
+    set_after(last, shape)
+}
+
+fn set_after(last: Option<u16>, shape: Shape) -> Result<SetId> {
     let next = last.and_then(|last| last.checked_add(1)).map(SetId);
     next.filter(|set| set.exists_in(shape)).context("the cluster has run out of server ids")
 }
 
 impl Addition<'_> {
-    /// Formats the servers, and leaves it to `cluster up` to start them.
-    fn here(self) -> Result<Vec<Config>> {
-        let mut configs = self.configs(&Loopback::of(&self.voter)?.place(self.set)?)?;
+    fn plan_here(&self) -> Result<(Vec<Config>, Vec<Placement>)> {
+        let placements = Loopback::of(&self.voter)?.place(self.set)?;
+        let mut configs = self.configs(&placements)?;
         configs.iter_mut().for_each(|config| config.peer_labels = self.voter.peer_labels.clone());
         ensure_ports_free(&configs)?;
-        self.dir.populate(&self.dir.read_authority()?, &configs)?;
-        self.dir.format(&configs)?;
-        self.roster_lock.note_added(self.set)?;
-        Ok(configs)
+        Ok((configs, placements))
     }
 
-    fn on(self, hosts: Vec<Host>) -> Result<()> {
-        let Addition { dir, shape, set, .. } = self;
-        let mut nodes = dir.read_cluster_file()?.nodes;
+    fn plan_on(&self, hosts: Vec<Host>) -> Result<(Vec<Config>, Vec<Placement>)> {
+        let Addition { dir, shape, .. } = *self;
+        let nodes = dir.read_cluster_file()?.nodes;
         let mut taken: Vec<_> = nodes.iter().map(|node| node.endpoint.clone()).collect();
         let mut existing = Vec::new();
         for node in nodes.iter().filter(|node| ServerId(node.id).place(shape) == Place(0)) {
@@ -123,19 +143,23 @@ impl Addition<'_> {
         let hosts = self.args.layout.arrange(hosts, shape, &existing, false)?;
         let placements =
             hosts::place(&hosts, shape, self.args.on_host.port, &taken).context("--hosts")?;
-        let configs = self.configs(&placements)?;
-        dir.populate(&dir.read_authority()?, &configs)?;
+        Ok((self.configs(&placements)?, placements))
+    }
+
+    fn publish(self, configs: &[Config], placements: &[Placement]) -> Result<()> {
+        let Addition { dir, set, .. } = self;
         self.roster_lock.note_added(set)?;
-        nodes.extend(init::describe(dir, &configs, &placements));
+        let mut nodes = dir.read_cluster_file()?.nodes;
+        nodes.extend(init::describe(dir, configs, placements));
         dir.publish(&self.voter, nodes)?;
 
         say!("Wrote the files of set {} to {}.\n", set.0, dir.path().display());
-        init::print_instructions(dir, &configs, &placements);
+        init::print_instructions(dir, configs, placements);
         say!("\nThe set joins when its servers start. No other server needs a change.");
         Ok(())
     }
 
-    fn configs(&self, placements: &[hosts::Placement]) -> Result<Vec<Config>> {
+    fn configs(&self, placements: &[Placement]) -> Result<Vec<Config>> {
         let data_base = self.args.on_host.data_dir.as_deref().or(self.voter.data_dir.parent());
         let data_base = data_base.unwrap_or(Path::new(""));
         let mut configs =

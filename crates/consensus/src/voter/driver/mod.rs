@@ -122,9 +122,14 @@ impl Driver {
         let identity = context.identity;
         let doubts = context.peers.doubts();
         let run = context.peers.voting_run();
+        let mut raft = RaftNode::new(id, log, meta.applied, election_ticks);
+        let least_term = context.startup_status.least_term.get();
+        if raft.term() < least_term {
+            raft.enter_term(least_term, None);
+        }
 
         Driver {
-            raft: RaftNode::new(id, log, meta.applied, election_ticks),
+            raft,
             election: Election::new(context.clone()),
             recovery: Recovery::new(
                 identity.shape,

@@ -66,6 +66,7 @@ impl Machine {
         Ok(match change {
             Change::Drain { set } => self.drain(set),
             Change::Keep { set } => self.stop_draining(set),
+            Change::ReserveSet { set } => self.reserve_set(SetId(set))?,
             Change::Reopen { set } => self.reopen(SetId(set)),
             Change::GiveUpLostWrites => Ok(self.give_up_lost_writes()),
             Change::Issue(key) => self.change_keys(|keyring| keyring.issue(key)),

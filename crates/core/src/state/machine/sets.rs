@@ -11,9 +11,24 @@ use super::Machine;
 use crate::flaws::Flaw;
 use crate::model::catalog::{Address, Standing};
 use crate::model::ids::{Incarnation, ServerId, SetId};
+use crate::model::rows;
 use crate::model::set::Set;
+use crate::state::read::Answer;
 
 impl Machine {
+    /// Gives an id to only one of those who ask for it. The set is added when its servers start.
+    pub(super) fn reserve_set(&mut self, set: SetId) -> Answer<bool> {
+        if !set.exists_in(self.meta.shape) {
+            return Ok(Err(Refusal::NoSuchSet));
+        }
+        let row = rows::reserved_set(set);
+        if self.meta.catalog.phases.contains_key(&set) || self.buffer.get::<()>(&row)?.is_some() {
+            return Ok(Err(Refusal::SetExists));
+        }
+        self.buffer.put(row, &());
+        Ok(Ok(true))
+    }
+
     pub(super) fn add_set(&mut self, set: SetId) {
         let shape = self.meta.shape;
         if set.exists_in(shape) && !self.meta.catalog.phases.contains_key(&set) {

@@ -126,6 +126,11 @@ pub enum FollowReply {
     Unknown,
     Removed,
     Update(Box<Update>),
+    /// The asker has followed a history that an operator has given up.
+    GivenUp {
+        /// F+1 other servers of its set follow the one that was kept, so it is to do the same.
+        may_forget: bool,
+    },
 }
 
 /// A later state of one set.
