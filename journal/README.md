@@ -151,6 +151,9 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [Objects with `café` in a header, or with 100 headers, were never backed up](bug-mirror-odd-headers.md)
 - [A key that could not be copied kept others out of the backup](bug-mirror-bad-key-holds-others.md)
 - [A frozen server of the destination undid the mirror's later writes](bug-mirror-late-write.md)
+- [A write that another store carried out very late stayed in the copy](bug-mirror-very-late-write.md)
+- [A restore took a lost value for the one before, if the two had one MD5](bug-restore-trusts-md5.md)
+- [An append was taken for a repeat of another value with its MD5](bug-repeat-trusts-md5.md)
 - [A deleted object stayed in the copy, behind a listing](bug-mirror-put-behind-listing.md)
 - [`mirror --once` exited with 0 when it was stopped](bug-mirror-stopped-exits-0.md)
 - [The mirror did not check an object that it copied in parts](bug-mirror-unchecked-parts.md)

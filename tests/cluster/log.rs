@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use shardwright_client::{Error, LogLine, LogOp, LogQuery, Position, Result};
 
-use crate::harness::{BUCKET, Cluster, refusal};
+use crate::harness::{BUCKET, Cluster, colliding, refusal};
 
 fn oldest(read: Result<Vec<LogLine>>) -> Option<Position> {
     let Err(Error::Refused(refusal)) = read else { return None };
@@ -119,4 +119,13 @@ async fn a_follower_sees_each_line_once_while_every_server_in_turn_is_killed() {
         cluster.start(&[id]);
         cluster.serving().await;
     }
+}
+
+#[tokio::test]
+async fn another_value_with_the_same_md5_is_no_repeat() {
+    let cluster = Cluster::new(1).await;
+    let append = async |letter| cluster.client().append_once("key", colliding(letter)).await;
+    let first = append('A').await.unwrap();
+    assert!(append('E').await.unwrap_err().has_code("IdempotencyMismatch"));
+    assert_eq!(append('A').await.unwrap(), first);
 }

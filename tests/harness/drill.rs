@@ -58,7 +58,7 @@ pub async fn drill(destination @ (endpoint, key): (&str, &Config)) {
 
     source.kill(&source.running());
     source.wipe(&[1, 2]);
-    succeeds(shardwright("cluster recover --yes --dir").arg(source.site.dir())).await;
+    run_runbook(&source, "**On one machine,** as with `cluster up`", "cluster recover").await;
     source.start(&source.all());
     source.serving().await;
     assert_eq!(mirror.exit().await.code(), Some(1));
@@ -77,6 +77,28 @@ pub async fn drill(destination @ (endpoint, key): (&str, &Config)) {
         assert!(restored[&key] == object, "{key:?} has {:?}, not {:?}", restored[&key].0, object.0);
     }
     assert_same((&source.client(), BUCKET), (&copy, BUCKET)).await;
+
+    // Nothing that was restored rests on the shares that are now freed, and the mirror goes on.
+    run_runbook(&source, "**Afterwards,** in either case", "shardwright").await;
+    succeeds(shardwright("cluster give-up --yes --dir").arg(source.site.dir())).await;
+    let _mirror = start(&source, &mut following);
+    values.overwrite(&source.client(), keys("overwritten deleted")).await;
+    caught_up(&source).await;
+    values.check(&source.client()).await;
+    assert_same((&source.client(), BUCKET), (&copy, BUCKET)).await;
+}
+
+/// Runs those commands of a block in "The first set is lost" that have `word` in them.
+async fn run_runbook(cluster: &Cluster, before_block: &str, word: &str) {
+    let (_, rest) = include_str!("../../docs/operations.md").split_once(before_block).unwrap();
+    let block = rest.split("```").nth(1).unwrap();
+    let lines = Vec::from_iter(block.lines().filter(|line| line.contains(word)));
+    assert!(!lines.is_empty(), "the runbook has changed");
+    let script = (lines.join("\n"))
+        .replace("shardwright-data", cluster.site.dir().to_str().unwrap())
+        .replace("shardwright ", &format!("{} ", binary().display()));
+    let mut shell = Command::new("sh");
+    succeeds(shell.args(["-ec", &script]).env("SHARDWRIGHT_CLUSTER", cluster.site.dir())).await;
 }
 
 /// Kills the source's leader and the mirror under load. Returns what was acknowledged.

@@ -40,7 +40,7 @@ pub use process::{Process, fails, shardwright, succeeds};
 pub use shim::{DriveFault, RAFT_LOG, SHARES, Shim};
 pub use site::Site;
 pub use up::Up;
-pub use values::{BUCKET, Value, Values, long_key};
+pub use values::{BUCKET, Value, Values, colliding, long_key};
 
 pub const KIB: usize = 1 << 10;
 pub const MIB: usize = 1 << 20;

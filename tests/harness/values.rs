@@ -136,3 +136,11 @@ impl Values {
         Ok(())
     }
 }
+
+/// Two values with one MD5, for the letters `A` and `E`. They are a published collision of 72 bytes
+/// and MD5's own padding, so it lasts whatever follows.
+pub fn colliding(letter: char) -> Vec<u8> {
+    let end = "cKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak";
+    let text = format!("TEXTCOLLBYfGiJUETHQ4h{letter}{end}");
+    [text.as_bytes(), &[0x80], &[0; 47], &576u64.to_le_bytes()].concat()
+}

@@ -113,7 +113,7 @@ pub enum Command {
     /// Removes a key. As in S3, it succeeds even if the key holds nothing.
     Delete { key: Key, condition: Condition },
     /// Appends the uploaded value to the log. A repeat with the same `idempotency_key` and the
-    /// same value gets the first one's position.
+    /// same value gets the first one's position. See [`seal`] for what the same value is.
     Append { attributes: Attributes, idempotency_key: Option<String> },
     /// Forgets the lines and appended values before a position. Objects stay.
     Trim { before: Position },
@@ -122,6 +122,19 @@ pub enum Command {
     /// A put, a delete or a part of which a load balancer may have sent several copies. The first
     /// to be ordered is carried out, and the others get its result.
     Once { id: WriteId, command: Box<Command> },
+}
+
+/// Adds the SHA-256 of an append's value to its idempotency key, since two values can be made to have
+/// one MD5. A client's key has no zero byte, and neither has any that an earlier release has logged.
+pub fn seal(idempotency_key: &str, sha256: [u8; 32]) -> String {
+    let half = u128::from_be_bytes(*sha256.first_chunk().expect("it has 16 bytes"));
+    format!("{idempotency_key}\0{half:x}")
+}
+
+/// The client's key, and a tag that stands for the value if the key has been [sealed](seal).
+pub fn unseal(idempotency_key: &str) -> (&str, Option<Etag>) {
+    let tag = |hex| u128::from_str_radix(hex, 16).ok().map(|half| Etag::of(half.to_be_bytes()));
+    idempotency_key.split_once('\0').map_or((idempotency_key, None), |(key, hex)| (key, tag(hex)))
 }
 
 /// What the copies of one write have in common.

@@ -34,7 +34,7 @@ pub use access::{
 };
 pub use command::{
     Attributes, Change, Command, Condition, Etag, ExpectedFields, Key, LEASE_HEADER, LEASE_KEY,
-    MAX_STORED_HEADERS, Sent, WriteId,
+    MAX_STORED_HEADERS, Sent, WriteId, seal, unseal,
 };
 pub use config::{
     BucketConfig, BucketSetting, CorsRule, LifecycleRule, Lifetime, Policy, PrefixPattern,

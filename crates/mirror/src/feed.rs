@@ -23,7 +23,7 @@ use crate::{Mirror, RETRY_DELAY};
 const PAGE_LINES: usize = 1000;
 /// The log is polled and not followed as a stream, because a page that is short proves that it has
 /// every write acknowledged before it was asked for. That is what makes the lag exact.
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How often a bucket that the destination has refused is asked for again.
 const REFUSED_BUCKET_DELAY: Duration = Duration::from_secs(10);
 /// With this many keys pending, the rest wait in the source's log.
@@ -42,6 +42,8 @@ pub struct Feed<'a> {
     is_replaying: bool,
     /// If the previous run crashed, the time after which its last writes can no longer take effect.
     crash_settles_at: Option<Instant>,
+    /// It did, and no page of the log has been read since.
+    follows_crash: bool,
     /// A bucket has been noted or changed, and that is not on disk yet.
     has_unsaved_buckets: bool,
     /// The buckets whose copies are ready for this run's writes.
@@ -67,6 +69,7 @@ impl<'a> Feed<'a> {
             progress,
             is_replaying: true,
             crash_settles_at: mirror.state.late_writes_until(),
+            follows_crash: mirror.state.late_writes_until().is_some(),
             has_unsaved_buckets: false,
             prepared: BTreeSet::new(),
             refused: (BTreeSet::new(), Instant::now()),
@@ -85,9 +88,7 @@ impl<'a> Feed<'a> {
                 }
             }
         }
-        while self.mirror.schedule.lock().pending() > 0 {
-            sleep(POLL_INTERVAL).await;
-        }
+        self.mirror.await_keys().await;
         match self.refused.0.first() {
             Some(bucket) => Err(anyhow!("the bucket {bucket} has not been copied")),
             None => Ok(()),
@@ -185,6 +186,11 @@ impl<'a> Feed<'a> {
         }
         let again_at = self.crash_settles_at.filter(|&at| self.is_replaying && Instant::now() < at);
         self.is_replaying &= !is_at_end;
+        if std::mem::take(&mut self.follows_crash) {
+            // A write that was hanging then had held the position back, so it is in the first page.
+            let unanswered = &mut self.mirror.state.known.lock().unanswered;
+            keys.iter().rev().for_each(|(key, _)| unanswered.remember(key));
+        }
         self.schedule(keys, again_at);
         Ok(is_at_end)
     }

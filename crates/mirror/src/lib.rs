@@ -13,7 +13,7 @@
 //!    back, and `sample` that the copy lasts.
 //! 2. `feed` reads the log, and `listing` compares both stores when the log does not reach back far enough.
 //! 3. `schedule` says which key is next and how far all are done, and `workers` takes keys from it.
-//! 4. `copier` brings one key up to date, through `destination`.
+//! 4. `copier` brings one key up to date, through `destination`. `unanswered` looks out for late writes.
 //! 5. `state` keeps that progress in a file.
 //!
 //! `restore` copies in the other direction, after a disaster. `trail` keeps notes for it.
@@ -29,6 +29,7 @@ mod schedule;
 mod state;
 mod stores;
 mod trail;
+mod unanswered;
 mod workers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -56,6 +57,8 @@ use crate::workers::Workers;
 pub const LATE_WRITE_WINDOW: Duration = Duration::from_secs(30);
 const SAVE_INTERVAL: Duration = Duration::from_millis(250);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
+/// How many keys with unanswered writes are compared again in that time.
+const RECHECKED_KEYS: usize = 16;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How long a stop waits for the keys that are being copied, and then for leases to end.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -231,6 +234,8 @@ impl Mirror {
         self.save(false).await?;
         let catch_up = async {
             feed.run().await?;
+            unanswered::recheck(self, &sampler, usize::MAX).await?;
+            self.await_keys().await;
             self.check_none_given_up()?;
             sample::check_every_bucket(self, &sampler, true).await
         };
@@ -318,6 +323,13 @@ impl Mirror {
         Copier::new(&stores.source, &stores.destination, &self.shared)
     }
 
+    /// Waits until every key that has been scheduled is done or given up.
+    async fn await_keys(&self) {
+        while self.schedule.lock().pending() > 0 {
+            sleep(feed::POLL_INTERVAL).await;
+        }
+    }
+
     fn check_none_given_up(&self) -> Result<()> {
         let schedule = self.schedule.lock();
         let mut keys = schedule.given_up();
@@ -358,7 +370,8 @@ impl Mirror {
     async fn keep_sampling(&self, sampler: &Copier) -> Result<()> {
         loop {
             sleep(SAMPLE_INTERVAL).await;
-            match sample::check_next_page(self, sampler).await {
+            let rechecked = unanswered::recheck(self, sampler, RECHECKED_KEYS).await;
+            match sample::check_next_page(self, sampler).await.and(rechecked) {
                 Err(error) if error.is::<Doubt>() || is_other_cluster(&error) => return Err(error),
                 Err(error) => self.warn(&error),
                 Ok(()) => {}

@@ -113,6 +113,10 @@ async fn check_page(mirror: &Mirror, copier: &Copier, cursor: &Cursor) -> Result
 
     for suspect in suspects.into_iter().take(MAX_SUSPECTS) {
         let key = Key { bucket: bucket.clone(), key: suspect.key.clone() };
+        // The mirror's own late write may have done that, and is put right.
+        if mirror.state.known.lock().unanswered.contains(&key) {
+            continue;
+        }
         // This comes after the copy's listing, so it shows that the key had not changed by then.
         let Some((original, _)) = copier.head_original(&key).await? else { continue };
         if original.position > copied_up_to(&progress, bucket, &key.key) {

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shardwright_client::{ClusterIdentity, LogLine, Mark, Position};
 
+use crate::unanswered::Unanswered;
 use crate::{LATE_WRITE_WINDOW, Totals};
 
 const NAME: &str = "progress.json";
@@ -108,6 +109,9 @@ pub struct Known {
     /// not after a crash.
     #[serde(default)]
     pub reach: Option<Position>,
+    /// The keys that a write without a lease may yet change.
+    #[serde(default)]
+    pub unanswered: Unanswered,
     /// Where the copy is [sampled](crate::sample) next.
     #[serde(default)]
     pub sampled: Cursor,

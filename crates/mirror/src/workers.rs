@@ -98,9 +98,13 @@ impl<'a> Workers<'a> {
         let is_hopeless = |error: &anyhow::Error| {
             mirror.options.once && (task.failures + 1 >= MAX_FAILURES || error.is::<Differs>())
         };
+        let is_unanswered = copier.take_unanswered_write();
+        if is_unanswered {
+            mirror.state.known.lock().unanswered.remember(&task.key);
+        }
         let mut schedule = mirror.schedule.lock();
         let is_given_up = outcome.as_ref().is_err_and(is_hopeless);
-        if copier.take_unanswered_write() {
+        if is_unanswered {
             mirror.state.expect_late_writes(now + LATE_WRITE_WINDOW);
             self.unanswered.insert(task.key.clone(), now + LATE_WRITE_WINDOW);
         }

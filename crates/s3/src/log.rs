@@ -10,7 +10,7 @@ use hyper::header::ETAG;
 use s3s::{S3Error, S3Result, s3_error};
 use serde::Serialize;
 use serde_json::json;
-use shardwright_api::{Author, Command, Line, LogRequest, Op, Position, Service};
+use shardwright_api::{Author, Command, Line, LogRequest, Op, Position, Service, seal};
 use tokio::time::timeout;
 
 use crate::auth::access;
@@ -46,7 +46,11 @@ pub async fn append(
         return Err(s3_error!(InvalidArgument, "Idempotency-Key must have 1 to {most} bytes"));
     }
     let headers = stored::encode(request)?;
+    if idempotency_key.is_some() {
+        payload.compute_sha256();
+    }
     let (upload, verified) = payload.upload(service).await?;
+    let idempotency_key = idempotency_key.zip(payload.sha256).map(|(key, hash)| seal(&key, hash));
     let attributes = stored::attributes(headers, &verified);
     let position = upload.finish(Command::Append { attributes, idempotency_key }).await;
     let mut reply = written(position.map_err(from_service)?);

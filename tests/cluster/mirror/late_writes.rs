@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use super::proxy::{Withheld, disguised, serve, withholding};
 use super::{assert_complete_as_claimed, assert_copied, command, command_through, put, value};
 use crate::harness::mirror::{self, caught_up, progress, start};
-use crate::harness::{BUCKET, Cluster, MIB, eventually, fails, succeeds};
+use crate::harness::{BUCKET, Cluster, MIB, colliding, eventually, fails, succeeds};
 
 async fn holds(copy: &Cluster, expected: &str) {
     eventually(&format!("the copy to hold {expected}"), async || {
@@ -34,6 +34,32 @@ async fn a_write_that_reaches_the_copy_after_a_later_one_is_undone_before_the_co
     assert_complete_as_claimed(&source, &copy).await;
     caught_up(&source).await;
     assert_copied(&source, &copy).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_that_reaches_another_store_after_the_copy_is_complete_is_undone_too() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    let (proxy, mut withheld) = withholding(&copy, format!("PUT /{BUCKET}/key"), disguised).await;
+    let mut command = command_through(&source, (&proxy, &copy), "");
+    let mut mirror = start(&source, &mut command);
+    caught_up(&source).await;
+    put(&source, "key", "late").await;
+    let Withheld { request, answer } = withheld.recv().await.unwrap();
+    drop(answer);
+    source.client().delete(BUCKET, "key").await.unwrap();
+    caught_up(&source).await;
+    assert!(mirror.stop(Signal::TERM).await.success());
+
+    let land = async || assert!(request.send(copy.endpoint(0)).await.starts_with(b"HTTP/1.1 200"));
+    land().await;
+    succeeds(command_through(&source, (&proxy, &copy), "").arg("--once")).await;
+    assert_copied(&source, &copy).await;
+
+    let _mirror = start(&source, &mut command);
+    put(&source, "key", "newer").await;
+    caught_up(&source).await;
+    land().await;
+    holds(&copy, "newer").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -132,12 +158,7 @@ async fn a_part_that_was_misread_does_not_become_an_object_of_the_copy() {
 #[tokio::test]
 async fn a_value_is_copied_although_it_has_the_md5_of_the_one_that_it_replaced() {
     let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
-    // A published collision of 72 bytes. With MD5's own padding, it lasts whatever follows.
-    let with = |letter| {
-        let end = "cKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak";
-        let text = format!("TEXTCOLLBYfGiJUETHQ4h{letter}{end}");
-        [text.as_bytes(), &[0x80], &[0; 47], &576u64.to_le_bytes(), &vec![0; 9 * MIB]].concat()
-    };
+    let with = |letter| [colliding(letter), vec![0; 9 * MIB]].concat();
     let mut etags = Vec::new();
     for (letter, is_trimmed) in [('A', false), ('E', false), ('A', true)] {
         etags.push(source.client().put(BUCKET, "key", with(letter)).await.unwrap().etag);

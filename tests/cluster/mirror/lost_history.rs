@@ -11,7 +11,7 @@ use super::restore::{assert_holds, recover, stop_the_survivor, with_dedicated_vo
 use super::{assert_copied, command, command_through, put, value};
 use crate::harness::drill::restore_as_documented;
 use crate::harness::mirror::{caught_up, start};
-use crate::harness::{BUCKET, Cluster, eventually, fails, files, succeeds};
+use crate::harness::{BUCKET, Cluster, colliding, eventually, fails, files, succeeds};
 use crate::recovery::doubtful_writes::{log_without_committing, recover_from};
 
 /// Copies the disk of a server that is stopped.
@@ -132,4 +132,16 @@ async fn a_restore_brings_back_a_lost_write_of_a_value_that_its_key_had_had_befo
     recover(&mut source).await;
     succeeds(&mut command(&source, &copy, "--restore --delete-extra")).await;
     assert_holds(&source, "switch=on stuck=off").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_brings_back_a_lost_value_that_has_the_md5_of_the_one_before() {
+    let (mut source, copy) = (with_dedicated_voters().await, Cluster::new(1).await);
+    source.client().put(BUCKET, "key", colliding('A')).await.unwrap();
+    stop_the_survivor(&mut source).await;
+    source.client().put(BUCKET, "key", colliding('E')).await.unwrap();
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    recover(&mut source).await;
+    restore_as_documented(&source, (copy.endpoint(0), &copy.credentials())).await;
+    assert_eq!(source.client().get(BUCKET, "key").await.unwrap().unwrap().bytes, colliding('E'));
 }

@@ -50,7 +50,7 @@ fn lookup(action: &Action) -> Option<Lookup> {
             | Command::Delete { key, .. }
             | Command::Multipart { key, .. } => Some(Lookup::Value(rows::object(key))),
             Command::Append { idempotency_key: Some(key), .. } => {
-                Some(Lookup::Other(rows::idempotency(key)))
+                Some(Lookup::Other(rows::idempotency(shardwright_api::unseal(key).0)))
             }
             _ => None,
         },

@@ -217,6 +217,16 @@ fn an_idempotency_key_appends_one_value_once() {
 }
 
 #[test]
+fn a_sealed_key_is_a_repeat_of_one_that_an_earlier_release_stored() {
+    let mut story = Story::new();
+    let sealed = |tag, key| append(tag, Some(&shardwright_api::seal(key, [tag + 100; 32])));
+    assert_eq!(
+        story.write([append(1, Some("x")), sealed(1, "x"), sealed(2, "x")]),
+        [Ok(Position(2)), Ok(Position(2)), Err(Refusal::IdempotencyMismatch)]
+    );
+}
+
+#[test]
 fn sessions_and_their_outcomes_do_not_pile_up() {
     let mut story = Story::new();
     let meta_bytes = |story: &Story| story.state.meta.encode().len();

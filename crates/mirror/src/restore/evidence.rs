@@ -196,8 +196,13 @@ impl Evidence {
         if copied.is_some() && loss.is_some_and(|&(_, loss)| loss == Loss::Gone || is_alike) {
             return Verdict::Restore;
         }
-        if is_alike || position.is_some_and(|at| generation_of(at) >= self.new_generation) {
+        if position.is_some_and(|at| generation_of(at) >= self.new_generation) {
             return Verdict::Keep;
+        }
+        if is_alike {
+            // Two values can be made to have one MD5.
+            let is_lost = copied.and_then(|(info, _)| self.is_from_lost_write(key, &info.etag));
+            return if is_lost == Some(true) { Verdict::Restore } else { Verdict::Keep };
         }
         let changes = self.changed.get(key);
         // Since it holds nothing new, the key was deleted. That may have been the expiry of an old

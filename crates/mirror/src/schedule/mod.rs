@@ -16,7 +16,7 @@ use std::time::Instant;
 pub const MAX_FAILING_KEYS: usize = 100_000;
 
 /// A key of the source.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Key {
     pub bucket: String,
     pub key: String,

@@ -36,7 +36,10 @@ pub struct Payload<'a> {
     raw_body: &'a mut RawBody,
     decoder: Option<Box<Decoder>>,
     undecoded: Bytes,
-    signed_hash: Option<(Sha256, [u8; 32])>,
+    /// The hash so far, if one is wanted, and what the signature says that it must be.
+    hash: Option<(Sha256, Option<[u8; 32]>)>,
+    /// That hash, once the whole body has been verified.
+    pub sha256: Option<[u8; 32]>,
     pub checksums: Checksums,
     /// The class of the write that stores it. If this is `None`, the value's size decides.
     pub class: Option<WriteClass>,
@@ -54,9 +57,9 @@ impl<'a> Payload<'a> {
         claim: Claim,
         limit_bytes: u64,
     ) -> S3Result<Payload<'a>> {
-        let (decoder, signed_hash) = match claim {
+        let (decoder, hash) = match claim {
             Claim::Nothing => (None, None),
-            Claim::Hash(hash) => (None, Some((Sha256::new(), hash))),
+            Claim::Hash(hash) => (None, Some((Sha256::new(), Some(hash)))),
             Claim::Chunks(chain) => (Some(Box::new(Decoder::new(chain))), None),
         };
         // A plain body must match `x-amz-decoded-content-length` too. Otherwise aws-chunked framing
@@ -71,7 +74,8 @@ impl<'a> Payload<'a> {
             raw_body,
             decoder,
             undecoded: Bytes::new(),
-            signed_hash,
+            hash,
+            sha256: None,
             checksums: Checksums::expected_by(headers)?,
             class: None,
             write_id: None,
@@ -79,6 +83,11 @@ impl<'a> Payload<'a> {
             received_bytes: 0,
             limit_bytes,
         })
+    }
+
+    /// Has the content hashed, whether or not it is signed. It must not have been read yet.
+    pub fn compute_sha256(&mut self) {
+        self.hash.get_or_insert_default();
     }
 
     pub fn connection(&self) -> &Arc<Connection> {
@@ -144,7 +153,7 @@ impl<'a> Payload<'a> {
         self.received_bytes += bytes.len() as u64;
         self.check_size()?;
         self.checksums.update(&bytes);
-        if let Some((hash, _)) = &mut self.signed_hash {
+        if let Some((hash, _)) = &mut self.hash {
             hash.update(&bytes);
         }
         Ok(Some(bytes))
@@ -178,7 +187,9 @@ impl<'a> Payload<'a> {
         if self.declared_bytes.is_some_and(|declared| declared != self.received_bytes) {
             return Err(s3_error!(IncompleteBody, "the body is shorter than declared"));
         }
-        if self.signed_hash.take().is_some_and(|(hash, signed)| hash.finalize() != signed) {
+        let (hash, signed) = self.hash.take().unzip();
+        self.sha256 = hash.map(|hash| hash.finalize().into());
+        if signed.flatten().is_some_and(|signed| Some(signed) != self.sha256) {
             let message = "x-amz-content-sha256 does not match the body";
             return Err(custom(StatusCode::BAD_REQUEST, "XAmzContentSHA256Mismatch", message));
         }

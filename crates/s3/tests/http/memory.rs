@@ -103,6 +103,7 @@ impl State {
             Command::Append { attributes, idempotency_key } => {
                 let etag = attributes.etag;
                 let first = idempotency_key
+                    .map(|key| shardwright_api::unseal(&key).0.into())
                     .map_or(position, |k| *self.appended.entry(k).or_insert(position));
                 if first != position {
                     let same = self.values[&first].0.attributes.etag == etag;

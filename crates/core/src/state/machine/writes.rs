@@ -218,13 +218,15 @@ impl Machine {
         incoming: &mut Incoming,
     ) -> Result<Verdict> {
         let position = self.meta.position + 1;
-        if let Some(key) = idempotency_key {
-            match self.find_idempotency_key(&key)? {
-                Some((first, etag)) if etag == attributes.etag => {
+        if let Some((key, seal)) = idempotency_key.as_deref().map(shardwright_api::unseal) {
+            let own_tag = seal.unwrap_or(attributes.etag);
+            match self.find_idempotency_key(key)? {
+                // An earlier release may have stored the first, by its MD5.
+                Some((first, tag)) if tag == own_tag || tag == attributes.etag => {
                     return Ok(Verdict::Done(first));
                 }
                 Some(_) => return Ok(Verdict::Refused(Refusal::IdempotencyMismatch)),
-                None => self.record_idempotency_key(key, attributes.etag),
+                None => self.record_idempotency_key(key.into(), own_tag),
             }
         }
         let (size, etag) =

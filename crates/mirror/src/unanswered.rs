@@ -1,0 +1,87 @@
+//! Looking again, for as long as they are remembered, at the keys whose writes were never answered.
+//!
+//! A write to a store that has no leases cannot be called off. The position waits
+//! [a while](crate::LATE_WRITE_WINDOW) for it, but no time is long enough. So the mirror cannot keep
+//! such a write from spoiling its key, and can only find that and put it right.
+
+use std::collections::VecDeque;
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use shardwright_client::Position;
+
+use crate::Mirror;
+use crate::copier::{Copier, is_same};
+use crate::schedule::{Approach, Key};
+
+const MAX_KEYS: usize = 1000;
+const KEYS_AT_ONCE: usize = 16;
+
+/// The latest such keys, the oldest first.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Unanswered {
+    entries: VecDeque<Entry>,
+    /// How many have been compared in this run. They take turns.
+    #[serde(skip)]
+    compared: usize,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Entry {
+    #[serde(flatten)]
+    key: Key,
+    /// The value that was copied again at its last turn. If that has not made the two alike, the store
+    /// has ETags or headers of its own, and copying it at every turn would do no good.
+    recopied: Option<Position>,
+}
+
+impl Unanswered {
+    pub fn remember(&mut self, key: &Key) {
+        self.entries.retain(|entry| entry.key != *key);
+        self.entries.push_back(Entry { key: key.clone(), recopied: None });
+        self.entries.drain(..self.entries.len().saturating_sub(MAX_KEYS));
+    }
+
+    pub fn contains(&self, key: &Key) -> bool {
+        self.entries.iter().any(|entry| entry.key == *key)
+    }
+
+    fn next(&mut self, most: usize) -> Vec<Entry> {
+        let (first, len) = (self.compared, self.entries.len());
+        self.compared += most.min(len);
+        (first..self.compared).map(|turn| self.entries[turn % len].clone()).collect()
+    }
+
+    fn update(&mut self, key: &Key, recopied: Option<Position>) {
+        let entries = self.entries.iter_mut().filter(|entry| entry.key == *key);
+        entries.for_each(|entry| entry.recopied = recopied);
+    }
+}
+
+/// Compares up to `most` of them, and schedules those that differ.
+pub async fn recheck(mirror: &Mirror, copier: &Copier, most: usize) -> Result<()> {
+    let entries = mirror.state.known.lock().unanswered.next(most);
+    let recheck = async |Entry { key, recopied }| {
+        let Some(name) = mirror.options.copy_of(&key.bucket) else { return Ok(()) };
+        let (copy, original) =
+            (copier.head_copy(&key, name).await?, copier.head_original(&key).await?);
+        let (differs, recopied) = match (copy, original) {
+            (Some(copy), Some(original)) if is_same(&original, &copy) => (false, None),
+            (Some((copy, _)), Some((original, _))) => {
+                (copy.size != original.size || recopied != original.position, original.position)
+            }
+            (copy, original) => (copy.is_some() || original.is_some(), None),
+        };
+        mirror.state.known.lock().unanswered.update(&key, recopied);
+        if differs {
+            let mut schedule = mirror.schedule.lock();
+            let latest = schedule.latest().clone();
+            schedule.add(vec![(key, Approach::Replace)], latest, None);
+            mirror.scheduled.notify_one();
+        }
+        Ok(())
+    };
+    stream::iter(entries).map(recheck).buffer_unordered(KEYS_AT_ONCE).try_collect().await
+}
