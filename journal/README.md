@@ -88,6 +88,7 @@ In this order, they explain why the system is as it is.
 - [Assertions, and invalid messages from peers](assertions.md)
 - [The load generator](load-generator.md), and [one test command](test-command.md)
 - [Earlier bugs, and the tests that guard against them](bugs.md)
+- [Suspects, and what became of each](suspects.md)
 
 ## Bugs
 
