@@ -20,6 +20,10 @@ pub trait Disk: Send + Sync + 'static {
     fn birth(&self, _path: &str) -> io::Result<Option<u64>> {
         Ok(None)
     }
+    /// Whether a name is a symbolic link, so that its bytes may lie on another disk.
+    fn is_link(&self, _path: &str) -> io::Result<bool> {
+        Ok(false)
+    }
     /// Unlinks a file. Whoever has it open can still read it.
     fn remove(&self, path: &str) -> io::Result<()>;
     /// Renames a file within its directory, atomically, in place of any that has the new name.

@@ -3,11 +3,11 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 
-use shardwright_client::DriveState::{Failed, Up};
+use shardwright_client::DriveState::{Failed, Retired, Up};
 
 use super::still::Still;
 use super::{add, mount, unmount};
-use crate::harness::{KIB, files};
+use crate::harness::{KIB, files, succeeds};
 
 /// The server of these tests that has its drives fail.
 const FIRST: usize = 0;
@@ -119,6 +119,46 @@ async fn a_directory_of_shares_that_is_reached_by_two_paths_is_used_once() {
     add(&still.cluster, FIRST, 1).await;
     let shares = [0, 1].map(|number| still.cluster.drive(FIRST, number).join("shares"));
     symlink(&shares[0], &shares[1]).unwrap();
+    still.cluster.start(&[FIRST]);
+    let status = still.cluster.settled().await;
+    let problems = status.nodes[FIRST].drives.iter().filter_map(|drive| drive.problem.as_ref());
+    assert_eq!(problems.filter(|it| it.contains("by another path")).count(), 1, "{status:#?}");
+    still.check_after_restart().await;
+}
+
+#[tokio::test]
+async fn a_drive_to_whose_files_another_has_links_can_be_destroyed_once_it_is_retired() {
+    let mut still = Still::new(1).await;
+    add(&still.cluster, FIRST, 1).await;
+    still.up_with(FIRST, &[Up, Up]).await;
+    still.cluster.kill(&[FIRST]);
+    let drives = [0, 1].map(|number| still.cluster.drive(FIRST, number));
+    for file in files::segments(&drives[0]) {
+        let moved = drives[1].join("shares").join(file.file_name().unwrap());
+        fs::rename(&file, &moved).unwrap();
+        symlink(moved, file).unwrap();
+    }
+    still.cluster.start(&[FIRST]);
+    still.up_with(FIRST, &[Up, Up]).await;
+    succeeds(still.cluster.command("drive retire", FIRST).arg(&drives[1])).await;
+    still.with_drives(FIRST, &[Up, Retired]).await;
+    unmount(&drives[1]);
+    still.check_after_restart().await;
+}
+
+#[tokio::test]
+async fn a_drive_that_has_a_link_to_a_directory_of_anothers_shares_is_not_used_beside_it() {
+    let mut still = Still::new(1).await;
+    add(&still.cluster, FIRST, 1).await;
+    still.up_with(FIRST, &[Up, Up]).await;
+    still.cluster.kill(&[FIRST]);
+    let drives = [0, 1].map(|number| still.cluster.drive(FIRST, number));
+    let [link, moved] = drives.each_ref().map(|drive| drive.join("shares/0001"));
+    fs::create_dir(&moved).unwrap();
+    for file in files::segments(&drives[0]) {
+        fs::rename(&file, moved.join(file.file_name().unwrap())).unwrap();
+    }
+    symlink(moved, link).unwrap();
     still.cluster.start(&[FIRST]);
     let status = still.cluster.settled().await;
     let problems = status.nodes[FIRST].drives.iter().filter_map(|drive| drive.problem.as_ref());

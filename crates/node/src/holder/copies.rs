@@ -4,7 +4,7 @@
 //! elsewhere, and when an operator copies files. One copy is dropped because of another only if
 //!
 //! - the one that is kept has just been read from its device and verified,
-//! - the server wrote that one itself, and
+//! - the server wrote that one itself, and reaches it through no link, and
 //! - nobody else put the dropped one where it is, unless it is being moved away from there.
 //!
 //! Otherwise both stay, and `status` counts them. Whoever made the copy is about to remove one of the
@@ -121,8 +121,8 @@ fn verified_level(shares: &ShareStore, pack: PackId, is_own: bool) -> Option<Lev
     if Flaw::TrustSecondCopy.is_planted() {
         return shares.level(pack);
     }
-    if !is_own {
+    if !is_own || shares.may_be_linked(pack) {
         shares.make_own(pack).ok()?;
     }
-    shares.verify(pack).ok()?
+    shares.verify(pack).ok()?.filter(|_| !shares.may_be_linked(pack))
 }

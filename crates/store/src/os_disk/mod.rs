@@ -133,6 +133,10 @@ impl Disk for OsDisk {
         Ok(since_epoch.map(|time| time.as_nanos() as u64).filter(|&time| time > 0))
     }
 
+    fn is_link(&self, path: &str) -> io::Result<bool> {
+        Ok(fs::symlink_metadata(self.files.locate(path)?)?.is_symlink())
+    }
+
     fn remove(&self, path: &str) -> io::Result<()> {
         self.files.remove(path)
     }
@@ -167,7 +171,7 @@ impl Disk for OsDisk {
         let dir = self.files.locate(path)?;
         let id = id_of(&fs::metadata(&dir)?);
         let mut claimed = self.claimed.lock();
-        if claimed.get(path).is_none_or(|(claimed, _)| *claimed != id) {
+        if claimed.values().all(|(claimed, _)| *claimed != id) {
             let locked = lock(&dir, "another disk, which reaches it by another path")?;
             claimed.insert(path.into(), (id, locked));
         }

@@ -32,6 +32,13 @@ impl ShareStore {
         index.quarantine.entries_of(pack).any(is_suspect)
     }
 
+    /// Whether a held layer of a pack may be behind a link. Its file may then be the very one that
+    /// another disk has, whatever its name says.
+    pub fn may_be_linked(&self, pack: PackId) -> bool {
+        let segments: Vec<_> = self.index.lock().entries_of(pack).map(|it| it.segment).collect();
+        segments.into_iter().any(|id| self.files.may_be_link(id))
+    }
+
     /// Reads a share from the device, through the names that a restart would use. Returns the level
     /// up to which it is intact and durable. A layer that fails is quarantined.
     pub fn verify(&self, pack: PackId) -> Result<Option<Level>> {

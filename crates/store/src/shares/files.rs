@@ -14,11 +14,11 @@ use shardwright_core::dense::DenseMap;
 use shardwright_core::model::ids::Owner;
 use shardwright_env::{Disk, Stamp};
 
-use super::ShareOptions;
 use super::names::{Directory, Kind, Name};
 use super::origin::{Origin, Tags};
 use super::segment::{Segment, SegmentId};
 use super::space::Spare;
+use super::{DIR, ShareOptions};
 use crate::{Result, StoreError};
 
 pub struct Files {
@@ -174,6 +174,24 @@ impl Files {
         self.disk.stamp(&self.path(id, Kind::Segment).ok_or(ErrorKind::NotFound)?)
     }
 
+    /// Whether a segment's name may be a link to a file that another store reads and removes.
+    pub fn may_be_link(&self, id: SegmentId) -> bool {
+        self.path(id, Kind::Segment).is_some_and(|path| self.disk.is_link(&path).unwrap_or(true))
+    }
+
+    /// Reserves `shares/`, so that no other store works on the same files. If one of these
+    /// directories in it is a link into another `shares/`, that is reserved too.
+    pub fn claim(&self, directories: &[Directory]) -> io::Result<()> {
+        self.disk.claim_dir(DIR)?;
+        for path in directories.iter().map(|directory| directory.path()) {
+            let beside = format!("{path}/../../{DIR}");
+            if self.disk.is_link(&path)? && self.disk.stamp(&beside).is_ok() {
+                self.disk.claim_dir(&format!("{path}/.."))?;
+            }
+        }
+        Ok(())
+    }
+
     /// A segment, if it is open already. This does no I/O.
     pub fn cached(&self, id: SegmentId) -> Option<Segment> {
         let cache = &mut *self.cache.lock();
@@ -232,7 +250,8 @@ impl Files {
     /// passes its checksum.
     pub fn reuse(&self, dead: Spare, id: SegmentId, origin: Origin) -> Result<Option<Segment>> {
         let is_free = |it: &Segment| {
-            it.file.size().is_ok_and(|size| size == dead.size) && !it.file.has_other_names()
+            let is_shared = it.file.has_other_names() || self.may_be_link(dead.id);
+            it.file.size().is_ok_and(|size| size == dead.size) && !is_shared
         };
         let Some(spare) = self.open(dead.id).ok().filter(is_free) else {
             return self.remove_spare(dead).map(|()| None);

@@ -137,7 +137,7 @@ impl ShareStore {
     fn discover(&self, last: &mut Directory) -> Result<()> {
         let Some(top) = self.try_list(Directory::TOP)? else { return Ok(()) };
         // Another directory may have been linked or mounted here.
-        if let Err(error) = self.files.disk.claim_dir(DIR)
+        if let Err(error) = self.files.claim(&top.directories)
             && error.kind() == ErrorKind::ResourceBusy
         {
             return Err(StoreError::io(DIR, error));

@@ -54,11 +54,11 @@ pub fn recover(
     step: &dyn Fn(),
 ) -> Result<(ShareIndex, ProgressMark, Scrubber)> {
     files.disk.create_dir(DIR).map_err(|error| StoreError::io(DIR, error))?;
-    files.disk.claim_dir(DIR).map_err(|error| StoreError::io(DIR, error))?;
     let listed = names::list_all(&*files.disk, files.owner, |_| {
         step();
         false
     })?;
+    files.claim(&listed.directories).map_err(|error| StoreError::io(DIR, error))?;
     let mark =
         listed.named(Kind::Progress).filter_map(ProgressMark::from_name).max().unwrap_or_default();
     let mut index = ShareIndex::new(SpaceAccounting::new(options, mark.0));
