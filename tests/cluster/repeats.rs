@@ -58,3 +58,27 @@ async fn a_late_copy_of_a_write_changes_nothing_even_after_a_restart() {
         assert_eq!(value("index.m3u8").await, Some(stored));
     }
 }
+
+#[tokio::test]
+async fn a_copy_that_a_balancer_might_repeat_is_refused() {
+    let cluster = Cluster::new(1).await;
+    let client = cluster.client();
+    let grant = Grant {
+        right: Right::Write,
+        buckets: Some([BUCKET.into()].into()),
+        prefix: Some("".into()),
+    };
+    let wanted = NewCredential::new(CredentialKind::Token, grant);
+    let token = client.create_credential(&wanted).await.unwrap().secret.0;
+    client.put(BUCKET, "source", "earlier").await.unwrap();
+    client.put(BUCKET, "key", "later").await.unwrap();
+    // No balancer's pattern matches every spelling of the parameter.
+    let url =
+        format!("http://{}/{BUCKET}/key?x-amz-copy-%73ource={BUCKET}/source", cluster.endpoint(0));
+    let request = || Request::new("PUT", &url).header(&format!("Authorization: Bearer {token}"));
+    let value = async || client.get(BUCKET, "key").await.unwrap().unwrap().bytes;
+
+    let (status, _) = request().header("Shardwright-Write-Id: 5 balancer 1").send().await;
+    assert_eq!((status, value().await), (400, "later".into()));
+    assert_eq!((request().send().await.0, value().await), (200, "earlier".into()));
+}

@@ -118,6 +118,12 @@ impl Dispatcher {
             Operation::Attributes(key) => {
                 Box::pin(attributes::get(service, key, &head.headers)).await
             }
+            // A second attempt may read another version of the source, so it is not the same write.
+            Operation::Copy(_) if payload.write_id.is_some() => Err(s3_error!(
+                InvalidRequest,
+                "a copy cannot have a Shardwright-Write-Id; behind a load balancer, send \
+                 x-amz-copy-source as a header"
+            )),
             Operation::Copy(copy) => {
                 let service = self.service.clone();
                 Box::pin(copy.run(service, caller, client, &head.headers, query, &self.limits))
