@@ -1,6 +1,6 @@
 //! A server whose time of day is wrong must change no date, and make nothing expire early or late.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::ensure;
 use shardwright_client::{CredentialKind, Grant, IssuedCredential, NewCredential, Right};
@@ -153,4 +153,28 @@ async fn a_server_that_died_with_a_slow_clock_does_not_side_with_the_next_slow_o
     let at = cluster.endpoint(leader);
     assert_eq!(send(at, &token, "PUT", "key", &[]).await, 200);
     assert_eq!(send(at, &token, "GET", "key", &[&since]).await, 200, "it is dated early");
+}
+
+#[tokio::test]
+async fn a_machine_that_was_suspended_beside_a_dead_server_does_not_outvote_the_right_clock() {
+    const SUSPENDED_S: u64 = 6;
+    let (mut cluster, clocks) = start(1).await;
+    cluster.kill(&[0]);
+    let mut command = cluster.command("node", 0);
+    clocks.give(0, &mut command);
+    cluster.start_with(0, command.env("SHIM_STEADY", "1"));
+    cluster.recovered().await;
+    cluster.kill(&[2]);
+    cluster.pause(&[0]);
+    sleep(Duration::from_secs(SUSPENDED_S + 1)).await;
+    clocks.set(0, -(SUSPENDED_S as i64));
+    cluster.resume(&[0]);
+
+    // The first token waits for a leader, and so for pings.
+    issue_token(&cluster, 0, 3600).await;
+    let asked_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    let id = issue_token(&cluster, 0, 3600).await.id;
+    let listed = eventually("a list", async || Ok(cluster.at(1).credentials().await?)).await;
+    let created_ms = listed.iter().find(|it| it.id == id).unwrap().created_ms.unwrap();
+    assert!(created_ms + 2000 > asked_ms, "it is dated {} ms early", asked_ms - created_ms);
 }

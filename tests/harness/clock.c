@@ -1,5 +1,5 @@
 // Preloaded into a program, this shifts its time of day by the number of seconds that is the target
-// of the symbolic link $SHIM_CLOCK. The monotonic clock is left alone.
+// of the symbolic link $SHIM_CLOCK. The monotonic clock is shifted too only if $SHIM_STEADY is set.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -15,7 +15,8 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
     int result = real(clock, time), saved = errno;
     char shift[32] = "";
-    if (clock == CLOCK_REALTIME && readlink(getenv("SHIM_CLOCK"), shift, sizeof shift - 1) > 0)
+    int is_shifted = clock == CLOCK_REALTIME || (clock == CLOCK_MONOTONIC && getenv("SHIM_STEADY"));
+    if (is_shifted && readlink(getenv("SHIM_CLOCK"), shift, sizeof shift - 1) > 0)
         time->tv_sec += atoll(shift);
     errno = saved;
     return result;

@@ -3,9 +3,9 @@
 //! Any F+1 clocks include a right one. So the time is no earlier than one that F+1 have reached, and
 //! no later than one that F+1 have not passed. If all clocks are known, both are the median.
 //!
-//! Every ping brings a reading, which is carried forward by this server's monotonic clock, even if
-//! its sender dies. But a reading that has been outvoted has no further vote: its clock may since have
-//! been put right or turned off, and it must not side with the next that goes wrong.
+//! Every ping brings a reading, which is carried forward by this server's monotonic clock. It goes on
+//! counting after its sender dies only if a majority agreed with it. A wrong clock may since have been
+//! put right or turned off, and must not side with the next that goes wrong.
 //! Deleting needs stronger evidence, which [`Clocks::passed_ms`] gives.
 
 use std::collections::BTreeMap;
@@ -20,7 +20,7 @@ use crate::model::ids::ServerId;
 const ROUNDING_MS: i64 = 2;
 /// A reading is outvoted if it is further than this outside the bounds on the time.
 const TOLERANCE_MS: i64 = 1000;
-/// A reading counts towards [`Clocks::passed_ms`] for this long.
+/// A reading counts for this long towards [`Clocks::passed_ms`], or if no majority agreed with it.
 const FRESH_MS: u64 = 3000;
 /// A step forward counts there only once it has lasted for one or two of these periods. Otherwise
 /// the last reading of a clock that has been put right could join that of one that has gone wrong.
@@ -55,6 +55,14 @@ impl Offset {
         (least <= most).then_some(Offset { least, most })
     }
 
+    /// The offset that has `rank` slower ones.
+    fn ranked(offsets: &[Offset], rank: usize) -> Offset {
+        let nth = |end: fn(&Offset) -> i64| {
+            *Vec::from_iter(offsets.iter().map(end)).select_nth_unstable(rank).1
+        };
+        Offset { least: nth(|it| it.least), most: nth(|it| it.most) }
+    }
+
     fn admits(self, offset: i64) -> bool {
         (self.least - ROUNDING_MS..=self.most + ROUNDING_MS).contains(&offset)
     }
@@ -65,6 +73,16 @@ struct Peer {
     last: Now,
     offset: Offset,
     is_outvoted: bool,
+    /// F+1 clocks agreed on the time when it arrived.
+    is_checked: bool,
+    /// This server's monotonic clock may have stood still since then.
+    may_be_slow: bool,
+}
+
+impl Peer {
+    fn is_fresh(&self, now: Now) -> bool {
+        now.steady_ms.saturating_sub(self.last.steady_ms) < FRESH_MS
+    }
 }
 
 /// What one server knows of its set's clocks.
@@ -91,24 +109,36 @@ impl Clocks {
         let new = Offset { least, most: least + signed(trip_ms) };
         let old = self.peers.get(&peer).map(|peer| peer.offset);
         let offset = old.and_then(|old| old.narrowed_by(new)).unwrap_or(new);
-        self.peers.insert(peer, Peer { last, offset, is_outvoted: false });
+        self.peers.insert(
+            peer,
+            Peer { last, offset, is_outvoted: false, is_checked: false, may_be_slow: false },
+        );
 
-        let voters = || self.peers.values().filter(|peer| !peer.is_outvoted);
-        let offsets = || voters().map(|peer| peer.offset).chain([Offset::exactly(now)]);
-        let [mut least, mut most]: [Vec<_>; 2] =
-            [offsets().map(|it| it.least).collect(), offsets().map(|it| it.most).collect()];
-        least.sort_unstable();
-        most.sort_unstable();
+        let has_vote = |peer: &&Peer| !peer.is_outvoted && (peer.is_checked || peer.is_fresh(now));
+        let voters = || self.peers.values().filter(has_vote);
+        let own = [Offset::exactly(now)];
+        let all: Vec<_> = voters().map(|peer| peer.offset).chain(own).collect();
+        let never_slow = voters().filter(|peer| !peer.may_be_slow);
+        let never_slow: Vec<_> = never_slow.map(|peer| peer.offset).chain(own).collect();
         // With fewer than F+1 clocks, the bounds are the slowest and the fastest of them.
-        let upper = self.faults.min(least.len() - 1);
-        let ranks = [least.len() - 1 - upper, upper];
-        let bounds = ranks.map(|rank| Offset { least: least[rank], most: most[rank] });
+        let lower = Offset::ranked(&all, (all.len() - 1).saturating_sub(self.faults));
+        let upper = Offset::ranked(&never_slow, self.faults.min(never_slow.len() - 1));
+        let bounds = [lower, if upper.most < lower.least { lower } else { upper }];
         let [from, to] = [bounds[0].least.min(bounds[1].least), bounds[0].most.max(bounds[1].most)];
         for Peer { offset, is_outvoted, .. } in self.peers.values_mut() {
             *is_outvoted |= offset.most < from - TOLERANCE_MS || offset.least > to + TOLERANCE_MS;
         }
+        let is_agreed =
+            never_slow.len() > self.faults && bounds[1].least - bounds[0].most <= TOLERANCE_MS;
+        self.peers.entry(peer).and_modify(|peer| peer.is_checked = is_agreed);
         self.bounds = Some(bounds);
         self.passed_ms(now);
+    }
+
+    /// Lets all readings so far bound the time only from below. This machine may have been suspended,
+    /// with its monotonic clock, and they would then be as slow as its own time of day.
+    pub fn doubt(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.may_be_slow = true);
     }
 
     /// The time. It is this server's own wherever the others agree with that, which is more precise.
@@ -139,8 +169,8 @@ impl Clocks {
         if Flaw::ExpireByOwnClock.is_planted() {
             return Some(now.wall_ms);
         }
-        let is_fresh = |last: &Now| now.steady_ms.saturating_sub(last.steady_ms) < FRESH_MS;
-        let readings = self.peers.values().map(|peer| peer.last).filter(is_fresh).chain([now]);
+        let fresh = self.peers.values().filter(|peer| peer.is_fresh(now));
+        let readings = fresh.map(|peer| peer.last).chain([now]);
         let mut readings: Vec<_> = readings.map(|reading| reading.wall_ms).collect();
         readings.sort_unstable();
         let wall_ms = *readings.iter().rev().nth(self.faults)?;
@@ -213,6 +243,40 @@ mod tests {
                 let time = clocks.time(now(steady_ms, 0));
                 assert!((time.earliest_ms..=time.latest_ms).contains(&(TRUE_MS + steady_ms)));
             }
+        }
+    }
+
+    #[test]
+    fn an_old_reading_that_no_majority_agreed_with_does_not_side_with_the_next_wrong_one() {
+        for error_ms in [DAY_MS, -DAY_MS] {
+            let mut clocks = Clocks::new(Shape::new(3).unwrap());
+            clocks.hear(ServerId(2), now(0, error_ms).wall_ms, 0, now(0, 0));
+            hear(&mut clocks, now(FRESH_MS, 0), &[error_ms]);
+            let time = clocks.time(now(FRESH_MS, 0));
+            assert!((time.earliest_ms..=time.latest_ms).contains(&(TRUE_MS + FRESH_MS)));
+        }
+    }
+
+    #[test]
+    fn an_old_reading_that_a_majority_agreed_with_outvotes_a_wrong_clock() {
+        let mut clocks = Clocks::new(Shape::new(3).unwrap());
+        hear(&mut clocks, now(0, 0), &[0, 0]);
+        hear(&mut clocks, now(60_000, 0), &[DAY_MS]);
+        assert_eq!(clocks.time(now(60_000, 0)), Time::exactly(TRUE_MS + 60_000));
+    }
+
+    #[test]
+    fn a_reading_from_before_a_doubt_outvotes_a_slow_clock_and_no_other() {
+        for peer_ms in [-DAY_MS, DAY_MS] {
+            let mut clocks = Clocks::new(Shape::new(3).unwrap());
+            hear(&mut clocks, now(0, 0), &[0, 0]);
+            clocks.doubt();
+            hear(&mut clocks, now(100, 0), &[peer_ms]);
+            let Time { earliest_ms, latest_ms } = clocks.time(now(100, 0));
+            assert_eq!(
+                [earliest_ms, latest_ms],
+                [0, peer_ms.max(0)].map(|ms| now(100, ms).wall_ms)
+            );
         }
     }
 

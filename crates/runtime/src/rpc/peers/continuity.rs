@@ -92,6 +92,7 @@ impl Peers {
             // moved on.
             self.doubts.voting_run.store(self.env.random() ^ clock.sent_us, Ordering::SeqCst);
             self.doubts.count.fetch_add(1, Ordering::SeqCst);
+            self.clocks.lock().doubt();
         }
         (reaction.pings, continuity.is_accepted_by(from))
     }
