@@ -5,6 +5,7 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::time::Duration;
 
 use shardwright_client::Status;
@@ -90,6 +91,29 @@ async fn a_raft_log_that_was_copied_back_by_itself_waits_for_the_holder() {
         files::remove(cluster.data_dir(OLD).join(part));
         files::copy(&cluster.backup_dir(OLD).join(part), &cluster.data_dir(OLD).join(part));
     }
+    loses_nothing(&mut cluster, &values, |cluster| cluster.start(&[HOLDER])).await;
+}
+
+#[tokio::test]
+async fn a_raft_log_that_was_copied_into_its_own_files_waits_for_the_holder() {
+    let (mut cluster, mut values) = crashed().await;
+    cluster.start(&[OLD, HOLDER]);
+    let note = cluster.data_dir(OLD).join(births::NOTE);
+    // The second of two new notes is surely newer than the copy.
+    for _ in 0..2 {
+        let before = fs::read(&note).unwrap();
+        write_in_turn(&cluster, HOLDER, &mut values, 1).await;
+        eventually("a new note", async || {
+            anyhow::ensure!(fs::read(&note)? != before);
+            Ok(())
+        })
+        .await;
+    }
+    cluster.kill(&[OLD, HOLDER]);
+    let [copy, dir] = [&*cluster.backup_dir(OLD), cluster.data_dir(OLD)].map(Path::to_owned);
+    files::copy(&copy.join("raft"), &dir.join("raft"));
+    files::remove(dir.join("index"));
+    files::copy(&copy.join("index"), &dir.join("index"));
     loses_nothing(&mut cluster, &values, |cluster| cluster.start(&[HOLDER])).await;
 }
 

@@ -34,16 +34,17 @@ pub(super) async fn run(shared: Arc<Shared>) -> Result<(), Stop> {
     }
     let mut recorded_at = None;
     loop {
-        let applied = Some(shared.state().meta.applied);
+        let progress = shared.log_progress.load(Ordering::Relaxed);
         if shared.is_copy.load(Ordering::Relaxed) {
             if !on_disk(context, |context| births::are_recorded(&*context.disk)).await? {
                 tracing::warn!("`{}` has been removed, so this voter goes on", births::NOTE);
                 shared.is_copy.store(false, Ordering::Relaxed);
             }
-        } else if recorded_at != applied && !context.peers.is_halted() {
-            let record = |it: &Context| births::record(&*it.disk, it.identity.owner());
+        } else if recorded_at != Some(progress) && !context.peers.is_halted() {
+            let record =
+                move |it: &Context| births::record(&*it.disk, it.identity.owner(), progress);
             match on_disk(context, record).await {
-                Ok(()) => recorded_at = applied,
+                Ok(()) => recorded_at = Some(progress),
                 // The last note still stands, and a failing disk is for the stores to judge.
                 Err(error) => tracing::debug!(%error, "the log's files could not be recorded"),
             }

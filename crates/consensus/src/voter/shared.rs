@@ -64,6 +64,8 @@ pub(super) struct Shared {
     pub(super) copying: Watch<Option<SnapshotProgress>>,
     /// From the writer: the size of the Raft log on disk.
     pub(super) log_disk_bytes: AtomicU64,
+    /// From the writer: the number of the Raft log's durable commits.
+    pub(super) log_progress: AtomicU64,
     /// The checkpoint at which the index has nothing to compact and no tables to free, or else 0.
     pub(super) index_rests_at: AtomicU64,
 }
@@ -98,6 +100,7 @@ impl Shared {
             offered: Watch::new(None),
             copying: Watch::new(None),
             log_disk_bytes: AtomicU64::new(log.disk_bytes()),
+            log_progress: AtomicU64::new(log.progress()),
             index_rests_at: AtomicU64::new(0),
         };
         (Arc::new(shared), inbox)

@@ -36,7 +36,7 @@ impl VoterStorage {
     pub fn load(context: &Context) -> Result<VoterStorage, Stop> {
         let (mut log, mut recovered) =
             RaftLog::open(context.disk.clone(), context.identity.owner())?;
-        let is_copy = births::is_copy(&*context.disk, context.identity.owner())?;
+        let is_copy = births::is_copy(&*context.disk, context.identity.owner(), &log)?;
         let limits = limits_for(&context.settings, context.disk.space()?.total_bytes);
         log.limit_segment_bytes(limits.log_bytes / 4);
         let index = context.index_dir.open()?;

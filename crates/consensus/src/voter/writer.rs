@@ -118,6 +118,7 @@ fn commit(
         outcome.map(|()| None)
     })?;
     shared.log_disk_bytes.store(log.disk_bytes(), Ordering::Relaxed);
+    shared.log_progress.store(log.progress(), Ordering::Relaxed);
     Ok(dead)
 }
 
