@@ -112,4 +112,6 @@ pub enum Refusal {
     Overtaken,
     #[error("another set has that id, or has had it")]
     SetExists,
+    #[error("it is not yet known whether the first attempt's bytes have survived the recovery")]
+    InDoubt,
 }

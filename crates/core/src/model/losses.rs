@@ -43,6 +43,10 @@ pub enum Fallback {
     Part { key: Key, upload: UploadId, number: u16, written: Value, previous: Value },
     /// A value's extent `original` was moved to `copy`.
     Move { name: Name, original: Extent, copy: Extent },
+    /// A part of an upload to `key` was `written` under a number that had none.
+    NewPart { key: Key, upload: UploadId, number: u16, written: Value },
+    /// An append or a completion was `written`, and an idempotency key answers its repeats.
+    Receipt { name: Name, written: Value },
 }
 
 impl Fallback {
@@ -50,15 +54,20 @@ impl Fallback {
     pub(crate) fn row(&self) -> Vec<u8> {
         match self {
             Fallback::Object { key, .. } => rows::object(key),
-            Fallback::Part { upload, number, .. } => rows::part(*upload, *number),
-            Fallback::Move { name, .. } => rows::value(name),
+            Fallback::Part { upload, number, .. } | Fallback::NewPart { upload, number, .. } => {
+                rows::part(*upload, *number)
+            }
+            Fallback::Move { name, .. } | Fallback::Receipt { name, .. } => rows::value(name),
         }
     }
 
     /// Whether that row, which now holds `value`, still has the bytes that the write gave it.
     pub(crate) fn applies_to(&self, value: &Value) -> bool {
         match self {
-            Fallback::Object { written, .. } | Fallback::Part { written, .. } => {
+            Fallback::Object { written, .. }
+            | Fallback::Part { written, .. }
+            | Fallback::NewPart { written, .. }
+            | Fallback::Receipt { written, .. } => {
                 (&value.extents, &value.layout) == (&written.extents, &written.layout)
             }
             Fallback::Move { copy, .. } => value.extents.contains(copy),

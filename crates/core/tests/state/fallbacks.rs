@@ -1,13 +1,13 @@
 //! The writes that a recovery applies in doubt: each is kept or undone, by whether its packs are gone.
 
-use shardwright_api::Name;
+use shardwright_api::{Name, Refusal};
 use shardwright_core::model::ids::PackId;
 use shardwright_core::model::losses::Settlement;
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::{Action, Record};
 use shardwright_core::model::rows::Value;
 
-use crate::story::{Story, delete, key, put};
+use crate::story::{Story, append, delete, key, put};
 use crate::uploads::{complete, part};
 
 impl Story {
@@ -122,4 +122,46 @@ fn a_doubtful_completion_stands_if_only_a_later_move_of_its_part_is_gone() {
     let completed = story.object();
     story.move_value(Name::Part { upload, number: 1 });
     assert_eq!((story.settle(&[story.newest_pack()]), story.object()), (2, completed));
+}
+
+#[test]
+fn a_repeat_of_a_doubtful_append_is_acknowledged_only_with_bytes_that_are_not_gone() {
+    for is_gone in [false, true] {
+        let mut story = Story::new();
+        story.machine.doubt_further_entries();
+        let first = story.write([append(1, Some("key"))])[0].unwrap();
+        let gone = Vec::from_iter(is_gone.then(|| story.newest_pack()));
+        assert_eq!(story.write([append(1, Some("key"))]), [Err(Refusal::InDoubt)]);
+        story.settle(&gone);
+        let repeat = story.write([append(1, Some("key"))])[0].unwrap();
+        assert_eq!(repeat == first, !is_gone);
+        assert_eq!(story.state.meta.retained.idempotency_keys, 1);
+    }
+}
+
+#[test]
+fn a_repeat_of_a_doubtful_completion_succeeds_only_if_that_stands() {
+    for is_gone in [false, true] {
+        let mut story = Story::new();
+        let upload = story.upload([1]);
+        let gone = Vec::from_iter(is_gone.then(|| story.newest_pack()));
+        story.machine.doubt_further_entries();
+        let first = story.write([complete(upload, &[1])])[0];
+        assert_eq!(story.write([complete(upload, &[1])]), [Err(Refusal::InDoubt)]);
+        story.settle(&gone);
+        let expected = if is_gone { Err(Refusal::NoSuchUpload) } else { first };
+        assert_eq!(story.write([complete(upload, &[1])]), [expected]);
+    }
+}
+
+#[test]
+fn a_doubtful_part_whose_bytes_are_gone_leaves_its_upload() {
+    for is_gone in [false, true] {
+        let mut story = Story::new();
+        let upload = story.upload([1]);
+        story.machine.doubt_further_entries();
+        story.write([part(upload, 2)]);
+        let gone = Vec::from_iter(is_gone.then(|| story.newest_pack()));
+        assert_eq!(story.settle(&gone), if is_gone { 1 } else { 2 });
+    }
 }

@@ -1,14 +1,14 @@
 //! Applying the entries that a recovery's source did not know to be committed, so that each write can
 //! still be undone. See [`Fallback`].
 
-use shardwright_api::{Command, Key, Op, Pending, Position, Step, UploadId};
+use shardwright_api::{Command, Key, Name, Op, Pending, Position, Refusal, Step, UploadId};
 
 use super::Machine;
-use super::writes::Incoming;
+use super::writes::{Incoming, Verdict};
 use crate::model::index::Result;
 use crate::model::losses::{Fallback, Settlement};
 use crate::model::record::Action;
-use crate::model::rows::{self, Value};
+use crate::model::rows::{self, ByPosition, Value};
 use crate::state::read::Answer;
 
 /// Whether the entries that are being applied are known to be committed.
@@ -46,6 +46,14 @@ impl Machine {
                 }
                 return Ok(result);
             }
+            Action::Client(Command::Append { idempotency_key: Some(_), .. }) => {
+                let name = Name::Position(self.meta.position + 1);
+                let result = self.apply_action(action, incoming, ops)?;
+                if let Some(written) = self.buffer.get(&rows::value(&name))? {
+                    self.add_fallback(&Fallback::Receipt { name, written });
+                }
+                return Ok(result);
+            }
             Action::Client(command) => match target_of(command) {
                 Some(target) => target,
                 None => return self.apply_action(action, incoming, ops),
@@ -62,14 +70,36 @@ impl Machine {
         let written = self.buffer.get::<Value>(&row)?.filter(|now| Some(now) != previous.as_ref());
         match (written, part, previous) {
             (Some(written), None, previous) => {
-                self.add_fallback(&Fallback::Object { key, written, previous })
+                let name = Name::Key(key.clone());
+                self.add_fallback(&Fallback::Object { key, written: written.clone(), previous });
+                if written.layout.is_some() {
+                    self.add_fallback(&Fallback::Receipt { name, written });
+                }
             }
             (Some(written), Some((upload, number)), Some(previous)) => {
                 self.add_fallback(&Fallback::Part { key, upload, number, written, previous })
             }
-            _ => {}
+            (Some(written), Some((upload, number)), None) => {
+                self.add_fallback(&Fallback::NewPart { key, upload, number, written })
+            }
+            (None, ..) => {}
         }
         Ok(result)
+    }
+
+    /// The answer to a repeat of the append or the completion that has this position. Its client
+    /// will take that to mean that the bytes are safe, so it must wait while they are in doubt.
+    pub(super) fn answer_repeat(&mut self, first: Position) -> Result<Verdict> {
+        if self.meta.additions.losses.fallbacks > 0 {
+            for row in self.view().scan(b"b", b"c") {
+                if let Fallback::Receipt { written, .. } = rows::decode(&row?.1)?
+                    && written.info.position == first
+                {
+                    return Ok(Verdict::Refused(Refusal::InDoubt));
+                }
+            }
+        }
+        Ok(Verdict::Done(first))
     }
 
     fn add_fallback(&mut self, fallback: &Fallback) {
@@ -124,6 +154,28 @@ impl Machine {
                 value.extents.iter_mut().filter(|it| **it == copy).for_each(|it| *it = original);
                 self.buffer.put(row, &value);
                 self.free(&[copy])
+            }
+            (Fallback::NewPart { .. } | Fallback::Receipt { .. }, None) => Ok(()),
+            (Fallback::NewPart { key, upload, .. }, Some(written)) => {
+                let upload_row = rows::upload(&key, upload);
+                let Some(mut pending) = self.buffer.get::<Pending>(&upload_row)? else {
+                    return Ok(());
+                };
+                pending.parts = pending.parts.saturating_sub(1);
+                pending.replaced = pending.replaced.wrapping_add(1);
+                self.buffer.put(upload_row, &pending);
+                self.buffer.remove(row);
+                self.free_value(&written)
+            }
+            // An append's line cannot be taken out of the log, so `lost` goes on listing it.
+            (Fallback::Receipt { .. }, Some(written)) => {
+                let by_position = ByPosition::IdempotencyKeys.key(written.info.position);
+                if let Some(key) = self.buffer.get::<String>(&by_position)? {
+                    self.buffer.remove(rows::idempotency(&key));
+                    self.buffer.remove(by_position);
+                    self.meta.retained.idempotency_keys -= 1;
+                }
+                Ok(())
             }
         }
     }

@@ -95,7 +95,7 @@ impl Machine {
         let receipt = format!("\0{:x}.{:x}", layout.upload, checksum(&upload_row));
         let Some(pending) = self.buffer.get::<Pending>(&upload_row)? else {
             let first = self.find_idempotency_key(&receipt)?.filter(|&(_, first)| first == etag);
-            return Ok(first.map_or(NO_SUCH_UPLOAD, |(position, _)| Verdict::Done(position)));
+            return first.map_or(Ok(NO_SUCH_UPLOAD), |(position, _)| self.answer_repeat(position));
         };
         let Some((parts, size)) = layout.measure().filter(|_| replaced == pending.replaced) else {
             return Ok(Verdict::Refused(Refusal::PartsChanged));

@@ -223,7 +223,7 @@ impl Machine {
             match self.find_idempotency_key(key)? {
                 // An earlier release may have stored the first, by its MD5.
                 Some((first, tag)) if tag == own_tag || tag == attributes.etag => {
-                    return Ok(Verdict::Done(first));
+                    return self.answer_repeat(first);
                 }
                 Some(_) => return Ok(Verdict::Refused(Refusal::IdempotencyMismatch)),
                 None => self.record_idempotency_key(key.into(), own_tag),
