@@ -59,6 +59,8 @@ pub struct Destination {
     /// This client makes one attempt at each request, and turns to another server after a failure.
     pub client: Client,
     pub patience: Duration,
+    /// How long the client waits for a silent server, and how many of the servers may have failed.
+    silences: (Duration, usize),
     leases: Arc<Leases>,
     has_unanswered_write: AtomicBool,
 }
@@ -69,6 +71,7 @@ impl Destination {
         Ok(Destination {
             client: Client::with_retries(&store.endpoints, &store.config, retries)?,
             patience: PATIENCE,
+            silences: (store.config.timeout, store.endpoints.len() / 2),
             leases: leases.clone(),
             has_unanswered_write: AtomicBool::new(false),
         })
@@ -79,10 +82,16 @@ impl Destination {
         &self,
         attempt: impl Fn() -> F,
     ) -> Result<T> {
-        let began = Instant::now();
+        let (mut began, (silence, mut silent_servers)) = (Instant::now(), self.silences);
         let mut backoff = FIRST_BACKOFF;
         loop {
-            match attempt().await {
+            let attempted = Instant::now();
+            let outcome = attempt().await;
+            // One silent server would use up all the patience, although the next may answer.
+            if attempted.elapsed() >= silence && silent_servers > 0 {
+                (began, silent_servers) = (Instant::now(), silent_servers - 1);
+            }
+            match outcome {
                 Err(error) if is_worth_repeating(&error) && began.elapsed() < self.patience => {}
                 outcome => return outcome,
             }
@@ -201,4 +210,30 @@ impl Destination {
 /// Some stores say "slow down" with 429.
 fn is_worth_repeating(error: &Error) -> bool {
     error.is_transient() || error.status() == Some(429)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use shardwright_client::Config;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_request_outlasts_as_many_silent_servers_as_may_fail() {
+        let timeout = Duration::from_secs(1);
+        let endpoints = (1..=5).map(|port| format!("127.0.0.1:{port}")).collect();
+        let store = Store { endpoints, config: Config::new("id", "secret").with_timeout(timeout) };
+        let mut destination = Destination::new(&store, &Arc::default()).unwrap();
+        destination.patience = timeout;
+        let attempts = Cell::new(0);
+        let meet_silence = async || {
+            attempts.set(attempts.get() + 1);
+            sleep(timeout).await;
+            Err::<(), _>(Error::NotSent("it is silent".into()))
+        };
+        assert!(destination.ask(meet_silence).await.is_err());
+        assert_eq!(attempts.get(), 3);
+    }
 }

@@ -9,6 +9,7 @@ use std::fmt::Display;
 use anyhow::{Context, Result, anyhow};
 use shardwright_client::{Client, ClusterIdentity, Error, Mark};
 
+use crate::destination::Destination;
 use crate::history::Proof;
 use crate::listing::Page;
 use crate::state::{Known, Progress, Target, generation_of};
@@ -149,7 +150,8 @@ impl Store {
 
     async fn identified(&self) -> Result<Store> {
         let mut store = self.clone();
-        store.config.cluster = self.client()?.identity().await?;
+        let asker = Destination::new(self, &Default::default())?;
+        store.config.cluster = asker.ask(|| asker.client.identity()).await?;
         Ok(store)
     }
 }
