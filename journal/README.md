@@ -106,6 +106,7 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [A failed drive that returned made its server delete the good shares that had replaced its own](bug-rotten-drive-displaces-repair.md)
 - [A server deleted the files that an operator copied between its drives](bug-copied-files-deleted.md)
 - [A directory of shares that was reached by two paths was emptied](bug-one-directory-two-stores.md)
+- [Retiring a drive destroyed the files to which another drive had links](bug-retired-behind-links.md)
 - [Writes were acknowledged into a file that had lost its name](bug-writes-into-nameless-file.md)
 - [A segment that was put back over an older copy of itself was deleted unread](bug-restored-file-deleted.md)
 - [A drive was `retired` while unread files on it held the only copies](bug-retired-with-unread-files.md)
@@ -119,6 +120,7 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [Full flash was reported as a full index](bug-full-flash-called-full-index.md)
 - [Voters that were still loading were overruled by one old disk](bug-loading-voters-overruled.md)
 - [A log that was restored by copying files overruled a voter that started late](bug-copied-log-overrules-late-voters.md)
+- [A Raft log that was copied back into its own files was not recognised](bug-log-copied-into-its-files.md)
 - [A server that was resumed with its memory was trusted as it was](bug-resumed-server-trusted.md)
 - [A resumed gateway acknowledged a write that never happened](bug-resumed-gateway-reuses-ids.md)
 - [A resumed leader put other entries in the places of committed ones](bug-resumed-leader-rewrites-its-term.md)
@@ -130,8 +132,10 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [`put` stored nothing of a file that has no size](bug-put-of-unsized-file.md)
 - [A repeated trim deleted newer appends](bug-repeated-trim.md)
 - [Behind a balancer, one paused server undid later writes](bug-balancer-repeats-write.md)
+- [Behind a balancer, a copy that named its source in the query undid later writes](bug-balancer-repeats-copy.md)
 - [One wrong clock deleted objects that were seconds old](bug-wrong-clock-expires-early.md)
 - [The old reading of a wrong clock sided with the next wrong clock](bug-old-clock-reading-votes.md)
+- [Old readings that had never been outvoted outvoted the right clock](bug-unchecked-clock-reading-votes.md)
 - [`status --wait-up` vouched for the machine that was being replaced](bug-wait-up-vouches-for-the-old-machine.md)
 - [A set that started before its disks were mounted acknowledged writes that the mounts then hid](bug-late-mount-hides-writes.md)
 - [A label that was left beneath a mount point vouched for a late disk](bug-stale-label.md)
@@ -155,12 +159,14 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [A write that another store carried out very late stayed in the copy](bug-mirror-very-late-write.md)
 - [A restore took a lost value for the one before, if the two had one MD5](bug-restore-trusts-md5.md)
 - [An append was taken for a repeat of another value with its MD5](bug-repeat-trusts-md5.md)
+- [One silent server of the destination made `mirror --once` fail](bug-mirror-gives-up-on-one-silent-server.md)
 - [A deleted object stayed in the copy, behind a listing](bug-mirror-put-behind-listing.md)
 - [`mirror --once` exited with 0 when it was stopped](bug-mirror-stopped-exits-0.md)
 - [The mirror did not check an object that it copied in parts](bug-mirror-unchecked-parts.md)
 - [The mirror skipped a value that had the MD5 of the one before](bug-mirror-trusts-md5.md)
 - [A recovery destroyed an intact value, by applying a write that never committed](bug-recovery-applies-dead-entry.md)
 - [A recovery can give a position to a second write](bug-recovery-reuses-positions.md) (open)
+- [After a recovery, a repeated append was acknowledged although its bytes were gone](bug-recovery-acknowledges-dead-append.md)
 - [A recovery freed the shares of every write that its source had missed](bug-recovery-frees-lost-history.md)
 - [After a fork, another set acknowledged values and dropped them](bug-fork-drops-guest-values.md)
 - [A server that had followed a history that was given up halted the voters again](bug-given-up-history-halts-again.md)

@@ -16,3 +16,5 @@ A copy within the store is no longer repeated, since its second attempt may read
 
 **Tests.** `a_server_that_wakes_from_a_pause_undoes_no_later_write` with both programs, `a_late_copy_of_a_write_changes_nothing_even_after_a_restart`, and
 `a_copy_that_is_older_than_the_ids_kept_is_refused_and_no_other_token_suffers`.
+
+**Tried against it.** Behind both programs, with a paused server and a restart of the others, large and empty values, parts, aborts and forged ids took effect once. [One form of copy did not](bug-balancer-repeats-copy.md).

@@ -9,3 +9,5 @@
 **Cost.** One more pass over each such answer.
 
 **Test.** `a_carriage_return_in_a_key_is_written_so_that_an_xml_parser_keeps_it`.
+
+**Tried against it.** It held in every kind of listing, in markers and delimiters, in batch deletes and in lifecycle rules.

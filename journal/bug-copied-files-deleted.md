@@ -14,3 +14,5 @@ Comparing names would not have been enough: reclaiming soon gives the layers of 
 
 **Tests.** `files_that_are_copied_between_the_drives_of_a_running_server_are_all_kept`, `files_that_are_copied_between_the_drives_of_a_stopped_server_are_all_kept`, `a_file_that_is_copied_to_another_directory_stays_in_both` and
 `a_file_that_is_copied_slowly_from_another_disk_is_left_alone_until_it_is_whole`.
+
+**Tried against it.** On all servers at once, under writes, deletes and restarts, files were copied to another drive and back, and either drive was then retired. Nothing was lost. [Symbolic links](bug-retired-behind-links.md) did break it.

@@ -15,6 +15,8 @@ The note is replaced every 2 s while the log grows, so a copy that is written in
 **Test.** `a_directory_that_was_copied_back_waits_for_the_holder_until_it_has_caught_up`, `a_raft_log_that_was_copied_back_by_itself_waits_for_the_holder`, `a_copied_log_says_why_it_waits_and_goes_on_at_an_operators_word` and
 `voters_that_are_set_to_wait_for_all_lose_nothing_to_an_old_snapshot`. The other tests of old disks remove the note from their copies, and so cover the kind that cannot be recognised.
 
+**Tried against it.** A whole directory that was put back in place by `cp` or `tar` was recognised, also after a second restart. [The log alone was not](bug-log-copied-into-its-files.md).
+
 ## What no rule can do
 
 Take two runs. In the first, F+1 voters restart on current disks, and the other F are dead. Promise 4 says that they serve within 20 s. In the second, the F have committed a write with one of the F+1, which has then gone back to a

@@ -9,3 +9,5 @@
 **Cost.** The target's directory must be writable.
 
 **Test.** `a_get_through_a_link_replaces_its_target_only_if_it_succeeds`.
+
+**Tried against it.** A failed `get` left a chain of links, a hard link and a dangling link as they were.

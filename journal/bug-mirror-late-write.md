@@ -9,3 +9,5 @@
 **Cost.** A new condition in Raft records, and one more lookup for each such write. Up to one pending upload for each worker and bucket. With a Shardwright destination, the position no longer waits 30 s after a fault.
 
 **Test.** `a_cluster_carries_out_no_unanswered_write_once_the_copy_is_complete_even_after_a_crash`.
+
+**Tried against it.** Under puts, copies, uploads, deletes and trims, the mirror and the source's servers were killed while the destination's froze in turn. Both stores were the same whenever a run had succeeded.

@@ -9,3 +9,5 @@
 **Cost.** None. The limit is what could be stored before.
 
 **Test.** `every_header_that_a_server_keeps_is_read_by_the_client_and_copied_as_it_is`.
+
+**Tried against it.** A hundred odd objects came through a mirror and a restore: keys with dots, zero bytes and controls, repeated, empty and binary headers, and uploads with gaps and empty parts. Only the blanks around a header's value went, which HTTP drops.

@@ -9,3 +9,5 @@
 **Cost.** One small read for each file, and a temporary file for an empty one.
 
 **Test.** `put_stores_the_contents_of_a_file_whose_size_says_nothing`.
+
+**Tried against it.** Files of `/proc` and `/sys`, and `/dev/null`, were stored as they read.

@@ -9,3 +9,5 @@
 **Cost.** One more read for a trim, and three if it is beyond the end. `cluster drain` fails if its one attempt gets no answer, and says that it may have happened.
 
 **Test.** `no_attempt_at_a_trim_reaches_beyond_the_end_of_the_log` and `neither_a_drain_nor_its_cancellation_is_repeated_if_it_may_have_happened`.
+
+**Tried against it.** Trims before 0, 1, 2⁶³ and 2⁶⁴−1, and six at once beyond the end while each server in turn was paused, took no later append.

@@ -9,3 +9,5 @@
 **Cost.** A mirror with a new state directory fails on objects that have changed meanwhile, until it is given `--overwrite`. A restore keeps in memory the keys that changed since the copy's position.
 
 **Test.** `a_first_listing_overwrites_nothing_that_differs_unless_it_is_told_to`, `restoring_last_nights_copy_keeps_the_newer_writes_that_a_recovery_has_kept`, `the_drill_with_a_copy_in_another_cluster_ends_with_the_newest_value_of_every_key` and `the_drill_with_a_copy_in_moto_ends_with_the_newest_value_of_every_key`. The last three run the commands of the guide.
+
+**Tried against it.** Twelve random histories of 120 keys, with uploads, repeated values, trims, a killed mirror, an interrupted restore and a second recovery, ended with each key's newest value, or with the key named and a failure.

@@ -9,3 +9,5 @@
 **Cost.** A drive with a file that can never be read stays `retiring` until an operator deletes that file, or unmounts the drive.
 
 **Tests.** `a_drive_is_not_retired_while_it_has_a_file_that_has_never_been_read` and `a_retired_drive_that_still_has_shares_is_taken_back`.
+
+**Tried against it.** All drives of all servers were retired at once, with restarts in the middle, and then destroyed. Nothing was lost, nor were the shares that are kept after a recovery.

@@ -13,3 +13,5 @@ A task of its own does this, so no write waits for it, and the server is not `se
 **Tests.** `a_rotten_drive_that_is_mounted_first_does_not_displace_its_repaired_shares`, `a_rotten_drive_with_more_layers_does_not_displace_its_repaired_shares` and
 `a_file_that_is_put_back_is_not_dropped_for_a_copy_that_has_rotted_unnoticed`.
 The simulator brings drives back rotten: `dropping_a_share_for_a_copy_that_has_not_been_read_is_caught`.
+
+**Tried against it.** Drives were failed, repaired, rotted and brought back on every server, and the drives with the good copies were then retired, with restarts in between. No good copy was dropped.

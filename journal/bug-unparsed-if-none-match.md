@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `a_write_whose_if_none_match_does_not_parse_is_refused`.
+
+**Tried against it.** Fifteen odd values of each of `If-Match` and `If-None-Match`, on puts, copies, completions and deletes, changed nothing that they should have spared.

@@ -22,3 +22,5 @@ A second hard link to every file would survive both, but not `cp`, `rsync --dele
 
 **Tests.** `no_write_is_acknowledged_into_a_segment_that_has_lost_its_name`, `no_write_is_acknowledged_into_a_raft_log_that_has_lost_its_name`, `writes_outlast_an_older_copy_that_is_renamed_just_before_the_server_stops`,
 `an_idle_server_soon_saves_the_writes_that_an_older_copy_lacks`, `an_older_copy_over_a_closed_segment_is_noticed_without_a_read`, and those in `crates/store/src/os_disk/tests.rs`.
+
+**Tried against it.** Every segment and every file of the log and the index was replaced by a copy three times over, on all servers and under writes. Nothing was lost in the restart that followed.
