@@ -44,6 +44,9 @@ pub enum Schedule {
     StaleSubscribers,
     /// Up to F servers lose their shares and are up again, while one gateway's records are held up.
     LateRecords,
+    /// Servers die as a sync of their shares fails, and restart with the unwritten bytes still in
+    /// the cache. Once they are up again, the power goes.
+    FailedSyncs,
 }
 
 impl Schedule {
@@ -55,6 +58,7 @@ impl Schedule {
             (Some(Schedule::FoundDisk), 2),
             (Some(Schedule::LateVolumes), 2),
             (Some(Schedule::LateRecords), 3),
+            (Some(Schedule::FailedSyncs), 2),
             (Some(Schedule::StaleSubscribers), if sets > 1 { 3 } else { 0 }),
         ])
     }
@@ -71,6 +75,7 @@ impl Schedule {
                 Schedule::FoundDisk => stage.found_disk().await,
                 Schedule::LateVolumes => stage.late_volumes().await,
                 Schedule::LateRecords => stage.late_records().await,
+                Schedule::FailedSyncs => stage.failed_syncs().await,
                 Schedule::StaleSubscribers => stage.stale_subscribers().await,
             }
         };
@@ -333,6 +338,25 @@ impl Stage<'_> {
         let clients = self.work(1000);
         cluster.network.cut(&records);
         join(clients, harm).await;
+        self.all_are_up().await;
+    }
+
+    async fn failed_syncs(&mut self) {
+        let cluster = self.cluster;
+        let set = self.rng.pick(&cluster.sets());
+        for _ in 0..3 {
+            let mut victims = self.shuffled(set);
+            let gateway = victims.pop().expect("a set has a server");
+            victims.truncate(1 + self.rng.below(cluster.shape.servers()));
+            victims.iter().for_each(|&id| cluster.disk(id).die_in_failed_sync(Some("shares/")));
+            self.write(gateway).await;
+            self.wait(1000).await;
+            victims.iter().for_each(|&id| cluster.disk(id).die_in_failed_sync(None));
+            self.all_are_up().await;
+        }
+        self.wait(3000).await;
+        cluster.members(set).for_each(|id| cluster.stop(id, End::PowerCut));
+        cluster.members(set).for_each(|id| cluster.start(id));
         self.all_are_up().await;
     }
 
