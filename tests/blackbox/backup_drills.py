@@ -168,6 +168,8 @@ def _note_the_gap(drill, bucket, lacked):
     lines = [json.loads(line) for line in lines]
     gaps = [(before, line) for before, line in zip(lines, lines[1:]) if line["position"] != before["position"] + 1]
     drill.saw("gaps in the log", "after a recovery", [[line["op"], line.get("lost_from", 0) - before["position"]] for before, line in gaps], [["recover", 1]])
+    doubted = [line.get("doubtful_from", line["lost_from"]) for line in lines if line["op"] == "recover"]
+    drill.saw("positions from which readers must read again", lacked, [position <= min(lacked) for position in doubted], [True])
     drill.saw("positions given twice", lacked, [line for line in lines if line["position"] in lacked], [])
     for server, position in itertools.product(drill.everyone, lacked):
         answers = drill.call([server], "GET", LOG, query={"from": position + 1}), drill.call([server], "GET", f"{LOG}/{position}")

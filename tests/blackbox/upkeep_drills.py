@@ -1,6 +1,7 @@
 """Drills of an operator's everyday work, and of the faults and mistakes that can fall into it."""
 
 import collections
+import contextlib
 import json
 import os
 import re
@@ -49,6 +50,35 @@ def fill_the_disks(drill):
             drill.saw("deletes on full disks", key, reader.insist(recorder.delete, key)["status"], 204)
         drill.saw("puts after deletes", len(keys), len(drill.store(8, 2_000_000, seconds=FREEING_S)), 8)
     drill.destroy_disks_once_up()
+
+
+def _take_every_block(path):
+    with open(path, "ab") as filler:
+        for size in (1 << 28, 1 << 24, 1 << 20, 1 << 16, 1 << 12):
+            with contextlib.suppress(OSError):
+                while True:
+                    os.posix_fallocate(filler.fileno(), os.fstat(filler.fileno()).st_size, size)
+        os.fsync(filler.fileno())
+
+
+@plan(has_own_disks=True, tuning={"merge_after_ms": 1000})
+def take_the_last_blocks(drill):
+    """Another program fills every disk to its last block, in the middle of writes. The power fails, and all start on full disks."""
+    victims = []
+    for _ in range(3):
+        drill.felt("values stored", len(drill.store(60, 400_000)))
+        fillers = [Path(node["data_dir"], "filler") for node in drill.cluster.nodes.values()]
+        with ThreadPoolExecutor(len(fillers) + 1) as pool:
+            pool.submit(drill.store, 60, 400_000, seconds=5)
+            list(pool.map(_take_every_block, fillers))
+        drill.note_exits()
+        drill.do("cut_power", drill.everyone)
+        drill.do("restart", drill.everyone)
+        time.sleep(5)
+        for filler in fillers:
+            filler.unlink()
+        drill.demand_service("disks that had been full", drill.everyone)
+        victims = drill.destroy_disks_once_up(sparing=victims)
 
 
 @plan(has_own_disks=True, tuning={"merge_after_ms": 1000})
