@@ -144,19 +144,23 @@ def _has_logged(drill, server, body):
 
 
 def _log_without_committing(drill, path, body):
-    """Kills the voters, and returns the one that led. It dies as soon as it has the put, since it would soon take that back."""
+    """Kills the voters, and returns the one that led. It dies as soon as it has the put, which the others hear of but cannot write."""
     for _ in range(ATTEMPTS):
         leader = drill.await_leader()
         drill.call([leader], "PUT", f"{path}-warm", body=value("warm", len(body)))
-        drill.do("pause", [s for s in drill.voters if s != leader])
+        for server in set(drill.voters) - {leader}:
+            drill.cluster.hang(server, Path(drill.cluster.nodes[server]["data_dir"], "raft"))
+        # They stay in the sync of this write, and so never begin the next.
+        drill.call(drill.sets[1], "DELETE", f"{path}-absent", seconds=0.1)
         with ThreadPoolExecutor(1) as pool:
             put, deadline = pool.submit(drill.call, [leader], "PUT", path, seconds=1, body=body), time.monotonic() + 1
             while not _has_logged(drill, leader, body) and time.monotonic() < deadline:
                 time.sleep(0.002)
             drill.cluster.kill([leader])
-        drill.saw("puts to a leader that was alone", path, put.result().status, None, 503)
+        drill.saw("puts that only the leader could log", path, put.result().status, None, 503)
         drill.do("kill", drill.voters)
-        if _has_logged(drill, leader, body):
+        drill.cluster.cure()
+        if [s for s in drill.voters if _has_logged(drill, s, body)] == [leader]:
             return leader
         drill.do("restart", drill.voters)
     raise SystemExit("no leader has logged the put")
@@ -207,7 +211,7 @@ def _recover(drill, mirror, doubtful, overwritten):
             facts = {"status": answer.status, "got": digest(answer.body), "listed": listed, "freed": key == overwritten}
             note(drill.directory, "recovered", key=key, wanted=wanted[key], **facts)
             if key == doubtful:
-                # The entry's bytes stay in the log's files even if it was taken back, so only its fate shows that it was there.
+                # An entry's bytes stay in the log's files even if it has been replaced, so only its fate shows that it was there.
                 is_undone = any("write_undone" in (drill.cluster.logs / f"node-{s}.log").read_text() for s in drill.voters)
                 drill.felt("such writes that the recovery met", is_undone or answer.body == body or answer.status != 200)
             if answer.status != 200 and key not in (doubtful, overwritten):

@@ -112,6 +112,12 @@ class Sandbox(Cluster):
         directory = self.nodes[server]["data_dir"]
         _run("mount", "-o", "loop,noinit_itable", f"{directory}.image", directory)
 
+    def forget(self, servers):
+        self.kill(servers)
+        for server in servers if self.has_own_disks else []:
+            _run("umount", self.nodes[server]["data_dir"])
+        super().forget(servers)
+
     def wipe(self, server):
         """A file system of its own stays mounted."""
         for path in Path(self.nodes[server]["data_dir"]).iterdir():
