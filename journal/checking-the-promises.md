@@ -1,8 +1,9 @@
 # Checking every promise from outside
 
 Three checks in a row passed while data could be lost, because they lacked the right request or fault. So [the promises](../tests/blackbox/PROMISES.md) were listed afresh and frozen, and the black-box
-checker gained conditional reads and 27 [drills](../tests/blackbox/PROMISES.md#drills), by someone who wrote none of the server. This entry has what it found, with every server as its own process.
-All runs were on four or eight cores of a very busy machine, so the load was light. Builds after `678a4b7` had assertions on.
+checker gained conditional reads and 27 [drills](../tests/blackbox/PROMISES.md#drills), by someone who wrote none of the server. Another 16 drills came later. This entry has what it found, with every server as its own process.
+All runs were on four to eight cores of a very busy machine, so the load was light. `678a4b7` and `ef2b930` were release builds, and those between had assertions on.
+[The latest check](#the-check-of-ef2b930) comes last.
 
 ## Random faults
 
@@ -113,3 +114,60 @@ These runs broke only B5 and K2. The rest follow from the open bugs, each of whi
 | [A set that was down while the voters moved](bug-set-down-while-voters-moved.md) | P1 |
 | [Long keys with four down](bug-long-keys-with-four-down.md) | B5 K2 |
 | [Broken links between sets are not counted](bug-links-between-sets-are-not-counted.md) | T1 T3 T7 |
+
+## The check of `ef2b930`
+
+Every seed was new. No run lost data. There were three findings:
+
+- **[A recovery gave one position to two writes](bug-recovery-reuses-positions.md)** (O12), and a reader of the log was not told.
+- **A value was dated 40 days ahead, and so did not expire** (E3). Two clocks of five were put right just as the leader's and another went wrong. `set_clocks_wrong` met that by chance, and in
+  `pass_wrong_clocks_around` it struck 33 values of 600.
+- **Only 251 of the 282 core tests of ceph/s3-tests passed,** instead of 254: an unquoted tag in a write's `If-None-Match` got 400. That broke `put_object_ifnonmatch_good`, `put_object_if_match` and
+  `multipart_put_object_if_match`. At `fc84d4d` the same 254 pass as before.
+
+| checker | seed | servers | faults | requests | violations |
+|---|---|---|---|---|---|
+| `run` | 4102 | 25, with drives and 12 down | 12 killed and then others; 12 of 13 holders wiped, or their drives lost; an old disk with cut links; rot, then a replacement, wipes and cold starts with old disks beside it; leaders killed and paused; 13 down; 13 wiped | 169,885 | none |
+| `run` | 4110 | 25, with no caches and 12 down | old disks; a rotten log; a lost disk found; interrupted snapshots; restarts beside 12 slow disks, crash loops or few links; hidden logs; strikes during small writes | 150,909 | none |
+| `run` | 4106 | 2 sets of 5, with drives and no caches | 15 kinds, each in both sets at once; a set without a majority; rolling restarts; a set added and drained | 217,168 | none |
+| the second recorder | 4111 to 4115 | 3 or 5 in each of 1 to 3 sets | wrong clocks together with old and empty disks, rot, drives, drains, one-way and lossy links, and over F down | 199,996 | none |
+| the 27 drills | 4101 | 3 or 5 in a set | | 212,667 | E3 |
+| 14 drills | 4108 | 7 in a set | | 102,205 | none |
+| 3 drills | 4116 | 25 | 12 wiped and the power cut during their repair; a resumed voter; 12 destroyed once up | 35,143 | none |
+| the 16 new drills and the recovery's, most of them twice | 4103 to 4120 | 3 or 5 in a set | see [their list](../tests/blackbox/PROMISES.md#drills) | about 180,000 | O12, E3 |
+
+Seed 4102 had 32 clients, which offered 15 MB/s of segments, and settled at 1.99 times its 2.9 GB. After overwrites, deletes, a trim and 12 kills in the middle of uploads, another cluster of 25 settled at 2.00 to 2.02 times.
+
+    python3 tests/blackbox run RECORD --seed 4102 --seconds 1 --drives 2 --processes 2 --threads 16 --mb-per-s 15 --whole-deck --faults \
+        fan_out_then_lose_the_holders cut_off_an_old_disk lose_the_drives_of_the_holders kill_leader pause_leader kill_half_then_the_other \
+        leave_one_holder lose_majority kill_all_and_damage wipe_then_rely_on_them corrupt replace_machines
+
+`recover_from_one_voter` could pass although the survivor did not have the uncommitted write, since the drill looked only for its shares. Now the followers' logs hang, the leader dies as soon as it alone has the entry,
+and the recovery must be seen to keep or undo it.
+
+These were checked by hand, or only in part:
+
+| promise | what was done | what was not |
+|---|---|---|
+| I1, I2 | The tour ran as printed. | It began with the built program, not with `cargo run`. |
+| I3 | | It is the whole test suite, which takes longer than this check did. |
+| I4 | The package was installed, installed again beside its running server, and purged. It asked systemd to start nothing, and left data and keys. Three containers of the image served under Podman, with `--network host`, and one came back by `--restart`. | The unit was only verified, not run. The machine refused Podman's default limits on files and processes, so they were 4,096. There was no Docker daemon. |
+| I5 | The 24 tests of `tests/interop` for S3 clients, encoders, examples, `mc` and the mirror passed. | Runbooks that no drill follows. |
+| P12 | A directory of an unknown version was refused, and left untouched. | No two releases have the same numbers yet. |
+
+| verdict | count | promises |
+|---|---|---|
+| held | 97 | B4 B6 B8 B9 D1 D2 D6 D7 D8 D9 D11 D13 C2 C3 C4 C5 C6 C7 C8 C9 C10 C11 C12 O2 O3 O4 O5 O6 O7 O8 O9 O11 A1 A4 A5 A6 A7 A8 A9 K1 K3 K4 K5 M2 M4 M6 M7 S1 S2 S3 S4 S5 S6 S7 S8 S9 S10 S11 S12 S13 X1 X2 X3 X4 X5 X6 X7 X8 X9 X10 X11 X12 X13 X14 X15 X16 P3 P4 P6 P9 P10 P11 P12 P13 R3 E1 E4 T2 T4 T5 T6 T8 I1 I2 I4 I5 I6 |
+| **broken** | 35 | B1 B2 B3 B5 B7 B10 D3 D4 D5 D10 D12 C1 O1 O10 O12 A2 A3 K2 M1 M3 M5 S14 P1 P2 P5 P7 P8 R1 R2 R4 E2 E3 T1 T3 T7 |
+| not checked | 1 | I3 |
+
+These runs broke only O12 and E3. The open bugs in the table above were still open, and count as before. The rest were found in the same build by those who reviewed its fixes, and were not repeated here:
+
+| bug | promises |
+|---|---|
+| [A drive was retired behind links to its files](bug-retired-behind-links.md) | P8 |
+| [A balancer repeated a copy](bug-balancer-repeats-copy.md) | M3 |
+| [An old reading of a clock voted](bug-unchecked-clock-reading-votes.md) | E2 |
+| [A recovery acknowledged a dead append](bug-recovery-acknowledges-dead-append.md), and [a repeat trusted an MD5](bug-repeat-trusts-md5.md) | P5 O10 |
+| [A very late write stayed in the mirror's copy](bug-mirror-very-late-write.md) | R1 R2 |
+| Repair stood still behind a slow link that was not paced | D3 |
