@@ -122,8 +122,8 @@ Every seed was new. No run lost data. There were three findings:
 - **[A recovery gave one position to two writes](bug-recovery-reuses-positions.md)** (O12), and a reader of the log was not told.
 - **A value was dated 40 days ahead, and so did not expire** (E3). Two clocks of five were put right just as the leader's and another went wrong. `set_clocks_wrong` met that by chance, and in
   `pass_wrong_clocks_around` it struck 33 values of 600.
-- **Only 251 of the 282 core tests of ceph/s3-tests passed,** instead of 254: an unquoted tag in a write's `If-None-Match` got 400. That broke `put_object_ifnonmatch_good`, `put_object_if_match` and
-  `multipart_put_object_if_match`. At `fc84d4d` the same 254 pass as before.
+- **Only 251 of the 282 core tests of ceph/s3-tests passed,** instead of 254: an unquoted tag in a write's `If-None-Match` got 400. That broke put_object_ifnonmatch_good, put_object_if_match and
+  multipart_put_object_if_match. At `fc84d4d` the same 254 pass as before.
 
 | checker | seed | servers | faults | requests | violations |
 |---|---|---|---|---|---|
@@ -150,7 +150,7 @@ These were checked by hand, or only in part:
 | promise | what was done | what was not |
 |---|---|---|
 | I1, I2 | The tour ran as printed. | It began with the built program, not with `cargo run`. |
-| I3 | | It is the whole test suite, which takes longer than this check did. |
+| I3 | Nothing. | The whole test suite, from a fresh checkout, on a machine with only the stated tools. |
 | I4 | The package was installed, installed again beside its running server, and purged. It asked systemd to start nothing, and left data and keys. Three containers of the image served under Podman, with `--network host`, and one came back by `--restart`. | The unit was only verified, not run. The machine refused Podman's default limits on files and processes, so they were 4,096. There was no Docker daemon. |
 | I5 | The 24 tests of `tests/interop` for S3 clients, encoders, examples, `mc` and the mirror passed. | Runbooks that no drill follows. |
 | P12 | A directory of an unknown version was refused, and left untouched. | No two releases have the same numbers yet. |
