@@ -164,3 +164,20 @@ fn a_crowd_of_fast_downloads_is_not_cut_short_by_overwrites() {
         futures::join!(overwrite, futures::future::join_all((0..20).map(read)));
     });
 }
+
+#[test]
+fn a_download_that_pauses_for_under_a_minute_outlives_its_value() {
+    const FILM: Value = Value { seed: 3, size: 8 * PACK_BYTES };
+    let settings = Settings { pack_bytes: PACK_BYTES, cache_bytes: 0, ..Settings::default() };
+    run(3, settings, |cluster| async move {
+        check::recovers(&cluster).await;
+        put(&cluster, FILM).await;
+        let node = cluster.process(0).expect("it runs").1;
+        let (mut body, mut received) = (open(&node).await, Vec::new());
+        receive(&mut body, &mut received, 1).await;
+        node.execute(Command::Delete { key: key(), condition: Condition::Always }).await.unwrap();
+        cluster.sleep(Duration::from_secs(55)).await;
+        receive(&mut body, &mut received, FILM.size as usize).await;
+        assert_eq!(received, FILM.bytes());
+    });
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardwright_api::{Command, Name, Service};
+use shardwright_api::{Command, Name, Position, Service};
 use shardwright_node::Settings;
 
 use super::{lasting, until};
@@ -37,11 +37,12 @@ fn only_the_newest_idempotency_keys_are_remembered() {
         let attributes = Value { seed: 2 * KEYS, size: 10 }.attributes();
         let command = Command::Append { attributes, idempotency_key: Some(0.to_string()) };
         let answer = client.ask(0, Request::Write(command), PATIENCE).await;
-        assert!(matches!(answer, Answer::Written(_)) && !answers.contains(&answer), "{answer:?}");
+        let Some(&Answer::Written(newest)) = answers.last() else { unreachable!() };
+        assert_eq!(answer, Answer::Written(Position(newest.0 + 1)), "the repeats took no position");
 
         // The value outlives its key.
         let Answer::Written(oldest) = answers[0] else { unreachable!() };
         let answer = client.ask(0, Request::Get(Name::Position(oldest), None), PATIENCE).await;
-        assert!(matches!(answer, Answer::Fetched(..)), "{answer:?}");
+        assert_eq!(answer, Answer::Fetched((oldest, Value { seed: 0, size: 10 }), 0..10));
     });
 }
