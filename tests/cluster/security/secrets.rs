@@ -93,4 +93,11 @@ async fn no_key_forges_a_line_or_steers_a_terminal() {
     let line: serde_json::Value =
         serde_json::from_str(&shown("log read --from 2 --json").await).unwrap();
     assert_eq!(line["key"], key);
+
+    // A script may pass on a key that somebody else has chosen.
+    let name = format!("{BUCKET}/{key}");
+    let deleted = succeeds(up.command("rm").arg(&name)).await;
+    for line in [deleted, fails(up.command("get").arg(&name)).await] {
+        assert!(line.contains("forged") && !line.trim_end().contains(char::is_control), "{line:?}");
+    }
 }

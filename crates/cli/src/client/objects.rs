@@ -232,7 +232,7 @@ impl FromStr for Name {
 impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let separator = if self.key.is_empty() { "" } else { "/" };
-        write!(f, "{}{separator}{}", self.bucket, self.key)
+        write!(f, "{}{separator}{}", printable(&self.bucket), printable(&self.key))
     }
 }
 
