@@ -230,6 +230,9 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [A server that pinged but moved nothing kept its part of compaction and merging](bug-idle-server-keeps-its-packs.md)
 - [An import sometimes takes a long network for a queue](bug-import-pauses-on-a-long-network.md)
 - [A set that was down while all voters moved did not find them](bug-set-down-while-voters-moved.md)
+- [A leader that could not read its index kept the lead, and nothing expired](bug-leader-cannot-read-its-index.md)
+- [An import sometimes takes a long network for a queue](bug-import-pauses-on-a-long-network.md) (open)
+- [A set that was down while all voters moved does not find them](bug-set-down-while-voters-moved.md) (open)
 - [A drain never ended if one server could not reach the other sets](bug-drain-waits-for-one-server.md)
 - [`rotate-ca check` passed keys with which no server could start](bug-check-passed-unusable-keys.md)
 - [Rotating the CA from an old copy of the directory shut out a set](bug-rotation-from-a-stale-directory.md)
@@ -240,6 +243,7 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [A leader whose checkpoint was stuck stopped all writes, and never resigned](bug-stuck-checkpoint-keeps-the-lead.md)
 - [A download hung, and was cut short, if its key was overwritten or deleted](bug-download-cut-by-overwrite.md)
 - [Behind a slow or busy link, repair and merging timed out for ever](bug-repair-times-out-behind-a-link.md)
+- [Behind a slow link that was not paced, repair stood still](bug-repair-stalls-on-an-unpaced-link.md)
 - [A server that counted as a failure got only a tenth of a busy link](bug-recovering-server-got-a-tenth.md)
 - [A link of under 21 Mbit/s was sent more than its rate](bug-slow-links-were-not-paced.md)
 - [One byte written each second kept dead space for ever](bug-trickle-keeps-dead-space.md)

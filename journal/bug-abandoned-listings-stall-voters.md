@@ -19,3 +19,6 @@ We did not end a page early after some number of deleted keys. S3 allows an empt
 **Cost.** One bucket's listings use at most four threads of a voter. A subscriber's followers of the log share 64 requests at a time.
 
 **Tests.** `abandoned_listings_take_few_threads_and_hold_up_no_other_bucket` and `an_abandoned_scan_ends_among_deleted_rows`.
+
+**Tried against it.** Floods of ListParts, ListMultipartUploads, DeleteBucket, reads of the log and `follow`, abandoned or pipelined, at a voter and a subscriber.
+Another bucket's puts, listings and reads of a multipart object all succeeded within 0.7 s, and no server had over 62 threads.

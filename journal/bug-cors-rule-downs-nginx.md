@@ -10,3 +10,5 @@ a request of 32 KiB.
 **Cost.** Larger rules get 400.
 
 **Test.** `no_cors_rule_makes_a_head_that_overflows_a_proxys_buffer`.
+
+**Tried against it.** Fifteen other ways to make nginx blame a server, such as refused bodies of 24 MiB, 400 headers, malformed names and values, and long overrides of the answer's headers. None did.

@@ -22,3 +22,8 @@ Near the end of a drain, a pack may be copied twice.
 ## The tests
 
 `a_drain_ends_though_one_of_its_servers_reaches_no_set_that_takes_values`, in the simulator, and `a_drain_that_has_nowhere_to_go_says_so_and_ends_when_it_has`.
+
+## What was tried against it
+
+The drain ended within 13 s when two of its three servers were cut from the target, when one or all reached only one server there, when one reached no voter, and beside a dead server in each set.
+With all three cut off, `status` said why, and it ended when the links were back.

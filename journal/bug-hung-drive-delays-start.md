@@ -9,3 +9,5 @@
 **Cost.** A server whose drives open slowly is `recovering` meanwhile, where it was down.
 
 **Test.** `a_drive_that_hangs_while_it_is_opened_fails_and_does_not_keep_its_server_down`.
+
+**Tried against it.** A hung drive on every server, drives whose every `open` took a second, and a stop and a start beside a hung drive. Writes succeeded within seconds, and `lost` said `unreachable`, never `gone`.

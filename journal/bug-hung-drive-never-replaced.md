@@ -9,3 +9,6 @@
 **Cost.** Each such call keeps a thread. After 16 at one path, the server tries no more until it restarts, and says so.
 
 **Test.** `a_drive_that_replaces_one_that_hangs_for_ever_is_used`.
+
+**Tried against it.** Drives whose reads or writes began to hang while they were in use, or being retired. No request waited, the replacement was used, and nothing was lost with another server down.
+While a hung call keeps the old drive's lock, `status` wrongly blames "another server" for it.

@@ -11,3 +11,5 @@ It takes part again when it moves something, or after ten minutes if its round h
 **The cost.** One more flag in a ping. A volume that takes one server over a minute may be written twice.
 
 **The tests.** `compaction_goes_on_beside_a_server_that_moves_nothing` and `merging_goes_on_beside_a_server_that_moves_nothing`.
+
+**Tried against it.** On real servers, one of five had hanging reads of its shares, or a link of 2 Mbit/s. Merging ended within a minute.

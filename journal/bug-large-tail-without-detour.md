@@ -10,3 +10,6 @@ no successor could commit then, and it can still answer reads.
 **Cost.** A large tail may delay the pings on its way. If most voters' disks hang for over 10 s, reads now stop too, until they are back.
 
 **Test.** `a_large_tail_reaches_restarted_voters_by_a_detour` and `a_leader_that_has_work_and_commits_nothing_resigns_if_it_could_be_replaced`.
+
+**Tried against it.** Eleven random pairs of faults on five voters under large records, first at the leader and then at its successor or another voter: cut links, syncs that hung or took 4 or 9 s, and hanging reads.
+Writes never paused for over 1.4 s.

@@ -22,3 +22,8 @@ One small record every 2 s for each guest with a write in flight.
 ## The test
 
 `a_guest_is_not_fenced_while_slow_uploads_keep_beginning`.
+
+## What was tried against it
+
+Uploads of 36 s through all six servers, beside cut links within both sets and between them, a killed leader, one paused for 18 s, and two voters whose logs stalled for 19 s.
+No live gateway was fenced.

@@ -23,3 +23,8 @@ A voter that rejoins a recovered cluster reads its Raft log once more.
 ## The test
 
 `no_mixture_of_a_voters_old_and_new_files_halts_a_recovered_cluster`.
+
+## What was tried against it
+
+After two recoveries in a row, 16 random subsets of a voter's files from either earlier generation, put in place of the new ones or copied over them.
+Nothing halted, every write was read, and no abandoned one came back.

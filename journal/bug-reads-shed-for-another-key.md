@@ -22,3 +22,5 @@ The test that showed it has since passed 25 runs of 25 on two cores, which it sh
 
 The tests of uploads that stall used to forgive refusals in an attack's first seconds, and no longer do. All these tests used to fail on a timeout when the machine's own disk stalled. They now
 repeat a round that timed out, but only if a sync of the test's own file took 2 s or more during that round.
+
+**Tried against it.** At 100 Mbit/s: unread downloads through another set, on every server, on the holders alone, and renewed each second, beside reads of 16 KiB and 1 MiB. None was refused; the slowest took 3.9 s.

@@ -14,7 +14,7 @@ The asker answers with those that it has given up, and their frames and their re
 - A call that waits for a disk is not reported, so a hung disk is given up as before. So is a helper that takes 16 times as long for each byte as another in the same round.
 
 **The cost.** Two new messages, sent only while background work is waiting. An abandoned frame is still sent if its turn comes within a ping's interval.
-A server whose link is far slower than the others' now holds up the volumes that are being merged, where it used to be left out of them.
+A server whose link is far slower than the others' holds up the volumes that are being merged, [within a bound](bug-repair-stalls-on-an-unpaced-link.md).
 
 **What it does not do.** A frame is handed to the network whole, and a share of a volume can have 8 MiB. The simulator's model of a link serves all connections in one order, and at 2 Mbit/s such a frame
 holds up the pings for long enough to cause elections. So the test relies on the servers' own pacing, and does not use that model.

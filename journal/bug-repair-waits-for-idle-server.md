@@ -25,3 +25,8 @@ If servers that return together finish far apart, the early ones fetch layers th
 
 `servers_are_repaired_and_pruned_beside_one_whose_disk_hangs`, `a_server_is_repaired_beside_one_that_hardly_repairs`,
 `a_dead_gateway_is_fenced_though_the_first_server_of_its_set_reaches_no_voter`, and `the_level_rises_only_while_the_same_packs_wait_and_later_after_a_long_repair`.
+
+## What was tried against it
+
+Hanging calls in the leader's `archive/`, `shares/` and `raft/`, and hanging writes in its `index/`, held up no request and no expiry.
+[Hanging reads of its index](bug-leader-cannot-read-its-index.md) stopped expiry.

@@ -10,3 +10,6 @@ only the error's code is logged, since somebody may give a secret key where its 
 **Cost.** None.
 
 **Test.** `secrets_are_in_no_log_or_answer_and_their_files_are_private`.
+
+**Tried against it.** Tokens, escaped URLs and control characters in the path, in 15 parameters and in 13 headers, and a key swapped with its id, at `debug`. No line was forged. A secret was logged only
+from a URL that had been both escaped and put in lower case. The error for a `max-keys` that is no number repeats it to its sender.

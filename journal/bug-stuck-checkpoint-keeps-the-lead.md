@@ -10,3 +10,5 @@ Behind that is [the rule for any leader that commits nothing](bug-large-tail-wit
 **Cost.** If every voter's checkpoints take over 10 s and fall that far behind, the lead changes hands to no purpose.
 
 **Test.** `a_leader_whose_checkpoint_is_stuck_gives_way_on_a_small_disk` and `a_leader_resigns_wherever_its_own_checkpoint_stops_its_log`.
+
+**Tried against it.** A leader whose index's syncs, or all of its calls, hung under large records, beside a second faulty voter of five. Writes paused for under a second.

@@ -10,3 +10,6 @@ make room, chose no others, and accepted nothing until they ended. Pipelined req
 **Cost.** A connection that was chosen is now closed even if others have made room within that second.
 
 **Test.** `reads_that_are_woken_again_and_again_do_not_keep_a_new_client_out`.
+
+**Tried against it.** A token overfilled a limit of 512 connections with pipelined waiting reads, pipelined puts, trickled and refused bodies, and unread downloads. Every other client's request succeeded.
+While it kept dialling, a put and a get on new connections took up to 8 s together, since only a 64th of the connections are told to make room in each second.

@@ -6,12 +6,17 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shardwright_env::{Env, Moment};
 
-/// The disk hangs while one write has been under way for this long.
+/// The disk hangs while one write or read has been under way for this long.
 const HUNG_AFTER: Duration = Duration::from_secs(5);
 
-/// When each of the writes that are under way began.
+/// The calls to the disk that are under way.
 #[derive(Default)]
-pub struct DiskWatch(Mutex<Vec<Moment>>);
+pub struct DiskWatch {
+    /// When each of the writes began.
+    writes: Mutex<Vec<Moment>>,
+    /// The number of the index's oldest read, and when that was first seen.
+    read: Mutex<Option<(u64, Moment)>>,
+}
 
 struct Watched<'a>(&'a DiskWatch, Moment);
 
@@ -19,19 +24,33 @@ impl DiskWatch {
     /// Awaits a write that takes a working disk far less than a second.
     pub async fn during<T>(&self, env: &Env, write: impl Future<Output = T>) -> T {
         let watched = Watched(self, env.now());
-        self.0.lock().push(watched.1);
+        self.writes.lock().push(watched.1);
         write.await
     }
 
-    /// Whether some write is long overdue.
+    /// Notes the index's oldest read. The index has no clock, and only numbers them.
+    pub fn note_index_read(&self, env: &Env, oldest: Option<u64>) {
+        let mut read = self.read.lock();
+        if read.map(|(number, _)| number) != oldest {
+            *read = oldest.map(|number| (number, env.now()));
+        }
+    }
+
+    /// Whether a read of the index is long overdue.
+    pub fn index_hangs(&self, env: &Env) -> bool {
+        self.read.lock().is_some_and(|(_, seen)| env.since(seen) >= HUNG_AFTER)
+    }
+
+    /// Whether some write or read is long overdue.
     pub fn hangs(&self, env: &Env) -> bool {
-        self.0.lock().iter().any(|&began| env.since(began) >= HUNG_AFTER)
+        self.index_hangs(env)
+            || self.writes.lock().iter().any(|&began| env.since(began) >= HUNG_AFTER)
     }
 }
 
 impl Drop for Watched<'_> {
     fn drop(&mut self) {
-        let mut writes = self.0.0.lock();
+        let mut writes = self.0.writes.lock();
         if let Some(at) = writes.iter().position(|&began| began == self.1) {
             writes.swap_remove(at);
         }

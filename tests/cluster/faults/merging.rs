@@ -7,6 +7,7 @@ use anyhow::ensure;
 use futures::{StreamExt, stream};
 use shardwright_client::Condition;
 
+use super::proxy::Proxy;
 use crate::harness::monitoring::total;
 use crate::harness::{Cluster, KIB, MIB, UNCACHED, Values, eventually};
 use crate::history::{Mix, Recorder, Traffic};
@@ -98,4 +99,26 @@ async fn merging_survives_crashes_and_a_lost_disk_among_readers_overwrites_and_d
     cluster.serving().await;
     recorder.read_everything(&cluster.running()).await;
     recorder.check(&cluster.running()).await;
+}
+
+/// A share takes several timeouts to cross a link, and waits in its connection, since nothing paces it.
+#[tokio::test]
+async fn volumes_are_merged_and_repaired_over_slow_links_that_are_not_paced() {
+    let mut cluster = Cluster::uncached(3).await;
+    let all = cluster.all();
+    let values = Values::write(&cluster.client(), repeat_n(MIB, 8)).await;
+    cluster.settled().await;
+    cluster.kill(&all);
+    cluster.tune(&all, &[("merge_after_ms", 1000), ("request_timeout_ms", 1000)]);
+    let _proxy = Proxy::with_rate(&cluster, Some(MIB)).await;
+    cluster.start(&all);
+    cluster.serving().await;
+    await_packs(&cluster, 3).await;
+
+    cluster.kill(&[2]);
+    cluster.wipe(&[2]);
+    cluster.start(&[2]);
+    cluster.rejoined(2, 2).await;
+    cluster.recovered().await;
+    assert!(total(&cluster, &[2], "repaired_bytes_total").await >= values.live_bytes() / 2);
 }

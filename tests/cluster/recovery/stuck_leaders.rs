@@ -1,15 +1,18 @@
-//! A faulty leader commits nothing, while a majority still answers its heartbeats.
+//! A faulty leader commits nothing, or does none of its other work, while a majority still answers its heartbeats.
 //!
 //! Promise 4 says that the sound servers serve within 20 s all the same.
 
 use std::time::Duration;
 
 use anyhow::ensure;
+use futures::{StreamExt, stream};
+use shardwright_client::Expiry;
 use tokio::time::timeout;
 
 use crate::faults::proxy::{Proxy, both_ways};
 use crate::harness::{
-    BUCKET, Cluster, KIB, MIB, RAFT_LOG, Request, Shim, UNCACHED, Values, long_key, within,
+    BUCKET, Cluster, DriveFault, KIB, MIB, RAFT_LOG, Request, Shim, UNCACHED, Values, long_key,
+    within,
 };
 
 const LIMIT: Duration = Duration::from_secs(20);
@@ -35,6 +38,27 @@ async fn a_leader_whose_checkpoint_is_stuck_gives_way_on_a_small_disk() {
         within(LIMIT, async || delete_many(&cluster, sound).await).await.unwrap();
     }
     assert_ne!(cluster.at(sound).status().await.unwrap().leader, Some(leader as u16));
+}
+
+/// The leader's Raft log works, so it goes on committing. But only a leader looks for expired objects.
+#[tokio::test]
+async fn objects_expire_although_the_leader_cannot_read_its_index() {
+    let (mut cluster, shim) = Shim::cluster(3, &[("checkpoint_bytes", 64 * KIB)]).await;
+    let (client, keys) = (cluster.client(), [(); 300].map(|()| long_key(1000)));
+    let put = async |key: &String| drop(client.put(BUCKET, key, "").await.unwrap());
+    stream::iter(&keys).for_each_concurrent(32, put).await;
+    cluster.settled().await;
+    let leader = cluster.leader().await;
+    let index = cluster.data_dir(leader).join("index");
+    shim.break_drive(leader, &index, DriveFault::Hang);
+
+    let sound = cluster.client_of(&cluster.all_but(&[leader]));
+    sound.set_expiries(BUCKET, &[Expiry { prefix: String::new(), after_s: 1 }]).await.unwrap();
+    let expired = within(LIMIT, async || {
+        ensure!(sound.head(BUCKET, &keys[0]).await?.is_none(), "it has not expired");
+        Ok(())
+    });
+    expired.await.unwrap();
 }
 
 /// Two sound voters restart, and reach the leader only through the third. Its other follower's disk

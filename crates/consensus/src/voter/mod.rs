@@ -302,6 +302,11 @@ impl Voter {
             + self.shared.index.disk_bytes()
     }
 
+    /// The number of the index's oldest read from the disk that is under way.
+    pub fn oldest_index_read(&self) -> Option<u64> {
+        self.shared.index.oldest_read()
+    }
+
     /// Whether the index has yet to be flushed or compacted through this Raft index, during which
     /// its files can take twice their final size. A small index does not matter.
     pub fn has_index_work(&self, through: u64) -> bool {

@@ -114,6 +114,11 @@ pub trait Index: Send + Sync {
     /// Reads and verifies about `bytes` more of the stored files. It wraps around at the end.
     fn scrub(&self, bytes: u64) -> Result<()>;
 
+    /// The number of the oldest read from the disk that is under way. A disk that hangs shows by it.
+    fn oldest_read(&self) -> Option<u64> {
+        None
+    }
+
     /// The bytes allocated on disk.
     fn disk_bytes(&self) -> u64;
 

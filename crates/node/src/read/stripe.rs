@@ -3,6 +3,7 @@
 //! The pieces' own holders are asked first. If one fails or is late, the read is hedged: the same
 //! columns of any K fragments rebuild whichever pieces are missing.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -72,7 +73,7 @@ pub(super) struct StripeRead<'a> {
     asked: Vec<bool>,
     /// How many rows may yet come with the whole `columns`, not counting those given up as late.
     expected: usize,
-    calls: Vec<CallId>,
+    calls: Vec<(CodeRow, CallId)>,
     replies: FuturesUnordered<BoxFuture<'static, (Piece, Reply)>>,
 }
 
@@ -175,7 +176,9 @@ impl<'a> StripeRead<'a> {
     /// one is worth waiting for, since whole shares would take longer still.
     fn is_only_queued(&self, has_asked_all: bool) -> bool {
         let peers = &self.reader.context.peers;
-        let queued = self.calls.iter().filter(|&&call| peers.is_under_way(call)).count();
+        // A row may have been asked for twice, and one slow link must not count as several.
+        let queued = self.calls.iter().filter(|&&(_, call)| peers.is_under_way(call));
+        let queued = BTreeSet::from_iter(queued.map(|(row, _)| row.0)).len();
         queued > if has_asked_all { 0 } else { (self.wanted.len() / 2).max(1) }
     }
 
@@ -215,7 +218,7 @@ impl<'a> StripeRead<'a> {
         };
         let (server, lane) = (self.server(*row), lane_of(self.rank));
         let (call, reply) = self.reader.context.peers.begin_call(server, lane, None, request);
-        self.calls.push(call);
+        self.calls.push((*row, call));
         self.replies.push(reply.map(|reply| (piece, reply)).boxed());
     }
 

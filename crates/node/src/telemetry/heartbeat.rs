@@ -67,6 +67,8 @@ pub(crate) async fn run(server: Arc<Server>) {
         }
         report.unheard = context.peers.unheard();
         report.status.waits_for_room = context.room_waits.most_urgent();
+        let oldest_read = server.order.voter().and_then(|voter| voter.oldest_index_read());
+        context.disk_watch.note_index_read(&context.env, oldest_read);
         report.status.disk_hangs = context.disk_watch.hangs(&context.env);
         let is_leaderless = server.order.voter().is_none()
             && report.leader.is_none()

@@ -14,9 +14,11 @@
 use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use shardwright_api::{Error, Name, Phase, Result};
 use shardwright_core::maintenance::merging;
 use shardwright_core::model::ids::{PackId, Place};
@@ -27,7 +29,7 @@ use shardwright_core::model::set::SetView;
 use shardwright_core::policy::dispersal::Dispersal;
 use shardwright_core::policy::health::Recipients;
 use shardwright_core::policy::room::Purpose;
-use shardwright_env::Lane;
+use shardwright_env::{Class, Lane};
 use shardwright_erasure::Level;
 use shardwright_runtime::rpc::message::{Reply, Request};
 
@@ -39,6 +41,9 @@ const SENDING_BYTES: usize = 20 << 20;
 /// A volume may take this many times as long as a client's request, apart from the time that its
 /// shares take. That depends on the links.
 const TIMEOUTS: u32 = 8;
+/// A share that is still on its way is given up once it has taken this many times as long as any
+/// that another server has stored, so that one slow link does not set the pace of all volumes.
+const LAGGARD_FACTOR: u32 = 16;
 
 #[derive(Default)]
 pub(super) struct Volumes {
@@ -199,7 +204,8 @@ impl Gateway {
             let level = dispersal.level();
             let shipments = self.code_volume(pack, bytes, level, dispersal.sends()).await;
             let at_once = SENDING_BYTES.div_ceil(context.code.share_len(bytes.len(), level));
-            let ship = |shipment| self.ship(pack, shipment, recipients, &set_view);
+            let longest = Mutex::new(None);
+            let ship = |shipment| self.ship(pack, shipment, recipients, &set_view, &longest);
             let mut replies = stream::iter(shipments).map(ship).buffer_unordered(at_once);
             while is_viable(&dispersal)
                 && let Some((place, held)) = replies.next().await
@@ -252,12 +258,14 @@ impl Gateway {
     }
 
     /// Sends a server its layers. Returns its place, and the level that it says it has on disk.
+    /// `longest` is the time that the slowest of the round's stored shares has taken over a link.
     async fn ship(
         &self,
         pack: PackId,
         Shipment { place, first_layer, layers }: Shipment,
         recipients: &Recipients,
         set_view: &SetView,
+        longest: &Mutex<Option<Duration>>,
     ) -> (Place, Option<Level>) {
         let (context, identity) = (&self.context, self.context.identity);
         let server = identity.set().server(identity.shape, place);
@@ -265,9 +273,24 @@ impl Gateway {
         let purpose = recipients.purpose(place);
         let request = Request::Store { to, purpose, pack, first_layer, layers };
         let limit = context.settings.request_timeout() / 2;
-        match context.peers.call_patiently(server, Lane::Background, request, limit).await {
-            Reply::Store(held) => (place, held),
-            _ => (place, None),
+        let (env, started) = (&context.env, context.env.now());
+        let mut reply =
+            pin!(context.peers.call_patiently(server, Lane::Background, request, limit));
+        loop {
+            let reply = env.timeout(limit, &mut reply).await;
+            let (taken, longest) = (env.since(started), &mut *longest.lock());
+            match reply {
+                Some(Reply::Store(held)) => {
+                    if held.is_some() && server != identity.me {
+                        *longest = Some(taken).max(*longest);
+                    }
+                    return (place, held);
+                }
+                // While this server's own link is the limit, no receiver is to blame.
+                None if context.peers.outbound.waiting_bytes(Class::Bulk) > 0 => {}
+                None if longest.is_none_or(|longest| taken < longest * LAGGARD_FACTOR) => {}
+                _ => return (place, None),
+            }
         }
     }
 }

@@ -14,6 +14,7 @@ use shardwright_env::File;
 use super::IndexSizes;
 use super::block::Block;
 use super::files::Directory;
+use super::reads::Reads;
 use crate::Result;
 
 /// The memory that a cache spends on each item, in addition to the item's bytes.
@@ -58,6 +59,8 @@ pub struct Caches {
     /// Sections and roots.
     pub sections: Cache<Block>,
     pub filters: Cache<[u8]>,
+    /// The reads that have missed them.
+    pub reads: Reads,
 }
 
 impl Caches {
@@ -76,6 +79,7 @@ impl Caches {
             blocks: new_cache(sizes.block_cache_bytes, 4096),
             sections: new_cache(sizes.section_cache_bytes, 4096),
             filters: new_cache(sizes.filter_cache_bytes, 2048),
+            reads: Reads::default(),
         }
     }
 

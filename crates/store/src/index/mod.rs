@@ -26,6 +26,7 @@ mod manifest;
 mod memtable;
 mod merge;
 mod plan;
+mod reads;
 mod run;
 mod scrub;
 mod shared;
@@ -302,6 +303,10 @@ impl Index for LsmIndex {
 
     fn scrub(&self, bytes: u64) -> index::Result<()> {
         Ok(self.scrubber.lock().step(&self.shared, bytes)?)
+    }
+
+    fn oldest_read(&self) -> Option<u64> {
+        self.shared.table_dir.oldest_read()
     }
 
     fn disk_bytes(&self) -> u64 {

@@ -250,8 +250,10 @@ impl Table {
 
     /// Some of its stored bytes, for another server to verify.
     pub fn read_unchecked(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
-        let bytes = self.caches.file(self.id())?.read_at(offset, len);
-        bytes.map_err(|error| StoreError::io(&table_path(self.id()), error))
+        self.caches.reads.during(|| {
+            let bytes = self.caches.file(self.id())?.read_at(offset, len);
+            bytes.map_err(|error| StoreError::io(&table_path(self.id()), error))
+        })
     }
 
     /// The blocks that list its block groups, from the one that lists the key `from` on.

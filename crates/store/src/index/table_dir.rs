@@ -34,6 +34,10 @@ impl TableDir {
         (total_bytes / TABLES_IN_DISK).max(MIN_TABLE_BYTES)
     }
 
+    pub fn oldest_read(&self) -> Option<u64> {
+        self.caches.reads.oldest()
+    }
+
     pub fn free_bytes(&self) -> Result<u64> {
         Ok(self.directory.space()?.free_bytes)
     }

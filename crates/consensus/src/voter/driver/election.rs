@@ -88,12 +88,19 @@ impl Election {
     }
 
     /// Every request waits for the leader, so a leader that is slow or stopping transfers
-    /// leadership to the quickest voter.
+    /// leadership to the quickest voter. So does one whose index hangs, or whose state lags. It may
+    /// still commit, but expiry, trimming and fencing are the leader's work too.
     pub(super) fn hand_over_if_slow_or_leaving(&mut self, raft: &mut RaftNode) {
         let peers = &self.context.peers;
-        let is_slow = peers.report_of(self.context.identity.me).0.status.slow;
+        let Context { env, identity, disk_watch, .. } = &*self.context;
+        let report = peers.report_of(identity.me).0;
+        let is_slow = report.status.slow;
+        // An election needs a majority's disks. If those hang too, it would only stop the reads.
+        let is_stuck = (disk_watch.index_hangs(env) || report.is_lagging)
+            && identity.peers().filter(|&peer| peers.can_do(peer, Work::UpToDate)).count()
+                >= identity.shape.threshold();
         let is_leaving = peers.is_leaving();
-        let is_due = is_leaving || is_slow && self.hand_over_delay == 0;
+        let is_due = is_leaving || (is_slow || is_stuck) && self.hand_over_delay == 0;
         if !raft.is_leader() || raft.is_transferring_leadership() || !is_due {
             return;
         }
@@ -104,12 +111,17 @@ impl Election {
                 && peer.matched >= raft.committed()
                 && raft.has_vote(peer.id)
                 && peers.can_do(server_of(peer.id), Work::Optional)
+                && (is_leaving || peers.can_do(server_of(peer.id), Work::UpToDate))
         };
         let ready = raft.replicas().filter(is_ready).map(|peer| peer.id);
         if let Some(successor) =
             ready.min_by_key(|&id| (peers.report_of(server_of(id)).0.lag_us, id))
         {
-            let why = if is_leaving { "stopping" } else { "slow" };
+            let why = match (is_leaving, is_stuck) {
+                (true, _) => "stopping",
+                (_, true) => "held up",
+                _ => "slow",
+            };
             tracing::info!(successor = %server_of(successor), "this server is {why}, and hands over the lead");
             self.hand_over_delay = raft.election_timeout() * HAND_OVER_TIMEOUTS;
             raft.transfer_leadership(successor);

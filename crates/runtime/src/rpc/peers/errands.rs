@@ -2,15 +2,16 @@
 //!
 //! On a slow or busy link, repair and merging can queue for any length of time, so no timeout suits
 //! them. A call that is known to be advancing is an [`Errand`]: its request or its reply is in a
-//! link queue, or a helper is working on it. With each round of pings, a server tells the askers
-//! which of their calls are under way, and they name those that they have given up. So only silence
-//! counts against a call, and an abandoned one costs no more of the link.
+//! link queue or in its connection's, or a helper is working on it. With each round of pings, a server
+//! tells the askers which of their calls are under way, and they name those that they have given up.
+//! So only silence counts against a call, and an abandoned one costs no more of a paced link.
 //!
 //! A call that waits for a disk is no errand, since the disk may hang.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use shardwright_core::model::ids::ServerId;
 use shardwright_env::Lane;
@@ -28,7 +29,23 @@ pub(super) struct Errand {
     is_wanted: Watch<bool>,
 }
 
+/// No bytes, but they keep an errand in existence.
+struct LastPiece {
+    _errand: Arc<Errand>,
+}
+
+impl AsRef<[u8]> for LastPiece {
+    fn as_ref(&self) -> &[u8] {
+        &[]
+    }
+}
+
 impl Errand {
+    /// An empty piece of a frame, by which the call is under way until the network drops that frame.
+    pub(super) fn into_last_piece(self: Arc<Self>) -> Bytes {
+        Bytes::from_owner(LastPiece { _errand: self })
+    }
+
     pub(super) fn is_wanted(&self) -> bool {
         self.is_wanted.get()
     }

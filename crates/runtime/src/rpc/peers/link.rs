@@ -15,6 +15,7 @@ use shardwright_core::model::ids::ServerId;
 use shardwright_env::{Class, Lane, Rank};
 
 use super::Peers;
+use super::errands::Errand;
 use crate::rpc::message::{Body, Priority, Reply, Report};
 
 /// A message smaller than this does not wait in a link queue.
@@ -100,8 +101,11 @@ impl Peers {
         let is_probe = body.is_probe();
         let connection = if self.is_express(to, lane, &body) { Lane::Order } else { lane };
         let errand = self.errand_of(to, lane, &body);
-        let frame = self.frame(body);
+        let mut frame = self.frame(body);
         let bytes = frame.iter().map(|piece| piece.len() as u64).sum();
+        // The link may be slower than its pace, so the frame may wait in its connection too.
+        let errand = errand.map(|(asker, id)| self.errands.begin(asker, id));
+        frame.extend(errand.clone().map(Errand::into_last_piece));
         if !link.is_paced() || connection == Lane::Order || bytes < SMALL_BYTES || is_probe {
             link.charge(bytes);
             return self.network.send(to, connection, frame);
@@ -111,7 +115,6 @@ impl Peers {
             return false;
         }
         let network = self.network.clone();
-        let errand = errand.map(|(asker, id)| self.errands.begin(asker, id));
         let until_gone = errand.clone();
         link.submit(rank, bytes, move || {
             if errand.is_some_and(|errand| !errand.is_wanted()) {
