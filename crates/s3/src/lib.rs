@@ -47,6 +47,7 @@ mod request;
 mod router;
 mod server;
 mod socket;
+mod stream;
 mod supported;
 mod suspension;
 mod version;

@@ -20,6 +20,7 @@ use tokio::time::{Sleep, sleep};
 
 use crate::arrivals::Arrival;
 use crate::connections::Connection;
+use crate::stream::{Unread, write_only_vectors};
 
 /// Answers that are held back are sent once nothing has arrived for this long.
 const QUIET: Duration = Duration::from_millis(250);
@@ -42,7 +43,7 @@ pub enum Latest {
 pub struct Socket<'a> {
     stream: &'a mut TcpStream,
     /// What was read from the stream in looking for a PROXY header, and was not part of one.
-    unread: Bytes,
+    unread: Unread,
     connection: &'a Connection,
     arrival: &'a Arc<Arrival>,
     latest: &'a Mutex<Latest>,
@@ -66,7 +67,7 @@ impl<'a> Socket<'a> {
         latest: &'a Mutex<Latest>,
         stall_timeout: Duration,
     ) -> Socket<'a> {
-        let (held, quiet, stalled) = (Vec::new(), None, None);
+        let (unread, held, quiet, stalled) = (Unread(unread), Vec::new(), None, None);
         Socket { stream, unread, connection, arrival, latest, held, quiet, stall_timeout, stalled }
     }
 
@@ -110,12 +111,10 @@ impl AsyncRead for Socket<'_> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let (arrival, filled) = (self.arrival, buffer.filled().len());
-        if !self.unread.is_empty() {
-            let count = self.unread.len().min(buffer.remaining());
-            buffer.put_slice(&self.unread.split_to(count));
-        } else if arrival
-            .watch(cx, |cx| Pin::new(&mut self.stream).poll_read(cx, buffer))?
-            .is_pending()
+        if !self.unread.fill(buffer)
+            && arrival
+                .watch(cx, |cx| Pin::new(&mut self.stream).poll_read(cx, buffer))?
+                .is_pending()
         {
             if !self.held.is_empty() {
                 ready!(self.quiet.get_or_insert_with(|| Box::pin(sleep(QUIET))).as_mut().poll(cx));
@@ -136,13 +135,7 @@ impl AsyncRead for Socket<'_> {
 }
 
 impl AsyncWrite for Socket<'_> {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
-    }
+    write_only_vectors!();
 
     fn poll_write_vectored(
         mut self: Pin<&mut Self>,
@@ -159,10 +152,6 @@ impl AsyncWrite for Socket<'_> {
         }
         ready!(self.poll_send_held(cx))?;
         self.poll_send(cx, slices)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {

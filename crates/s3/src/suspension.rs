@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
 use crate::reply::Reply;
+use crate::stream::{Unread, write_only_vectors};
 
 /// A read that has begun to wait.
 pub struct WaitingRead<'a> {
@@ -76,7 +77,7 @@ impl<'a> Suspension<'a> {
     }
 
     pub fn wrap<S>(&self, socket: S) -> Resumable<'_, S> {
-        Resumable { socket, unread: Bytes::new(), is_writing: &self.is_writing }
+        Resumable { socket, unread: Unread::default(), is_writing: &self.is_writing }
     }
 
     /// Waits for a read's reply, and prepares the socket for a new `hyper`. The last one had read
@@ -87,7 +88,7 @@ impl<'a> Suspension<'a> {
         socket: &mut Resumable<'_, S>,
         buffered: Bytes,
     ) -> bool {
-        let mut pipelined = [buffered, std::mem::take(&mut socket.unread)].concat();
+        let mut pipelined = [buffered, std::mem::take(&mut socket.unread.0)].concat();
         // Like `hyper`, this stops looking for the end of the stream once a further request has begun.
         let hung_up = async {
             if pipelined.is_empty() {
@@ -101,7 +102,7 @@ impl<'a> Suspension<'a> {
             reply = reply => *self.reply.lock() = Some(Box::new(reply)),
             () = hung_up => return false,
         }
-        socket.unread = [stand_in, pipelined].concat().into();
+        socket.unread.0 = [stand_in, pipelined].concat().into();
         true
     }
 }
@@ -109,8 +110,7 @@ impl<'a> Suspension<'a> {
 /// A socket that can be passed from one `hyper` to the next.
 pub struct Resumable<'a, S> {
     socket: S,
-    /// These bytes are read before any from the socket.
-    unread: Bytes,
+    unread: Unread,
     is_writing: &'a AtomicBool,
 }
 
@@ -120,23 +120,15 @@ impl<S: AsyncRead + Unpin> AsyncRead for Resumable<'_, S> {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if self.unread.is_empty() {
-            return Pin::new(&mut self.socket).poll_read(cx, buffer);
+        if self.unread.fill(buffer) {
+            return Poll::Ready(Ok(()));
         }
-        let count = self.unread.len().min(buffer.remaining());
-        buffer.put_slice(&self.unread.split_to(count));
-        Poll::Ready(Ok(()))
+        Pin::new(&mut self.socket).poll_read(cx, buffer)
     }
 }
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for Resumable<'_, S> {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
-    }
+    write_only_vectors!();
 
     fn poll_write_vectored(
         mut self: Pin<&mut Self>,
@@ -145,10 +137,6 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Resumable<'_, S> {
     ) -> Poll<io::Result<usize>> {
         self.is_writing.store(true, Ordering::Relaxed);
         Pin::new(&mut self.socket).poll_write_vectored(cx, slices)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.socket.is_write_vectored()
     }
 
     /// `hyper` flushes only when it has written all that it holds.
