@@ -198,10 +198,12 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [HAProxy made no second attempt for an encoder that hung up at once](bug-haproxy-skips-retry.md)
 - [A balancer drops an encoder's pipelined writes when it hangs up](bug-balancer-drops-pipelined-writes.md) (open)
 - [After nginx's clock was set back, it got writes on reused connections refused](bug-nginx-clock-set-back.md)
+- [A graceful stop cut a few requests](bug-requests-cut-by-a-stop.md)
 
 **Security, and clients that harm others**
 
 - [Open: at its limit of connections, a server can take more than 1 GiB](bug-memory-at-the-connection-limit.md) (open)
+- [At its limit of connections, a server could take more than 1 GiB](bug-memory-at-the-connection-limit.md)
 - [Each DeleteBucket scanned all of the bucket's deleted uploads on the applier](bug-delete-bucket-rescans-uploads.md)
 - [Abandoned bulk deletes piled up in front of other writes](bug-abandoned-deletes-pile-up.md)
 - [One bucket's many rules held up every other bucket's expiry](bug-rules-starve-expiry.md)

@@ -1,13 +1,23 @@
-# At its limit of connections, a server can take more than 1 GiB
+# At its limit of connections, a server could take more than 1 GiB
 
-**This is open.**
+**How it showed.** A stalled download took 64 to 71 KiB, whatever its object, as measured with 2,000 of them on one server. By projection, 16,384 took 1.0 to 1.1 GiB,
+in addition to the buffers that have budgets. [Sizing](../docs/sizing.md) gives a server 1 GiB. An idle connection that had carried an upload kept about 60 KiB, and one that stopped in a long head 53 KiB.
 
-**How it shows.** A stalled download takes 64 to 71 KiB, whatever its object, as measured with 2,000 of them on one server. By projection, 16,384 take 1.0 to 1.1 GiB,
-in addition to the buffers that have budgets. [Sizing](../docs/sizing.md) gives a server 1 GiB.
+**Cause.** A connection kept the HTTP library's buffers for as long as it was open, and a stalled download also up to two copies of 32 KiB. No budget counted those.
 
-**Cause.** A connection that has stalled holds up to two copies of 32 KiB, and the HTTP library's buffers. No budget counts those.
+**Fix.** Each of those is now gone or counted.
 
-**What was tried.** [The part that grew with the object](bug-download-memory.md) is gone. For the rest, the copies could shrink as connections grow in number, or the limit on connections
-could follow from a budget. Neither has been tried.
+- `hyper` has a connection only from a request's first byte until its answer has been made. It is dropped when the connection falls idle, as it already was for [waiting reads](waiting-reads.md).
+  Of a download it formats only the head, and `s3/src/download.rs` sends the rest.
+- Copies have a budget, of a quarter of `read_memory_bytes`. While that is spent they have 4 KiB, and a download takes its next only when the kernel has the last.
+- At most 2,048 connections may wait for their clients inside `hyper`: in a head, in a body, or with another kind of answer unread. Beyond that the client with the most loses its most silent one.
 
-**Test.** `the_memory_of_a_stalled_download_does_not_grow_with_its_object` has it as an expected failure.
+We did not lower the limit on connections, or evict downloads, since a crowd of slow viewers is the job.
+
+MEASURED
+
+**Cost.** Each request builds `hyper`'s state anew. While a thousand or more downloads have stalled, those that are sent copies take eight times the system calls. A download of 4 to 32 KiB now has a lease.
+A head may take 60 s after an idle time of 60 s, where the two shared that limit.
+
+**Tests.** `the_memory_of_a_stalled_download_does_not_grow_with_its_object`, `stalled_clients_hold_no_more_copies_than_their_budget`, and
+`only_so_many_connections_may_stall_within_a_request_and_a_key_keeps_its_own`. `a_download_leaves_its_connection_as_its_head_says` covers what `hyper` no longer does.

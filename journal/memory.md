@@ -51,6 +51,5 @@ We expected the extra reads to cost CPU, and could not see it. The value cache a
 | the same, with a purge delay of 100 ms, no huge pages, both, or jemalloc | 963 to 1,012 |
 | the same with mimalloc's defaults, once [uploads leave each other room](overload.md) | 880 and 922 |
 
-A connection that has carried a value still costs about 60 KiB, and a server accepts 16,384. So
-clients that open over about 6,000 connections to one overloaded server should take it past 1 GiB
-(a projection).
+A connection that had carried a value still cost about 60 KiB, and a server accepts 16,384. It now
+[keeps those buffers only during a request](bug-memory-at-the-connection-limit.md).

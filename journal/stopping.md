@@ -15,8 +15,8 @@ it happened. A conditional write cannot even be repeated. An upgrade does that t
   and the lead, yet use it when they must. Had it claimed to be down, a set that is stopped all at once could
   not finish its requests. It says that it is down only for its last 100 ms.
 - **The disk still sees a crash.** There is no checkpoint or footer at the end, so recovery runs at every start.
-- **The port closes before the connections do.** For 250 ms answers carry `Connection: close`, so a busy client
-  reconnects, is refused, and knows that nothing happened. Then idle connections are closed. A request can still
+- **The port closes before the connections do.** From then on answers carry `Connection: close`, so a busy client
+  reconnects, is refused, and knows that nothing happened. A connection is closed once it has been silent for 2 s. A request can still
   cross that close, which HTTP/1.1 has no way to prevent.
 - **Each connection has its own signal to end,** since a shared one would be a lock on every request's path.
 - **The unit is not `Type=notify`.** A server is ready only when a majority runs, so machines that were started one
@@ -34,8 +34,8 @@ average between 40 and 650, so the counts mean much more than the times. No requ
 | SIGKILL | 17,364; 20,343; 20,394 | 25; 13; 14 | 153; 190; 182 | 220; 213; 109 |
 | no restart | 1,492 | 0 | 0 | 239 |
 
-So a graceful stop leaves far fewer requests in doubt, though not none; we take the rest to be those that cross
-the close of an idle connection, and have not traced them. It does not make the slowest write faster. On
+So a graceful stop leaves far fewer requests in doubt, though not none at that time. The rest
+[crossed the close of a connection](bug-requests-cut-by-a-stop.md) that had been idle for only 250 ms. It does not make the slowest write faster. On
 loopback a killed process's connections are reset at once, and an election follows without a timeout.
 
 **A wrong guess:** we expected the slow writes at the hand-over. A timeline showed them at the server that had

@@ -113,7 +113,7 @@ async fn the_memory_of_a_stalled_download_does_not_grow_with_its_object() {
         ensure!(total_mib <= 1024, "at its limit of connections a server takes {total_mib} MiB");
         Ok(())
     };
-    crate::harness::expect_failure("memory-at-the-connection-limit", verdict());
+    verdict().unwrap();
     let last = stalled.pop().unwrap();
     drop(stalled);
     assert!(rest_of(last).await.unwrap() == film);

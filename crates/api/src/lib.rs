@@ -52,6 +52,7 @@ pub use multipart::{
 pub use position::Position;
 pub use read::{
     Bucket, Download, Info, Line, ListRequest, Listing, LogRequest, Name, Op, Select, Span,
+    UNCOUNTED_PIECE_BYTES,
 };
 pub use status::{
     BucketUsage, DriveState, DriveStatus, IndexSpace, Links, NodeState, NodeStatus, Phase, RoomFor,

@@ -60,6 +60,9 @@ impl Span {
 /// about other versions than the one that is returned.
 pub type Select<'a> = &'a (dyn Fn(&Info) -> Range<u64> + Sync);
 
+/// A piece of a download that is longer than this counts against a budget until it is dropped.
+pub const UNCOUNTED_PIECE_BYTES: usize = 4 << 10;
+
 /// A value that is being read.
 pub struct Download {
     /// The whole value.

@@ -2,8 +2,8 @@
 //!
 //! A request passes through the modules in this order:
 //!
-//! 1. `server` accepts its connection, and bounds what a slow client can hold. `budget` limits the
-//!    memory that the later steps take.
+//! 1. `server` accepts its connection, and bounds what a slow client can hold. `conversation` takes
+//!    its requests in turn. `budget` limits the memory that the later steps take.
 //! 2. `router` parses its head into a `request`. `auth` authenticates and authorises it, and
 //!    `supported` names its operation and refuses any feature that we would otherwise ignore.
 //! 3. `body` decodes the bytes from `raw_body`, and checks their length, signature and `checksum`.
@@ -11,6 +11,7 @@
 //!    service and make a `reply`. `bucket` holds the operations that the `s3s` library parses and
 //!    answers.
 //! 5. A read that has found nothing new may be `waiting` for a put, with its connection in `suspension`.
+//!    So is the connection of a `download`, which sends a value's bytes.
 //!
 //! The service is asked to write only after every check has passed, so a 4xx answer means that
 //! nothing was written. `docs/http.md` describes the routes.
@@ -23,10 +24,12 @@ mod bucket;
 mod budget;
 mod checksum;
 mod connections;
+mod conversation;
 mod copy;
 mod date;
 mod dispatch;
 mod document;
+mod download;
 mod encoder;
 mod eviction;
 mod head;
@@ -44,6 +47,7 @@ mod raw_body;
 mod redact;
 mod reply;
 mod request;
+mod resumable;
 mod router;
 mod server;
 mod socket;

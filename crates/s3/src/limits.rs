@@ -7,9 +7,13 @@ use std::time::Duration;
 pub struct Limits {
     /// The most open connections. Beyond it, the client that has the most loses one.
     pub connections: usize,
-    /// The wait for a request's headers, which includes the idle time between requests. A TLS
-    /// handshake gets as long.
+    /// The most of them that may wait for their clients in the middle of a request, downloads aside.
+    pub stalled_connections: usize,
+    /// The wait for a request's headers, from their first byte. A connection may be idle for as long,
+    /// and a TLS handshake may take as long.
     pub header_timeout: Duration,
+    /// At a stop, an idle connection stays open for one last request until it has been silent for this long.
+    pub last_request_wait: Duration,
     /// How long a body may make no progress, in either direction.
     pub stall_timeout: Duration,
     /// How long to go on discarding a refused request, so that its sender sees the answer.
@@ -30,7 +34,9 @@ impl Default for Limits {
     fn default() -> Limits {
         Limits {
             connections: 16_384,
+            stalled_connections: 2048,
             header_timeout: Duration::from_secs(60),
+            last_request_wait: Duration::from_secs(2),
             stall_timeout: Duration::from_secs(30),
             drain_timeout: Duration::from_secs(10),
             keep_alive_time: Duration::from_secs(5),

@@ -1,12 +1,13 @@
 //! A request's body as it arrives, before any decoding or checking.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use http_body_util::BodyExt;
 use hyper::HeaderMap;
 use hyper::body::{Body, Incoming};
 use hyper::header::EXPECT;
@@ -38,6 +39,8 @@ pub struct RawBody {
     was_awaited: bool,
     held: VecDeque<Vec<u8>>,
     held_memory: Option<Reservation>,
+    /// It is kept from the first wait for the client until the body has ended.
+    stall: Option<Reservation>,
     recheck: Option<Recheck>,
 }
 
@@ -70,6 +73,7 @@ impl RawBody {
             was_awaited: false,
             held: VecDeque::new(),
             held_memory: None,
+            stall: None,
             recheck: None,
         }
     }
@@ -124,7 +128,18 @@ impl RawBody {
             return Ok(None);
         }
         self.awaits_continue = false;
-        let error = match timeout(self.limits.stall_timeout, self.body.frame()).await {
+        let frame = poll_fn(|cx| {
+            let polled = Pin::new(&mut self.body).poll_frame(cx);
+            if polled.is_pending() {
+                self.stall.get_or_insert_with(|| self.budgets.stalls.count(&self.connection));
+            }
+            polled
+        });
+        let frame = timeout(self.limits.stall_timeout, frame).await;
+        if self.body.is_end_stream() || !matches!(frame, Ok(Some(Ok(_)))) {
+            self.stall = None;
+        }
+        let error = match frame {
             Ok(None) => return Ok(None),
             Ok(Some(Ok(frame))) => match frame.into_data() {
                 Ok(bytes) => {

@@ -49,7 +49,7 @@ pub struct Router {
     domains: Vec<String>,
     authenticator: Authenticator,
     dispatcher: Dispatcher,
-    budgets: Arc<Budgets>,
+    pub budgets: Arc<Budgets>,
     pub encoders: Encoders,
     monitor: Monitor,
     pub trusted_proxies: TrustedProxies,

@@ -1,24 +1,34 @@
-//! Taking a connection away from `hyper` for as long as its read waits.
+//! Taking a connection away from `hyper` whenever it may have to wait for long.
 //!
-//! In `hyper`, a connection with a request under way takes about 38 KB, mostly for three buffers that
-//! cannot be made smaller. So when a read begins to wait, `hyper` is dropped, and only the socket and
-//! the request are kept. Once the reply is ready, a new `hyper` is given the socket with a stand-in
-//! request in front of it. It sends the reply as its answer to that, and carries on as usual.
+//! In `hyper`, a connection takes 38 KB or more, mostly for three buffers that cannot be made smaller.
+//! So `hyper` is dropped when the connection falls idle, when a [download](crate::download) begins,
+//! and when a read begins to wait. Each next request gets a new `hyper`.
+//!
+//! Of a waiting read, only the socket and the request are kept. Once the reply is ready, a new `hyper`
+//! is given the socket with a stand-in request in front of it, and sends the reply as its answer to that.
 
-use std::io::{self, IoSlice};
-use std::pin::Pin;
+use std::future::poll_fn;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::{Context, Poll, ready};
+use std::task::Poll;
 
-use bytes::Bytes;
 use futures::future::BoxFuture;
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::http::request::Parts;
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::io::AsyncRead;
 
+use crate::connections::Connection;
+use crate::download::Download;
 use crate::reply::Reply;
-use crate::stream::{Unread, write_only_vectors};
+use crate::resumable::{Output, Resumable};
+
+/// Why `hyper` is dropped.
+pub enum Pause<'a> {
+    Idle,
+    Read(WaitingRead<'a>),
+    /// With its head, which has not been sent yet.
+    Download(Vec<u8>, Download),
+}
 
 /// A read that has begun to wait.
 pub struct WaitingRead<'a> {
@@ -53,8 +63,12 @@ pub fn detach(head: &mut Parts) {
 pub struct Suspension<'a> {
     read: Mutex<Option<WaitingRead<'a>>>,
     reply: Mutex<Option<Box<Reply>>>,
-    /// Whether `hyper` may still hold a part of an earlier answer, which dropping it would lose.
-    is_writing: AtomicBool,
+    download: Mutex<Option<Download>>,
+    output: Output,
+    /// Whether this `hyper` has read a whole head.
+    has_request: AtomicBool,
+    /// Whether this `hyper` has been given a reply after which the connection may stay open.
+    has_replied: AtomicBool,
 }
 
 impl<'a> Suspension<'a> {
@@ -64,89 +78,63 @@ impl<'a> Suspension<'a> {
         std::future::pending().await
     }
 
-    /// Yields the read that has been handed over, once `hyper` can be dropped. It sets no waker, so
-    /// it must be called after each poll of `hyper`.
-    pub fn poll_read(&self) -> Poll<WaitingRead<'a>> {
-        let is_writing = self.is_writing.load(Ordering::Relaxed);
-        self.read.lock().take_if(|_| !is_writing).map_or(Poll::Pending, Poll::Ready)
+    /// Notes a reply that `hyper` is about to get. If it is a download, this takes its body, and
+    /// returns `true`.
+    pub fn note_reply(&self, reply: &mut Reply) -> bool {
+        self.has_replied.store(!reply.headers().contains_key(CONNECTION), Ordering::Relaxed);
+        let mut download = self.download.lock();
+        *download = Download::take_from(reply);
+        *self.output.diverted.lock() = download.as_ref().map(|_| Vec::new());
+        download.is_some()
     }
 
-    /// The reply to send, if the request that has just arrived is a stand-in.
-    pub fn take_reply(&self) -> Option<Reply> {
+    /// Says when `hyper` can be dropped, and why. It sets no waker, so it must be called after each
+    /// poll of `hyper`.
+    pub fn poll_pause(&self, connection: &Connection) -> Poll<Pause<'a>> {
+        let pause = if self.output.is_writing.load(Ordering::Relaxed) {
+            return Poll::Pending;
+        } else if let Some(head) = self.output.diverted.lock().take_if(|head| !head.is_empty()) {
+            Pause::Download(head, self.download.lock().take().expect("only its head is diverted"))
+        } else if let Some(read) = self.read.lock().take() {
+            Pause::Read(read)
+        } else if self.has_replied.load(Ordering::Relaxed) && connection.is_idle() {
+            Pause::Idle
+        } else {
+            return Poll::Pending;
+        };
+        self.has_request.store(false, Ordering::Relaxed);
+        self.has_replied.store(false, Ordering::Relaxed);
+        Poll::Ready(pause)
+    }
+
+    /// Whether `hyper` waits for its client to send the rest of a head, or to read an answer.
+    pub fn is_stalled(&self) -> bool {
+        !self.has_request.load(Ordering::Relaxed) || self.output.is_writing.load(Ordering::Relaxed)
+    }
+
+    /// Notes that a request has arrived. If it is a stand-in, this returns the reply to send.
+    pub fn note_request(&self) -> Option<Reply> {
+        self.has_request.store(true, Ordering::Relaxed);
         self.reply.lock().take().map(|reply| *reply)
     }
 
-    pub fn wrap<S>(&self, socket: S) -> Resumable<'_, S> {
-        Resumable { socket, unread: Unread::default(), is_writing: &self.is_writing }
+    pub fn wrap<S: AsyncRead + Unpin>(&self, socket: S) -> Resumable<'_, S> {
+        Resumable::new(socket, &self.output)
     }
 
-    /// Waits for a read's reply, and prepares the socket for a new `hyper`. The last one had read
-    /// `buffered` beyond its request. Returns `false` if the client hangs up first.
+    /// Waits for a read's reply, and prepares the socket for a new `hyper`. Returns `false` if the
+    /// client hangs up first.
     pub async fn wait<S: AsyncRead + Unpin>(
         &self,
         WaitingRead { stand_in, reply }: WaitingRead<'a>,
         socket: &mut Resumable<'_, S>,
-        buffered: Bytes,
     ) -> bool {
-        let mut pipelined = [buffered, std::mem::take(&mut socket.unread.0)].concat();
-        // Like `hyper`, this stops looking for the end of the stream once a further request has begun.
-        let hung_up = async {
-            if pipelined.is_empty() {
-                let Ok(byte) = socket.socket.read_u8().await else { return };
-                pipelined.push(byte);
-            }
-            std::future::pending().await
-        };
         tokio::select! {
             biased;
             reply = reply => *self.reply.lock() = Some(Box::new(reply)),
-            () = hung_up => return false,
+            _ = poll_fn(|cx| socket.poll_hang_up(cx)) => return false,
         }
-        socket.unread.0 = [stand_in, pipelined].concat().into();
+        socket.put_back(stand_in.into());
         true
-    }
-}
-
-/// A socket that can be passed from one `hyper` to the next.
-pub struct Resumable<'a, S> {
-    socket: S,
-    unread: Unread,
-    is_writing: &'a AtomicBool,
-}
-
-impl<S: AsyncRead + Unpin> AsyncRead for Resumable<'_, S> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        if self.unread.fill(buffer) {
-            return Poll::Ready(Ok(()));
-        }
-        Pin::new(&mut self.socket).poll_read(cx, buffer)
-    }
-}
-
-impl<S: AsyncWrite + Unpin> AsyncWrite for Resumable<'_, S> {
-    write_only_vectors!();
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        slices: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        self.is_writing.store(true, Ordering::Relaxed);
-        Pin::new(&mut self.socket).poll_write_vectored(cx, slices)
-    }
-
-    /// `hyper` flushes only when it has written all that it holds.
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        ready!(Pin::new(&mut self.socket).poll_flush(cx))?;
-        self.is_writing.store(false, Ordering::Relaxed);
-        Poll::Ready(Ok(()))
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(cx)
     }
 }

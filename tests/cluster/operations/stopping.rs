@@ -119,6 +119,26 @@ async fn requests_under_way_are_finished_and_followers_are_let_go() {
 }
 
 #[tokio::test]
+async fn a_request_whose_head_has_begun_to_arrive_is_not_cut_by_a_stop() {
+    const LINE: &[u8] = b"HEAD /shardwright/health HTTP/1.1\r\n";
+    let mut cluster = Cluster::tuned(1, &[("stop_timeout_ms", HOUR_MS)]).await;
+    let mut slow = TcpStream::connect(cluster.endpoint(0)).await.unwrap();
+    slow.write_all(&[LINE, b"\r\n", LINE].concat()).await.unwrap();
+    let mut answers = String::new();
+    while !answers.ends_with("\r\n\r\n") {
+        answers.push(slow.read_u8().await.unwrap().into());
+    }
+    let mut idle = TcpStream::connect(cluster.endpoint(0)).await.unwrap();
+
+    let mut process = terminate(&mut cluster, 0);
+    assert_eq!(idle.read(&mut [0]).await.unwrap(), 0);
+    slow.write_all(b"\r\n").await.unwrap();
+    slow.read_to_string(&mut answers).await.unwrap();
+    assert_eq!(answers.matches("HTTP/1.1").count(), 2, "{answers}");
+    assert!(process.exit().await.success());
+}
+
+#[tokio::test]
 async fn a_client_that_stalls_cannot_keep_a_server_from_stopping() {
     let mut cluster = Cluster::tuned(3, &[("stop_timeout_ms", 1000)]).await;
     let mut stalled = TcpStream::connect(cluster.endpoint(0)).await.unwrap();

@@ -10,6 +10,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use shardwright_api::UNCOUNTED_PIECE_BYTES;
 use shardwright_core::model::ids::{PackId, SetId};
 use shardwright_core::model::rows::Extent;
 use shardwright_env::{Lane, Moment};
@@ -65,10 +66,10 @@ impl Lease {
 }
 
 impl Reader {
-    /// The lease for a download of `bytes`. One that fits in a single copy is never fetched again,
-    /// and needs none.
+    /// The lease for a download of `bytes`. One that fits in the smallest copy is never fetched
+    /// again, and needs none.
     pub(super) fn lease(&self, bytes: u64) -> Lease {
-        if bytes <= self.read_ahead.copy_bytes() as u64 {
+        if bytes <= self.read_ahead.copy_bytes().min(UNCOUNTED_PIECE_BYTES) as u64 {
             return Lease(None);
         }
         let (packs, now) = (VecDeque::new(), self.context.env.now());

@@ -5,18 +5,19 @@
 //!
 //! Bytes that have been handed to a connection cannot be evicted, and a slice keeps its whole
 //! buffer alive. Handing over a buffer without a copy therefore *pins* it, and at most a quarter of
-//! the memory may be pinned. Beyond that, clients are handed small copies, one at a time.
+//! the memory may be pinned. Beyond that, clients are handed small copies, one at a time. Those
+//! have a budget too, and once stalled clients have spent that, copies are smaller still.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
-use shardwright_api::{Client, Result};
+use shardwright_api::{Client, Result, UNCOUNTED_PIECE_BYTES};
 use shardwright_runtime::budget::{Budget, Reservation};
 use shardwright_runtime::context::Context;
 
-/// The size of a copy. A connection that has stalled holds two at most, which no budget counts.
+/// The size of a copy, while the budget for copies has room.
 const COPY_BYTES: u64 = 32 << 10;
 /// How much one principal may have of the memory that the others have left. It is above the two
 /// thirds at which eviction begins, so idle buffers never keep a principal at its limit.
@@ -27,6 +28,7 @@ pub(crate) struct ReadAhead {
     /// pinned.
     pub(super) memory: Budget,
     pins: Budget,
+    copies: Budget,
     copy_bytes: usize,
     entries: Mutex<Lru>,
 }
@@ -48,15 +50,11 @@ struct Entry {
 
 /// A download's handle on the bytes of one fetch. Dropping it frees them.
 pub(crate) struct BufferHandle {
-    state: State,
-}
-
-enum State {
-    /// The bytes fit in one small copy, which is never evicted. So a slow download always makes
-    /// progress.
-    Copied(Bytes),
-    Buffered(Arc<ReadAhead>, u64),
-    Exhausted,
+    /// A fetch of one step is copied at once, as far as a copy goes. That is never evicted, so a slow
+    /// download always makes progress.
+    copied: Option<Bytes>,
+    /// The other bytes, and their key among the buffers.
+    buffered: Option<(Arc<ReadAhead>, u64)>,
 }
 
 pub(crate) enum Taken {
@@ -67,12 +65,12 @@ pub(crate) enum Taken {
 }
 
 /// Bytes that count against the budgets until the client has been sent them.
-struct Pinned {
+struct Counted<R> {
     bytes: Bytes,
-    _memory: [Reservation; 2],
+    _memory: R,
 }
 
-impl AsRef<[u8]> for Pinned {
+impl<R> AsRef<[u8]> for Counted<R> {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }
@@ -87,6 +85,7 @@ impl ReadAhead {
                 PRINCIPAL_PERCENT,
             ),
             pins: Budget::new(env.clone(), settings.read_memory_bytes / 4),
+            copies: Budget::new(env.clone(), settings.read_memory_bytes / 4),
             copy_bytes: COPY_BYTES.min(settings.pack_bytes / 4) as usize,
             entries: Mutex::default(),
         })
@@ -105,15 +104,30 @@ impl ReadAhead {
 
     pub(super) fn put(self: &Arc<Self>, pieces: Vec<Bytes>, memory: Reservation) -> BufferHandle {
         let mut entry = Entry { pieces: pieces.into(), memory };
-        let bytes: usize = entry.pieces.iter().map(Bytes::len).sum();
+        let bytes = entry.left_bytes();
         // More may have been fetched, in order to verify these.
         entry.memory.resize(entry.bytes().min(bytes as u64));
-        if bytes <= self.copy_bytes {
-            return BufferHandle { state: State::Copied(entry.copy(self.copy_bytes)) };
+        let copied = (bytes <= self.copy_bytes).then(|| self.copy_from(&mut entry));
+        let buffered = self.keep(entry);
+        if buffered.is_some() {
+            self.make_room(0);
         }
-        let number = self.entries.lock().add(entry);
-        self.make_room(0);
-        BufferHandle { state: State::Buffered(self.clone(), number) }
+        BufferHandle { copied, buffered }
+    }
+
+    fn keep(self: &Arc<Self>, entry: Entry) -> Option<(Arc<ReadAhead>, u64)> {
+        (entry.left_bytes() > 0).then(|| (self.clone(), self.entries.lock().add(entry)))
+    }
+
+    /// Takes an entry's first bytes, as a copy. Only one that is very small is not counted.
+    fn copy_from(&self, entry: &mut Entry) -> Bytes {
+        let bytes = entry.left_bytes().min(self.copy_bytes);
+        if bytes > UNCOUNTED_PIECE_BYTES
+            && let Some(memory) = self.copies.try_reserve(bytes as u64)
+        {
+            return Bytes::from_owner(Counted { bytes: entry.copy(bytes), _memory: memory });
+        }
+        entry.copy(bytes.min(UNCOUNTED_PIECE_BYTES))
     }
 
     /// Evicts until a third of the memory is free, besides `bytes`. Buffers of up to a quarter of
@@ -136,29 +150,25 @@ impl BufferHandle {
     /// The next bytes: all that are left if the client `may_pin` them and there is room, and
     /// otherwise a copy of the first few.
     pub(crate) fn take(&mut self, may_pin: bool) -> Taken {
-        let (read_ahead, number) = match std::mem::replace(&mut self.state, State::Exhausted) {
-            State::Copied(bytes) => return Taken::Pieces(vec![bytes]),
-            State::Exhausted => return Taken::Exhausted,
-            State::Buffered(read_ahead, number) => (read_ahead, number),
-        };
+        if let Some(bytes) = self.copied.take() {
+            return Taken::Pieces(vec![bytes]);
+        }
+        let Some((read_ahead, number)) = self.buffered.take() else { return Taken::Exhausted };
         let Some(mut entry) = read_ahead.entries.lock().remove(number) else {
             return Taken::Evicted;
         };
         if may_pin && let Some(pin) = read_ahead.pin_for(&entry) {
             return Taken::Pieces(entry.hand_over(pin));
         }
-        let copy = entry.copy(read_ahead.copy_bytes);
-        if !entry.pieces.is_empty() {
-            let number = read_ahead.entries.lock().add(entry);
-            self.state = State::Buffered(read_ahead, number);
-        }
+        let copy = read_ahead.copy_from(&mut entry);
+        self.buffered = read_ahead.keep(entry);
         Taken::Pieces(vec![copy])
     }
 }
 
 impl Drop for BufferHandle {
     fn drop(&mut self) {
-        if let State::Buffered(read_ahead, number) = &self.state {
+        if let Some((read_ahead, number)) = &self.buffered {
             let _freed_outside_the_lock = read_ahead.entries.lock().remove(*number);
         }
     }
@@ -169,9 +179,12 @@ impl Entry {
         self.memory.bytes()
     }
 
+    fn left_bytes(&self) -> usize {
+        self.pieces.iter().map(Bytes::len).sum()
+    }
+
     fn copy(&mut self, max_bytes: usize) -> Bytes {
-        let left_bytes = self.pieces.iter().map(Bytes::len).sum();
-        let mut copy = Vec::with_capacity(max_bytes.min(left_bytes));
+        let mut copy = Vec::with_capacity(max_bytes);
         while copy.len() < max_bytes
             && let Some(piece) = self.pieces.front_mut()
         {
@@ -185,7 +198,7 @@ impl Entry {
 
     fn hand_over(mut self, pin: Reservation) -> Vec<Bytes> {
         let bytes = self.pieces.pop_back().expect("an empty stock is not kept");
-        self.pieces.push_back(Bytes::from_owner(Pinned { bytes, _memory: [self.memory, pin] }));
+        self.pieces.push_back(Bytes::from_owner(Counted { bytes, _memory: [self.memory, pin] }));
         self.pieces.into()
     }
 }

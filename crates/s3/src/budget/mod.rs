@@ -3,16 +3,17 @@
 //! A fixed limit alone would let one client take everything and lock the others out. So each limit
 //! here is max-min fair: clients wait in turn, and the one that holds the most is evicted first.
 //! [`shardwright_api::fair`] defines a client and the turns, [`crate::eviction`] chooses whom to
-//! evict, and `pool` combines the two. A plain GET, or a PUT that does not stall, takes nothing
-//! from any pool.
+//! evict, and `pool` combines the two. A plain GET or PUT waits for no pool.
 
 pub mod documents;
 pub mod pool;
 pub mod slow_uploads;
+mod stalls;
 
 use std::sync::Arc;
 
 use self::pool::Pool;
+use self::stalls::Stalls;
 use crate::limits::Limits;
 
 const DOCUMENT_BYTES: usize = 128 << 20;
@@ -29,6 +30,7 @@ pub struct Budgets {
     /// Counts the service's write memory that stalled uploads hold. It only evicts, and nobody
     /// waits for it.
     pub slow_uploads: Arc<Pool>,
+    pub stalls: Stalls,
 }
 
 impl Budgets {
@@ -38,6 +40,7 @@ impl Budgets {
             monitoring: Pool::new(MONITORING_BYTES),
             held_bodies: Pool::new(4 * limits.held_body_bytes),
             slow_uploads: Pool::new(limits.write_memory_bytes),
+            stalls: Stalls::new(limits.stalled_connections),
         }
     }
 }

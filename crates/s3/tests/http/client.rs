@@ -12,12 +12,14 @@ use shardwright_s3::{Limits, Options, TrustedProxies, serve};
 use time::OffsetDateTime;
 use time::macros::format_description;
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Notify;
 
 use crate::memory::Memory;
 
 pub struct Server {
     pub memory: Memory,
     pub address: SocketAddr,
+    pub stop: Arc<Notify>,
     _runtime: Runtime,
 }
 
@@ -45,14 +47,10 @@ impl Server {
             monitor: Default::default(),
             https: None,
         };
-        runtime.spawn(serve(
-            listener,
-            Arc::new(memory.clone()),
-            options,
-            limits,
-            std::future::pending(),
-        ));
-        let server = Server { memory, address, _runtime: runtime };
+        let stop = Arc::new(Notify::new());
+        let stopped = stop.clone().notified_owned();
+        runtime.spawn(serve(listener, Arc::new(memory.clone()), options, limits, stopped));
+        let server = Server { memory, address, stop, _runtime: runtime };
         server.send(request("PUT /pail")).expect(200);
         server
     }

@@ -1,6 +1,7 @@
 //! Clients that are slow, silent, cut off, or refused halfway through.
 
-use std::io::Write;
+use std::io::{BufRead, ErrorKind, Write};
+use std::net::TcpStream;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -57,6 +58,48 @@ fn a_client_that_stops_reading_loses_its_place() {
 }
 
 #[test]
+fn a_download_leaves_its_connection_as_its_head_says() {
+    let server = Server::start();
+    server.send(request("PUT /pail/a").body("value")).expect(200);
+    let get = |version: &str, wish: &str| {
+        let text = String::from_utf8(request("GET /pail/a").bytes()).unwrap();
+        text.replace(" HTTP/1.1\r\n", &format!(" HTTP/{version}\r\n{wish}"))
+    };
+    let kept = get("1.1", "") + &get("1.0", "Connection: Keep-Alive\r\n");
+    for last in [get("1.0", ""), get("1.1", "Connection: Close\r\n")] {
+        let mut connection = server.connect();
+        connection.write((kept.repeat(50) + &last + &kept).as_bytes());
+        for _ in 0..101 {
+            assert_eq!(connection.answer(false).expect(200).text(), "value");
+        }
+        assert_eq!(connection.rest(), b"");
+    }
+}
+
+#[test]
+fn a_stop_lets_each_connection_that_was_used_lately_make_a_last_request() {
+    let last_request_wait = Duration::from_secs(3600);
+    let server = Server::within(Limits { last_request_wait, ..Limits::default() });
+    server.send(request("PUT /pail/large").body(vec![7; 48 << 20])).expect(200);
+    let [mut new, mut used, mut downloading] = [(); 3].map(|()| server.connect());
+    used.write(&request("GET /").bytes());
+    used.answer(false).expect(200);
+    downloading.write(&request("GET /pail/large").bytes());
+    downloading.0.fill_buf().unwrap();
+
+    server.stop.notify_one();
+    sleep(2 * MOMENT);
+    while TcpStream::connect(server.address).is_ok() {
+        sleep(MOMENT);
+    }
+    downloading.answer(false).expect(200);
+    for connection in [&mut new, &mut used, &mut downloading] {
+        connection.write(&request("PUT /pail/a").body("value").bytes());
+        assert_eq!(connection.answer(false).expect(200).headers["connection"], "close");
+    }
+}
+
+#[test]
 fn a_connection_beyond_the_limit_takes_the_place_of_an_idle_one() {
     let server = Server::within(Limits { connections: 1, ..Limits::default() });
     let (mut first, mut second) = (server.connect(), server.connect());
@@ -78,6 +121,38 @@ fn strangers_take_each_others_connections_and_not_those_of_a_key() {
     server.send(request("GET /")).expect(200);
     strangers[..90].iter_mut().for_each(|stranger| assert_eq!(stranger.rest(), b""));
     ask();
+}
+
+#[test]
+fn only_so_many_connections_may_stall_within_a_request_and_a_key_keeps_its_own() {
+    let hour = Duration::from_secs(3600);
+    let limits = Limits {
+        header_timeout: hour,
+        stall_timeout: hour,
+        drain_timeout: hour,
+        ..Limits::default()
+    };
+    let server = Server::within(Limits { stalled_connections: 4, ..limits });
+    let (mut honest, put) = (server.connect(), request("PUT /pail/a").body("value"));
+    let put = put.header("expect", "100-continue");
+    honest.write(&put.head_bytes());
+    honest.answer(false).expect(100);
+    for part in
+        ["GET /pail/a HTTP/1.1\r\nhost", "PUT /pail/a HTTP/1.1\r\ncontent-length: 1\r\n\r\n"]
+    {
+        let mut first = server.connect();
+        first.write(part.as_bytes());
+        first.0.get_ref().set_read_timeout(Some(MOMENT / 5)).unwrap();
+        let mut others = Vec::new();
+        while first.0.fill_buf().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
+            assert!(others.len() < 200, "{part:?} has kept its connection");
+            others.push(server.connect());
+            others.last_mut().unwrap().write(part.as_bytes());
+        }
+        assert_eq!(first.rest(), b"");
+    }
+    honest.write(&put.body);
+    honest.answer(false).expect(200);
 }
 
 /// Whether a viewer keeps its connection while another anonymous client opens many. Each begins a

@@ -6,7 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
-use shardwright_api::{Attributes, Command, Condition, Key, Layout, Name, Position, Service, Step};
+use shardwright_api::{
+    Attributes, Command, Condition, Key, Layout, Name, Position, Service, Step,
+    UNCOUNTED_PIECE_BYTES,
+};
 use shardwright_node::{Node, Settings};
 
 use super::lasting::run;
@@ -125,6 +128,32 @@ fn a_download_whose_bytes_were_evicted_fetches_them_again_unless_they_have_died(
         let resumed = cluster.world.now();
         assert!(first.len() < PACK_BYTES as usize && wiped.try_next().await.is_err());
         assert!(cluster.world.now() - resumed < Duration::from_secs(2), "it hangs");
+    });
+}
+
+#[test]
+fn stalled_clients_hold_no_more_copies_than_their_budget() {
+    const SEGMENT: Value = Value { seed: 2, size: 128 << 10 };
+    const MEMORY_BYTES: u64 = 8 * SEGMENT.size;
+    let (pack_bytes, read_memory_bytes) = (SEGMENT.size, MEMORY_BYTES);
+    let settings = Settings { pack_bytes, read_memory_bytes, ..Settings::default() };
+    run(3, settings, |cluster| async move {
+        check::recovers(&cluster).await;
+        put(&cluster, SEGMENT).await;
+        let (node, mut stalled) = (cluster.process(0).expect("it runs").1, Vec::new());
+        for _ in 0..100 {
+            let mut body = open(&node).await;
+            stalled.push((body.try_next().await.unwrap().unwrap(), body));
+        }
+        // A quarter of the memory may be pinned, and as much again be copies.
+        let held = stalled.iter().map(|(piece, _)| piece.len());
+        let counted: usize = held.filter(|&bytes| bytes > UNCOUNTED_PIECE_BYTES).sum();
+        assert!(counted as u64 <= MEMORY_BYTES / 2, "they hold {counted} bytes");
+        while let Some((first, mut body)) = stalled.pop() {
+            let mut received = first.to_vec();
+            receive(&mut body, &mut received, SEGMENT.size as usize).await;
+            assert!(received == SEGMENT.bytes());
+        }
     });
 }
 

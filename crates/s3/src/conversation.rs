@@ -1,0 +1,192 @@
+//! The requests on one connection, one after another.
+//!
+//! `hyper` has the connection only from a request's first byte until its answer has been made. While
+//! the connection is idle, a read waits or a download is sent, it is [suspended](crate::suspension).
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{Either, ok};
+use hyper::body::{Body, Frame, SizeHint};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::time::timeout;
+
+use crate::arrivals::Arrival;
+use crate::connections::{CloseSignal, Connection};
+use crate::encoder::{self, DetachedWrite};
+use crate::reply::Reply;
+use crate::router::{Answered, Router};
+use crate::socket::Latest;
+use crate::suspension::{Pause, Suspension};
+
+/// The largest single read, which also bounds a request's headers. A connection keeps about twice
+/// this while a request arrives.
+const BUFFER_BYTES: usize = 32 << 10;
+/// Room for all that a value may keep, and for the headers that write it and sign for that.
+const MAX_HEADERS: usize = shardwright_api::MAX_STORED_HEADERS + 28;
+
+/// What a connection's requests share.
+pub struct Conversation<'a> {
+    pub router: &'a Router,
+    pub connection: &'a Arc<Connection>,
+    pub arrival: &'a Arrival,
+    pub latest: &'a Mutex<Latest>,
+    pub header_timeout: Duration,
+}
+
+impl Conversation<'_> {
+    /// Serves until the connection ends. After an error, no answer is on its way to the client.
+    pub async fn serve<S>(self, socket: S, close_signal: &mut CloseSignal) -> io::Result<()>
+    where
+        S: AsyncRead + AsyncWrite + Unpin,
+    {
+        let Conversation { router, connection, arrival, latest, header_timeout } = self;
+        let detached = &DetachedWrite::default();
+        let suspension = &Suspension::default();
+        let send = |mut reply: Reply| {
+            let is_download = suspension.note_reply(&mut reply);
+            reply.map(|body| Answer((!is_download).then(|| (body, connection.clone()))))
+        };
+        let sender = connection.client_address();
+        let is_from_proxy = router.trusted_proxies.contains(sender);
+        let answer = |request: hyper::Request<_>| {
+            connection.note_request();
+            if is_from_proxy {
+                let address = router.trusted_proxies.client_address(sender, request.headers());
+                if address != connection.client_address() {
+                    connection.attribute_to_address(address);
+                }
+            }
+            let is_encoder = encoder::is_writing(&request);
+            *latest.lock() = if is_encoder { Latest::Unanswered } else { Latest::Ordinary };
+            let ordinary = if is_encoder {
+                detached.hold(Box::pin(router.answer_encoder(connection, arrival, request)));
+                None
+            } else {
+                Some(request)
+            };
+            async move {
+                let reply = match ordinary {
+                    Some(request) => match router.answer(connection, request).await {
+                        Answered::Now(reply) => reply,
+                        Answered::Later(read) => suspension.hand_over(read).await,
+                    },
+                    None => {
+                        let reply = detached.drive().await;
+                        *latest.lock() = Latest::Answered;
+                        reply
+                    }
+                };
+                Ok::<_, Infallible>(send(reply))
+            }
+        };
+        let answer_or_resume = |request| match suspension.note_request() {
+            Some(reply) => Either::Left(ok(send(reply))),
+            None => Either::Right(answer(request)),
+        };
+        let mut socket = suspension.wrap(socket);
+        let outcome = loop {
+            let has_request = tokio::select! {
+                biased;
+                read = timeout(header_timeout, socket.await_bytes()) => match read {
+                    Ok(Ok(has_bytes)) => has_bytes,
+                    Ok(Err(error)) => break Err(error),
+                    Err(_) => break Err(io::ErrorKind::TimedOut.into()),
+                },
+                () = close_signal.wait_until_due(connection) => false,
+            };
+            if !has_request {
+                break socket.shutdown().await;
+            }
+            // Boxed, so that the future of a suspended connection does not include `hyper`'s state.
+            let mut serving = Box::new(
+                http1::Builder::new()
+                    .timer(TokioTimer::new())
+                    .header_read_timeout(header_timeout)
+                    .max_buf_size(BUFFER_BYTES)
+                    .max_headers(MAX_HEADERS)
+                    .serve_connection(TokioIo::new(&mut socket), service_fn(answer_or_resume)),
+            );
+            let pause = {
+                let mut due = pin!(close_signal.wait_until_due(connection).fuse());
+                let mut stall = None;
+                let mut poll_pause = |_: &mut Context| {
+                    let count = || router.budgets.stalls.count(connection);
+                    stall = suspension.is_stalled().then(|| stall.take().unwrap_or_else(count));
+                    suspension.poll_pause(connection)
+                };
+                loop {
+                    tokio::select! {
+                        biased;
+                        outcome = &mut *serving => break Err(outcome),
+                        pause = poll_fn(&mut poll_pause) => break Ok(pause),
+                        () = &mut due => Pin::new(&mut *serving).graceful_shutdown(),
+                    }
+                }
+            };
+            let buffered = { serving }.into_parts().read_buf;
+            socket.put_back(buffered);
+            match pause {
+                Ok(Pause::Idle) => {}
+                Ok(Pause::Read(read)) => {
+                    if !suspension.wait(read, &mut socket).await {
+                        break Ok(());
+                    }
+                }
+                Ok(Pause::Download(head, download)) => {
+                    match download.send(head, &mut socket, connection).await {
+                        Ok(true) => {}
+                        Ok(false) => break socket.shutdown().await,
+                        Err(error) => break Err(error),
+                    }
+                }
+                // `hyper` has answered a request that it could not parse.
+                Err(Err(error)) if error.is_parse() => break Ok(()),
+                Err(outcome) => break outcome.map_err(io::Error::other),
+            }
+        };
+        detached.finish().await;
+        outcome
+    }
+}
+
+/// The body of a reply, which tells its connection when it has ended. In place of a download's,
+/// `hyper` gets one that never yields.
+struct Answer(Option<(s3s::Body, Arc<Connection>)>);
+
+impl Body for Answer {
+    type Data = Bytes;
+    type Error = <s3s::Body as Body>::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
+        self.0.as_mut().map_or(Poll::Pending, |(body, _)| Pin::new(body).poll_frame(cx))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.0.as_ref().is_some_and(|(body, _)| body.is_end_stream())
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.0.as_ref().map(|(body, _)| body.size_hint()).unwrap_or_default()
+    }
+}
+
+impl Drop for Answer {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|(_, connection)| connection.note_answered());
+    }
+}

@@ -1,0 +1,112 @@
+//! Sending a value's bytes, so that a client that stops reading holds next to no uncounted memory.
+//!
+//! `hyper` only formats the head of such an answer, and is then [dropped](crate::suspension). It
+//! would keep its buffers for as long as the client stalls, and queue 32 KiB of the body besides.
+
+use std::future::poll_fn;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use hyper::body::Body;
+use hyper::header::CONTENT_LENGTH;
+use shardwright_api::UNCOUNTED_PIECE_BYTES;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+
+use crate::connections::Connection;
+use crate::reply::Reply;
+use crate::resumable::Resumable;
+
+/// Pieces that are ready are gathered into one write until they have this much.
+const WRITE_BYTES: usize = 32 << 10;
+
+/// The body of an answer that is streamed, and whose length is known.
+pub struct Download {
+    body: s3s::Body,
+    owed_bytes: u64,
+}
+
+impl Download {
+    /// Takes the body out of a reply, if it is of that kind.
+    pub fn take_from(reply: &mut Reply) -> Option<Download> {
+        if reply.body().size_hint().exact().is_some() {
+            return None;
+        }
+        let owed_bytes = reply.headers().get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok()?;
+        (owed_bytes > 0).then(|| Download { body: std::mem::take(reply.body_mut()), owed_bytes })
+    }
+
+    /// Sends the head that `hyper` has made, and the body. Returns whether the connection can carry
+    /// another request.
+    pub async fn send<S: AsyncRead + AsyncWrite + Unpin>(
+        mut self,
+        head: Vec<u8>,
+        socket: &mut Resumable<'_, S>,
+        connection: &Connection,
+    ) -> io::Result<bool> {
+        let stays_open = stays_open(&head);
+        let mut pieces = vec![Bytes::from(head)];
+        while self.owed_bytes > 0 {
+            poll_fn(|cx| match self.poll_gather(cx, &mut pieces) {
+                Poll::Pending => socket.poll_hang_up(cx).map(Err),
+                gathered => gathered,
+            })
+            .await?;
+            write_all(socket, &pieces).await?;
+            if self.owed_bytes == 0 {
+                connection.note_answered();
+            }
+            // TLS copies what it is given. The pieces' budgets stand for that copy until it has gone.
+            socket.flush().await?;
+            pieces.clear();
+        }
+        Ok(stays_open)
+    }
+
+    /// Adds the pieces that are ready, and waits only if there are none at all.
+    fn poll_gather(&mut self, cx: &mut Context, pieces: &mut Vec<Bytes>) -> Poll<io::Result<()>> {
+        let (mut bytes, mut uncounted_bytes) = (0, 0);
+        while self.owed_bytes > 0 && bytes < WRITE_BYTES && uncounted_bytes < UNCOUNTED_PIECE_BYTES
+        {
+            let piece = match Pin::new(&mut self.body).poll_frame(cx) {
+                Poll::Pending if pieces.is_empty() => return Poll::Pending,
+                Poll::Pending => break,
+                Poll::Ready(frame) => {
+                    let frame = frame.ok_or(io::ErrorKind::UnexpectedEof)?;
+                    frame.map_err(io::Error::other)?.into_data().unwrap_or_default()
+                }
+            };
+            let owed_bytes = self.owed_bytes.checked_sub(piece.len() as u64);
+            self.owed_bytes = owed_bytes.ok_or(io::ErrorKind::InvalidData)?;
+            bytes += piece.len();
+            if piece.len() <= UNCOUNTED_PIECE_BYTES {
+                uncounted_bytes += piece.len();
+            }
+            pieces.extend(Some(piece).filter(|piece| !piece.is_empty()));
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+/// What a head tells the client. `hyper` writes names in lower case, and no value has a line break.
+fn stays_open(head: &[u8]) -> bool {
+    let has = |line: &[u8]| head.split(|&byte| byte == b'\n').any(|found| found == line);
+    if head.starts_with(b"HTTP/1.1") {
+        !has(b"connection: close\r")
+    } else {
+        has(b"connection: keep-alive\r")
+    }
+}
+
+async fn write_all(socket: &mut (impl AsyncWrite + Unpin), pieces: &[Bytes]) -> io::Result<()> {
+    let mut slices = Vec::from_iter(pieces.iter().map(|piece| IoSlice::new(piece)));
+    let mut rest = &mut slices[..];
+    while !rest.is_empty() {
+        match socket.write_vectored(rest).await? {
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            written => IoSlice::advance_slices(&mut rest, written),
+        }
+    }
+    Ok(())
+}
