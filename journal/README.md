@@ -199,11 +199,14 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [A balancer drops an encoder's pipelined writes when it hangs up](bug-balancer-drops-pipelined-writes.md) (open)
 - [After nginx's clock was set back, it got writes on reused connections refused](bug-nginx-clock-set-back.md)
 - [A graceful stop cut a few requests](bug-requests-cut-by-a-stop.md)
+- [Just after a bucket was opened, another server could call its objects private](bug-open-object-called-private.md)
 
 **Security, and clients that harm others**
 
 - [Open: at its limit of connections, a server can take more than 1 GiB](bug-memory-at-the-connection-limit.md) (open)
 - [At its limit of connections, a server could take more than 1 GiB](bug-memory-at-the-connection-limit.md)
+- [A URL that was signed for the SHA of an empty body took any body](bug-url-for-empty-body-took-any.md)
+- [While no relay answered, a subscriber kept the lookups of clients that had hung up](bug-abandoned-lookups-pile-up.md)
 - [Each DeleteBucket scanned all of the bucket's deleted uploads on the applier](bug-delete-bucket-rescans-uploads.md)
 - [Abandoned bulk deletes piled up in front of other writes](bug-abandoned-deletes-pile-up.md)
 - [One bucket's many rules held up every other bucket's expiry](bug-rules-starve-expiry.md)

@@ -38,7 +38,7 @@ The core stayed at 254 of 282, measured before and after in the same way.
 ## Surprises
 
 - The JavaScript SDK puts `x-amz-checksum-crc32=AAAAAA==` in every presigned PUT. That is the checksum of an empty body, so treating it as a header
-  would refuse every real upload. We drop a checksum in the query if it is that of an empty body, and verify any other.
+  would refuse every real upload. We drop a CRC in the query if it is that of an empty body, and verify [any other checksum](bug-url-for-empty-body-took-any.md).
 - CloudFront's signed URLs have a parameter `Signature`, which we took for Signature Version 2. We now look for `AWSAccessKeyId`.
 - We first kept `x-amz-checksum-algorithm` among the headers to refuse on a PUT, and `mc` passed. A later minio-go did not.
 - `mc mirror -a` between two whole aliases turned a policy that opened `live/` into one that opened the bucket. It is `mc` that writes the wider

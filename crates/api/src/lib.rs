@@ -154,6 +154,12 @@ pub trait Service: Send + Sync + 'static {
     /// `None` if the bucket has the default configuration.
     fn bucket(&self, name: &str) -> Option<Arc<BucketConfig>>;
 
+    /// The same, with every change that was acknowledged before this call.
+    async fn current_bucket(&self, name: &str) -> Result<Option<Arc<BucketConfig>>> {
+        self.buckets().await?;
+        Ok(self.bucket(name))
+    }
+
     /// One page of a bucket's keys.
     async fn list(&self, request: &ListRequest) -> Result<Listing>;
 

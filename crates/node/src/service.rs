@@ -170,6 +170,13 @@ impl Service for Node {
         self.server.peek(|server| server.as_ref()?.order.config_of(name))
     }
 
+    async fn current_bucket(&self, name: &str) -> Result<Option<Arc<BucketConfig>>> {
+        self.serve(async |server| {
+            Ok(server.order.current().await.catalog.configs.get(name).cloned())
+        })
+        .await
+    }
+
     async fn list(&self, request: &ListRequest) -> Result<Listing> {
         self.serve(async |server| server.order.ask(request.clone()).await).await
     }

@@ -58,7 +58,10 @@ pub fn contains(head: &Parts, name: &str) -> bool {
 
 /// The JavaScript SDK presigns a PUT without its body, and by default adds the checksum of that
 /// empty body to the URL. S3 takes any body at such a URL, so this one value must not be enforced.
+///
+/// That goes only for a CRC, which never keeps a URL's holder from choosing the body. A SHA is meant to.
 fn is_placeholder(name: &HeaderName, value: &HeaderValue) -> bool {
-    let algorithm = Algorithm::all().find(|algorithm| algorithm.header() == name);
-    algorithm.is_some_and(|algorithm| *value == BASE64.encode_to_string(algorithm.digest(&[])))
+    [Algorithm::CRC32, Algorithm::CRC32C, Algorithm::CRC64NVME]
+        .into_iter()
+        .any(|crc| crc.header() == name && *value == BASE64.encode_to_string(crc.digest(&[])))
 }

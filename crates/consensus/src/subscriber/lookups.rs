@@ -30,8 +30,17 @@ impl<T> Default for Waiting<T> {
 }
 
 impl<T> Waiting<T> {
-    pub(super) fn push(&self, caller: T) {
-        self.callers.lock().push(caller);
+    /// Callers that have given up are dropped before the queue grows, so that clients which hang up
+    /// cannot fill it while no relay answers.
+    pub(super) fn push(&self, caller: T, has_gone: impl Fn(&T) -> bool) {
+        let mut callers = self.callers.lock();
+        if callers.len() == callers.capacity() {
+            callers.retain(|caller| !has_gone(caller));
+            let left = callers.len();
+            callers.reserve(left);
+        }
+        callers.push(caller);
+        drop(callers);
         self.arrived.notify_one();
     }
 
@@ -44,7 +53,7 @@ impl Subscriber {
     pub(super) async fn look_up(&self, query: AnyQuery) -> Bytes {
         loop {
             let (sender, answer) = oneshot::channel();
-            self.lookups.push((query.clone(), sender));
+            self.lookups.push((query.clone(), sender), |(_, caller)| caller.is_closed());
             if let Ok(answer) = answer.await {
                 return answer;
             }
@@ -80,5 +89,19 @@ pub(super) async fn run(subscriber: Arc<Subscriber>) {
     loop {
         subscriber.lookups.arrived.notified().await;
         subscriber.ask_together(subscriber.lookups.take()).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lookups_whose_clients_have_gone_do_not_pile_up() {
+        let (waiting, has_gone) = (Waiting::default(), |caller: &u32| !caller.is_multiple_of(1000));
+        (0..100_000).for_each(|caller| waiting.push(caller, has_gone));
+        let callers = waiting.take();
+        assert!(callers.len() <= 400, "{} are queued", callers.len());
+        assert_eq!(callers.iter().filter(|caller| !has_gone(caller)).count(), 100);
     }
 }

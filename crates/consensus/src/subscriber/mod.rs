@@ -102,7 +102,7 @@ impl Subscriber {
     pub(crate) async fn current(&self) -> SetView {
         loop {
             let (sender, set_view) = oneshot::channel();
-            self.urgent.push(sender);
+            self.urgent.push(sender, oneshot::Sender::is_closed);
             if let Ok(set_view) = set_view.await {
                 return set_view;
             }

@@ -175,7 +175,7 @@ impl S3 for Buckets {
     ) -> S3Result<S3Response<GetObjectAclOutput>> {
         let key = self.existing(request.input.bucket, request.input.key).await?;
         let owner = Some(owner());
-        let grants = Some(object_acl::grants(&*self.service, &key));
+        let grants = Some(object_acl::grants(&*self.service, &key).await?);
         Ok(S3Response::new(GetObjectAclOutput { owner, grants, request_charged: None }))
     }
 
@@ -185,7 +185,7 @@ impl S3 for Buckets {
     ) -> S3Result<S3Response<PutObjectAclOutput>> {
         let key = self.existing(request.input.bucket, request.input.key).await?;
         if let Some(asked) = request.input.access_control_policy {
-            object_acl::check_document(&*self.service, &key, asked)?;
+            object_acl::check_document(&*self.service, &key, asked).await?;
         }
         Ok(S3Response::new(Default::default()))
     }

@@ -1,5 +1,7 @@
 //! Objects' ACLs. An object has none of its own: anyone may read it if its bucket says so. Its ACL
 //! can therefore be read, and set to what it is already.
+//!
+//! This server's copy of the configuration may lag, and must not make it call an open object private.
 
 use s3s::dto::{AccessControlPolicy, Grant};
 use s3s::{S3Error, S3Result, s3_error};
@@ -11,13 +13,17 @@ use crate::head::header;
 use crate::reply::error::from_service;
 use crate::request::Request;
 
-pub fn grants(service: &dyn Service, key: &Key) -> Vec<Grant> {
-    policy::grants(owner(), is_open(service, key))
+pub async fn grants(service: &dyn Service, key: &Key) -> S3Result<Vec<Grant>> {
+    Ok(policy::grants(owner(), is_open(service, key).await?))
 }
 
-pub fn check_document(service: &dyn Service, key: &Key, acl: AccessControlPolicy) -> S3Result<()> {
+pub async fn check_document(
+    service: &dyn Service,
+    key: &Key,
+    acl: AccessControlPolicy,
+) -> S3Result<()> {
     let is_public = policy::is_public(owner(), &acl.grants.unwrap_or_default())?;
-    if is_public == is_open(service, key) { Ok(()) } else { Err(unsupported()) }
+    if is_public == is_open(service, key).await? { Ok(()) } else { Err(unsupported()) }
 }
 
 /// Refuses a request for an object whose `x-amz-acl` would not be honoured.
@@ -28,19 +34,16 @@ pub async fn check_canned(service: &dyn Service, request: &Request<'_>) -> S3Res
     };
     // `private` is allowed under a policy that opens the object, as in S3, but not in a bucket
     // whose ACL is `public-read`.
-    let is_honoured = || match service.bucket(bucket) {
+    let is_honoured = match service.current_bucket(bucket).await.map_err(from_service)? {
         config if acl == "public-read" => config.is_some_and(|config| config.is_open(key)),
         config => config.is_none_or(|config| !config.is_public),
     };
-    if !is_honoured() {
-        // This server may not have heard yet of a change that was made through another.
-        service.buckets().await.map_err(from_service)?;
-    }
-    if is_honoured() { Ok(()) } else { Err(unsupported()) }
+    if is_honoured { Ok(()) } else { Err(unsupported()) }
 }
 
-fn is_open(service: &dyn Service, Key { bucket, key }: &Key) -> bool {
-    service.bucket(bucket).is_some_and(|config| config.is_open(key))
+async fn is_open(service: &dyn Service, Key { bucket, key }: &Key) -> S3Result<bool> {
+    let config = service.current_bucket(bucket).await.map_err(from_service)?;
+    Ok(config.is_some_and(|config| config.is_open(key)))
 }
 
 fn unsupported() -> S3Error {

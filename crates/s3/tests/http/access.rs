@@ -210,6 +210,26 @@ fn an_open_bucket_is_not_said_to_have_been_made_private() {
     server.refuses(create(), 409, "BucketAlreadyOwnedByYou");
 }
 
+#[test]
+fn a_server_that_has_not_heard_of_a_buckets_opening_calls_none_of_its_objects_private() {
+    let server = Server::start();
+    server.send(request("PUT /pail/a").body("value")).expect(200);
+    let private = server.send(request("GET /pail/a?acl")).expect(200).text().to_owned();
+    set_acl(&server, "public-read");
+    let lag = || server.memory.state.lock().lagging_configs = Some(Default::default());
+    lag();
+    assert!(server.send(request("GET /pail/a?acl")).expect(200).text().contains("AllUsers"));
+    let canned = |line| request(line).header("x-amz-acl", "private");
+    for write in [
+        canned("PUT /pail/b").body("secret"),
+        canned("PUT /pail/a?acl"),
+        request("PUT /pail/a?acl").body(private),
+    ] {
+        lag();
+        server.refuses(write, 501, "NotImplemented");
+    }
+}
+
 /// That a crowd of these shares a few reads is a story in the simulator.
 #[test]
 fn only_an_unknown_id_asks_for_the_current_keyring_and_only_once() {

@@ -31,6 +31,8 @@ pub struct State {
     pub keyring: Arc<Keyring>,
     pub tokens: Vec<TokenRecord>,
     pub configs: BTreeMap<String, Arc<BucketConfig>>,
+    /// The server's own copy of `configs`, until it next asks for the buckets.
+    pub lagging_configs: Option<BTreeMap<String, Arc<BucketConfig>>>,
 }
 
 #[derive(Clone, Default)]
@@ -235,12 +237,14 @@ impl Service for Memory {
     }
 
     async fn buckets(&self) -> Result<Vec<Bucket>> {
+        self.state.lock().lagging_configs = None;
         let bucket = |name: &String| Bucket { name: name.clone(), created_ms: NOW_MS };
         self.with(|state| Ok(state.buckets.keys().map(bucket).collect()))
     }
 
     fn bucket(&self, name: &str) -> Option<Arc<BucketConfig>> {
-        self.state.lock().configs.get(name).cloned()
+        let state = self.state.lock();
+        state.lagging_configs.as_ref().unwrap_or(&state.configs).get(name).cloned()
     }
 
     async fn list(&self, request: &ListRequest) -> Result<Listing> {

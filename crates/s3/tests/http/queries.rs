@@ -91,6 +91,14 @@ fn headers_in_a_presigned_query_work_as_headers() {
     assert_eq!(headers["x-amz-checksum-crc32"], "y/Q5Jg==");
 
     server.send(url("x-amz-checksum-crc32=AAAAAA%3D%3D").swap_body("not empty")).expect(200);
+    for hash_of_nothing in [
+        "sha1=2jmj7l5rSw0yVb%2FvlWAYkK%2FYBwk%3D",
+        "sha256=47DEQpj8HBSa%2B%2FTImW%2B5JCeuQeRkm5NMpJWZG3hSuFU%3D",
+    ] {
+        let put = url(&format!("x-amz-checksum-{hash_of_nothing}"));
+        server.refuses(put.clone().swap_body("not empty"), 400, "BadDigest");
+        server.send(put).expect(200);
+    }
     server.refuses(url("x-amz-server-side-encryption=AES256"), 501, "NotImplemented");
     server.refuses(url("x-amz-meta-a=%0D%0Ab"), 400, "InvalidArgument");
     let mut forged = request("PUT /pail/b").presigned(60);
