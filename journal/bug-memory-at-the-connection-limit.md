@@ -14,7 +14,14 @@ in addition to the buffers that have budgets. [Sizing](../docs/sizing.md) gives 
 
 We did not lower the limit on connections, or evict downloads, since a crowd of slow viewers is the job.
 
-MEASURED
+| what each further connection adds to one server, KiB | before | after |
+|---|---|---|
+| a stalled download | 89 | 14 |
+| the same with TLS | 87 | 28 to 30 |
+| idle, after an upload | 58 | 2 |
+| stopped in a head of 32 KB | 53 | nothing beyond the 2,048 |
+
+That is resident memory, over 3,000 to 6,000 connections once the budgets were full, in one or two runs each. By projection, 16,384 stalled downloads take 230 MiB, or 480 with TLS.
 
 **Cost.** Each request builds `hyper`'s state anew. While a thousand or more downloads have stalled, those that are sent copies take eight times the system calls. A download of 4 to 32 KiB now has a lease.
 A head may take 60 s after an idle time of 60 s, where the two shared that limit.

@@ -2,10 +2,10 @@
 
 **How it showed.** In each [rolling restart](stopping.md) of 25 servers, 0 to 4 requests got no answer. None had been carried out, but their clients could not know that.
 
-We traced 72 stops of 9 servers, with 48 clients on three shared cores. All 12 requests that were cut went out on a connection that had been used before, 0.71 to 0.78 s after the signal.
-That is when the server closed its idle connections.
+We traced 72 stops of 9 servers, with 48 clients on three shared cores. All 12 requests that were cut went out on a connection that had been used before, about 0.75 s after the signal,
+when the server closed its idle connections.
 
-**Causes.** Reading the code found three more ways to the same end.
+**Causes.** That is the first of these. Reading the code found the others.
 
 1. Idle connections were closed 250 ms after the port, however recently they had been used. A client with a connection to each server pauses for that long all the time.
 2. `hyper` takes a connection for idle until a whole head has arrived, so it cut a request that had begun. A connection whose TLS handshake ended late was closed before its first request too.
@@ -19,7 +19,12 @@ The port first refuses new clients while it still listens, and closes 250 ms lat
 HTTP/1.1 has no way to say so, which is why its clients repeat such requests. Sending an unasked 503 before the close would say it, but browsers and curl, which now repeat unseen,
 would report that, and a client that does not watch its idle connections would read it long afterwards.
 
-MEASURED
+| requests cut, of which none was lost | before | after |
+|---|---|---|
+| 27 stops; each of 16 clients uses each server about twice a second, and takes 30 ms to send | 16 | 3 |
+| 72 stops; each of 48 clients uses each server about once a second, on starved cores | 12 | 9 |
+
+The later build was not optimised, which lengthened its clients' pauses. What remains falls with the length of the wait, and we chose one that an operator hardly notices.
 
 **Cost.** A stop takes at least 250 ms longer, and up to 2 s while clients keep connections open.
 

@@ -88,7 +88,7 @@ async fn a_download_is_finished_through_any_set_after_its_object_has_died() {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn the_memory_of_a_stalled_download_does_not_grow_with_its_object() {
-    const DOWNLOADS: usize = 200;
+    const DOWNLOADS: usize = 400;
     let tuning = [("pack_bytes", 4 * KIB), ("read_memory_bytes", 4 * MIB)];
     let cluster = Cluster::tuned(1, &[&UNCACHED[..], &tuning].concat()).await;
     let (client, key, film) = (cluster.client(), long_key(1000), Value::fresh(8 * MIB).bytes());
@@ -98,22 +98,20 @@ async fn the_memory_of_a_stalled_download_does_not_grow_with_its_object() {
         let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
         line.trim().trim_end_matches(" kB").parse::<usize>().unwrap() * KIB
     };
-    let (before, mut stalled) = (resident_bytes(), Vec::new());
-    for _ in 0..DOWNLOADS {
-        stalled.push(client.download(BUCKET, &key, None).await.unwrap().unwrap());
-    }
-    // A list of its 2,048 extents, each with the key, would take over 2 MiB.
-    let each_bytes = resident_bytes().saturating_sub(before) / DOWNLOADS;
-    println!("each download takes {each_bytes} bytes");
-    assert!(each_bytes < 512 * KIB);
-    let verdict = || {
-        // A server takes 16,384 connections, and its buffers for values add up to 512 MiB by default.
-        let own_bytes = each_bytes.saturating_sub(5 * MIB / DOWNLOADS);
-        let total_mib = own_bytes * 16_384 / MIB + 512;
-        ensure!(total_mib <= 1024, "at its limit of connections a server takes {total_mib} MiB");
-        Ok(())
+    let mut stalled = Vec::new();
+    let mut stall = async |downloads: usize| {
+        for _ in 0..downloads {
+            stalled.push(client.download(BUCKET, &key, None).await.unwrap().unwrap());
+        }
+        resident_bytes()
     };
-    verdict().unwrap();
+    // The first ones fill the budgets. A list of 2,048 extents, each with the key, would take over 2 MiB.
+    let before = stall(100).await;
+    let each_bytes = stall(DOWNLOADS).await.saturating_sub(before) / DOWNLOADS;
+    println!("each download takes {each_bytes} bytes");
+    // A server takes 16,384 connections, and its buffers for values add up to 512 MiB by default.
+    let total_mib = each_bytes * 16_384 / MIB + 512;
+    assert!(total_mib <= 1024, "at its limit of connections a server takes {total_mib} MiB");
     let last = stalled.pop().unwrap();
     drop(stalled);
     assert!(rest_of(last).await.unwrap() == film);
