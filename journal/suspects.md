@@ -22,3 +22,26 @@ Things that were once seen, or found by reading, and what became of each.
 | A huge `cache_bytes` aborts a server. | [A bug](bug-tuning-repeated-appends.md), fixed. |
 | Two copies of `prod/` give two sets one id. | [A bug](bug-two-sets-with-one-id.md), fixed. |
 | A server that rejoined on the side of a fork that is given up never recovers. | [A bug](bug-given-up-incarnation.md), fixed. |
+
+## The S3 front end, and clients that harm others
+
+| suspect | verdict |
+|---|---|
+| GetObjectAcl and `x-amz-acl: private` go by a catalog that lags. | [A bug](bug-open-object-called-private.md), fixed. |
+| A presigned PUT with the checksum of an empty body takes any body. | [A bug](bug-url-for-empty-body-took-any.md) for SHA-1 and SHA-256, fixed. A CRC binds nobody, and the JavaScript SDK needs that one ignored. |
+| An unknown `x-amz-*` header is ignored, even if it asks for protection. | None that S3 has. We compared our lists with all 85 request headers in botocore 1.43.11's model of S3. Each that asks for encryption, a lock, a condition, an owner or a grant is honoured or gets 501. The others that we ignore waive a check that we do not make, agree to pay, or belong to features that get 501. A header that S3 lacks is ignored there too. |
+| Behind a balancer, an older playlist lands after a newer one. | [A bug](bug-balancer-reorders-playlists.md), fixed. Two balancers share no order, so an encoder must keep to one. |
+| A graceful rolling restart cuts requests. | [A bug](bug-requests-cut-by-a-stop.md), fixed for every request that has reached the server. One that crosses the close of a long-silent connection is not carried out, and a client that retries loses nothing. |
+| Pipelined waiting reads keep a connection from seeing that it must close. | [A bug](bug-woken-reads-stop-accepting.md), fixed: a second after the signal its task is aborted, whatever it does. |
+| Thousands of slow uploads swell every record, which names their open batches. | Bounded. Only an upload that has sent a pack has an open batch, which takes about 5 bytes. At most 2,048 may wait for their clients, so they add some 10 KB. By reading. |
+| 400 and 501 lack `no-store`. | They did. Every status from 400 up now has it. |
+| A slow PUT can finish after its presigned URL has expired. | It can, as in S3: a URL's lifetime limits when a request begins. Revoking its key does end the upload. |
+| Abandoned DeleteObjects get other clients refused. | [A bug](bug-abandoned-deletes-pile-up.md), fixed. |
+| A subscriber's batch of lookups can exceed a frame. | No longer: listings [go alone](bug-abandoned-listings-stall-voters.md), and a batch has 1,024 names of 1.1 KB at most, in a frame of 32 MiB. The queue behind it was [a bug](bug-abandoned-lookups-pile-up.md), fixed. |
+| A dozen URLs of one key, two hostile credentials, or eight buckets' admins can starve others. | They can, and [no promise covers that](../docs/security.md#sharing-a-server): to a server they look like so many honest users. It takes quotas or revocation. Each gets others a clear refusal, and no wrong answer. |
+| A key for one bucket has the whole log scanned in one request. | It does, but a page at a time, and each page takes its turn for memory and for a thread. So it costs what that many requests would, and it ends when its client hangs up. |
+| Socket buffers are outside every budget. | The server's own were [a bug](bug-memory-at-the-connection-limit.md), fixed. The kernel bounds its own. |
+| 500 waiting reads take 1 GB of HAProxy. | They do. It has one size for all buffers, and can repeat only a segment that fits in one. nginx has no such cost, and [the guide](../docs/load-balancers.md#what-the-configurations-do) says so. |
+| A voter that reaches only one peer passes `health`. | [A bug](bug-health-of-a-voter-with-one-peer.md), fixed. That a server which has gone deaf takes 2 s to refuse requests only delays them. |
+| DeleteBucket scans its uploads' tombstones on the applier. | [A bug](bug-delete-bucket-rescans-uploads.md), fixed, but for one pass after each start. |
+| A server that misses packs and repairs none stops floors from falling after 256 runs. | Only below what they would be with that server away, and it is faulty. So it does no more harm than a dead one. By reading. |

@@ -5,11 +5,13 @@ use std::time::Duration;
 use anyhow::ensure;
 use futures::future::join_all;
 use shardwright_client::{Download, Result, SingleClient, Span};
+use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 
 use crate::bad_input::signed_put;
-use crate::harness::{BUCKET, Cluster, KIB, MIB, UNCACHED, Value, eventually, long_key};
+use crate::exhaustion::allow_many_sockets;
+use crate::harness::{BUCKET, Cluster, KIB, MIB, Request, UNCACHED, Value, eventually, long_key};
 
 async fn rest_of(mut download: Download) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
@@ -88,7 +90,8 @@ async fn a_download_is_finished_through_any_set_after_its_object_has_died() {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn the_memory_of_a_stalled_download_does_not_grow_with_its_object() {
-    const DOWNLOADS: usize = 400;
+    const DOWNLOADS: usize = 2000;
+    allow_many_sockets();
     let tuning = [("pack_bytes", 4 * KIB), ("read_memory_bytes", 4 * MIB)];
     let cluster = Cluster::tuned(1, &[&UNCACHED[..], &tuning].concat()).await;
     let (client, key, film) = (cluster.client(), long_key(1000), Value::fresh(8 * MIB).bytes());
@@ -98,21 +101,32 @@ async fn the_memory_of_a_stalled_download_does_not_grow_with_its_object() {
         let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
         line.trim().trim_end_matches(" kB").parse::<usize>().unwrap() * KIB
     };
-    let mut stalled = Vec::new();
+    let url = format!("http://{}/{BUCKET}/{key}", cluster.endpoint(0));
+    let (head, mut stalled) =
+        (Request::get(&url).signed(&cluster.credentials()).head(0), Vec::new());
     let mut stall = async |downloads: usize| {
         for _ in 0..downloads {
-            stalled.push(client.download(BUCKET, &key, None).await.unwrap().unwrap());
+            // With small segments the kernel buffers little, so the download stalls at once.
+            let socket = TcpSocket::new_v4().unwrap();
+            SockRef::from(&socket).set_tcp_mss(536).unwrap();
+            socket.set_recv_buffer_size(4096).unwrap();
+            let mut stream = socket.connect(cluster.endpoint(0).parse().unwrap()).await.unwrap();
+            stream.write_all(head.as_bytes()).await.unwrap();
+            let mut status = [0; 12];
+            stream.read_exact(&mut status).await.unwrap();
+            assert_eq!(&status, b"HTTP/1.1 200");
+            stalled.push(stream);
         }
         resident_bytes()
     };
     // The first ones fill the budgets. A list of 2,048 extents, each with the key, would take over 2 MiB.
-    let before = stall(100).await;
+    let before = stall(200).await;
     let each_bytes = stall(DOWNLOADS).await.saturating_sub(before) / DOWNLOADS;
     println!("each download takes {each_bytes} bytes");
     // A server takes 16,384 connections, and its buffers for values add up to 512 MiB by default.
     let total_mib = each_bytes * 16_384 / MIB + 512;
     assert!(total_mib <= 1024, "at its limit of connections a server takes {total_mib} MiB");
-    let last = stalled.pop().unwrap();
+    let last = client.download(BUCKET, &key, None).await.unwrap().unwrap();
     drop(stalled);
     assert!(rest_of(last).await.unwrap() == film);
 }

@@ -30,7 +30,7 @@ use crate::harness::{BUCKET, Cluster, KIB, MIB, PATIENCE, Value, eventually, fil
 const MAX_GROWTH_BYTES: usize = 500 * MIB;
 
 /// Raises the limit on open files, since the attacker needs more sockets than the default allows.
-fn allow_many_sockets() {
+pub fn allow_many_sockets() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
 }
