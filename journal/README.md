@@ -203,7 +203,6 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 
 **Security, and clients that harm others**
 
-- [Open: at its limit of connections, a server can take more than 1 GiB](bug-memory-at-the-connection-limit.md) (open)
 - [At its limit of connections, a server could take more than 1 GiB](bug-memory-at-the-connection-limit.md)
 - [A URL that was signed for the SHA of an empty body took any body](bug-url-for-empty-body-took-any.md)
 - [While no relay answered, a subscriber kept the lookups of clients that had hung up](bug-abandoned-lookups-pile-up.md)
