@@ -147,6 +147,13 @@ impl Shortfall {
         })
     }
 
+    /// The newest pack up to a serial, with what is held of it.
+    pub(crate) fn last_up_to(&self, last: Serial) -> Option<(Serial, Option<Level>)> {
+        let of =
+            |(key, group): (&GroupKey, &Group)| Some((group.serials.last_up_to(last)?.0, key.held));
+        self.groups.iter().filter_map(of).max()
+    }
+
     pub(crate) fn backlog(&self, absent: Level) -> impl Iterator<Item = Backlog> {
         self.groups.iter().filter_map(move |(group_key, &Group { packs, pack_bytes, .. })| {
             Some(Backlog {

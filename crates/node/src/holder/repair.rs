@@ -24,6 +24,7 @@ use shardwright_core::policy::room::Purpose;
 use shardwright_core::prune::planner::RepairTask;
 use shardwright_env::{Lane, Moment};
 use shardwright_erasure::{Code, Level};
+use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{MAX_LISTED_PACKS, Reply, Request};
 use shardwright_store::Delivery;
 use tokio::sync::oneshot;
@@ -49,6 +50,8 @@ const BYTES_PER_TIMEOUT: u32 = 32 << 20;
 /// After that time, one that says that it is at work is given up only if it takes this many times as
 /// long for each byte as another has in the same round.
 const LAGGARD_FACTOR: f64 = 16.0;
+/// The pause between two steps of forgiving, which hold the planner's lock.
+const FORGIVING_PAUSE: Duration = Duration::from_millis(10);
 
 pub(super) fn bytes_wanted(code: &Code, pack_len: u32, held: Option<Level>, level: Level) -> u64 {
     let share = |level| code.share_len(pack_len as usize, level) as u64;
@@ -94,6 +97,7 @@ pub(super) async fn run(holder: Arc<Holder>, order: Order) {
         let lost = holder.postpone_lost(&order, &wants).await;
         wants.retain(|want| !lost.contains(&want.id));
         holder.repair_all(&wants).await;
+        holder.forgive_if_full(wants.first()).await;
         let has_kept_up = wants.len() < ROUND_PACKS && env.since(started) < ROUND_TIME;
         holder.wait_for_others(has_kept_up && order.leader().is_some());
         env.sleep(INTERVAL.saturating_sub(env.since(started))).await;
@@ -104,6 +108,18 @@ pub(super) async fn run(holder: Arc<Holder>, order: Order) {
 impl Holder {
     fn last_serial(&self) -> Serial {
         self.planner.lock().set_view().set.last_serial
+    }
+
+    /// After a start a server owes every pack. One that has no room for the `next` would then be
+    /// `recovering` for ever, although the others hold enough of what it has missed.
+    async fn forgive_if_full(&self, next: Option<&RepairTask>) {
+        let Context { code, identity, .. } = &*self.context;
+        let bytes = next.map_or(0, |want| bytes_wanted(code, want.pack.len, want.held, want.level));
+        if !self.has_room_after(0, Purpose::Upkeep, bytes) {
+            while self.planner.lock().forgive(identity.me.place(identity.shape)) {
+                self.env().sleep(FORGIVING_PAUSE).await;
+            }
+        }
     }
 
     /// Raises the level of repair if the other servers take too long to make the present one a cover.

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use shardwright_api::{Command, Condition, Key, Service};
+use shardwright_api::{Command, Condition, Key, NodeState, Service};
 use shardwright_node::Settings;
 
 use super::admission::put;
 use super::lasting::run_on_sets;
+use super::{until, wipe};
 use crate::check::{self, Auditor};
 use crate::client::PERMANENT_BUCKET;
 use crate::cluster::{Cluster, End};
@@ -93,4 +94,67 @@ fn a_set_with_unequal_disks_takes_about_as_much_again_as_is_deleted() {
 #[test]
 fn so_do_two_such_sets() {
     run_on_sets(2, 5, settings(), refill);
+}
+
+fn restart_with_quota(cluster: &Arc<Cluster>, id: usize, quota_bytes: Option<u64>) {
+    cluster.stop(id, End::Kill);
+    cluster.server(id).quota_bytes = quota_bytes;
+    cluster.start(id);
+}
+
+fn is_up(cluster: &Cluster, id: usize) -> bool {
+    cluster.own_status(id).is_some_and(|status| status.state == NodeState::Up)
+}
+
+/// Gives server 4 a quota, and writes values of this size until it lacks its shares of many.
+async fn overfill_one(cluster: &Arc<Cluster>, size: u64) {
+    restart_with_quota(cluster, 4, Some(256 << 10));
+    check::recovers(cluster).await;
+    for seed in 0..(2 << 20) / size {
+        put(cluster, 0, Value { seed, size }, false).await.unwrap();
+    }
+    cluster.sleep(Duration::from_secs(10)).await;
+    assert!(is_up(cluster, 4) && cluster.own_status(4).unwrap().repair_packs > 0);
+}
+
+/// Otherwise a rolling restart would stop there for good.
+#[test]
+fn a_full_server_is_up_again_after_a_restart() {
+    run_on_sets(1, 5, settings(), |cluster| async move {
+        overfill_one(&cluster, 64 << 10).await;
+        restart_with_quota(&cluster, 4, Some(256 << 10));
+        until(&cluster, || is_up(&cluster, 4)).await;
+        Auditor::new(&cluster).audit(&cluster);
+    });
+}
+
+#[test]
+fn a_full_server_is_not_up_while_it_lacks_shares_that_the_others_count_on() {
+    run_on_sets(1, 5, settings(), |cluster| async move {
+        overfill_one(&cluster, 64 << 10).await;
+        cluster.server(4).quota_bytes = Some(1);
+        wipe(&cluster, 4);
+        for _ in 0..300 {
+            cluster.sleep(Duration::from_millis(100)).await;
+            assert!(!is_up(&cluster, 4));
+        }
+    });
+}
+
+/// It says that it has room, so the others do not count it as absent.
+#[test]
+fn a_server_that_no_share_fits_keeps_no_other_recovering() {
+    run_on_sets(1, 5, settings(), |cluster| async move {
+        cluster.stop(3, End::Kill);
+        cluster.stop(4, End::Kill);
+        until(&cluster, || cluster.leader().is_some()).await;
+        check::serves(&cluster, &[0]).await;
+        put(&cluster, 0, Value { seed: 0, size: 1 << 20 }, false).await.unwrap();
+        cluster.server(4).quota_bytes = Some(256 << 10);
+        [3, 4].into_iter().for_each(|id| cluster.start(id));
+        until(&cluster, || is_up(&cluster, 3)).await;
+        assert!(!cluster.own_status(4).unwrap().full);
+        until(&cluster, || is_up(&cluster, 4)).await;
+        Auditor::new(&cluster).audit(&cluster);
+    });
 }

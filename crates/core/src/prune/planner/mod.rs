@@ -47,7 +47,7 @@ pub use self::following::Contradiction;
 use crate::dense::DenseMap;
 use crate::flaws::Flaw;
 use crate::maintenance::candidates::Candidates;
-use crate::model::ids::{PackId, Serial};
+use crate::model::ids::{PackId, Place, Serial};
 use crate::model::meta::ClusterMeta;
 use crate::model::rows::Pack;
 use crate::model::set::SetView;
@@ -266,6 +266,28 @@ impl<S: LocalShares> PrunePlanner<S> {
     /// it announced before, so it is `recovering` until it holds the floor of every pack so far.
     pub fn caught_up(&mut self) {
         self.owed_through = self.owed_through.max(self.set_view.set.last_serial);
+    }
+
+    /// Stops owing the newest short packs for which nobody counts on the server at `place`, and returns
+    /// whether more may follow. It is for a server that has no room to repair them.
+    ///
+    /// Its announced watermarks must claim no more than it holds, and must make a cover with those of
+    /// the others. Only one at the floor will do, since a higher level may have been pruned.
+    pub fn forgive(&mut self, place: Place) -> bool {
+        let SetView { shape, set, .. } = &self.set_view;
+        for _ in 0..self.step_packs {
+            let Some((serial, held)) = self.short.last_up_to(self.owed_through) else {
+                return false;
+            };
+            let vouched: Vec<_> =
+                set.members.iter().map(|member| member.watermarks.at(*shape, serial)).collect();
+            let floor = self.floor(&self.row(serial).1);
+            if vouched[place] > held || shape.cover(&vouched).is_none_or(|cover| cover > floor) {
+                return false;
+            }
+            self.owed_through = Serial(serial.0 - 1);
+        }
+        true
     }
 
     /// Takes one step of each long task, and returns whether another step should follow soon.
