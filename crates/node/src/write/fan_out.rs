@@ -48,13 +48,12 @@ impl Gateway {
         bytes: &Bytes,
         dispersal: &Dispersal,
     ) -> Option<FanOutPlan> {
-        let (context, shape) = (&self.context, self.context.identity.shape);
+        let context = &self.context;
         let level = dispersal.level();
         if !self.is_worth_fanning_out(bytes.len() as u64, level) {
             return None;
         }
-        let sources =
-            dispersal.present().map(|at| context.identity.set().server(shape, at)).collect();
+        let sources = self.sources(dispersal);
         let plan =
             FanOutPlan { len: bytes.len() as u32, checksum: checksum(bytes), level, sources };
         // Keep the pack, so that this server need not fetch its parts back.
@@ -65,6 +64,26 @@ impl Gateway {
         };
         let replies = join_all(plan.runs().map(send_part)).await;
         replies.iter().all(|reply| matches!(reply, Reply::FanOutPart)).then_some(plan)
+    }
+
+    /// The servers that get a part. One is left out if more servers cannot reach it than the cover can do
+    /// without, or every pack would wait for its first attempt to fail.
+    fn sources(&self, dispersal: &Dispersal) -> Vec<ServerId> {
+        let (peers, identity) = (&self.context.peers, self.context.identity);
+        let server = |place| identity.set().server(identity.shape, place);
+        let mut sources: Vec<_> = dispersal.present().map(server).collect();
+        let spare = (sources.len() + usize::from(dispersal.level()))
+            .saturating_sub(identity.shape.servers());
+        let unheard = peers.of_serving_peers(|report| {
+            sources.contains(&ServerId(report.status.id)).then(|| report.unheard.clone())
+        });
+        let unheard: Vec<_> = unheard.into_iter().flatten().flatten().collect();
+        let deaf_to = |source| unheard.iter().filter(|&&other| other == source).count();
+        let is_reached = |&source: &ServerId| source == identity.me || deaf_to(source) <= spare;
+        if sources.iter().any(is_reached) {
+            sources.retain(is_reached);
+        }
+        sources
     }
 
     pub(crate) fn keep_fan_out_part(&self, pack: PackId, start: u32, bytes: &[u8]) {

@@ -8,7 +8,7 @@ use shardwright_api::{Key, Name};
 use shardwright_node::Settings;
 
 use super::admission::put;
-use super::lasting::{run, run_on_sizes};
+use super::lasting::{end_disk_stalls, run, run_on_sizes};
 use crate::check::{self, MAJORITY_LIMIT};
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::Cluster;
@@ -45,6 +45,21 @@ fn a_write_outlasts_a_fan_out_source_that_only_its_gateway_reaches() {
         let links = both_ways(&servers[1..2], &servers[2..]);
         cluster.network.stall(&links);
         check::writes_within(&cluster, &servers[..1], MAJORITY_LIMIT).await;
+    });
+}
+
+/// If each pack waited for its fan-out to fail, a modest load would queue until all of it timed out.
+#[test]
+fn a_fan_out_leaves_out_a_source_that_is_known_to_have_a_broken_link() {
+    run(3, Settings { fan_out_bytes: 0, ..Settings::default() }, |cluster| async move {
+        end_disk_stalls(&cluster);
+        let servers = by_role(&cluster).await;
+        cluster.network.stall(&both_ways(&servers[1..2], &servers[2..]));
+        cluster.sleep(Duration::from_secs(3)).await;
+        let began = cluster.world.now();
+        put(&cluster, servers[0], Value { seed: 0, size: 1000 }, false).await.unwrap();
+        let took = cluster.world.now() - began;
+        assert!(took < Duration::from_millis(500), "a write takes {took:?}");
     });
 }
 
