@@ -60,7 +60,8 @@ impl Budget {
 
     /// Adds to a reservation, or fails if no memory comes free within a second.
     pub async fn grow(&self, reservation: &mut Reservation, bytes: u64) -> Result<()> {
-        let grown = reservation.grow(bytes.min(self.total_bytes));
+        let most_bytes = self.total_bytes.saturating_sub(reservation.bytes());
+        let grown = reservation.grow(bytes.min(most_bytes));
         self.env.timeout(WAIT, grown).await.ok_or(Error::Overloaded)
     }
 

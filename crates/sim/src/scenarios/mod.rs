@@ -25,6 +25,7 @@ mod links;
 mod lost_shares;
 mod miscoded;
 mod old_disks;
+mod overload;
 mod relays;
 mod restarts;
 mod resumed;

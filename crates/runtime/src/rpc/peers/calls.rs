@@ -180,7 +180,9 @@ impl Peers {
         // A request for bytes comes on the ordering connection, where it does not wait behind
         // values. Its large reply must not go back on that connection.
         let lane = if lane == Lane::Order && request.asks_for_bytes() { Lane::Read } else { lane };
-        let rank = self.rank_of_reply(lane, request.priority());
+        // A subscriber's clients wait for what it asks of its relay, so that must not queue behind upkeep.
+        let ranked_as = if let Request::Relay(_) = request { Lane::Read } else { lane };
+        let rank = self.rank_of_reply(ranked_as, request.priority());
         let responder = Responder { peers: self.clone(), asker: from, lane, id, rank };
         match self.handler() {
             Some(handler) => handler.request(request, responder),
