@@ -76,7 +76,7 @@ pub async fn fill_voters(cluster: &Arc<Cluster>) {
     let is_held = history_bytes(cluster) + (CLIENTS * KEY_BYTES) as u64 >= full_history_bytes / 2;
     assert!(is_held, "forgotten: history was cut from {full_history_bytes} bytes");
     for &id in &stranded {
-        grow_disk_if_needed(cluster, id).await;
+        grow_disk_if_needed(cluster, id, capacity_bytes).await;
     }
     check::recovers(cluster).await;
     // Deletes alone have made room for puts. The rest of the disk is free once history goes too.
@@ -90,13 +90,17 @@ pub async fn fill_voters(cluster: &Arc<Cluster>) {
 
 /// A voter that was left behind cannot apply the deletes, so its own index stays large. If the disks
 /// show that the others' smaller index does not fit beside it either, it must say so, and the operator
-/// must give it room.
-async fn grow_disk_if_needed(cluster: &Cluster, id: usize) {
+/// gives it just the room that it asks for, once.
+async fn grow_disk_if_needed(cluster: &Cluster, id: usize, capacity_bytes: u64) {
     cluster.sleep(TIMEOUT).await;
     if is_stranded(cluster, id) {
         count("check: a voter's disk had to grow, for a snapshot to fit");
-        until(cluster, "a reason", || says_it_waits_for_a_snapshot(cluster, id)).await;
-        cluster.disk(id).set_capacity(None);
+        let asked_bytes = || {
+            let problem = status(cluster, id)?.problem?;
+            problem.split_once("by at least ")?.1.split(' ').next()?.parse::<u64>().ok()
+        };
+        until(cluster, "a figure", || asked_bytes().is_some()).await;
+        cluster.disk(id).set_capacity(asked_bytes().map(|bytes| capacity_bytes + bytes));
     }
 }
 
