@@ -11,7 +11,7 @@ use shardwright_node::Settings;
 
 use super::admission::put;
 use super::lasting::run_on_sizes;
-use super::until;
+use super::{expect_failure, until};
 use crate::check::{self, open_shares};
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
@@ -104,5 +104,18 @@ fn the_holder_of_a_miscoded_share_is_not_up_until_it_is_replaced_even_after_a_re
         cluster.ids().for_each(|id| cluster.start(id));
         until(&cluster, is_up).await;
         assert!(fragments(&cluster, pack) == right, "it is up too soon");
+    });
+}
+
+/// Only the 13 right shares of the 19 give the value, and nothing but its checksum tells which they are.
+#[test]
+fn six_shares_that_are_wrong_in_one_column_are_read_around_with_six_servers_down() {
+    expect_failure("many-miscoded-shares-of-one-pack", "no progress", || {
+        run_on_sizes(&[(25, 1)], settings(), |cluster| async move {
+            let (pack, holders) = write(&cluster).await;
+            holders[..12].iter().step_by(2).for_each(|&id| miscode(&cluster, id, pack, 0, 0));
+            holders[19..].iter().for_each(|&id| cluster.stop(id, End::Kill));
+            read(&cluster, holders[1], 0, 50).await;
+        })
     });
 }
