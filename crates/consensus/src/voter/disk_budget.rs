@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use shardwright_core::maintenance::compaction;
 use shardwright_core::model::index::Index;
-use shardwright_core::policy::room::Room;
+use shardwright_core::policy::room::{Purpose, Room};
 use shardwright_core::state::read::State;
 use shardwright_core::voting::disk_budget::{
     self, ArchiveRoom, Configured, DiskState, IndexRoom, Limits, Measurement,
@@ -45,6 +46,7 @@ pub struct DiskBudget {
     index_bytes: AtomicU64,
     free_for_keys_bytes: AtomicU64,
     archive_bytes: AtomicU64,
+    tail_bytes: AtomicU64,
 }
 
 impl DiskBudget {
@@ -62,10 +64,15 @@ impl DiskBudget {
             own: Watch::new(IndexRoom::default()),
             majority: Watch::new(Room::Plenty),
             needs_checkpoint: AtomicBool::new(false),
-            archive: Watch::new(ArchiveRoom { room_bytes: u64::MAX, cheap_bytes: u64::MAX }),
+            archive: Watch::new(ArchiveRoom {
+                room_bytes: u64::MAX,
+                cheap_bytes: u64::MAX,
+                is_tight: false,
+            }),
             index_bytes: AtomicU64::new(0),
             free_for_keys_bytes: AtomicU64::new(0),
             archive_bytes: AtomicU64::new(0),
+            tail_bytes: AtomicU64::new(0),
         }
     }
 
@@ -76,6 +83,10 @@ impl DiskBudget {
 
     pub(super) fn set_archive_bytes(&self, bytes: u64) {
         self.archive_bytes.store(bytes, Ordering::Relaxed);
+    }
+
+    pub(super) fn set_tail_bytes(&self, bytes: u64) {
+        self.tail_bytes.store(bytes, Ordering::Relaxed);
     }
 
     /// The settings that take room, as this disk's size limits them.
@@ -124,9 +135,19 @@ impl DiskBudget {
         self.archive.get()
     }
 
-    /// Whether the archive is no longer cheap. The excess goes when the grace period ends.
+    /// Whether the archive is no longer cheap. The excess goes when the grace period ends. While the bound
+    /// on disk use is tight, so does that of the log's tail, which is kept for good only on a full disk.
     pub fn has_excess_archive(&self) -> bool {
-        self.archive_bytes() > self.archive_room().cheap_bytes
+        let ArchiveRoom { cheap_bytes, is_tight, .. } = self.archive_room();
+        let counts_tail = is_tight && !self.is_low_on_disk();
+        self.archive_bytes() > cheap_bytes
+            || counts_tail && self.tail_bytes.load(Ordering::Relaxed) > cheap_bytes
+    }
+
+    /// Whether so many voters are absent that their index and log could break the bound on disk use.
+    pub(super) fn is_tight(&self) -> bool {
+        let absent = self.context.peers.set_health().absent(Purpose::Upkeep);
+        compaction::is_tight(self.context.identity.shape, absent)
     }
 
     /// Whether room is scarce, for this server or for most.
@@ -188,7 +209,13 @@ impl DiskBudget {
         self.limits.set(limits);
         self.index_bytes.store(measured.index_bytes, Ordering::Relaxed);
         self.free_for_keys_bytes.store(limits.free_for_keys_bytes(&measured), Ordering::Relaxed);
-        self.archive.set(limits.archive_room(&measured, identity.shape, live_bytes));
+        let archive = limits.archive_room(&measured, identity.shape, live_bytes);
+        let is_tight = self.is_tight();
+        self.archive.set(if is_tight {
+            archive.tightened(identity.shape, live_bytes)
+        } else {
+            archive
+        });
         self.own.update(|own| {
             own.room = limits.room(&measured);
             own.has_reserve = limits.has_reserve(&measured);

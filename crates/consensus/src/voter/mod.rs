@@ -311,7 +311,8 @@ impl Voter {
     /// its files can take twice their final size. A small index does not matter.
     pub fn has_index_work(&self, through: u64) -> bool {
         let Shared { index, index_rests_at, .. } = &*self.shared;
-        index.disk_bytes() >= LARGE_INDEX_BYTES && index_rests_at.load(Ordering::Relaxed) < through
+        let large_bytes = LARGE_INDEX_BYTES / if self.disk_budget().is_tight() { 16 } else { 1 };
+        index.disk_bytes() >= large_bytes && index_rests_at.load(Ordering::Relaxed) < through
     }
 
     /// The room that this voter and the others have for the Raft log and the index.

@@ -78,6 +78,14 @@ pub fn breaks_promise(shape: Shape, absent: Level) -> bool {
     2 * holders >= 5 * holders.saturating_sub(shape.faults().into())
 }
 
+/// Whether those shares take under 2.5 times, but so nearly that every other byte counts. In a set of
+/// 25 that is so with four absences.
+pub fn is_tight(shape: Shape, absent: Level) -> bool {
+    let holders = shape.servers().saturating_sub(absent.into());
+    !breaks_promise(shape, absent)
+        && 10 * holders >= 23 * holders.saturating_sub(shape.faults().into())
+}
+
 /// The dead bytes to tolerate, in thousandths of the live ones, while `absent` servers are down or
 /// full. If space `is_tight`, the allowance is the lowest, so that space is freed before writes are
 /// refused.

@@ -97,6 +97,11 @@ pub trait Index: Send + Sync {
     /// it in.
     fn compact(&self) -> Result<bool>;
 
+    /// Like [`Index::compact`], but once that has nothing to do, it also rewrites much to free little.
+    fn compact_thoroughly(&self) -> Result<bool> {
+        self.compact()
+    }
+
     /// Removes the files of the damaged index that this one replaced. They are kept until the
     /// server has caught up, since until then they may hold the last copy of something.
     fn remove_replaced(&self) -> Result<()>;

@@ -62,6 +62,9 @@ const RESERVES_BESIDE_ARCHIVE: u64 = 3;
 /// cheap if it is smaller than the index, or than 1/4 of the log in memory.
 const CHEAP_LIVE_DIVISOR: u64 = 16;
 const CHEAP_LOG_DIVISOR: u64 = 4;
+/// While the bound on disk use is tight, they may take only 1/256. That bound needs a gigabyte of values.
+const TIGHT_LIVE_DIVISOR: u64 = 256;
+const LEAST_BOUNDED_BYTES: u64 = 1 << 30;
 
 /// A voter's room for its Raft log and its index. It is sent in pings.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,6 +127,20 @@ pub struct ArchiveRoom {
     pub room_bytes: u64,
     /// Up to this size, it hardly adds to the space that the cluster takes for each live byte.
     pub cheap_bytes: u64,
+    /// The bound on disk use leaves no room for more than that, even for some minutes.
+    pub is_tight: bool,
+}
+
+impl ArchiveRoom {
+    /// The room while so many servers are absent that the bound on disk use is
+    /// [tight](crate::maintenance::compaction::is_tight).
+    pub fn tightened(self, shape: Shape, live_bytes: u64) -> ArchiveRoom {
+        if live_bytes < LEAST_BOUNDED_BYTES {
+            return self;
+        }
+        let cheap_bytes = live_bytes / shape.servers() as u64 / TIGHT_LIVE_DIVISOR;
+        ArchiveRoom { cheap_bytes, is_tight: true, ..self }
+    }
 }
 
 /// The [`Configured`] sizes, lowered to what one file system can bear.
@@ -204,7 +221,7 @@ impl Limits {
         let cheap_bytes = (live_bytes / shape.servers() as u64 / CHEAP_LIVE_DIVISOR)
             .max(disk.index_bytes)
             .max(self.log_bytes / CHEAP_LOG_DIVISOR);
-        ArchiveRoom { room_bytes, cheap_bytes }
+        ArchiveRoom { room_bytes, cheap_bytes, is_tight: false }
     }
 
     /// How far the log may run ahead of its checkpoint, or of a follower, when room is scarce. On a

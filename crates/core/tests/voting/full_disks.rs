@@ -86,6 +86,14 @@ fn the_archive_is_gone_before_room_is_scarce() {
 }
 
 #[test]
+fn with_four_of_twenty_five_down_the_archive_adds_almost_nothing_to_a_few_gigabytes() {
+    let (shape, live_bytes) = (Shape::new(25).unwrap(), 2 << 30);
+    let room = limits().archive_room(&disk(12 << 30), shape, live_bytes);
+    assert!(21 * room.tightened(shape, live_bytes).cheap_bytes < live_bytes / 200);
+    assert_eq!(room.tightened(shape, 1 << 20), room);
+}
+
+#[test]
 fn one_full_voter_stops_keys_only_if_the_others_are_nearly_full_and_it_can_be_saved() {
     let shape = Shape::new(3).unwrap();
     let voter = |room, has_reserve| IndexRoom { room, has_reserve, wants_pause: false };

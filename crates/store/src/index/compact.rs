@@ -73,6 +73,16 @@ impl Pass {
 }
 
 impl Compactor {
+    /// Plans a thorough compaction, unless another is under way or due.
+    pub fn be_thorough(&mut self, shared: &Shared) -> Result<()> {
+        let basis = shared.basis()?;
+        if self.pass.is_none() && self.settled.as_ptr() == Arc::as_ptr(&basis.tree) {
+            let job = plan::thorough(&basis.tree, &shared.table_dir.sizes);
+            self.pass = job.map(|job| Pass::new(basis.epoch, job));
+        }
+        Ok(())
+    }
+
     /// Takes the next step. Returns `false` if there is none, or no room for it.
     pub fn step(&mut self, shared: &Shared) -> Result<bool> {
         shared.free_retired();

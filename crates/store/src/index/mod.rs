@@ -282,6 +282,11 @@ impl Index for LsmIndex {
         Ok(self.compactor.lock().step(&self.shared)?)
     }
 
+    fn compact_thoroughly(&self) -> index::Result<bool> {
+        self.compactor.lock().be_thorough(&self.shared)?;
+        self.compact()
+    }
+
     fn remove_replaced(&self) -> index::Result<()> {
         let replaced = mem::take(&mut *self.replaced.lock());
         Ok(self.shared.remove_found(&replaced)?)

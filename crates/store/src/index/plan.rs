@@ -18,6 +18,8 @@ const FRESH_RUNS: usize = 4;
 /// Up to 8 bytes are rewritten to free 1 deleted byte. That is generous because tombstones also
 /// slow listings.
 const REWRITE_PER_HIDDEN_BYTE: u64 = 8;
+/// A thorough compaction leaves fresh runs of up to this fraction of the levels.
+const THOROUGH_DIVISOR: u64 = 128;
 /// The most neighbouring tables that are compacted together with a chosen one.
 const MAX_NEIGHBOURS: usize = 64;
 
@@ -68,6 +70,13 @@ pub fn next(tree: &Tree, sizes: &IndexSizes, free_bytes: u64) -> Option<Job> {
             costs.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, table)| push_down(tree, level, table))
         }
     }
+}
+
+/// A compaction of the fresh runs, unless they are too small to hide much.
+pub fn thorough(tree: &Tree, sizes: &IndexSizes) -> Option<Job> {
+    let (fresh, levels) = (Totals::of_runs(&tree.fresh), Totals::of_runs(&tree.levels));
+    (fresh.weight_bytes() > levels.weight_bytes() / THOROUGH_DIVISOR)
+        .then(|| push_down_fresh(tree, sizes))
 }
 
 /// A compaction of the fresh runs, if one is due and would touch neither of the levels of `long`.

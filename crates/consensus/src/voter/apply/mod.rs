@@ -303,7 +303,13 @@ async fn compact(shared: Arc<Shared>, applies: mpsc::UnboundedSender<Apply>) -> 
     loop {
         let flushed = shared.checkpoint.get().applied;
         let index = shared.index.clone();
-        if !env.blocking(move || index.compact()).await? {
+        let is_thorough = shared.disk_budget.is_tight()
+            && flushed >= shared.state().meta.changed_at
+            && !shared.disk_budget.is_low_on_disk();
+        let step = move || {
+            Ok::<_, IndexError>(index.compact()? || is_thorough && index.compact_thoroughly()?)
+        };
+        if !env.blocking(step).await? {
             let next_flush = shared.checkpoint.wait(|meta| (meta.applied != flushed).then_some(()));
             let pause = if shared.disk_budget.is_low_on_disk() {
                 LOW_DISK_INTERVAL

@@ -15,6 +15,7 @@ use shardwright_core::recovery::retention::{Budget, Need};
 use shardwright_core::voting::disk_budget::{ArchiveRoom, TAIL_OVERDRAFT};
 use shardwright_env::{Disk, Moment};
 use shardwright_runtime::context::Context;
+use shardwright_runtime::settings::Settings;
 use shardwright_store::archive::{self, ArchiveFile};
 use shardwright_store::{Base, Entry, StoreError};
 
@@ -128,12 +129,15 @@ impl Retention {
             Need { checkpointed, down_for }
         };
         let needs = identity.peers().map(need).collect();
-        let ArchiveRoom { room_bytes, cheap_bytes } = shared.disk_budget.archive_room();
+        let ArchiveRoom { room_bytes, cheap_bytes, is_tight } = shared.disk_budget.archive_room();
+        let grace = Duration::from_millis(settings.log_grace_ms);
+        // An operator who has raised the grace period wants the log more than the room.
+        let is_tight = is_tight && settings.log_grace_ms <= Settings::default().log_grace_ms;
         let budget = Budget {
             room_bytes,
             keep_bytes: settings.log_keep_bytes - settings.log_tail_bytes(),
             cheap_bytes,
-            grace: Duration::from_millis(settings.log_grace_ms),
+            grace: if is_tight { grace.min(TAIL_AGE) } else { grace },
             keep: Duration::from_millis(settings.log_keep_ms),
         };
         Demand { needs, of_live, budget }
@@ -246,6 +250,7 @@ impl Retention {
         shared
             .disk_budget
             .set_archive_bytes(log.archive.bytes() + unwanted_bytes + self.removing_bytes);
+        shared.disk_budget.set_tail_bytes(log.bytes());
     }
 }
 

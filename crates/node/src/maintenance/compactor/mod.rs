@@ -8,7 +8,8 @@
 //! 2. [`find`] reads their tables of contents, and asks the index which of those values are live.
 //! 3. The values are read, written again as volumes, and *moved*.
 //!
-//! [`salvage`] does the same with what can still be read of packs that cannot be rebuilt.
+//! [`salvage`] does the same with what can still be read of packs that cannot be rebuilt, and
+//! [`tighten`] with small packs, when an outage leaves no room for their overhead.
 //!
 //! A server that has work but moves nothing for a minute says so in its pings, and the others divide
 //! its part.
@@ -19,6 +20,7 @@
 mod find;
 mod plan;
 mod salvage;
+mod tighten;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,6 +41,7 @@ use shardwright_runtime::context::Context;
 use self::find::Search;
 use self::plan::Round;
 use self::salvage::Salvage;
+use self::tighten::Tightening;
 use crate::holder::Holder;
 use crate::read::Reader;
 use crate::write::Gateway;
@@ -60,6 +63,7 @@ struct Compactor {
     gateway: Arc<Gateway>,
     search: Search,
     salvage: Salvage,
+    tightening: Tightening,
     /// Where the next round of compaction begins.
     scan: Scan,
     /// The Raft index at which that scan began, unless some server's room was still changing then; and
@@ -92,6 +96,7 @@ pub(crate) async fn run(
         gateway,
         search: Search::default(),
         salvage: Salvage::default(),
+        tightening: Tightening::default(),
         scan: Scan::default(),
         scanned: (None, 0),
         drain_from: Serial(0),
@@ -114,7 +119,9 @@ pub(crate) async fn run(
             has_more(compactor.empty(round).await)
         } else {
             let round = compactor.plan_compaction();
-            has_more(compactor.empty(round).await) | has_more(compactor.merge().await)
+            has_more(compactor.empty(round).await)
+                | has_more(compactor.tighten().await)
+                | has_more(compactor.merge().await)
         };
         if !std::mem::take(&mut compactor.has_had_work) {
             compactor.holder.note_compactor_idle();

@@ -36,7 +36,7 @@ pub(super) struct Round {
 }
 
 /// How many of the first of these packs one round takes on. That is at least one.
-fn fitting<'a>(packs: impl Iterator<Item = &'a Pack>) -> usize {
+pub(super) fn fitting<'a>(packs: impl Iterator<Item = &'a Pack>) -> usize {
     merging::fitting(packs.take(ROUND_PACKS).map(|pack| pack.live_bytes.into()), ROUND_BYTES)
 }
 
@@ -68,7 +68,8 @@ impl Compactor {
             self.holder.sparse_packs(&partitions, self.scan, tolerated_bytes, ROUND_PACKS);
         let page_end = emptiest.packs.get(ROUND_PACKS - 1).copied();
         let passed = emptiest.extract(|sparse| set_health.recipients_of(sparse, &set).is_none());
-        let due_bytes = compaction::dead_bytes(&emptiest.victims(allowed_bytes, slack_bytes));
+        let due_bytes = compaction::dead_bytes(&emptiest.victims(allowed_bytes, slack_bytes))
+            + self.plan_tightening(&partitions);
         let is_urgent = room >= Room::Reserve
             || emptiest.dead_bytes.saturating_sub(allowed_bytes * 3 / 4) > live_bytes / 2;
 
