@@ -253,6 +253,12 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [One byte written each second kept dead space for ever](bug-trickle-keeps-dead-space.md)
 - [`settled` was said while the index was still being flushed and compacted](bug-settled-before-the-index.md)
 - [A cluster said `settled` a moment before its archive was removed](bug-settled-before-the-archive-was-removed.md)
+- [A full server was `recovering` for ever after a restart](bug-full-server-never-up.md)
+- [Beside one broken link, every write waited for its fan-out to fail](bug-fan-out-over-broken-link.md)
+- [A subscriber's requests waited behind its relay's merging](bug-subscriber-behind-upkeep.md)
+- [With the least memory for writes, every large upload was refused](bug-least-write-memory.md)
+- [Many miscoded shares of one pack can keep it from being read](bug-many-miscoded-shares-of-one-pack.md) (open)
+- [With 4 of 25 down, overhead took the disk over 2.5 times](bug-overhead-with-four-down.md)
 - [With 4 of 25 down and long keys or headers, disk settles over 2.5 times](bug-long-keys-with-four-down.md) (open)
 
 ## History

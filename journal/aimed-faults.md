@@ -100,4 +100,4 @@ The server as it was before the start-up check was rebuilt failed 111 of 600 see
 - **That any old leader with one peer would block an election.** Only 1 run in 20 failed on five servers. The peer that it reaches
   must also have the longest log of the sound ones. Then that peer refuses all the others, and is refused itself.
 - **That the check of progress should overlap its requests,** so that one which was stuck would not count against the servers. Some seeds give a server
-  5 KB for writes, and two uploads then starved each other for good. The check now makes one request at a time.
+  5 KB for writes, and two uploads then starved each other for good. The check then made one request at a time, and [now has three clients](suspects.md#healing-and-space).

@@ -14,7 +14,7 @@
 
 It is 1/32 because [compaction](compaction.md) lets shares take 2.36 times the live bytes, and a twelfth more is 2.56.
 
-A cluster whose values die every second still does not say `settled`. A dead pack's shares are kept for a second, so there really is always something left to prune.
+A cluster whose values die every second still does not say `settled`. A dead pack's shares are kept for a second, so there really is always something left to prune, and [to say otherwise would be untrue](suspects.md#healing-and-space).
 
 **The cost.** More local copying under steady deletes. Under heavy load that is still held to 16 MiB/s on each server. We did not measure its effect on latency.
 

@@ -66,5 +66,5 @@ refuses writes it now tolerates 0.5%.
 - A server whose margin something else has taken counts as away. Packs that it holds are then moved only once they are empty enough to shrink without it.
 - The same holds for a volume on a file system that has less room than its share. Only other files, or a move to a smaller disk, can bring that about.
 - A file system may refuse shares although it shows free space. Compaction then does without that server, and tries it again after 15 s.
-- A set with a full server does not settle, since that server lacks shares. For the same reason such a server is `recovering` after a restart.
+- A set with a full server does not settle, since that server lacks shares.
 - A write is admitted while any room is left above the reserve. On a disk under 64 MiB, one whole pack can therefore take the margin.
