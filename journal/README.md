@@ -235,7 +235,6 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [An import sometimes takes a long network for a queue](bug-import-pauses-on-a-long-network.md)
 - [A set that was down while all voters moved did not find them](bug-set-down-while-voters-moved.md)
 - [A leader that could not read its index kept the lead, and nothing expired](bug-leader-cannot-read-its-index.md)
-- [An import sometimes takes a long network for a queue](bug-import-pauses-on-a-long-network.md) (open)
 - [A drain never ended if one server could not reach the other sets](bug-drain-waits-for-one-server.md)
 - [`rotate-ca check` passed keys with which no server could start](bug-check-passed-unusable-keys.md)
 - [Rotating the CA from an old copy of the directory shut out a set](bug-rotation-from-a-stale-directory.md)
