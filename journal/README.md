@@ -135,6 +135,7 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [Behind a balancer, a copy that named its source in the query undid later writes](bug-balancer-repeats-copy.md)
 - [One wrong clock deleted objects that were seconds old](bug-wrong-clock-expires-early.md)
 - [The old reading of a wrong clock sided with the next wrong clock](bug-old-clock-reading-votes.md)
+- [Writes were dated 40 days ahead while other clocks went wrong](bug-dated-ahead-while-clocks-change.md)
 - [Old readings that had never been outvoted outvoted the right clock](bug-unchecked-clock-reading-votes.md)
 - [`status --wait-up` vouched for the machine that was being replaced](bug-wait-up-vouches-for-the-old-machine.md)
 - [A set that started before its disks were mounted acknowledged writes that the mounts then hid](bug-late-mount-hides-writes.md)

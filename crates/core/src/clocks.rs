@@ -91,6 +91,9 @@ pub struct Clocks {
     peers: BTreeMap<ServerId, Peer>,
     /// The clocks that bound the time from below and from above, once a peer has been heard.
     bounds: Option<[Offset; 2]>,
+    /// Until this moment, the bounds give way only to others on which F+1 clocks agree too. When
+    /// clocks are set, it takes a round of pings to tell which are right.
+    agreed_until_ms: u64,
     /// The current period's number, and the least offset of a passed time in it and in the last.
     lowest: (u64, [i64; 2]),
 }
@@ -99,7 +102,8 @@ impl Clocks {
     /// The clocks of a set from which nothing has been heard.
     pub fn new(shape: Shape) -> Clocks {
         let lowest = (0, [i64::MAX; 2]);
-        Clocks { faults: shape.faults().into(), peers: BTreeMap::new(), bounds: None, lowest }
+        let faults = shape.faults().into();
+        Clocks { faults, peers: BTreeMap::new(), bounds: None, agreed_until_ms: 0, lowest }
     }
 
     /// Takes a peer's reading, which is at most `trip_ms` old.
@@ -131,7 +135,12 @@ impl Clocks {
         let is_agreed =
             never_slow.len() > self.faults && bounds[1].least - bounds[0].most <= TOLERANCE_MS;
         self.peers.entry(peer).and_modify(|peer| peer.is_checked = is_agreed);
-        self.bounds = Some(bounds);
+        if is_agreed {
+            self.agreed_until_ms = now.steady_ms + FRESH_MS;
+        }
+        if is_agreed || now.steady_ms >= self.agreed_until_ms {
+            self.bounds = Some(bounds);
+        }
         self.passed_ms(now);
     }
 
@@ -139,6 +148,7 @@ impl Clocks {
     /// with its monotonic clock, and they would then be as slow as its own time of day.
     pub fn doubt(&mut self) {
         self.peers.values_mut().for_each(|peer| peer.may_be_slow = true);
+        self.agreed_until_ms = 0;
     }
 
     /// The time. It is this server's own wherever the others agree with that, which is more precise.
@@ -254,6 +264,17 @@ mod tests {
             hear(&mut clocks, now(FRESH_MS, 0), &[error_ms]);
             let time = clocks.time(now(FRESH_MS, 0));
             assert!((time.earliest_ms..=time.latest_ms).contains(&(TRUE_MS + FRESH_MS)));
+        }
+    }
+
+    #[test]
+    fn the_time_stays_exact_while_two_clocks_are_put_right_and_two_others_go_wrong() {
+        let mut clocks = Clocks::new(Shape::new(5).unwrap());
+        hear(&mut clocks, now(0, 0), &[0, 0, -DAY_MS, -DAY_MS]);
+        let own = now(100, DAY_MS);
+        for errors_ms in [&[DAY_MS][..], &[DAY_MS, 0], &[DAY_MS, 0, 0, 0]] {
+            hear(&mut clocks, own, errors_ms);
+            assert_eq!(clocks.time(own), Time::exactly(TRUE_MS + 100), "{errors_ms:?}");
         }
     }
 
