@@ -17,7 +17,7 @@ An empty directory was taken for a new disk. That is safe on up to F servers, wh
 those servers take no shares but repairs. Writes go to another set, or get 503 at once. A server that started without a label restarts when one turns up, since a disk has then been mounted.
 
 A server labels its `shares/` when it has been repaired **while F+1 others have labels**. Repair alone would not do: an empty set has nothing to repair, and a pack that was written with F down
-can be repaired from one server. So when more than F have no label, none can get one, until disks come back or an operator runs `cluster reopen`. `format` and `cluster recover --yes` count as that word.
+can be repaired from one server. So when more than F have no label, none can get one, until disks come back or an operator runs `cluster reopen`. `cluster recover --yes` counts as that word, and so does `format` for a server that has never run.
 
 A directory of format version 7 is adopted if it has segments, and otherwise as soon as it lacks no share.
 
@@ -26,7 +26,7 @@ We did not limit rejoins instead. The waiting servers would have served no reads
 ## What is left
 
 Servers whose disks go missing one at a time are each repaired, as after any lost disk. If more than F of those disks are later mounted all at once, that is more than F old disks.
-What they leave beneath the mount points [is a danger too](bug-used-mount-points.md).
+What they leave beneath the mount points [is recognised as old](bug-used-mount-points.md).
 
 ## The cost
 

@@ -4,7 +4,7 @@
 
 **Cause.** A server that is repaired [labels what it has](bug-late-mount-hides-writes.md), and that label stays beneath the mount point.
 
-**Fix.** Each such label has a higher number than the last, in its name. The note `labelled` in the data directory has the newest number, and an older label counts as none. That does not help [if the whole data directory is late](bug-used-mount-points.md).
+**Fix.** Each such label has a higher number than the last, in its name. The note `labelled` in the data directory has the newest number, and an older label counts as none. So has the replicated state, in case [the whole data directory is late](bug-used-mount-points.md).
 
 **Cost.** A new note. A disk that returns after its server was repaired without it counts as a failure until it is repaired itself. If more than F return at once, the set needs `cluster reopen`.
 

@@ -1,15 +1,22 @@
-# A set takes writes in old data directories beneath its mount points
+# A set took writes in old data directories beneath its mount points
 
-**Open.**
+**How it showed.** More than F servers of a set had each, at some time, run without the disk of their whole `data_dir`, and were repaired beneath the mount point. Then those disks were all late at once.
+The servers rejoined from the directories that were left there, the set took writes, and the mounts hid them. The same happened after the directories had been copied to new disks, which were mounted over the originals.
 
-**How it shows.** More than F servers of a set have each, at some time, run without the disk of their whole `data_dir`, and were repaired beneath the mount point. Then those disks are all late at once.
-The servers rejoin from the directories that were left there, the set takes writes, and the mounts hide them.
+**Cause.** Such a directory has a label, and [the note that would outdate it](bug-stale-label.md) is on the missing disk. Nothing in a directory can say that another has been used since.
 
-**Cause.** Such a directory has a label, and [the note that would outdate it](bug-stale-label.md) is on the missing disk.
+**Fix.** The replicated state says so. At each start, a server that has the newest label gives it a higher number, and records that with a `Label` record before it counts as `up`. A label with a lower number counts as none.
+A server without a label records nothing. So the real disks are still current after a whole set has started without them, which is why the incarnation could not serve as that number.
+A server outside the first set now waits for a linearizable view of the state before it takes shares. A voter does not, but a voter whose whole directory is old has an old Raft log, and more than F of those are [beyond the bound](old-disks.md).
 
-**What was considered.** A server could give up its label when it learns that it has had a later incarnation. But the real disks learn just that after any late mount of a whole set, which would then stay closed although nothing is lost.
-The replicated state would have to say which incarnation was the last to write a label.
+**What no rule can tell.** If directories are copied and the very next start is on the originals, those are the current ones, and the copies are old disks. The set closes when they are mounted.
 
-**Meanwhile,** empty the mount point after a server has run beneath it, or let the unit wait for the mount with `RequiresMountsFor=`.
+**Cost.**
 
-**Test.** `new_values_avoid_late_data_directories_although_each_mount_point_has_been_used_before` is expected to fail.
+- Format: a new record, and version 8 of the cluster metadata's row. Earlier rows and labels are read as they are.
+- Each start takes one more record and three syncs, and a server is `up` about half a second later.
+- A server outside the first set does not finish starting while the voters have no leader.
+- If more than F servers of a set are put back from copies that predate their last starts, the set needs `cluster reopen`, even if nothing was written since. So it does after `format` on more than F servers that have run before.
+
+**Tests.** `new_values_avoid_late_data_directories_although_each_mount_point_has_been_used_before`, `new_values_avoid_the_originals_of_data_directories_that_have_moved_to_new_disks` and
+`new_values_avoid_the_originals_of_shares_that_have_moved_to_new_disks`.

@@ -3,11 +3,10 @@
 use std::fs;
 use std::path::PathBuf;
 
-use futures::future::try_join_all;
 use shardwright_client::Status;
 
 use super::{SIZES, two_sets_with_values_in_the_second, write_in_turn};
-use crate::harness::{BUCKET, Cluster, KIB, Values, expect_failure, files};
+use crate::harness::{BUCKET, Cluster, KIB, Values, files};
 
 /// A directory that is a disk of its own, and is not mounted.
 struct Unmounted {
@@ -114,9 +113,45 @@ async fn new_values_avoid_late_shares_although_each_mount_point_has_been_used_be
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn new_values_avoid_late_data_directories_although_each_mount_point_has_been_used_before() {
     let (cluster, values) = write_beside_used_mount_points("").await;
-    let server = cluster.at(0);
-    let reads = try_join_all(values.keys().map(|key| values.read(&server, key))).await;
-    expect_failure("used-mount-points", reads.map(drop).map_err(Into::into));
+    values.check(&cluster.client()).await;
+}
+
+/// Every server's directory is copied to a new disk, which is mounted over the original.
+async fn write_beside_the_originals_of_moved_directories(path: &str) {
+    let (mut cluster, mut values) = two_sets_with_values_in_the_second(3).await;
+    let ids = cluster.set(1);
+    cluster.kill(&ids);
+    let move_to_disk = |&id: &usize| {
+        let point: PathBuf = cluster.data_dir(id).join(path).components().collect();
+        let disk = cluster.site.path(&format!("disk-{id}"));
+        files::copy(&point, &disk);
+        Unmounted { point, disk }
+    };
+    let disks = Vec::from_iter(ids.iter().map(move_to_disk));
+    disks.iter().for_each(Unmounted::toggle);
+    cluster.start(&ids);
+    cluster.recovered().await;
+
+    cluster.kill(&ids);
+    disks.iter().for_each(Unmounted::toggle);
+    cluster.start(&ids);
+    cluster.serving().await;
+    for id in cluster.all() {
+        write_in_turn(&cluster, id, &mut values, 3).await;
+    }
+    mount(&mut cluster, 1, disks).await;
+    values.check(&cluster.client()).await;
+    cluster.settled().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_values_avoid_the_originals_of_data_directories_that_have_moved_to_new_disks() {
+    write_beside_the_originals_of_moved_directories("").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_values_avoid_the_originals_of_shares_that_have_moved_to_new_disks() {
+    write_beside_the_originals_of_moved_directories("shares").await;
 }
 
 /// With no values to repair, nothing but the label shows that the disks are missing.

@@ -39,9 +39,6 @@ pub struct Feed {
     pub(super) sizes: BTreeMap<SetId, Size>,
     stale: Option<StaleRows>,
     timeout: Duration,
-    /// A relay has answered that this set does not exist. A relay that is stuck would say so for
-    /// ever, so from then on only a linearizable answer is accepted.
-    is_being_added: bool,
 }
 
 /// The outcome of one poll.
@@ -65,13 +62,14 @@ impl Feed {
             set_view: None,
             sizes: BTreeMap::new(),
             stale: Some(StaleRows::whole_table(0)),
-            is_being_added: false,
         }
     }
 
+    /// The answer is linearizable. An older state could take a directory that has since been replaced
+    /// for the current one, and a relay that is stuck would say for ever that a new set does not exist.
     pub(super) async fn first_set_view(&mut self) -> Result<SetView, Stop> {
         loop {
-            if let Step::Later(set_view) = self.step(self.is_being_added).await? {
+            if let Step::Later(set_view) = self.step(true).await? {
                 return Ok(set_view);
             }
         }
@@ -93,7 +91,6 @@ impl Feed {
         match reply {
             FollowReply::None => return Ok(Step::Unchanged),
             FollowReply::Unknown => {
-                self.is_being_added = true;
                 self.uplink.propose_once(
                     self.context.settings.add_set_record(self.context.identity.set()),
                 );

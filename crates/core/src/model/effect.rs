@@ -31,6 +31,8 @@ pub enum Effect {
     },
     /// The server's earlier acknowledgements no longer count.
     Retracted,
+    /// The state has that label or a newer one, or the server has a later incarnation.
+    Labelled,
 }
 
 impl Record {
@@ -67,6 +69,12 @@ impl Record {
                 let member = meta.member(*server)?;
                 (member.since > *seen || member.incarnation > *incarnation)
                     .then_some(Effect::Retracted)
+            }
+            &Record::Label(server, incarnation, number) => {
+                let labels = meta.labels.get(&server.set(meta.shape));
+                (meta.member(server)?.incarnation > incarnation
+                    || labels.is_some_and(|labels| labels.of(server) >= number))
+                .then_some(Effect::Labelled)
             }
             _ => None,
         }

@@ -14,6 +14,7 @@ use shardwright_erasure::Shape;
 use crate::model::catalog::Catalog;
 use crate::model::ids::{COUNTER_LIMIT, Generation, Incarnation, ServerId, SetId};
 use crate::model::index::{IndexError, Result};
+use crate::model::labels::Labels;
 use crate::model::lineage::Lineage;
 use crate::model::losses::Losses;
 use crate::model::membership::{Membership, RaftId, raft_id};
@@ -23,7 +24,9 @@ use crate::model::set::{Member, Set, SetView, Size};
 
 /// The version of the row without [`Additions`], which is still written while they are all unused.
 const PLAIN_VERSION: u8 = 6;
-const VERSION: u8 = 7;
+/// The version of the row without labels, which is still written while there are none.
+const UNLABELLED_VERSION: u8 = 7;
+const VERSION: u8 = 8;
 
 /// All the replicated state that does not grow with the data.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +62,9 @@ pub struct ClusterMeta {
     /// What version 7 of the row has after all the above.
     #[serde(skip)]
     pub additions: Additions,
+    /// What version 8 has after that: the newest labels of each set's servers.
+    #[serde(skip)]
+    pub labels: BTreeMap<SetId, Arc<Labels>>,
 }
 
 /// The state that version 6 of the row lacks. It starts at its default.
@@ -117,6 +123,7 @@ impl ClusterMeta {
             last_upload: 0,
             tokens: Tokens::default(),
             additions: Additions::default(),
+            labels: BTreeMap::new(),
             catalog: Arc::new(Catalog { phases, ..Catalog::default() }),
             sets: [(SetId::FIRST, Arc::new(Set::founded(shape)))].into(),
             retained: Retained {
@@ -135,9 +142,10 @@ impl ClusterMeta {
 
     /// The value of its row in the index, which starts with the format's version.
     pub fn encode(&self) -> Vec<u8> {
-        match self.additions == Additions::default() {
-            true => rows::encode(&(PLAIN_VERSION, self)),
-            false => rows::encode(&(VERSION, self, &self.additions)),
+        match (self.labels.is_empty(), self.additions == Additions::default()) {
+            (true, true) => rows::encode(&(PLAIN_VERSION, self)),
+            (true, false) => rows::encode(&(UNLABELLED_VERSION, self, &self.additions)),
+            (false, _) => rows::encode(&(VERSION, self, &self.additions, &self.labels)),
         }
     }
 
@@ -145,9 +153,11 @@ impl ClusterMeta {
     pub fn decode(bytes: &[u8]) -> Result<ClusterMeta> {
         match bytes {
             [PLAIN_VERSION, rest @ ..] => rows::decode(rest),
-            [VERSION, rest @ ..] => {
+            [UNLABELLED_VERSION, rest @ ..] => {
                 rows::decode(rest).map(|(meta, additions)| ClusterMeta { additions, ..meta })
             }
+            [VERSION, rest @ ..] => rows::decode(rest)
+                .map(|(meta, additions, labels)| ClusterMeta { additions, labels, ..meta }),
             [found, ..] => Err(IndexError::Unsupported(format!("version {found}, not {VERSION}"))),
             [] => Err(IndexError::Invalid("the cluster metadata is empty".into())),
         }
@@ -165,6 +175,7 @@ impl ClusterMeta {
             retained,
             set: self.sets.get(&set)?.clone(),
             losses: self.additions.losses.clone(),
+            labels: self.labels.get(&set).cloned().unwrap_or_default(),
             catalog: self.catalog.clone(),
         })
     }

@@ -19,6 +19,7 @@ pub mod effect;
 pub(crate) mod forgotten;
 pub mod ids;
 pub mod index;
+pub mod labels;
 pub mod lineage;
 pub mod losses;
 pub mod membership;

@@ -85,6 +85,8 @@ pub enum Record {
     /// Like `Announce`. A voter that has not moved also confirms the subscribers' addresses that were
     /// last confirmed together with its own.
     Locate(ServerId, Incarnation, String, u64),
+    /// The number that a server has given the [label](crate::model::labels) of its `shares/`.
+    Label(ServerId, Incarnation, u64),
 }
 
 /// The writes that reached one gateway together.

@@ -18,6 +18,7 @@ use crate::model::ids::{
 };
 use crate::model::retained::Retained;
 
+use crate::model::labels::Labels;
 use crate::model::lineage::{Epoch, Lineage};
 use crate::model::losses::Losses;
 use crate::model::record::Cover;
@@ -151,6 +152,8 @@ pub struct SetView {
     pub set: Arc<Set>,
     /// What remains of losses beyond the fault bound.
     pub losses: Arc<Losses>,
+    /// The newest labels of the set's servers.
+    pub labels: Arc<Labels>,
     /// The catalog. It seldom changes, so it is sent separately.
     #[serde(skip)]
     pub catalog: Arc<Catalog>,

@@ -279,9 +279,9 @@ pub fn majority_room(shape: Shape, mut voters: Vec<IndexRoom>) -> Room {
 }
 
 /// Whether a record may enter the log even though a majority has [`Room::None`]. A server that has
-/// started cannot serve without these two kinds. It repeats them until it has applied them, so one
+/// started cannot serve without these kinds. It repeats them until it has applied them, so one
 /// that has already taken effect is refused, or the copies would use up the room for elections.
 pub fn may_use_last_room(record: &Record, meta: &ClusterMeta) -> bool {
-    matches!(record, Record::OpenSession { .. } | Record::Retract { .. })
+    matches!(record, Record::OpenSession { .. } | Record::Retract { .. } | Record::Label(..))
         && record.effect(meta).is_none()
 }

@@ -91,6 +91,19 @@ fn dated_batches_and_what_they_store_are_encoded_as_they_always_were() {
 }
 
 #[test]
+fn labels_only_rise_and_are_encoded_as_they_always_were() {
+    let mut story = Story::new();
+    let label = |incarnation, number| Record::Label(ServerId(2), Incarnation(incarnation), number);
+    assert_eq!(label(1, 9).encode(), [6, 18, 2, 1, 9]);
+    [label(1, 9), label(1, 8), label(2, 10)].into_iter().for_each(|record| story.apply(record));
+    let meta = &*story.state.meta;
+    assert_eq!(meta.voters_set_view().labels.of(ServerId(2)), 9);
+    let row = meta.encode();
+    assert!(row[0] == 8 && row.ends_with(&[1, 0, 1, 2, 9]));
+    assert_eq!(ClusterMeta::decode(&row).unwrap(), *meta);
+}
+
+#[test]
 fn configuration_is_encoded_as_it_always_was() {
     let origins = vec!["*".into()];
     let max_age_s = Some(5);

@@ -191,6 +191,7 @@ fn any_record(random: &mut StdRng, meta: &ClusterMeta) -> Record {
     let incarnation = member.incarnation;
     let through = meta.sets[&own].last_serial;
     match random.random_range(0..20) {
+        19 if nonce % 2 == 0 => Record::Label(server, incarnation, nonce >> (nonce % 64)),
         19 => Record::Retract { server, incarnation, seen: meta.applied },
         18 => Record::Expire(any_expiry(random, meta)),
         0 => Record::CloseSession(set, session),

@@ -115,8 +115,7 @@ impl Holder {
         purpose: Purpose,
         reply: impl FnOnce(Reply) + Send + 'static,
     ) {
-        let is_closed =
-            !self.has_label.load(Ordering::Relaxed) && self.context.peers.set_health().is_closed();
+        let is_closed = !self.label.is_there() && self.context.peers.set_health().is_closed();
         let is_unwanted = {
             let planner = self.planner.lock();
             // An orphan could still commit, if its gateway follows another history.

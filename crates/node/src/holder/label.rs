@@ -1,4 +1,4 @@
-//! The label that tells this server's `shares/` from the empty mount point of a disk that is late.
+//! The label that tells this server's `shares/` from the mount point of a disk that is late.
 //!
 //! The two look alike when a disk has been replaced, so a server with no label takes shares and is
 //! repaired. But a mount may yet hide all of that, so it counts as one of the F failures. If more than F
@@ -8,16 +8,21 @@
 //! operator reopens its set. So once more than F have none, only their disks or an operator can end that.
 //!
 //! A label that was written beneath a mount point stays there, and shows again when the disk is next
-//! late. So each such label has a higher number than the last, and only the newest counts.
+//! late. So does one that was copied to a new disk. Therefore a label has a number, which is raised at
+//! each start, and one that is lower than the last counts as none. That number goes first into the
+//! label's name, then into a note, and last into [the replicated state](shardwright_core::model::labels).
+//! So a crash never outdates the current label.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardwright_consensus::order::Order;
-use shardwright_core::model::ids::Owner;
+use shardwright_core::model::ids::{COUNTER_LIMIT, Owner};
+use shardwright_core::model::record::Record;
+use shardwright_core::model::set::SetView;
 use shardwright_env::Disk;
 use shardwright_runtime::context::{Context, on_disk};
 use shardwright_runtime::notes;
@@ -32,7 +37,8 @@ const INTERVAL: Duration = Duration::from_millis(250);
 const PEERS_NOTICE: Duration = Duration::from_secs(2);
 /// The note in the data directory that holds an [`Unlabelled`].
 const UNLABELLED: &str = "unlabelled";
-/// The note in the data directory that holds the number of the newest label, unless that is 0.
+/// The note in the data directory that holds the number of the newest label. A voter takes shares
+/// before it has caught up with the state, and until then it goes by this.
 const LABELLED: &str = "labelled";
 
 /// Why a `shares/` has no label yet, although nothing has happened to it.
@@ -51,107 +57,202 @@ impl Unlabelled {
     }
 }
 
-/// The label is an empty file, so that it can neither rot nor fail to fit.
-fn path(context: &Context, number: u64) -> String {
-    let Owner { cluster, server } = context.identity.owner();
-    match number {
-        0 => format!("shares/{cluster:016x}-{server}-shares.label"),
-        _ => format!("shares/{cluster:016x}-{server}-shares{number}.label"),
+/// What a running server knows of its label.
+pub(crate) struct Label {
+    /// The highest number that the data directory knew of at the start.
+    first_number: u64,
+    is_there: AtomicBool,
+    is_unrecorded: AtomicBool,
+}
+
+impl Label {
+    /// Whether `shares/` has the newest label.
+    pub(super) fn is_there(&self) -> bool {
+        self.is_there.load(Ordering::Relaxed)
+    }
+
+    /// Whether this run has yet to outdate the labels of the directories that earlier ones used.
+    pub(super) fn is_unrecorded(&self) -> bool {
+        self.is_unrecorded.load(Ordering::Relaxed)
     }
 }
 
-fn newest_number(context: &Context) -> Result<u64, Stop> {
-    Ok(notes::recall(context, LABELLED)?.unwrap_or(0))
+fn name_prefix(context: &Context) -> String {
+    let Owner { cluster, server } = context.identity.owner();
+    format!("{cluster:016x}-{server}-shares")
 }
 
-/// Whether the newest label is there. An error other than its absence says nothing.
-fn find(context: &Context, newest: u64) -> Option<bool> {
-    match context.disk.stamp(&path(context, newest)) {
+/// The label is an empty file, so that it can neither rot nor fail to fit.
+fn path(context: &Context, number: u64) -> String {
+    match number {
+        0 => format!("shares/{}.label", name_prefix(context)),
+        _ => format!("shares/{}{number}.label", name_prefix(context)),
+    }
+}
+
+/// The highest number of the labels in `shares/`, or 0.
+fn highest_number(context: &Context) -> u64 {
+    let (prefix, names) = (name_prefix(context), context.disk.list("shares").unwrap_or_default());
+    let number = |name: &String| name.strip_prefix(&prefix)?.strip_suffix(".label")?.parse().ok();
+    names.iter().filter_map(number).filter(|&it| it < COUNTER_LIMIT / 2).max().unwrap_or(0)
+}
+
+/// Whether a label is there. An error other than its absence says nothing.
+fn find(context: &Context, number: u64) -> Option<bool> {
+    match context.disk.stamp(&path(context, number)) {
         Ok(_) => Some(true),
         Err(error) => (error.kind() == ErrorKind::NotFound).then_some(false),
     }
 }
 
-/// Writes a label that outdates all others.
-fn replace(context: &Context, number: u64) -> Result<(), StoreError> {
-    note::save(&*context.disk, context.identity.owner(), LABELLED, &number)?;
-    write(context, number)
+fn create(context: &Context, number: u64) -> Result<(), StoreError> {
+    let path = path(context, number);
+    let created = context.disk.create_dir("shares").and_then(|()| context.disk.create(&path));
+    created.map(drop).map_err(|error| StoreError::io(&path, error))
 }
 
-/// Writes label 0 too, which is the one that counts if the note is lost.
-fn write(context: &Context, number: u64) -> Result<(), StoreError> {
-    let (disk, first, path) = (&context.disk, path(context, 0), path(context, number));
-    disk.create_dir("shares").map_err(|error| StoreError::io(&path, error))?;
-    if number > 0 {
-        disk.create(&first).map_err(|error| StoreError::io(&first, error))?;
-    }
-    disk.create(&path).map_err(|error| StoreError::io(&path, error))?;
-    disk.sync_dir("shares").map_err(|error| StoreError::sync(&path, error))?;
+/// Makes a label durable, and then notes its number. The state alone is enough if there is no room.
+fn confirm(context: &Context, number: u64) -> Result<(), StoreError> {
+    let disk = &context.disk;
+    disk.sync_dir("shares").map_err(|error| StoreError::sync("shares", error))?;
     if disk.remove(UNLABELLED).is_ok() {
         disk.sync_dir("").map_err(|error| StoreError::sync(UNLABELLED, error))?;
     }
-    Ok(())
-}
-
-/// Whether `shares/` has its label, which it gets now if it is to be adopted. The share store must be
-/// open. It blocks on the disk.
-pub(crate) fn examine(context: &Context) -> Result<bool, Stop> {
-    let newest = newest_number(context)?;
-    let is_adopted = match notes::recall(context, UNLABELLED)? {
-        None => return Ok(find(context, newest) == Some(true)),
-        Some(Unlabelled::Founded) => true,
-        Some(Unlabelled::Upgraded) => {
-            find(context, newest) == Some(true)
-                || ShareStore::has_segments(&*context.disk, context.identity.owner())?
-        }
-    };
-    if is_adopted {
-        write(context, newest)?;
+    match note::save(&**disk, context.identity.owner(), LABELLED, &number) {
+        Err(StoreError::Full) => Ok(()),
+        saved => saved,
     }
-    Ok(is_adopted)
 }
 
-/// Watches the label, and writes it when that is due. If one turns up that was not there at the start,
-/// a disk has been mounted, and the server restarts to load it.
-pub(super) async fn keep(holder: Arc<Holder>, order: Order) -> Result<(), Stop> {
-    let (context, has_label) = (&holder.context, &holder.has_label);
-    let recall = |context: &Context| notes::recall(context, UNLABELLED);
-    let is_upgraded = on_disk(context, recall).await? == Some(Unlabelled::Upgraded);
-    let mut newest = on_disk(context, newest_number).await?;
-    let mut has_had_label = has_label.load(Ordering::Relaxed);
-    // The Raft index at which the label was missed. An operator's word counts only after that.
-    let mut missed_at = None;
-    loop {
-        context.env.tick(INTERVAL).await;
-        let find = move |context: &Context| find(context, newest);
-        match (on_disk(context, find).await, has_label.load(Ordering::Relaxed)) {
-            (Some(true), _) if !has_had_label => {
-                return Err(Stop::Restart("the disk of shares/ has been mounted".into()));
+/// Looks for the label, which `shares/` gets now if it is to be adopted. The share store must be open.
+/// It blocks on the disk.
+pub(crate) fn examine(context: &Context) -> Result<Label, Stop> {
+    let number = notes::recall(context, LABELLED)?.unwrap_or(0).max(highest_number(context));
+    let mut is_there = find(context, number) == Some(true);
+    if let Some(why) = notes::recall::<Unlabelled>(context, UNLABELLED)? {
+        is_there |= why == Unlabelled::Founded
+            || ShareStore::has_segments(&*context.disk, context.identity.owner())?;
+        if is_there {
+            create(context, number)?;
+            confirm(context, number)?;
+        }
+    }
+    Ok(Label { first_number: number, is_there: is_there.into(), is_unrecorded: true.into() })
+}
+
+/// Compares the label with the state before the server takes any share, and starts to keep it.
+pub(super) fn start(holder: &Arc<Holder>, order: &Order) {
+    let mut keeper = Keeper {
+        holder: holder.clone(),
+        order: order.clone(),
+        number: holder.label.first_number,
+        has_had_label: holder.label.is_there(),
+        is_renewed: false,
+        missed_at: None,
+    };
+    keeper.follow_state();
+    holder.context.spawn_vital(keeper.run());
+}
+
+/// Watches the label, and writes it when that is due.
+struct Keeper {
+    holder: Arc<Holder>,
+    order: Order,
+    /// The number of the newest label, wherever that is.
+    number: u64,
+    /// Whether this run has had that label.
+    has_had_label: bool,
+    /// Whether this run has given it its number.
+    is_renewed: bool,
+    /// The Raft index at which the label was missed. An operator's word counts only after that.
+    missed_at: Option<u64>,
+}
+
+impl Keeper {
+    /// If a label turns up that this run has not had, a disk has been mounted, and the server restarts
+    /// to load it.
+    async fn run(mut self) -> Result<(), Stop> {
+        let holder = self.holder.clone();
+        let (context, label, me) = (&holder.context, &holder.label, holder.context.identity.me);
+        let recall = |context: &Context| notes::recall(context, UNLABELLED);
+        let is_upgraded = on_disk(context, recall).await? == Some(Unlabelled::Upgraded);
+        loop {
+            context.env.tick(INTERVAL).await;
+            let has_caught_up = holder.caught_up.load(Ordering::Relaxed);
+            let set_view = self.follow_state();
+            let number = self.number;
+            match on_disk(context, move |context| find(context, number)).await {
+                Some(true) if !self.has_had_label => {
+                    return Err(Stop::Restart("the disk of shares/ has been mounted".into()));
+                }
+                Some(true) => {
+                    label.is_there.store(true, Ordering::Relaxed);
+                    self.missed_at = None;
+                    if has_caught_up && !self.is_renewed {
+                        self.renew(&set_view).await;
+                    }
+                }
+                Some(false) if label.is_there() => {
+                    label.is_there.store(false, Ordering::Relaxed);
+                    context.env.sleep(PEERS_NOTICE).await;
+                }
+                Some(false) if has_caught_up && self.is_due(&set_view, is_upgraded) => {
+                    self.renew(&set_view).await;
+                }
+                _ => {}
             }
-            (Some(true), _) => {
-                has_label.store(true, Ordering::Relaxed);
-                missed_at = None;
-            }
-            (Some(false), true) => {
-                has_label.store(false, Ordering::Relaxed);
-                context.env.sleep(PEERS_NOTICE).await;
-            }
-            (Some(false), false) if holder.caught_up.load(Ordering::Relaxed) => {
-                let set_view = order.set_view();
-                let since = *missed_at.get_or_insert(set_view.applied);
-                let reopened_at = set_view.losses.reopened_at.get(&context.identity.set());
-                let is_due = reopened_at.is_some_and(|&at| at > since)
-                    || !holder.planner.lock().is_recovering()
-                        && (is_upgraded && !has_had_label
-                            || context.peers.set_health().has_labelled_majority());
-                // If this fails, as on a full disk, it is tried again.
-                let replace = move |context: &Context| replace(context, newest + 1);
-                if is_due && on_disk(context, replace).await.is_ok() {
-                    (has_had_label, missed_at, newest) = (true, None, newest + 1);
-                    has_label.store(true, Ordering::Relaxed);
+            if self.is_renewed {
+                let is_unrecorded = set_view.labels.of(me) < self.number;
+                label.is_unrecorded.store(is_unrecorded, Ordering::Relaxed);
+                if is_unrecorded {
+                    self.order.propose_once(Record::Label(me, holder.incarnation, self.number));
                 }
             }
-            _ => {}
+        }
+    }
+
+    /// Returns the latest state, having given up the label if that has a newer one.
+    fn follow_state(&mut self) -> SetView {
+        let planned = self.holder.planner.lock().set_view().clone();
+        let set_view = std::cmp::max_by_key(planned, self.order.set_view(), |it| it.applied);
+        let recorded = set_view.labels.of(self.holder.context.identity.me);
+        if recorded > self.number {
+            (self.number, self.has_had_label) = (recorded, false);
+            self.holder.label.is_there.store(false, Ordering::Relaxed);
+        }
+        set_view
+    }
+
+    /// Whether a `shares/` that has no label may be given one.
+    fn is_due(&mut self, set_view: &SetView, is_upgraded: bool) -> bool {
+        let context = &self.holder.context;
+        let since = *self.missed_at.get_or_insert(set_view.applied);
+        let reopened_at = set_view.losses.reopened_at.get(&context.identity.set());
+        reopened_at.is_some_and(|&at| at > since)
+            || !self.holder.planner.lock().is_recovering()
+                && (is_upgraded && self.number == 0 && !self.has_had_label
+                    || context.peers.set_health().has_labelled_majority())
+    }
+
+    /// Gives `shares/` a label that outdates all others. Its number is a Raft index, so that it is
+    /// higher even than one which an earlier run wrote elsewhere, and did not live to record.
+    async fn renew(&mut self, set_view: &SetView) {
+        let (context, label) = (&self.holder.context, &self.holder.label);
+        let (old, new) = (self.number, set_view.applied.max(self.number + 1));
+        let is_there = label.is_there();
+        // A rename fails if the disk has just been unmounted, where a new file would go beneath it.
+        let write = move |context: &Context| match is_there {
+            true => context.disk.rename(&path(context, old), &path(context, new)).is_ok(),
+            false => create(context, new).is_ok(),
+        };
+        if on_disk(context, write).await {
+            (self.number, self.has_had_label, self.missed_at) = (new, true, None);
+            self.is_renewed = on_disk(context, move |context| confirm(context, new)).await.is_ok();
+            label.is_unrecorded.store(true, Ordering::Relaxed);
+            label.is_there.store(true, Ordering::Relaxed);
+        } else {
+            // It is tried again. Meanwhile a disk that is merely full is no failure.
+            label.is_unrecorded.store(false, Ordering::Relaxed);
         }
     }
 }

@@ -64,6 +64,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::drives::Mounts;
 use self::intake::Intake;
+use self::label::Label;
 pub(crate) use self::lost::LossSearch;
 pub(crate) use self::sparse::SparsePacks;
 use self::stores::{Store, Stores};
@@ -91,7 +92,7 @@ pub(crate) struct Holder {
     caught_up: AtomicBool,
     /// How many of this run's doubts about its memory the planner has been told of.
     doubts: AtomicU64,
-    has_label: AtomicBool,
+    label: Label,
     compaction: Mutex<sparse::Compaction>,
     /// When the log last grew by a write or a pack.
     last_write: Mutex<Moment>,
@@ -110,7 +111,7 @@ impl Holder {
         context: &Arc<Context>,
         incarnation: Incarnation,
         shares: ShareStore,
-        has_label: bool,
+        label: Label,
     ) -> Arc<Holder> {
         let shares = Stores::new(shares);
         let step_packs = context.settings.upkeep_packs as usize;
@@ -131,7 +132,7 @@ impl Holder {
             read_threads: Arc::new(Semaphore::new(READ_THREADS)),
             caught_up: AtomicBool::new(false),
             doubts: AtomicU64::new(context.peers.doubts()),
-            has_label: AtomicBool::new(has_label),
+            label,
             last_write: Mutex::new(context.env.now()),
             pace: Mutex::default(),
             patience: Mutex::default(),
@@ -155,7 +156,7 @@ impl Holder {
             context.env.spawn(copies::run(self.clone()));
         }
         context.spawn_vital(announce::retract(self.clone(), order.clone()));
-        context.spawn_vital(label::keep(self.clone(), order.clone()));
+        label::start(self, order);
         let (holder, order) = (self.clone(), order.clone());
         context.env.spawn(async move {
             // An old checkpoint lists packs that have since died and floors that have since
@@ -308,10 +309,11 @@ impl Holder {
         // Each of the N servers holds 1/K of the dead bytes that this one will compact, and N/K is
         // about 2.
         let due_on_disk = 2 * compaction.due_bytes;
-        let has_lost_shares = !self.has_label.load(Ordering::Relaxed);
+        let has_lost_shares = !self.label.is_there();
         let recovering = !self.caught_up.load(Ordering::Relaxed)
             || planner.is_recovering()
             || has_lost_shares
+            || self.label.is_unrecorded()
             || !self.accused.is_empty();
         let mut status = NodeStatus {
             state: if recovering { NodeState::Recovering } else { NodeState::Up },

@@ -37,8 +37,8 @@ pub(crate) async fn launch(
 ) -> Result<Arc<Server>, Stop> {
     let Loaded { contents, moves } = loaded;
     let Contents { incarnation, durable, shares, is_newcomer } = contents;
-    let has_label = retry_while_full(context, label::examine).await?;
-    let holder = Holder::new(context, incarnation, shares, has_label);
+    let label = retry_while_full(context, label::examine).await?;
+    let holder = Holder::new(context, incarnation, shares, label);
     holder.recall_accusations().await?;
     holder.open_drives().await;
     let order = match durable {

@@ -44,6 +44,8 @@ impl Machine {
                 }
             }
         }
+        // The operator has vouched for the disks that the voters have now.
+        meta.labels.remove(&SetId::FIRST);
         let voters = meta.newest_voters();
         meta.membership = Arc::new(Membership { voters, ..Membership::default() });
 

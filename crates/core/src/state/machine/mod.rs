@@ -38,7 +38,7 @@ use self::fallbacks::Certainty;
 use self::known_uploads::KnownUploads;
 use crate::flaws::Flaw;
 use crate::model::catalog::Catalog;
-use crate::model::ids::{Incarnation, PackId, ServerId, SetId};
+use crate::model::ids::{COUNTER_LIMIT, Incarnation, PackId, ServerId, SetId};
 use crate::model::index::{Index, Result, View};
 use crate::model::losses::Losses;
 use crate::model::membership::Membership;
@@ -191,6 +191,7 @@ impl Machine {
                 self.retract(server, incarnation, seen)
             }
             Record::Settle(all) => all.into_iter().try_for_each(|one| self.settle(one))?,
+            Record::Label(server, incarnation, number) => self.label(server, incarnation, number),
         }
         Ok(())
     }
@@ -226,6 +227,14 @@ impl Machine {
         let applied = self.meta.applied;
         if let Some(member) = self.member(server, incarnation).filter(|it| it.since <= seen) {
             member.since = applied;
+        }
+    }
+
+    /// Outdates a server's earlier labels.
+    fn label(&mut self, server: ServerId, incarnation: Incarnation, number: u64) {
+        if self.member(server, incarnation).is_some() && number < COUNTER_LIMIT {
+            let labels = self.meta.labels.entry(server.set(self.meta.shape)).or_default();
+            Arc::make_mut(labels).raise(server, number);
         }
     }
 

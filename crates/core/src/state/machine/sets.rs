@@ -85,6 +85,7 @@ impl Machine {
             return;
         }
         self.meta.sets.remove(&set);
+        self.meta.labels.remove(&set);
         self.catalog().phases.insert(set, Phase::Removed);
         for server in set.servers(self.meta.shape) {
             self.catalog().addresses.remove(&server);
