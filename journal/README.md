@@ -234,6 +234,8 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [A stream of slow uploads into another set failed completely](bug-live-guest-is-fenced.md)
 - [One slow or hung disk kept all returning servers `recovering`, and stopped pruning](bug-repair-waits-for-idle-server.md)
 - [A bad sector in the index stops its server at every start](bug-unreadable-index-stops-server.md) (open)
+- [A bad sector in the index or the Raft log stopped its server at every start](bug-unreadable-index-stops-server.md)
+- [Bad sectors in 16 files of shares stopped their server at every start](bug-bad-sectors-stop-server.md)
 - [A server that pinged but moved nothing kept its part of compaction and merging](bug-idle-server-keeps-its-packs.md)
 - [An import sometimes takes a long network for a queue](bug-import-pauses-on-a-long-network.md)
 - [A set that was down while all voters moved did not find them](bug-set-down-while-voters-moved.md)

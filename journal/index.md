@@ -241,4 +241,3 @@ parallel compaction. If a voter's index nears 100 TB, which is under two years o
 - A listing must step over the tombstones of the last three or four checkpoints. With one prefix being
   deleted at 190,000 keys a second, listing from its head took up to 314 ms; spread over 1,000 prefixes,
   8 ms. Range tombstones would mend it.
-- A table that can never be read, as with a bad sector, stops the server at each attempt. An operator must empty `index/`.

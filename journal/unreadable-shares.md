@@ -33,7 +33,7 @@ doubt, and the second only on proof. Rot takes the same path as an I/O error, so
 - **A segment that cannot be listed in full has unknown contents.** If it is torn or rotten, it is kept until the server holds
   the floor of every pack. If it gave I/O errors, it is kept until it can be read, or an operator deletes it: it may have an
   acknowledged share of a pack that has yet to commit, and no state of the ledger rules that out.
-- **Sixteen failing files at once stop the server.** The count is of files that are still pinned, so it needs no clock, and
+- **Sixteen failing files at once stop the server,** unless [the disk passes a test](bug-bad-sectors-stop-server.md). The count is of files that are still pinned, so it needs no clock, and
   falls as repair goes on. The number is a judgement, and was not measured.
 - **A segment's name has a random part,** drawn at each start. A counter cannot do, since it vanishes with the directory.
 - **The directory is listed about once a second,** for files that have come back or gone. Each fruitless step is followed by a pause

@@ -1,11 +1,11 @@
 //! Disks that return errors: a sync that fails, and no space where the server expected some.
 
-use anyhow::{anyhow, ensure};
-use shardwright_client::{NodeState, Status};
+use std::time::Duration;
 
-use crate::harness::{
-    BUCKET, KIB, Load, MIB, Shim, Value, Values, eventually, expect_failure, refusal,
-};
+use shardwright_client::{NodeState, Status};
+use tokio::time::sleep;
+
+use crate::harness::{BUCKET, KIB, Load, MIB, Shim, Value, Values, eventually, files, refusal};
 
 const SIZES: [usize; 4] = [1, 4 * KIB, 500_000, 4 * MIB + 1];
 const FREQUENT_CHECKPOINTS: [(&str, usize); 1] = [("checkpoint_bytes", 4 * KIB)];
@@ -180,23 +180,45 @@ async fn disks_that_fill_up_recover_though_no_file_of_shares_dies_whole() {
     values.check(&client).await;
 }
 
-#[tokio::test]
-async fn a_server_whose_index_has_a_bad_sector_rejoins() {
+/// Restarts a voter with the largest file in `part` of its directory unreadable.
+async fn assert_rejoins_with_a_bad_sector_in(part: &str) {
     let (mut cluster, shim) = Shim::cluster(3, &FREQUENT_CHECKPOINTS).await;
-    Values::write(&cluster.client(), [KIB; 100]).await;
+    let values = Values::write(&cluster.client(), [KIB; 100]).await;
     cluster.settled().await;
     cluster.kill(&[0]);
-    shim.fail_reads(0, "index");
+    let bad =
+        files::under(&cluster.data_dir(0).join(part)).into_iter().max_by_key(|it| files::len(it));
+    shim.fail_file(0, &bad.unwrap());
     shim.start_server(&mut cluster, 0);
+    let has_rejoined =
+        |status: &Status| status.nodes[0].incarnation > 1 && status.nodes[0].state == NodeState::Up;
+    cluster.until(1, "the server to rejoin", has_rejoined).await;
+    cluster.depend_on(&[0]);
+    values.check(&cluster.client()).await;
+}
 
-    let mut server = cluster.release(&[0]).remove(0);
-    let outcome = eventually("the server to rejoin or to stop", async || {
-        if let Some(exit) = server.ended() {
-            return Ok(Err(anyhow!("it has stopped, with {exit}")));
-        }
-        let node = cluster.client().status().await?.nodes.remove(0);
-        ensure!(node.incarnation > 1 && node.state == NodeState::Up, "{node:?}");
-        Ok(Ok(()))
-    });
-    expect_failure("unreadable-index-stops-server", outcome.await);
+#[tokio::test]
+async fn a_server_whose_index_has_a_bad_sector_rejoins() {
+    assert_rejoins_with_a_bad_sector_in("index").await;
+}
+
+#[tokio::test]
+async fn a_server_whose_raft_log_has_a_bad_sector_rejoins() {
+    assert_rejoins_with_a_bad_sector_in("raft").await;
+}
+
+#[tokio::test]
+async fn voters_that_all_cannot_read_their_indexes_wait_until_they_can() {
+    let (mut cluster, shim) = Shim::cluster(3, &FREQUENT_CHECKPOINTS).await;
+    let values = Values::write(&cluster.client(), [KIB; 100]).await;
+    cluster.kill(&cluster.all());
+    for id in cluster.all() {
+        shim.fail_reads(id, "index");
+        shim.start_server(&mut cluster, id);
+    }
+    // They ask to rejoin after 5 s.
+    sleep(Duration::from_secs(7)).await;
+    cluster.all().into_iter().for_each(|id| shim.restore_reads(id));
+    cluster.recovered().await;
+    values.check(&cluster.client()).await;
 }

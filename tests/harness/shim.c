@@ -14,6 +14,7 @@
 //                     although the data is gone.
 //   $SHIM_NO_SPACE    writes that would lengthen a file fail with ENOSPC.
 //   $SHIM_FAIL_READS  reads fail with EIO.
+//   $SHIM_BAD_FILE    the same, but this is a hard link, and only that very file fails.
 //   $SHIM_LOSE_WRITE  the next write never reaches the device, and the process is killed as its
 //                     sync fails. The bytes can be read until they are dropped from the cache, and
 //                     are zeros from then on. Meanwhile the file $SHIM_LOST says where they are.
@@ -54,6 +55,7 @@
 
 static const char *fail_sync, *no_space, *fail_reads, *lose_write, *lost, *disk, *other_files;
 static const char *hold_frees, *held, *gate, *slow_syncs, *dead, *read_only, *hang, *drive_sizes;
+static const char *bad_file;
 static off_t disk_bytes;
 static _Thread_local off_t used_bytes;
 
@@ -117,6 +119,11 @@ static int is_armed(const char *link, int fd) {
     return path_of(fd, path) >= length && memcmp(path, prefix, length) == 0;
 }
 
+static int is_bad_file(int fd) {
+    struct stat bad, file;
+    return bad_file && stat(bad_file, &bad) == 0 && fstat(fd, &file) == 0 && bad.st_ino == file.st_ino;
+}
+
 // Waits while the file's drive hangs. Returns the error that the drive gives, or 0.
 static int drive_error(int fd, int is_change) {
     while (is_armed(hang, fd)) usleep(10000);
@@ -146,7 +153,7 @@ static long drop_cache(int fd) {
 }
 
 static long read_or_fail(int fd, const struct iovec *parts, long count, off_t offset) {
-    if (drive_error(fd, 0) || is_armed(fail_reads, fd)) return -EIO;
+    if (drive_error(fd, 0) || is_armed(fail_reads, fd) || is_bad_file(fd)) return -EIO;
     long got = syscall(SYS_preadv, fd, parts, count, offset, 0L);
     return got < 0 ? -errno : got;
 }
@@ -270,6 +277,7 @@ __attribute__((constructor)) static void install(void) {
     fail_sync = getenv("SHIM_FAIL_SYNC");
     no_space = getenv("SHIM_NO_SPACE");
     fail_reads = getenv("SHIM_FAIL_READS");
+    bad_file = getenv("SHIM_BAD_FILE");
     lose_write = getenv("SHIM_LOSE_WRITE");
     lost = getenv("SHIM_LOST");
     hold_frees = getenv("SHIM_HOLD_FREES");

@@ -146,6 +146,7 @@ impl Shim {
             ("SHIM_FAIL_SYNC", "fail-sync"),
             ("SHIM_NO_SPACE", "no-space"),
             ("SHIM_FAIL_READS", "fail-reads"),
+            ("SHIM_BAD_FILE", "bad-file"),
             ("SHIM_LOSE_WRITE", "lose-write"),
             ("SHIM_LOST", "lost"),
             ("SHIM_HOLD_FREES", "hold-frees"),
@@ -172,6 +173,11 @@ impl Shim {
     /// Fails every read of a file whose path starts with `part` of the server's data directory.
     pub fn fail_reads(&self, id: usize, part: impl AsRef<Path>) {
         symlink(self.data_dirs[id].join(part), self.link(id, "fail-reads")).unwrap();
+    }
+
+    /// Fails every read of this very file, but not of one that takes its name.
+    pub fn fail_file(&self, id: usize, file: &Path) {
+        fs::hard_link(file, self.link(id, "bad-file")).unwrap();
     }
 
     pub fn restore_reads(&self, id: usize) {

@@ -8,7 +8,7 @@ use shardwright_store::StoreError;
 /// Why a server's process must end.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Stop {
-    /// Its Raft log or index is missing or damaged. After the restart it checks its files, and asks
+    /// Its Raft log or index is missing, damaged or unreadable. After the restart it checks its files, and asks
     /// to rejoin as a new incarnation only if they are still unusable.
     #[error("{0}; this server will restart, and check its data directory")]
     Restart(String),
@@ -50,7 +50,7 @@ impl Stop {
 impl From<StoreError> for Stop {
     fn from(error: StoreError) -> Stop {
         match error {
-            StoreError::Damaged(_) => Stop::Restart(error.to_string()),
+            StoreError::Damaged(_) | StoreError::Unreadable(_) => Stop::Restart(error.to_string()),
             StoreError::Full => Stop::Full,
             _ => Stop::Fatal(error.to_string()),
         }
@@ -60,7 +60,7 @@ impl From<StoreError> for Stop {
 impl From<IndexError> for Stop {
     fn from(error: IndexError) -> Stop {
         match error {
-            IndexError::Damaged(_) => Stop::Restart(error.to_string()),
+            IndexError::Damaged(_) | IndexError::Unreadable(_) => Stop::Restart(error.to_string()),
             IndexError::Full => Stop::Full,
             IndexError::Invalid(_)
             | IndexError::Failed(_)

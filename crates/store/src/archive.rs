@@ -142,9 +142,8 @@ impl ArchiveFile {
         let mut entries = Vec::new();
         let mut read_bytes = 0;
         while read_bytes < page_bytes.max(1) {
-            let Some(frame) = frame::read(&*file, &path, self.bytes, self.place(offset))? else {
-                break;
-            };
+            let frame = frame::read(&*file, &path, self.bytes, self.place(offset));
+            let Some(frame) = frame.map_err(StoreError::insisting)? else { break };
             let next = from + entries.len() as u64;
             let body = postcard::from_bytes::<Body>(&frame.body).ok();
             let Some(body) = body.filter(|b| b.terms == self.terms() && b.first_index <= next)

@@ -14,6 +14,10 @@ pub enum StoreError {
     /// Stored bytes are wrong or missing. They must be fetched again from other servers.
     #[error("stored data is damaged: {0}")]
     Damaged(String),
+    /// A file could be opened, but not read. That may be a bad sector, or may pass. The file is kept, and
+    /// counts as damaged for as long as it lasts.
+    #[error("stored data cannot be read: {0}")]
+    Unreadable(String),
     /// The disk is full. Nothing was lost, and the call may be repeated.
     #[error("the disk is full")]
     Full,
@@ -43,6 +47,20 @@ impl StoreError {
             }
             _ => StoreError::Failed(format!("{path}: {error}")),
         }
+    }
+
+    /// Classifies an error from reading the open file at `path`.
+    pub fn read(path: &str, error: io::Error) -> StoreError {
+        let is_the_disks = error.kind() != ErrorKind::OutOfMemory;
+        match StoreError::io(path, error) {
+            StoreError::Failed(why) if is_the_disks => StoreError::Unreadable(why),
+            error => error,
+        }
+    }
+
+    /// For a caller that must not go on without bytes which may yet be read.
+    pub fn insisting(self) -> StoreError {
+        if let StoreError::Unreadable(why) = self { StoreError::Failed(why) } else { self }
     }
 
     /// The error for a failed sync of `path`. Even a full disk is final here: the kernel may have

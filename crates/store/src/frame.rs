@@ -142,7 +142,8 @@ pub fn read(
     file_len: u64,
     place: Place,
 ) -> Result<Option<Frame<Vec<u8>>>> {
-    let read = |offset, len| file.read_at(offset, len).map_err(|error| StoreError::io(path, error));
+    let read =
+        |offset, len| file.read_at(offset, len).map_err(|error| StoreError::read(path, error));
     let Some(room) = file_len.saturating_sub(place.offset).checked_sub(HEADER_BYTES as u64) else {
         return Ok(None);
     };

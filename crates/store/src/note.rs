@@ -46,6 +46,15 @@ pub(crate) fn save_made<T: Serialize>(
 
 /// The value of the note at `name`, if there is one.
 pub fn load<T: DeserializeOwned>(disk: &dyn Disk, owner: Owner, name: &str) -> Result<Option<T>> {
+    read(disk, owner, name).map_err(StoreError::insisting)
+}
+
+/// Like [`load`], for a caller that can do without a note that is [`StoreError::Unreadable`].
+pub(crate) fn read<T: DeserializeOwned>(
+    disk: &dyn Disk,
+    owner: Owner,
+    name: &str,
+) -> Result<Option<T>> {
     let file = match disk.open(name) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         opened => opened.map_err(|error| StoreError::io(name, error))?,

@@ -23,6 +23,9 @@ pub enum IndexError {
     /// Stored bytes are wrong or missing. The server treats this as a lost disk.
     #[error("the index is damaged: {0}")]
     Damaged(String),
+    /// A file gives errors when it is read. While that lasts, the server treats it as damaged.
+    #[error("the index cannot be read: {0}")]
+    Unreadable(String),
     /// Rows pass their checksums but cannot be decoded, or contradict each other. Every voter would
     /// find the same, so the server stops without giving up its disk.
     #[error("the index makes no sense: {0}")]
@@ -43,6 +46,13 @@ pub enum IndexError {
     /// The answer is not in memory. Only a read that may not wait for the disk gets this.
     #[error("a row is not cached")]
     Uncached,
+}
+
+impl IndexError {
+    /// For a caller that must not go on without rows which may yet be read.
+    pub fn insisting(self) -> IndexError {
+        if let IndexError::Unreadable(why) = self { IndexError::Failed(why) } else { self }
+    }
 }
 
 /// The result of using the index.

@@ -125,7 +125,8 @@ pub(super) fn recreate(context: &Context, incarnation: Incarnation) -> Result<()
 /// Replaces the identity and the Raft log. A crash leaves the old directory whole, or no identity.
 ///
 /// It keeps the shares, and the index if that is sound. An index holds only what is committed, so it is
-/// as good as a snapshot, and copying a large one takes hours.
+/// as good as a snapshot, and copying a large one takes hours. It fails if the new files cannot be read,
+/// since the server would then rejoin over and over.
 pub(super) fn create(
     identity: Identity,
     generation: Generation,
@@ -144,10 +145,13 @@ pub(super) fn create(
     if identity.is_voter() {
         match index.open().and_then(|index| index.scrub(u64::MAX)) {
             Ok(()) => tracing::info!("the index is sound, and is kept"),
-            Err(IndexError::Damaged(_)) => _ = index.create()?,
+            Err(IndexError::Damaged(_) | IndexError::Unreadable(_)) => {
+                index.create()?.scrub(u64::MAX).map_err(IndexError::insisting)?;
+            }
             Err(error) => return Err(error.into()),
         }
         create_log(identity, incarnation, disk)?;
+        RaftLog::read(&**disk, identity.owner()).map_err(StoreError::insisting)?;
     }
     seal(identity, generation, incarnation, &**disk)
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use shardwright_consensus::voter::record_bytes;
 use shardwright_core::model::ids::{Generation, Incarnation};
-use shardwright_core::model::index::Index;
+use shardwright_core::model::index::{Index, IndexError};
 use shardwright_core::model::record::Record;
 use shardwright_core::recovery::disaster::{DiskReport, History, LAST_GENERATION, Plan};
 use shardwright_core::state::machine::{Machine, Payload};
@@ -14,7 +14,7 @@ use shardwright_runtime::divergence::DIVERGED;
 use shardwright_runtime::identity::Identity;
 use shardwright_runtime::stop::Stop;
 use shardwright_runtime::surroundings::IndexDir;
-use shardwright_store::{Base, HardState, LogWrite, RaftLog, ShareStore, archive};
+use shardwright_store::{Base, HardState, LogWrite, RaftLog, ShareStore, StoreError, archive};
 
 use super::directory::{self, exists, read_identity, remove};
 use super::generation;
@@ -48,7 +48,8 @@ pub fn inspect(
     let generation = generation::known(disk, identity.owner())?
         .max(stored.as_ref().map_or(Generation(0), |stored| stored.generation))
         .max(history.as_ref().map_or(Generation(0), |history| history.generation));
-    let log = unless_damaged(RaftLog::read(disk, identity.owner()).map_err(Stop::from))?;
+    let log = RaftLog::read(disk, identity.owner()).map_err(StoreError::insisting);
+    let log = unless_damaged(log.map_err(Stop::from))?;
     let vote = match (stored, log, &history) {
         (Err(why), ..) | (_, Err(why), _) => Err(why),
         (_, _, Err(why)) => Err(why.clone()),
@@ -144,10 +145,12 @@ fn continue_history(
 }
 
 /// Applies every entry of the Raft log that continues the index's checkpoint. A log that is missing
-/// or damaged adds nothing, and leaves the checkpoint as the history.
+/// or damaged adds nothing, and leaves the checkpoint as the history. A read that fails is an error,
+/// since no other voter is left to make up for what it hides.
 fn replay(identity: Identity, disk: &dyn Disk, index: &dyn IndexDir) -> Result<Replayed, Stop> {
-    let index = index.open()?;
-    let mut machine = Machine::open(index.clone(), identity.shape)?;
+    let index = index.open().map_err(IndexError::insisting)?;
+    let mut machine =
+        Machine::open(index.clone(), identity.shape).map_err(IndexError::insisting)?;
     let meta = machine.publish().0.meta;
     let checkpoint = Base { index: meta.applied, term: meta.term };
     let log = unless_damaged(RaftLog::read(disk, identity.owner()).map_err(Stop::from))?;
@@ -168,7 +171,7 @@ fn replay(identity: Identity, disk: &dyn Disk, index: &dyn IndexDir) -> Result<R
             machine.doubt_further_entries();
         }
         if continues {
-            machine.apply(entry.index, entry.term, payload)?;
+            machine.apply(entry.index, entry.term, payload).map_err(IndexError::insisting)?;
         }
         continues |= (entry.index, entry.term) == (checkpoint.index, checkpoint.term);
     }

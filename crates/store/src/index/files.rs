@@ -108,9 +108,16 @@ impl Directory {
         }
     }
 
-    /// Fails if a file is another server's or a later release's, or if that cannot be told because
-    /// it cannot be read. A damaged file passes.
+    /// Fails if a file is known to be another server's or a later release's, or cannot be opened.
     pub fn refuse_foreign(&self, file: &Numbered) -> Result<()> {
+        match self.check_removable(file) {
+            Err(StoreError::Unreadable(_)) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    /// Fails for a file that cannot be read too, since nothing says whose it is. A damaged one passes.
+    fn check_removable(&self, file: &Numbered) -> Result<()> {
         match self.open_table(file.id) {
             Ok(_) | Err(StoreError::Damaged(_)) => Ok(()),
             Err(error) => Err(error),
@@ -130,7 +137,7 @@ impl Directory {
     /// Removes a file that nothing needs. Failing to do so only wastes space.
     pub fn remove(&self, file: &Numbered) {
         let remove = |()| self.disk.remove(&file.path).map_err(|e| StoreError::io(&file.path, e));
-        if let Err(error) = self.refuse_foreign(file).and_then(remove) {
+        if let Err(error) = self.check_removable(file).and_then(remove) {
             tracing::warn!(%error, "an unused file of the index stays until the next start");
         }
     }

@@ -39,7 +39,7 @@ pub struct Manifest {
 
 impl Manifest {
     pub fn load(table_dir: &TableDir) -> Result<Manifest> {
-        let manifest = note::load(&*table_dir.directory.disk, table_dir.directory.owner, MANIFEST)?;
+        let manifest = note::read(&*table_dir.directory.disk, table_dir.directory.owner, MANIFEST)?;
         manifest.ok_or_else(|| StoreError::Damaged(format!("{MANIFEST} is missing")))
     }
 

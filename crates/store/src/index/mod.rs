@@ -327,6 +327,7 @@ impl From<StoreError> for IndexError {
     fn from(error: StoreError) -> IndexError {
         match error {
             StoreError::Damaged(why) => IndexError::Damaged(why),
+            StoreError::Unreadable(why) => IndexError::Unreadable(why),
             StoreError::Failed(why) => IndexError::Failed(why),
             StoreError::Unsupported(why) => IndexError::Unsupported(why),
             foreign @ StoreError::Foreign { .. } => IndexError::Foreign(foreign.to_string()),

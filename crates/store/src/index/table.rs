@@ -252,7 +252,7 @@ impl Table {
     pub fn read_unchecked(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
         self.caches.reads.during(|| {
             let bytes = self.caches.file(self.id())?.read_at(offset, len);
-            bytes.map_err(|error| StoreError::io(&table_path(self.id()), error))
+            bytes.map_err(|error| StoreError::read(&table_path(self.id()), error))
         })
     }
 

@@ -238,7 +238,7 @@ impl Staged for Replacement {
         if let Err(error) = self.shared.check_files() {
             // Unless that was an I/O error, another directory has been mounted here, and our copies
             // must not stay in it.
-            if !matches!(error, StoreError::Failed(_)) {
+            if !matches!(error, StoreError::Failed(_) | StoreError::Unreadable(_)) {
                 self.copies.discard(table_dir);
             }
             return Err(error.into());

@@ -47,7 +47,7 @@ impl Tree {
         let directory = &table_dir.directory;
         directory.create()?;
         match Manifest::load(table_dir) {
-            Ok(_) | Err(StoreError::Damaged(_)) => {}
+            Ok(_) | Err(StoreError::Damaged(_) | StoreError::Unreadable(_)) => {}
             Err(error) => return Err(error),
         }
         let old = directory.list()?;
@@ -72,7 +72,7 @@ impl Tree {
                 let named = tree.ids();
                 unnamed.retain(|file| !named.contains(&file.id));
             }
-            Err(StoreError::Damaged(_)) => {}
+            Err(StoreError::Damaged(_) | StoreError::Unreadable(_)) => {}
             Err(error) => return Err(error.clone()),
         }
         // Look for another server's files before reporting damage. Damage leads to a rejoin, which

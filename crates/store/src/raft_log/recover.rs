@@ -98,7 +98,7 @@ fn scan(disk: &dyn Disk, owner: Owner, number: u64) -> Result<Scanned> {
     let file = segment::open(disk, number)?;
     file.drop_cache().map_err(segment::failed(number))?;
     let file_bytes = file.size().map_err(segment::failed(number))?;
-    let bytes = file.read_at(0, file_bytes as usize).map_err(segment::failed(number))?;
+    let bytes = segment::read(&*file, number, 0, file_bytes as usize)?;
     let mut segment = Segment { file_bytes, ..Segment::empty(owner, number) };
     let mut commits = Vec::new();
     let mut linked = false;

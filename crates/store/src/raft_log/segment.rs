@@ -44,6 +44,10 @@ pub fn open(disk: &dyn Disk, number: u64) -> Result<Arc<dyn File>> {
     disk.open(&path(number)).map_err(failed(number))
 }
 
+pub fn read(file: &dyn File, number: u64, offset: u64, len: usize) -> Result<Vec<u8>> {
+    file.read_at(offset, len).map_err(|error| StoreError::read(&path(number), error))
+}
+
 pub fn remove(disk: &dyn Disk, number: u64) -> Result<()> {
     disk.remove(&path(number)).map_err(failed(number))
 }
@@ -85,7 +89,7 @@ impl Segment {
     pub fn scrub(&self, disk: &dyn Disk, start: u64, bytes: u64) -> Result<u64> {
         let file = open(disk, self.number)?;
         let len = bytes.min(self.end - start) as usize;
-        let chunk = file.read_at(start, len).map_err(failed(self.number))?;
+        let chunk = read(&*file, self.number, start, len)?;
         let mut at = 0;
         while at < len {
             let place = self.place(start + at as u64);

@@ -8,6 +8,7 @@
 //!   after copying out any layers that are still held.
 //! - [`read`] and [`scrub`] verify checksums, and put the layers that fail in [`quarantine`].
 //! - [`recheck`] restores quarantined layers that can be read again, and files that have come back.
+//! - [`health`] says when so much cannot be read that the disk has failed.
 //! - [`copies`] and [`origin`] say when one copy of a share may be dropped because of another.
 //! - [`recover`] rebuilds the index after a restart, from the footers or their copies in [`hints`].
 //!
@@ -21,6 +22,7 @@
 mod copies;
 mod correct;
 mod files;
+mod health;
 mod hints;
 mod names;
 mod origin;
@@ -48,6 +50,7 @@ use shardwright_erasure::Level;
 
 pub use self::correct::Correction;
 use self::files::Files;
+use self::health::Health;
 pub use self::origin::Origin;
 use self::progress::ProgressMark;
 pub use self::read::WouldBlock;
@@ -151,6 +154,7 @@ impl std::iter::Sum for Usage {
 pub struct ShareStore {
     options: ShareOptions,
     files: Files,
+    health: Health,
     failure: OnceLock<StoreError>,
     rechecker: Mutex<Rechecker>,
     scrubber: Mutex<Scrubber>,
@@ -166,8 +170,8 @@ pub struct ShareStore {
 
 impl ShareStore {
     /// Opens the store, or creates it. Every layer that it then holds is durable. A share that is
-    /// corrupt, missing or unreadable is simply not held, but opening fails if 16 files are
-    /// unreadable.
+    /// corrupt, missing or unreadable is simply not held, but opening fails if the whole disk
+    /// seems to be.
     ///
     /// `run` must be a random number, drawn anew for each call. It makes segment names unique.
     pub fn open(
@@ -190,10 +194,12 @@ impl ShareStore {
     ) -> Result<Self> {
         assert!(options.segment_bytes <= 1 << 30, "offsets in a segment must fit in 32 bits");
         let files = Files::new(disk, owner, run, options);
-        let (index, mark, scrubber) = recover::recover(&files, options, step)?;
+        let health = Health::new(options.drive_id.is_some());
+        let (index, mark, scrubber) = recover::recover(&files, &health, options, step)?;
         let store = ShareStore {
             options,
             files,
+            health,
             failure: OnceLock::new(),
             rechecker: Mutex::default(),
             scrubber: Mutex::new(scrubber),
@@ -323,7 +329,7 @@ impl ShareStore {
         usage.disk_bytes += hints.disk_bytes;
         let damaged = quarantine.damaged_segments().filter_map(|id| space.account(id));
         usage.reclaim_bytes += damaged.map(|account| account.size.max(1)).sum::<u64>();
-        usage.unreadable_files = quarantine.count_failing(space) as u64;
+        usage.unreadable_files = quarantine.failing(space).len() as u64;
         usage
     }
 

@@ -162,10 +162,10 @@ impl Quarantine {
         self.unmarked.pop_first()
     }
 
-    /// How many segments have given I/O errors, and are still pinned by layers that await repair.
-    pub fn count_failing(&mut self, space: &SpaceAccounting) -> usize {
+    /// The segments that have given I/O errors, and are still pinned by layers that await repair.
+    pub fn failing(&mut self, space: &SpaceAccounting) -> &BTreeSet<SegmentId> {
         self.failing.retain(|&id| space.is_pinned(id));
-        self.failing.len()
+        &self.failing
     }
 
     /// Pins a segment of which nothing has been read yet.

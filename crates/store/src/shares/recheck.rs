@@ -22,10 +22,6 @@ use super::share_index::ShareIndex;
 use super::{DIR, ShareStore};
 use crate::{Result, StoreError};
 
-/// With I/O errors in this many segments at once, the disk itself is taken to be failing. The
-/// server then stops, since the shares that it still reports are probably unreadable too.
-const MAX_FAILING_SEGMENTS: usize = 16;
-
 /// The most entries that one step looks at, and the most files that it has open.
 const STEP_ENTRIES: usize = 4096;
 const STEP_FILES: usize = 8;
@@ -62,19 +58,9 @@ pub struct Rechecked {
     pub ends_round: bool,
 }
 
-pub fn check_failing(index: &mut ShareIndex) -> Result<()> {
-    match index.quarantine.count_failing(&index.space) {
-        ..MAX_FAILING_SEGMENTS => Ok(()),
-        files => Err(StoreError::Failed(format!(
-            "{files} files under {DIR}/ are missing or cannot be read; none was removed, so check \
-             the disk, its mount and the files' permissions, and start the server again"
-        ))),
-    }
-}
-
 impl ShareStore {
     /// Does a bounded step of looking for shares that can be held again. Rounds repeat for ever. It
-    /// fails if 16 files cannot be read, or if another server's files have appeared.
+    /// fails if the disk does ([`health`](super::health)), or if another server's files have appeared.
     pub fn recheck(&self) -> Result<Rechecked> {
         let Rechecker { stage, listed, last_at_start } = &mut *self.rechecker.lock();
         self.unless_failed(|| {
@@ -115,7 +101,8 @@ impl ShareStore {
     }
 
     pub(super) fn check_health(&self) -> Result<()> {
-        check_failing(&mut self.index.lock())
+        let failing = self.index.lock().failing();
+        self.health.check(&self.files, &failing)
     }
 
     /// Restores every quarantined layer that can be read and verified.

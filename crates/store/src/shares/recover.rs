@@ -14,10 +14,10 @@ use shardwright_core::flaws::Flaw;
 use shardwright_env::Stamp;
 
 use super::files::Files;
+use super::health::Health;
 use super::hints::{self, Hint, HintFile};
 use super::names::{self, Directory, Kind, Name};
 use super::progress::ProgressMark;
-use super::recheck::check_failing;
 use super::scrub::Scrubber;
 use super::segment::{LayerEntry, Listing, ReadFailure, SegmentId};
 use super::share_index::ShareIndex;
@@ -50,6 +50,7 @@ impl Examined {
 
 pub fn recover(
     files: &Files,
+    health: &Health,
     options: ShareOptions,
     step: &dyn Fn(),
 ) -> Result<(ShareIndex, ProgressMark, Scrubber)> {
@@ -89,6 +90,7 @@ pub fn recover(
         for (name, id) in files.known_in(directory) {
             step();
             found.add(files, &mut index, (name, id), file.hints.remove(&name))?;
+            health.check(files, &index.failing())?;
         }
         index.hints.resize(directory, file.size, file.is_sound || !has_hints);
     }
@@ -160,7 +162,6 @@ impl Found {
             tracing::warn!(path, "a file of shares cannot be read, and is kept as it is");
         }
         let entries = index.enter_listing(id, &examined);
-        check_failing(index)?;
         if is_suspect {
             self.marked.insert((name.number, name.tag));
             index.space.evacuate(id);
@@ -251,6 +252,11 @@ fn keep_prefixes(found: &mut Vec<LayerEntry>) -> Vec<LayerEntry> {
 
 /// Adding what is found on the disk, at start-up or later.
 impl ShareIndex {
+    /// The segments that have given I/O errors, and are still pinned.
+    pub fn failing(&mut self) -> Vec<SegmentId> {
+        self.quarantine.failing(&self.space).iter().copied().collect()
+    }
+
     /// Whether a segment's name shows that the server did not create the file where it is.
     pub fn is_put_there(&self, files: &Files, id: SegmentId) -> bool {
         self.quarantine.is_twin(id)

@@ -219,7 +219,9 @@ impl Segment {
     /// The frame at `offset`, if it can be read and is sound.
     fn read_frame(&self, size: u64, offset: u64) -> Result<Option<Frame<Vec<u8>>>> {
         match frame::read(&*self.file, &self.path(), size, self.place(offset)) {
-            Err(StoreError::Damaged(_) | StoreError::Failed(_)) => Ok(None),
+            Err(StoreError::Damaged(_) | StoreError::Unreadable(_) | StoreError::Failed(_)) => {
+                Ok(None)
+            }
             outcome => outcome,
         }
     }

@@ -128,6 +128,20 @@ fn many_unreadable_files_stop_the_store_and_change_nothing() {
 }
 
 #[test]
+fn bad_sectors_in_many_files_do_not_stop_a_disk_that_works() {
+    let disk = MemoryDisk::new(0);
+    let store = filled(&disk, 100);
+    segments(&disk).iter().for_each(|(path, _)| disk.break_sector(path, 100));
+    scrub_all(&store);
+    assert!(store.usage().unreadable_files >= 16);
+    let store = open(&disk);
+    scrub_all(&store);
+    (0..100).for_each(|number| store.append(&[mixed(number, 0..=3)]).unwrap());
+    tend(&store);
+    (0..100).for_each(|number| assert_holds(&store, number, 3));
+}
+
+#[test]
 fn a_file_that_vanishes_is_missed_without_a_read_or_a_scrub() {
     let disk = MemoryDisk::new(0);
     let store = open(&disk);

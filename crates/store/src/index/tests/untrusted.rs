@@ -84,12 +84,30 @@ fn a_read_that_fails_is_not_damage_and_loses_nothing() {
             while index.compact()? {}
             index.scrub(u64::MAX)
         });
-        assert!(matches!(outcome, Ok(()) | Err(IndexError::Failed(_))), "{outcome:?}");
+        assert!(
+            matches!(outcome, Ok(()) | Err(IndexError::Failed(_) | IndexError::Unreadable(_))),
+            "{outcome:?}"
+        );
         failures += u32::from(outcome.is_err());
         disk.set_read_fault(None);
         assert_eq!(stored(&disk).as_ref(), Ok(&durable));
     }
     assert!((100..250).contains(&failures), "{failures}");
+}
+
+#[test]
+fn an_index_with_a_bad_sector_in_any_file_can_be_replaced_and_such_a_table_is_kept() {
+    for bad in files(&sample().0).into_keys() {
+        let (disk, ..) = sample();
+        let bytes = disk.contents(&bad);
+        disk.break_sector(&bad, 0);
+        let checked = open(&disk).and_then(|index| index.scrub(u64::MAX));
+        assert!(matches!(checked, Err(IndexError::Unreadable(_))), "{bad}: {checked:?}");
+        let index = LsmIndex::create(disk.shared(), TEST_OWNER, TINY).unwrap();
+        index.remove_replaced().unwrap();
+        assert_eq!(stored(&disk), Ok(Model::default()));
+        assert!(disk.contents(&bad) == bytes || bad == "index/manifest", "{bad}");
+    }
 }
 
 /// The server may yet find that the manifest is older than its Raft log, and refuse it.
