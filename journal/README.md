@@ -115,6 +115,7 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [`drive remove` accepted a drive that was in use](bug-working-drive-removed.md)
 - [A file that was being put back was taken for an older copy, and destroyed](bug-slow-restore-undone.md)
 - [A replaced file that could not be copied at once was closed](bug-failed-rescue-closes-file.md)
+- [A file that was replaced on a full disk was lost with the process](bug-no-room-to-rescue.md)
 - [Writes were acknowledged into a Raft log that had been overwritten with an older copy](bug-log-overwritten-in-place.md)
 - [A store deleted its own file because of one that was copied to it](bug-own-file-dropped-for-copy.md)
 - [A drive was `retired` while the only copies lay in the wrong directory on it](bug-retired-with-misplaced-files.md)

@@ -6,6 +6,6 @@
 
 **Fix.** Such a file stays open. Each second the server tries to give it its name back, or else to save it as `NAME.displaced-1`, for as long as it lacks only room, descriptors or memory.
 
-**Cost.** On a full disk the file keeps its blocks until there is room for a copy. Its bytes are still lost if the process ends before that.
+**Cost.** The file keeps its blocks or [its memory](bug-no-room-to-rescue.md) until it has been saved.
 
 **Test.** `a_file_that_cannot_be_given_its_name_back_is_saved_before_it_is_closed`.

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 
 use rustix::process::Signal;
 
-use crate::harness::{Cluster, KIB, UNCACHED, Values, eventually, files};
+use crate::harness::{Cluster, KIB, Shim, UNCACHED, Values, eventually, files};
 
 const SIZES: [usize; 8] = [20 * KIB; 8];
 
@@ -66,6 +66,21 @@ async fn writes_outlast_an_older_copy_that_is_renamed_just_before_the_server_sto
         let copies = copy(&mut cluster, part);
         values.write_more(&cluster.client(), SIZES).await;
         put_back(&mut cluster, &copies);
+        assert!(cluster.release(&[0]).remove(0).stop(Signal::TERM).await.success());
+        check_after_start(cluster, values).await;
+    }
+}
+
+#[tokio::test]
+async fn writes_outlast_an_older_copy_on_a_disk_that_has_no_room_for_a_second() {
+    for part in ["shares", "raft"] {
+        let (mut cluster, shim) = Shim::cluster(1, &[("scrub_bytes_per_s", 0)]).await;
+        let mut values = Values::write(&cluster.client(), SIZES).await;
+        cluster.settled().await;
+        let largest = copy(&mut cluster, part).into_iter().max_by_key(|(_, bytes)| bytes.len());
+        values.write_more(&cluster.client(), SIZES).await;
+        shim.fill_but_for_deleted(0, part);
+        put_back(&mut cluster, largest.as_slice());
         assert!(cluster.release(&[0]).remove(0).stop(Signal::TERM).await.success());
         check_after_start(cluster, values).await;
     }

@@ -13,6 +13,8 @@
 //   $SHIM_FAIL_SYNC   the next sync fails with EIO. Later ones succeed, as they do on Linux
 //                     although the data is gone.
 //   $SHIM_NO_SPACE    writes that would lengthen a file fail with ENOSPC.
+//   $SHIM_NO_MORE     the same, but only while the process has a deleted file there open: the disk
+//                     has no room but that file's.
 //   $SHIM_FAIL_READS  reads fail with EIO.
 //   $SHIM_BAD_FILE    the same, but this is a hard link, and only that very file fails.
 //   $SHIM_LOSE_WRITE  the next write never reaches the device, and the process is killed as its
@@ -55,7 +57,7 @@
 
 static const char *fail_sync, *no_space, *fail_reads, *lose_write, *lost, *disk, *other_files;
 static const char *hold_frees, *held, *gate, *slow_syncs, *dead, *read_only, *hang, *drive_sizes;
-static const char *bad_file;
+static const char *bad_file, *no_more;
 static off_t disk_bytes;
 static _Thread_local off_t used_bytes;
 
@@ -215,6 +217,14 @@ int ftruncate64(int fd, off64_t length) {
     return syscall(SYS_ftruncate, fd, length);
 }
 
+static int lacks_deleted_room(int fd) {
+    if (!is_armed(no_more, fd)) return 0;
+    struct stat file;
+    for (int other = 0; other < 1024; other++)
+        if (fstat(other, &file) == 0 && file.st_nlink == 0 && is_armed(no_more, other)) return 1;
+    return 0;
+}
+
 // Returns what the system call would: a count, or a negated error.
 static long write_or_fail(int fd, const struct iovec *parts, long count, off_t offset) {
     int error = drive_error(fd, 1);
@@ -224,6 +234,7 @@ static long write_or_fail(int fd, const struct iovec *parts, long count, off_t o
     for (long part = 0; part < count; part++) end += parts[part].iov_len;
     off_t growth = fstat(fd, &file) == 0 ? end - file.st_size : 0;
     if (growth > 0) {
+        if (lacks_deleted_room(fd)) return -ENOSPC;
         struct space space = space_of(fd);
         if (is_armed(no_space, fd) || (space.total_bytes && growth > space.free_bytes)) return -ENOSPC;
     }
@@ -276,6 +287,7 @@ __attribute__((constructor)) static void install(void) {
     obey_permissions();
     fail_sync = getenv("SHIM_FAIL_SYNC");
     no_space = getenv("SHIM_NO_SPACE");
+    no_more = getenv("SHIM_NO_MORE");
     fail_reads = getenv("SHIM_FAIL_READS");
     bad_file = getenv("SHIM_BAD_FILE");
     lose_write = getenv("SHIM_LOSE_WRITE");

@@ -145,6 +145,7 @@ impl Shim {
         for (variable, fault) in [
             ("SHIM_FAIL_SYNC", "fail-sync"),
             ("SHIM_NO_SPACE", "no-space"),
+            ("SHIM_NO_MORE", "no-more"),
             ("SHIM_FAIL_READS", "fail-reads"),
             ("SHIM_BAD_FILE", "bad-file"),
             ("SHIM_LOSE_WRITE", "lose-write"),
@@ -209,6 +210,11 @@ impl Shim {
     /// Lets no file under `part` of the server's data directory grow.
     pub fn fill(&self, id: usize, part: &str) {
         symlink(self.data_dirs[id].join(part), self.link(id, "no-space")).unwrap();
+    }
+
+    /// Leaves no room under `part` but that of the files there which are deleted and still open.
+    pub fn fill_but_for_deleted(&self, id: usize, part: &str) {
+        symlink(self.data_dirs[id].join(part), self.link(id, "no-more")).unwrap();
     }
 
     pub fn make_room(&self, id: usize) {

@@ -80,6 +80,8 @@ struct State {
     is_displaced: bool,
     /// It has no name left, and its bytes have been copied out.
     is_saved: bool,
+    /// It has no name left, and has given its blocks to a full disk.
+    is_in_memory: bool,
 }
 
 /// While this lives, no other call of this process changes or checks what the paths lead to.
@@ -130,6 +132,7 @@ impl OpenFiles {
                 is_named_here: creates,
                 is_displaced: false,
                 is_saved: false,
+                is_in_memory: false,
             }),
         });
         // A file that has been moved away keeps its entry while it is written, since it may come back.
@@ -218,10 +221,41 @@ impl OpenFiles {
     /// Copies a file that has no name left, once.
     fn save(&self, file: &OpenFile, path: &str) -> io::Result<()> {
         if !file.state.lock().is_saved {
-            let is_saved = rescue::save_removed(&file.descriptor.read(), &self.locate(path)?)?;
+            let located = self.locate(path)?;
+            let save = |ours: &fs::File| rescue::save_removed(ours, &located);
+            let is_saved = self.making_room(file, &mut file.descriptor.write(), save)?;
             file.state.lock().is_saved = is_saved;
         }
         Ok(())
+    }
+
+    /// Makes a copy of a file. If the disk is full, it tries again with the file's own blocks. Those may
+    /// not be enough, so only one file at a time is left waiting in memory.
+    fn making_room<T>(
+        &self,
+        file: &OpenFile,
+        descriptor: &mut fs::File,
+        copy: impl Fn(&fs::File) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let outcome = copy(descriptor);
+        let is_full = |error: &io::Error| {
+            matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+        };
+        let is_in_memory = |file: &OpenFile| file.state.lock().is_in_memory;
+        if !outcome.as_ref().is_err_and(is_full)
+            || is_in_memory(file)
+            || self.table.lock().stranded.iter().any(|(other, _)| is_in_memory(other))
+        {
+            return outcome;
+        }
+        let Ok(in_memory) = rescue::into_memory(descriptor) else { return outcome };
+        // The next file may get the inode that is about to be freed.
+        let id = id_of(&in_memory.metadata()?);
+        let mut state = file.state.lock();
+        (state.id, state.is_in_memory) = (id, true);
+        drop(state);
+        *descriptor = in_memory;
+        copy(descriptor)
     }
 
     fn strand(&self, file: &Arc<OpenFile>, path: &str) {
@@ -273,14 +307,18 @@ impl OpenFiles {
             0 if is_named_here => Claim::Wrote(file.last_write.lock().clone()),
             0 => Claim::Reading,
         };
-        let rescued = rescue::rescue(&descriptor, &located, claim, is_named_here).inspect_err(|error| {
+        let rescue = |ours: &fs::File| rescue::rescue(ours, &located, claim.clone(), is_named_here);
+        let rescued = self.making_room(file, &mut descriptor, rescue).inspect_err(|error| {
             tracing::debug!(path, %error, "an open file that has lost its name cannot be copied");
         });
         let Ok(Some(named)) = rescued else {
             self.strand(file, path);
             return Err(io::Error::other(Displaced));
         };
-        file.state.lock().id = id_of(&named.metadata()?);
+        let id = id_of(&named.metadata()?);
+        let mut state = file.state.lock();
+        (state.id, state.is_in_memory) = (id, false);
+        drop(state);
         *descriptor = named;
         Ok(())
     }

@@ -15,6 +15,7 @@ use crate::frame::HEADER_BYTES;
 const CHUNK_BYTES: u64 = 1 << 20;
 
 /// What the process has done with an open file.
+#[derive(Clone)]
 pub enum Claim {
     /// It is writing to it, and may have acknowledged any byte.
     Writing,
@@ -82,6 +83,28 @@ pub fn save_removed(ours: &File, path: &Path) -> io::Result<bool> {
     if is_lost { copy_beside(ours, path).map(|_| true) } else { Ok(false) }
 }
 
+/// Copies a file that has no name into memory, so that closing it frees its blocks for a copy that has
+/// one. That risks nothing, since either would be lost with the process.
+pub fn into_memory(ours: &File) -> io::Result<File> {
+    if ours.metadata()?.nlink() > 0 {
+        return Err(ErrorKind::InvalidInput.into());
+    }
+    let copy = memory_file()?;
+    copy_bytes(ours, &copy).map(|()| copy)
+}
+
+fn memory_file() -> io::Result<File> {
+    #[cfg(target_os = "linux")]
+    return Ok(rustix::fs::memfd_create("rescued", rustix::fs::MemfdFlags::CLOEXEC)?.into());
+    #[cfg(not(target_os = "linux"))]
+    Err(ErrorKind::Unsupported.into())
+}
+
+fn copy_bytes(from: &File, to: &File) -> io::Result<()> {
+    chunks(0..from.metadata()?.len())
+        .try_for_each(|chunk| to.write_all_at(&read(from, &chunk)?, chunk.start))
+}
+
 fn open(path: &Path) -> io::Result<File> {
     fs::OpenOptions::new().read(true).write(true).open(path)
 }
@@ -115,13 +138,8 @@ fn exchange(beside: &Path, path: &Path) -> io::Result<()> {
 /// Copies an open file durably, to a name that is free.
 fn copy_beside(file: &File, path: &Path) -> io::Result<(PathBuf, File)> {
     let (beside, copy) = create_beside(path)?;
-    let fill = || {
-        for chunk in chunks(0..file.metadata()?.len()) {
-            copy.write_all_at(&read(file, &chunk)?, chunk.start)?;
-        }
-        copy.sync_data()
-    };
-    fill().inspect_err(|_| _ = fs::remove_file(&beside))?;
+    let filled = copy_bytes(file, &copy).and_then(|()| copy.sync_data());
+    filled.inspect_err(|_| _ = fs::remove_file(&beside))?;
     sync_parent(path)?;
     tracing::warn!(
         event = "file_rescued",
