@@ -109,6 +109,7 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [A server deleted the files that an operator copied between its drives](bug-copied-files-deleted.md)
 - [A directory of shares that was reached by two paths was emptied](bug-one-directory-two-stores.md)
 - [Retiring a drive destroyed the files to which another drive had links](bug-retired-behind-links.md)
+- [Two mounts that share no locks let two stores work on one directory](bug-alias-without-locks.md)
 - [Writes were acknowledged into a file that had lost its name](bug-writes-into-nameless-file.md)
 - [A segment that was put back over an older copy of itself was deleted unread](bug-restored-file-deleted.md)
 - [A drive was `retired` while unread files on it held the only copies](bug-retired-with-unread-files.md)
@@ -247,6 +248,7 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [A server that lost its disk never recovered once the others had moved](bug-lost-disk-after-moves.md)
 - [A drive that hung while it was opened kept its server down for 60 s](bug-hung-drive-delays-start.md)
 - [A drive that replaced one that hung was never used](bug-hung-drive-never-replaced.md)
+- [Retiring every drive filled the flash](bug-retiring-fills-flash.md)
 - [A sound majority never served, because a large tail took no detour](bug-large-tail-without-detour.md)
 - [A leader whose checkpoint was stuck stopped all writes, and never resigned](bug-stuck-checkpoint-keeps-the-lead.md)
 - [A download hung, and was cut short, if its key was overwritten or deleted](bug-download-cut-by-overwrite.md)

@@ -29,6 +29,7 @@
 // With $SHIM_ERRORS, file permissions also apply to the server even if the tests run as root, and the
 // directory $SHIM_DISK can be made to look like a file system of $SHIM_DISK_BYTES. The length of the
 // file $SHIM_OTHER_FILES, if there is one, stands for the space that other programs use there.
+// With $SHIM_NO_LOCKS, every lock is granted, as on two mounts that do not share their locks.
 // With $SHIM_DRIVE_SIZES, any directory D is a file system of its own if there is a link D.bytes,
 // whose target is the size.
 
@@ -158,6 +159,10 @@ static long read_or_fail(int fd, const struct iovec *parts, long count, off_t of
     if (drive_error(fd, 0) || is_armed(fail_reads, fd) || is_bad_file(fd)) return -EIO;
     long got = syscall(SYS_preadv, fd, parts, count, offset, 0L);
     return got < 0 ? -errno : got;
+}
+
+int flock(int fd, int operation) {
+    return getenv("SHIM_NO_LOCKS") ? 0 : syscall(SYS_flock, fd, operation);
 }
 
 static void wait_at_gate(int fd) {

@@ -76,6 +76,11 @@ impl Shim {
         }
     }
 
+    /// Starts a dead server to which every lock on a file is granted.
+    pub fn start_without_locks(&self, cluster: &mut Cluster, id: usize) {
+        cluster.start_with(id, self.command(cluster, id).env("SHIM_NO_LOCKS", "1"));
+    }
+
     /// Starts dead servers whose every sync takes 1.5 to 2.5 s.
     pub fn start_slow(&self, cluster: &mut Cluster, ids: &[usize]) {
         for &id in ids {

@@ -57,6 +57,16 @@ pub fn test_write(disk: &dyn Disk, owner: Owner) -> Result<()> {
     }
 }
 
+/// Fails if the drive's `shares/` is that of the data directory. The store's lock shows that too, but
+/// two mounts by NFS or FUSE may not share their locks.
+pub fn refuse_alias(drive: &dyn Disk, data_dir: &dyn Disk, random: u64) -> Result<()> {
+    let path = format!("shares/alias-test-{random:016x}");
+    let is_alias = drive.create(&path).is_ok() && data_dir.stamp(&path).is_ok();
+    _ = drive.remove(&path);
+    let why = "its shares/ is in use by the data directory, which reaches it by another path";
+    if is_alias { Err(StoreError::Failed(why.into())) } else { Ok(()) }
+}
+
 /// Records that a retiring drive holds nothing that is needed.
 pub fn mark_retired(disk: &dyn Disk) -> Result<()> {
     disk.rename(RETIRING, RETIRED).map_err(|error| StoreError::io(RETIRING, error))?;

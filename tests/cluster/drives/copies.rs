@@ -7,7 +7,7 @@ use shardwright_client::DriveState::{Failed, Retired, Up};
 
 use super::still::Still;
 use super::{add, mount, unmount};
-use crate::harness::{KIB, files, succeeds};
+use crate::harness::{KIB, Shim, files, succeeds};
 
 /// The server of these tests that has its drives fail.
 const FIRST: usize = 0;
@@ -163,5 +163,18 @@ async fn a_drive_that_has_a_link_to_a_directory_of_anothers_shares_is_not_used_b
     let status = still.cluster.settled().await;
     let problems = status.nodes[FIRST].drives.iter().filter_map(|drive| drive.problem.as_ref());
     assert_eq!(problems.filter(|it| it.contains("by another path")).count(), 1, "{status:#?}");
+    still.check_after_restart().await;
+}
+
+#[tokio::test]
+async fn a_drive_that_reaches_the_data_directorys_shares_is_refused_although_no_lock_shows_that() {
+    let mut still = Still::new(1).await;
+    still.cluster.kill(&[FIRST]);
+    add(&still.cluster, FIRST, 1).await;
+    let alias = still.cluster.drive(FIRST, 1).join("shares");
+    symlink(still.cluster.data_dir(FIRST).join("shares"), alias).unwrap();
+    Shim::new(&still.cluster).await.start_without_locks(&mut still.cluster, FIRST);
+    still.up_with(FIRST, &[Up, Failed]).await;
+    still.fill().await;
     still.check_after_restart().await;
 }

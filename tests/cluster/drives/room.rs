@@ -1,10 +1,12 @@
 //! Drives of different sizes, and flash that runs low.
 
 use anyhow::bail;
-use shardwright_client::{DriveStatus, Error, Status};
+use shardwright_client::{DriveState, DriveStatus, Error, Status};
 
-use super::{DRIVES, SEGMENT_BYTES, SMALL_VOLUMES, Scene, VICTIM, formatted};
-use crate::harness::{BUCKET, DriveFault, MIB, Shim, Value, Values, eventually, long_key};
+use super::{DRIVES, SEGMENT_BYTES, SMALL_VOLUMES, Scene, VICTIM, add, formatted, states_of};
+use crate::harness::{
+    BUCKET, DriveFault, MIB, Shim, Value, Values, eventually, long_key, succeeds,
+};
 
 #[tokio::test]
 async fn drives_of_different_sizes_fill_in_proportion() {
@@ -77,4 +79,31 @@ async fn a_voter_whose_flash_is_full_of_unmerged_shares_asks_for_patience_and_no
     let refusal = put.unwrap_err();
     assert!(refusal.to_string().contains("flash is full"), "{refusal}");
     shim.mend_drive(0, DriveFault::Hang);
+}
+
+#[tokio::test]
+async fn drives_that_the_flash_cannot_hold_are_not_retired_onto_it() {
+    const FLASH_BYTES: usize = 48 * MIB;
+    let cluster = formatted(1).await;
+    (0..DRIVES).for_each(|number| Shim::size_drive(&cluster.drive(0, number), 1024 * MIB));
+    let tuning = [SMALL_VOLUMES, ("merge_after_ms", 1000)];
+    let (mut cluster, _) = Shim::open(cluster, &tuning, Some(FLASH_BYTES)).await;
+    let mut values = Values::write(&cluster.client(), vec![MIB; 2 * FLASH_BYTES / MIB]).await;
+    cluster.settled().await;
+    for number in 0..DRIVES {
+        succeeds(cluster.command("drive retire", 0).arg(cluster.drive(0, number))).await;
+    }
+    let has_ended = |status: &Status| {
+        let says_why = |drive: &DriveStatus| drive.problem.is_some();
+        status.nodes[0].full || status.nodes[0].drives.iter().any(says_why)
+    };
+    let status = cluster.until(0, "the move to end", has_ended).await;
+    assert!(!status.nodes[0].full, "the flash has been filled");
+    values.write_more(&cluster.client(), [MIB]).await;
+
+    Shim::size_drive(&cluster.drive(0, DRIVES), 1024 * MIB);
+    add(&cluster, 0, DRIVES).await;
+    let states = [&[DriveState::Retired; DRIVES][..], &[DriveState::Up]].concat();
+    cluster.until(0, "the drives to be retired", |status| states_of(status, 0) == states).await;
+    values.check(&cluster.client()).await;
 }

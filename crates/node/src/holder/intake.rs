@@ -198,7 +198,7 @@ impl Holder {
     }
 
     /// Whether one store has room for a share.
-    fn fits(&self, store: &Store, purpose: Purpose, bytes: u64) -> bool {
+    pub(super) fn fits(&self, store: &Store, purpose: Purpose, bytes: u64) -> bool {
         let limit = match store {
             Store::Flash(_) => self.flash_limit().after(self.intake.ordinary_memory.used_bytes()),
             Store::Drive(drive) => drive.limit().after(drive.queue.waiting_bytes()),

@@ -19,6 +19,8 @@ use super::intake::Placement;
 use super::stores::Store;
 
 const INTERVAL: Duration = Duration::from_millis(250);
+const NO_ROOM: &str = "no other drive takes shares, and the data directory has no room for these; \
+                       add a drive";
 
 /// Waits until an operator retires a drive, and returns once nothing on it can be needed.
 pub(super) async fn retire(holder: &Holder, drive: &Arc<Drive>) -> Result<(), StoreError> {
@@ -39,11 +41,26 @@ pub(super) async fn retire(holder: &Holder, drive: &Arc<Drive>) -> Result<(), St
                 return drive.call(Call::Upkeep, |drive| label::mark_retired(drive.disk())).await;
             }
             *drive.obstacle.lock() = obstacle;
+        } else {
+            let has_room = has_room_to_retire(holder);
+            *drive.obstacle.lock() = (!has_room).then(|| NO_ROOM.into());
+            if !has_room {
+                continue;
+            }
         }
         for pack in next_page(holder, shares, &mut from) {
             move_share(holder, &store, pack).await;
         }
     }
+}
+
+/// Whether the retiring drives have somewhere to go. If they cannot all be emptied onto flash, trying
+/// would only fill that, and stop the clients' writes.
+fn has_room_to_retire(holder: &Holder) -> bool {
+    let drives = holder.shares.drives();
+    let held_bytes = drives.iter().map(|drive| drive.shares().usage().held_bytes).sum();
+    drives.iter().any(|drive| drive.takes_shares())
+        || holder.fits(&holder.shares.on_flash(), Purpose::Write, held_bytes)
 }
 
 /// Moves volumes from flash to the drives. A volume's share is on flash if it is small, or if the

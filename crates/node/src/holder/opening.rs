@@ -68,6 +68,7 @@ impl<'a> Bay<'a> {
         let (context, path) = (self.holder.context.clone(), self.path.to_owned());
         let open = move |step: &dyn Fn()| {
             let owner = context.identity.owner();
+            label::refuse_alias(&*disk, &*context.disk, context.env.random())?;
             let sizes = context.settings.share_options(measure(&context, &*disk)?.total_bytes);
             let options =
                 ShareOptions { open_files: OPEN_FILES, drive_id: Some(label.id), ..sizes };
