@@ -100,9 +100,7 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 
 **Lost or altered data**
 
-- [A set takes writes in old data directories beneath its mount points](bug-used-mount-points.md) (open)
 - [A set took writes in old data directories beneath its mount points](bug-used-mount-points.md)
-- [The mirror follows old copies of the disks once their log has been trimmed](bug-mirror-trimmed-old-disks.md) (open)
 - [`cluster up` deleted the data of a cluster whose creation had been interrupted](bug-cluster-up-deleted-used-directories.md)
 - [A copy of a cluster, configured with other addresses, joined the original](bug-a-copy-joined-the-original.md)
 - [A failed drive that returned made its server delete the good shares that had replaced its own](bug-rotten-drive-displaces-repair.md)
@@ -235,7 +233,6 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 
 - [A stream of slow uploads into another set failed completely](bug-live-guest-is-fenced.md)
 - [One slow or hung disk kept all returning servers `recovering`, and stopped pruning](bug-repair-waits-for-idle-server.md)
-- [A bad sector in the index stops its server at every start](bug-unreadable-index-stops-server.md) (open)
 - [A bad sector in the index or the Raft log stopped its server at every start](bug-unreadable-index-stops-server.md)
 - [Bad sectors in 16 files of shares stopped their server at every start](bug-bad-sectors-stop-server.md)
 - [A server that pinged but moved nothing kept its part of compaction and merging](bug-idle-server-keeps-its-packs.md)
