@@ -63,3 +63,13 @@ Things that were once seen, or found by reading, and what became of each.
 | With F down, one server whose link is full fails reads through the others. | It did not show. With two of five down, links of 150 Mbit/s, and 64 or 200 viewers of 8 MiB at one server, all 78 reads through another took at most 1 s. A server admits only what its link carries in a second. |
 | One throttled server makes large reads 50 times slower. | True with packs of 256 KiB, and only a matter of speed. Once the budget for hedges is spent, each pair of packs waits 400 ms, which with the usual packs is still 20 MB/s. No read fails or stands still: `a_download_keeps_moving_beside_a_server_whose_fragments_never_come`. |
 | A cluster that has fallen behind collapses, and is slow to recover. | It did not show: `a_steady_load_is_served_promptly_again_after_all_disks_have_stalled`. The simulator has no limit on processors, and the [runs that collapsed](spare-segments.md) at 350 MB/s were not repeated, so their cause is still unknown. |
+## Disks, directories and drives
+| `drive remove` accepts a drive that is in use, and `drive add` two empty mount points on one file system. | [A bug](bug-working-drive-removed.md), fixed. So was [a configuration that lacks a drive](bug-drive-missing-from-configuration.md). |
+| `drive retire` forgets files that it cannot read. | [A bug](bug-retired-with-unread-files.md), fixed. |
+| A second path to a drive is opened, and writes footers, before it is refused. | [A bug](bug-one-directory-two-stores.md), fixed: the label is reserved first. |
+| Aliased paths on NFS or FUSE get past the locks. | [A bug](bug-alias-without-locks.md) for a drive and the data directory, fixed. One drive at two paths is caught by its label. Two drives whose `shares/` alone are linked still rest on the lock. |
+| After a restart, a forgotten copy on flash displaces the moved one unverified. | [A bug](bug-rotten-drive-displaces-repair.md), fixed: whichever copy stays is read first. |
+| The runbook for a miscoded share keeps the drives, and so the share. | That step is gone, since [the share is replaced by itself](bug-miscoded-share.md) on every disk. |
+| Retiring all drives fills the flash. | [A bug](bug-retiring-fills-flash.md), fixed. The free bytes in `disk_full` are those of all the server's disks together. |
+| A bad sector in the index, or in 16 files of shares, stops a server for good. | Bugs in [the index and the log](bug-unreadable-index-stops-server.md) and in [the shares](bug-bad-sectors-stop-server.md), fixed. |
+| The scrub does not find a miscoded share. | True, and left so. No wrong byte reaches a client, and the holder counts as faulty whether or not that is noticed, as with rot. The promise to find damage is about stored bytes that change or cannot be read, and these never have: a server computed them wrongly. Unlike rot, though, such a share can stay for as long as nothing uses it. Finding it would take sending every share over the network in each round of the scrub. |
