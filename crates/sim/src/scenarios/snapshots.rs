@@ -114,7 +114,11 @@ async fn copy(cluster: &Arc<Cluster>, limit: Limit, interrupt: impl AsyncFnOnce(
         trace::finish();
         let tables_before: Vec<_> = (0..cluster.size()).map(|id| tables(cluster, id)).collect();
         wipe(cluster, receiver);
-        let is_halfway = |copy: &SnapshotProgress| copy.copied_bytes > copy.total_bytes / 2;
+        // Progress counts whole tables. With a few large ones it may leap from under half to the end.
+        let is_halfway = |copy: &SnapshotProgress| {
+            copy.copied_bytes > copy.total_bytes / 2
+                || received_bytes(cluster, receiver) as u64 > copy.total_bytes * 2 / 3
+        };
         let halfway = || progress(cluster, receiver).filter(is_halfway);
         until(cluster, || halfway().is_some()).await;
         let SnapshotProgress { source, total_bytes, .. } = halfway().expect("as above");
