@@ -63,7 +63,11 @@ Things that were once seen, or found by reading, and what became of each.
 | With F down, one server whose link is full fails reads through the others. | It did not show. With two of five down, links of 150 Mbit/s, and 64 or 200 viewers of 8 MiB at one server, all 78 reads through another took at most 1 s. A server admits only what its link carries in a second. |
 | One throttled server makes large reads 50 times slower. | True with packs of 256 KiB, and only a matter of speed. Once the budget for hedges is spent, each pair of packs waits 400 ms, which with the usual packs is still 20 MB/s. No read fails or stands still: `a_download_keeps_moving_beside_a_server_whose_fragments_never_come`. |
 | A cluster that has fallen behind collapses, and is slow to recover. | It did not show: `a_steady_load_is_served_promptly_again_after_all_disks_have_stalled`. The simulator has no limit on processors, and the [runs that collapsed](spare-segments.md) at 350 MB/s were not repeated, so their cause is still unknown. |
+
 ## Disks, directories and drives
+
+| suspect | verdict |
+|---|---|
 | `drive remove` accepts a drive that is in use, and `drive add` two empty mount points on one file system. | [A bug](bug-working-drive-removed.md), fixed. So was [a configuration that lacks a drive](bug-drive-missing-from-configuration.md). |
 | `drive retire` forgets files that it cannot read. | [A bug](bug-retired-with-unread-files.md), fixed. |
 | A second path to a drive is opened, and writes footers, before it is refused. | [A bug](bug-one-directory-two-stores.md), fixed: the label is reserved first. |
