@@ -2,7 +2,7 @@
 //! propose it itself. [`startup`](super::startup) is the asking side.
 //!
 //! **Invariant: a rejoin is proposed only once a majority has been seen without the asker, and not
-//! if the asker's disk is known to have turned up.** Without a majority, the record would lie in a
+//! if the asker's disk may have turned up.** Without a majority, the record would lie in a
 //! log until some lost disk was found. If that were the asker's own, the record would then commit
 //! and take the vote of the very disk that had restored the majority.
 //!
@@ -33,10 +33,13 @@ pub enum Decision {
 /// Decides on a request from `asker`. `current` must come from a linearizable read that began after
 /// the request arrived, and `stage` is what the asker's latest ping says once that read is over.
 pub fn decide(current: &SetView, asker: ServerId, stage: Option<Stage>) -> Decision {
-    if stage.is_some_and(Stage::has_disk) && !Flaw::DeposeFoundDisk.is_planted() {
+    let set = asker.set(current.shape);
+    // The request may be seconds old, so a voter that has fallen silent may have found its disk
+    // since. Servers of other sets send the voters no pings, and have no vote to lose.
+    let may_have_disk = stage.map_or(set == SetId::FIRST, Stage::has_disk);
+    if may_have_disk && !Flaw::DeposeFoundDisk.is_planted() {
         return Decision::Refuse;
     }
-    let set = asker.set(current.shape);
     match current.catalog.phases.get(&set) {
         Some(Phase::Removed) => Decision::SetRemoved,
         Some(_) => Decision::Propose,
@@ -65,10 +68,15 @@ mod tests {
     #[test]
     fn a_server_whose_disk_has_turned_up_is_not_sponsored() {
         let decision = |stage| decide(&three_servers(), ServerId(1), stage);
-        let without_disk = [None, Some(Stage::Loading), Some(Stage::Diskless)];
+        let without_disk = [Stage::Loading, Stage::Diskless].map(Some);
         let with_disk = [Stage::Restarted, Stage::Electing, Stage::Running].map(Some);
-        assert_eq!(without_disk.map(decision), [Decision::Propose; 3]);
+        assert_eq!(without_disk.map(decision), [Decision::Propose; 2]);
         assert_eq!(with_disk.map(decision), [Decision::Refuse; 3]);
+    }
+
+    #[test]
+    fn a_voter_that_has_fallen_silent_since_it_asked_is_not_sponsored() {
+        assert_eq!(decide(&three_servers(), ServerId(1), None), Decision::Refuse);
     }
 
     #[test]
