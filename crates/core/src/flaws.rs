@@ -29,7 +29,7 @@ pub enum Flaw {
     RejoinOnOthersWord,
     /// A read uses whatever its server has applied, without asking the leader for a read index.
     SkipReadIndex,
-    /// The leader confirms a round of reads with the answers to the round before it.
+    /// The leader confirms a round of reads with the answers to the round of reads before it.
     TrustOldEchoes,
     /// A share that is not in the pack table is dropped after a wait, although its batch could
     /// commit.
@@ -79,6 +79,8 @@ pub enum Flaw {
     CountForgottenVote,
     /// A voter says nothing of its log until it can answer an inquiry in full.
     KeepCommitsQuiet,
+    /// A voter whose log is a copy gives up on silent voters, like any other.
+    TrustCopiedLog,
     /// A server that is resumed from a snapshot with its memory carries on, and is believed.
     TrustResumedRun,
     /// A leader appends entries at once, without asking whether a majority still follows it.
@@ -146,7 +148,7 @@ pub(crate) fn spoils_tables() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 41] = [
+    pub const ALL: [Flaw; 42] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -178,6 +180,7 @@ impl Flaw {
         Flaw::InquireWithoutFence,
         Flaw::CountForgottenVote,
         Flaw::KeepCommitsQuiet,
+        Flaw::TrustCopiedLog,
         Flaw::TrustResumedRun,
         Flaw::AppendUnconfirmed,
         Flaw::TrustUnmarkedEchoes,

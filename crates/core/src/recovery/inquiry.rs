@@ -19,9 +19,11 @@
 //! its own pause is not its peers' silence.
 //!
 //! A leader starts the deadline again, and a faulty one may come and go without helping the
-//! restarted voter. So an inquiry yields to a leader only once. The next time that a majority has
-//! no leader, the inquirer stays out of Raft until that voter has recovered, or every inquiry has
+//! restarted voter. So once an interrupted inquiry has waited for a deadline in all, it has
+//! *priority*: the inquirer stays out of Raft until that voter has recovered, or every inquiry has
 //! had its full time. Every majority includes a sound voter, so no leader is elected meanwhile.
+//! Priority comes no sooner, because the restarted voter may be the faulty one, and the sound ones
+//! may have no need of it.
 //!
 //! The inquirer may itself have been the faulty one, and be sound again while another is not. So it
 //! goes on asking until there is a leader, and offers the fullest tail that it finds to every voter
@@ -44,32 +46,31 @@ pub struct Inquiry {
     pub run: Run,
     /// The term and the end of the log of each voter that has answered.
     answers: BTreeMap<ServerId, (u64, LogEnd)>,
+    deadline: Duration,
+    /// How long a majority has had no leader, without interruption.
     waited: Duration,
-    priority: Priority,
+    /// The same, with the waits before brief interruptions, and without the time in which another
+    /// inquiry had priority.
+    waited_in_all: Duration,
+    /// How long the present interruption has lasted.
+    interrupted_for: Duration,
+    /// Whether a wait has been interrupted, since priority last ended.
+    was_interrupted: bool,
     /// Whether every voter has answered, or has been waited for until the deadline.
     pub has_findings: bool,
 }
 
-/// Whether an inquiry keeps its inquirer out of Raft. That happens at most once, for a limited
-/// time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Priority {
-    /// Its deadline has never been restarted.
-    Unearned,
-    /// Its deadline has been restarted once, so its next wait takes priority over Raft.
-    Earned,
-    /// It has had its priority, and never gets it again.
-    Spent,
-}
-
 impl Inquiry {
     /// An inquiry that nobody has answered yet.
-    pub fn new(run: Run) -> Inquiry {
+    pub fn new(run: Run, deadline: Duration) -> Inquiry {
         Inquiry {
             run,
             answers: BTreeMap::new(),
+            deadline,
             waited: Duration::ZERO,
-            priority: Priority::Unearned,
+            waited_in_all: Duration::ZERO,
+            interrupted_for: Duration::ZERO,
+            was_interrupted: false,
             has_findings: false,
         }
     }
@@ -80,30 +81,45 @@ impl Inquiry {
         *answer = (term, end).max(*answer);
     }
 
-    /// Notes that time has passed.
-    pub fn tick(&mut self, elapsed: Duration) {
-        if !self.has_findings || self.priority == Priority::Earned {
+    /// Notes that time has passed in which a majority had no leader. `abstains` says that some
+    /// inquiry has priority, so that none could have been elected.
+    pub fn tick(&mut self, elapsed: Duration, abstains: bool) {
+        self.interrupted_for = Duration::ZERO;
+        if !abstains || self.has_priority() {
+            self.waited_in_all = (self.waited_in_all + elapsed).min(2 * self.deadline);
+        }
+        if !self.has_findings || self.was_interrupted {
             self.waited += elapsed;
         }
     }
 
-    /// Restarts the deadline, and keeps the answers.
-    pub fn wait_afresh(&mut self) {
-        if self.priority == Priority::Unearned && !self.waited.is_zero() {
-            self.priority = Priority::Earned;
-        }
+    /// Notes that time has passed in which it could not run. That restarts the deadline, and keeps
+    /// the answers.
+    pub fn wait_afresh(&mut self, elapsed: Duration) {
+        self.was_interrupted |= !self.waited_in_all.is_zero();
         self.waited = Duration::ZERO;
+        self.interrupted_for = (self.interrupted_for + elapsed).min(self.deadline);
+        // A leader that has lasted would have helped a sound voter.
+        if self.interrupted_for == self.deadline {
+            self.end_priority();
+        }
     }
 
-    /// Whether it is waiting again after its deadline was restarted, and so keeps the inquirer out
-    /// of Raft.
+    /// Whether the deadline has passed for a voter. One that `is_heard` may be loading a large disk,
+    /// so it gets twice as long in all.
+    pub fn is_late(&self, is_heard: bool) -> bool {
+        self.waited >= self.deadline
+            && (!is_heard || self.waited.max(self.waited_in_all) >= 2 * self.deadline)
+    }
+
+    /// Whether it keeps the inquirer out of Raft.
     pub fn has_priority(&self) -> bool {
-        self.priority == Priority::Earned && !self.waited.is_zero()
+        self.was_interrupted && !self.waited.is_zero() && self.waited_in_all >= self.deadline
     }
 
-    /// Ends its priority over Raft, permanently.
+    /// Ends its priority over Raft, which it must then earn afresh.
     pub fn end_priority(&mut self) {
-        self.priority = Priority::Spent;
+        (self.was_interrupted, self.waited_in_all) = (false, Duration::ZERO);
     }
 
     /// How long it has waited for its findings.

@@ -230,7 +230,7 @@ impl Recovery {
     /// That is for a disk which is probably old, since silent voters may then be one failure too
     /// many.
     pub fn set_needs_everyone(&mut self, needs_everyone: bool) {
-        self.needs_everyone = needs_everyone;
+        self.needs_everyone = needs_everyone && !Flaw::TrustCopiedLog.is_planted();
     }
 
     /// The run under which this voter recovers and votes.
@@ -259,8 +259,8 @@ impl Recovery {
         self.tail.as_ref().filter(|tail| tail.end() > raft.end)
     }
 
-    /// Whether this voter must stay out of Raft for now, so that an inquiry that was interrupted
-    /// once can finish. Raft must then be given no message, and must not stand for election.
+    /// Whether this voter must stay out of Raft for now, so that an inquiry that has been
+    /// interrupted can finish. Raft must then be given no message, and must not stand for election.
     pub fn abstains(&self) -> bool {
         self.inquiries.values().any(Inquiry::has_priority)
     }
@@ -378,7 +378,7 @@ impl Recovery {
         }
         if raft.leader.is_some() {
             self.inquiries.retain(|&asker, _| is_waiting(asker));
-            self.inquiries.values_mut().for_each(Inquiry::wait_afresh);
+            self.inquiries.values_mut().for_each(|inquiry| inquiry.wait_afresh(elapsed));
             self.offers.clear();
             return actions;
         }
@@ -465,9 +465,10 @@ impl Recovery {
             return (leader == self.me).then_some(Action::ConfirmLead(asker, run));
         }
         let end = self.held(raft);
-        let inquiry = self.inquiries.entry(asker).or_insert_with(|| Inquiry::new(run));
+        let inquiry =
+            self.inquiries.entry(asker).or_insert_with(|| Inquiry::new(run, self.deadline));
         if inquiry.run != run {
-            *inquiry = Inquiry::new(run);
+            *inquiry = Inquiry::new(run, self.deadline);
         }
         let findings = Findings { term: inquiry.term(), end };
         inquiry.has_findings.then_some(Action::Send(asker, Message::FromInquiry(run, findings)))
@@ -524,13 +525,11 @@ impl Recovery {
         let has_no_leader =
             |&voter: &ServerId| matches!(stage_of(voter), Some(Stage::Restarted | Stage::Electing));
         if self.voters().filter(has_no_leader).count() < self.shape.threshold() {
-            return self.inquiries.values_mut().for_each(Inquiry::wait_afresh);
+            return self.inquiries.values_mut().for_each(|inquiry| inquiry.wait_afresh(elapsed));
         }
-        self.inquiries.values_mut().for_each(|inquiry| inquiry.tick(elapsed));
-        // A voter that can be heard may be loading a large disk, so it gets twice as long.
-        let deadline = self.deadline;
-        let is_late =
-            |voter, waited| waited >= deadline * (1 + u32::from(stage_of(voter).is_some()));
+        let abstains = self.abstains();
+        self.inquiries.values_mut().for_each(|inquiry| inquiry.tick(elapsed, abstains));
+        let is_late = |voter, inquiry: &Inquiry| inquiry.is_late(stage_of(voter).is_some());
         self.report_findings(raft, is_late, actions);
         let held = self.held(raft);
         for voter in self.voters() {
@@ -550,12 +549,12 @@ impl Recovery {
     fn report_findings(
         &mut self,
         raft: RaftState,
-        is_late: impl Fn(ServerId, Duration) -> bool,
+        is_late: impl Fn(ServerId, &Inquiry) -> bool,
         actions: &mut Vec<Action>,
     ) {
         let end = self.held(raft);
         for (&asker, inquiry) in self.inquiries.iter_mut().filter(|(_, it)| !it.has_findings) {
-            if inquiry.awaited(self.shape, end).all(|voter| is_late(voter, inquiry.waited())) {
+            if inquiry.awaited(self.shape, end).all(|voter| is_late(voter, inquiry)) {
                 inquiry.has_findings = true;
                 let findings = Findings { term: inquiry.term(), end };
                 actions.push(Action::Send(asker, Message::FromInquiry(inquiry.run, findings)));

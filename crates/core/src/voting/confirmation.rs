@@ -57,6 +57,8 @@ pub struct Confirmation<R> {
     latest: Stamp,
     /// The number of the last round that has been confirmed.
     confirmed: u64,
+    /// The last of those that had reads. Only [`Flaw::TrustOldEchoes`] looks at it.
+    last_read: u64,
     /// The requests that arrived after the latest round began.
     waiting: Vec<R>,
     /// The restarted voters that asked after the latest round began.
@@ -127,6 +129,7 @@ impl<R> Confirmation<R> {
             spares,
             latest: Stamp::default(),
             confirmed: 0,
+            last_read: 0,
             waiting: Vec::new(),
             restarted: BTreeMap::new(),
             confirmed_restarts: BTreeMap::new(),
@@ -260,7 +263,7 @@ impl<R> Confirmation<R> {
     /// Takes the oldest round's read index and its requests, if a majority has echoed that round.
     pub fn take_confirmed(&mut self, raft: &impl RaftView) -> Option<(LogEnd, Vec<R>)> {
         let oldest = self.unconfirmed.front()?.number;
-        let least = if Flaw::TrustOldEchoes.is_planted() { oldest - 1 } else { oldest };
+        let least = if Flaw::TrustOldEchoes.is_planted() { self.last_read } else { oldest };
         let is_recent = |echo: &Echo| echo.round.0 >= least;
         let confirms = |id| id == raft.id() || self.echoes.get(&id).is_some_and(is_recent);
         // Counting first is much cheaper, and no smaller number can be a majority of the voters.
@@ -270,6 +273,7 @@ impl<R> Confirmation<R> {
         }
         let round = self.unconfirmed.pop_front()?;
         self.confirmed = round.number;
+        self.last_read = if round.reads.is_empty() { self.last_read } else { round.number };
         self.confirmed_restarts.extend(round.restarted);
         Some((round.read_index, round.reads))
     }

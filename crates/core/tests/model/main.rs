@@ -15,7 +15,7 @@
 //!
 //! Read the modules in this order: [`disk`], [`server`], [`world`], [`search`], [`timed`],
 //! [`progress`], [`scenario`], and then the tests in [`scenarios`], [`moving_faults`],
-//! [`late_holders`], [`resuming`], [`later_selves`] and `flaws`.
+//! [`late_holders`], [`resuming`], [`later_selves`], [`sick_leaders`] and `flaws`.
 //! `journal/model-checking.md` has the results, and says what the model leaves out.
 //!
 //! ```text
@@ -38,6 +38,7 @@ mod scenario;
 mod scenarios;
 mod search;
 mod server;
+mod sick_leaders;
 mod timed;
 mod world;
 

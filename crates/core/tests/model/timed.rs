@@ -27,6 +27,11 @@ pub trait Adversary {
     fn passes(&self, envelope: &Envelope) -> bool;
 
     fn lets_stand(&self, server: usize) -> bool;
+
+    /// Whether it is always this server's turn to stand.
+    fn favours(&self, _server: usize) -> bool {
+        false
+    }
 }
 
 pub struct TimedRun {
@@ -88,7 +93,9 @@ impl TimedRun {
         let has_majority = followers.count() >= self.world.tolerance();
         let is_calm = is_recent(self.calm_at[me]);
         let has_turn = self.now % (self.world.servers().len() * TURN_TICKS) == me * TURN_TICKS;
-        let wants_to_stand = has_turn && adversary.lets_stand(me);
+        let is_standing = matches!(self.world.machine(me).server.role, Role::Candidate(_));
+        let wants_to_stand =
+            (has_turn || adversary.favours(me) && !is_standing) && adversary.lets_stand(me);
         self.world.act(me, &mut self.io, |server, io| match server.role {
             Role::Leader(_) if has_majority => lead(server, self.goal, io),
             Role::Leader(_) => server.role = Role::Follower(None),
@@ -106,6 +113,8 @@ impl TimedRun {
                 continue;
             }
             let is_raft = matches!(envelope.message, Message::Raft { .. });
+            let is_bid =
+                matches!(envelope.message, Message::Raft { body: Raft::RequestPreVote(_), .. });
             if let Message::Raft { body: Raft::Vote(_), .. } = envelope.message {
                 self.calm_at[from] = self.now;
             }
@@ -116,7 +125,7 @@ impl TimedRun {
             }
             if is_raft {
                 self.heard_at[to][from] = self.now;
-                if self.world.machine(to).server.leader() == Some(from) {
+                if self.world.machine(to).server.leader() == Some(from) && !is_bid {
                     self.calm_at[to] = self.now;
                 }
             }
