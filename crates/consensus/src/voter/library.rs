@@ -55,7 +55,14 @@ impl RaftNode {
 
     /// Gives Raft a message. One that it refuses is dropped, as the network might have dropped it.
     pub(super) fn step(&mut self, message: Message) {
+        let refuser = message.reject.then_some(message.from);
         let _ = self.0.step(message);
+        // A late refusal can send the library back to entries that have since been acknowledged.
+        // This is its authors' change 557, which no release has.
+        if let Some(follower) = refuser.and_then(|id| self.replica(id)).filter(|_| self.is_leader())
+        {
+            self.skip_through(follower.id, follower.matched);
+        }
     }
 
     /// Appends these entries to the log in one step, if this server leads.
@@ -199,11 +206,19 @@ impl RaftNode {
         self.0.raft.raft_log.term(index).unwrap_or(0)
     }
 
-    /// The entries after `after`, up to and including `last`. None of them may have been applied.
+    /// The entries after `after`, up to and including `last`. They must be in memory.
     pub(super) fn entries(&self, after: u64, last: u64) -> Vec<Entry> {
         let context = GetEntriesContext::empty(false);
         let entries = self.0.raft.raft_log.slice(after + 1, last + 1, None, context);
         entries.expect("entries stay in memory until they are applied")
+    }
+
+    /// An entry, unless the log lacks it or it has left memory.
+    pub(super) fn entry_in_memory(&self, index: u64) -> Option<Entry> {
+        let first = self.0.raft.raft_log.first_index().max(self.last_evicted() + 1);
+        (first..=self.last_index())
+            .contains(&index)
+            .then(|| self.entries(index - 1, index).pop())?
     }
 
     /// Whether a replica votes, in either half of a joint configuration.
@@ -400,4 +415,33 @@ pub(super) fn membership_entry(step: Step) -> Entry {
     }
     let data = change.write_to_bytes().expect("a change of membership serializes").into();
     Entry { entry_type: EntryType::EntryConfChangeV2, data, ..Entry::default() }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use shardwright_store::Recovered;
+
+    use super::*;
+
+    #[test]
+    fn a_late_refusal_does_not_send_the_leader_back_before_an_acknowledged_entry() {
+        let ids @ [me, follower, _] = [0, 1, 2].map(|server| 1 << 16 | server);
+        let membership = Membership { voters: ids.to_vec(), ..Membership::default() };
+        let log = Log::new(Recovered::default(), Vec::new(), &membership, Duration::ZERO);
+        let mut raft = RaftNode::new(me, log, 0, 10);
+        raft.0.raft.become_candidate();
+        raft.0.raft.become_leader();
+        raft.propose(vec![Entry::default(); 9]);
+        let msg_type = MessageType::MsgAppendResponse;
+        let answer = Message { msg_type, from: follower, to: me, term: 1, ..Message::default() };
+        raft.step(Message { index: 5, ..answer.clone() });
+        raft.restart_probe(follower);
+        raft.skip_through(follower, 8);
+
+        raft.step(Message { index: 8, reject: true, reject_hint: 2, ..answer });
+        let Replica { matched, next, .. } = raft.replica(follower).unwrap();
+        assert_eq!((matched, next), (5, 6));
+    }
 }

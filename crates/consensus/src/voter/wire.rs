@@ -21,6 +21,8 @@ const MIN_COMPRESSED_BYTES: usize = 512;
 /// One of Raft's messages, and what it says of its sender.
 pub(super) struct Received {
     pub(super) message: Message,
+    /// The checksums of the entries before those of an append, latest first.
+    pub(super) preceding: Vec<u32>,
     /// The leader's latest round of confirmation, or a follower's echo of it.
     pub(super) round: Stamp,
     /// The end of what the sender knows to be committed.
@@ -96,6 +98,7 @@ pub(super) fn encode(
         context: message.context,
         entries: entries.map(|entry| (entry.term, entry.entry_type as u8, entry.data)).collect(),
         compressed: None,
+        preceding: Vec::new(),
         round,
         history,
         run,
@@ -158,7 +161,8 @@ pub(super) fn decode(mut sent: RaftMessage, sender: ServerId) -> Option<Received
         entries: entries.collect(),
         ..Message::default()
     };
-    Some(Received { message, round: sent.round, history: sent.history, run: sent.run })
+    let RaftMessage { preceding, round, history, run, .. } = sent;
+    Some(Received { message, preceding, round, history, run })
 }
 
 /// The encoded record in an entry of the Raft log, unless the entry is empty or changes the

@@ -70,6 +70,15 @@ impl History {
         divergence::compare(&self.context, &self.ours, peer, theirs);
     }
 
+    /// Halts this server, because a peer has another entry than ours with one term and index.
+    pub(super) fn contradicted(&self, peer: ServerId, index: u64) {
+        tracing::error!(
+            "server {peer} has another entry than this server at Raft index {index}, so a leader \
+             has gone back in time, and the two servers are on different sides of a fork"
+        );
+        divergence::compare(&self.context, &self.ours, peer, &self.ours.as_rival_of(&self.ours));
+    }
+
     /// The part of our history to attach to a message about a restart.
     pub(super) fn summary_to(&self, peer: ServerId) -> Lineage {
         self.ours.since(self.committed.get(&peer).copied().unwrap_or(0))

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use raft::eraftpb::{Message, MessageType};
+use shardwright_core::flaws::Flaw;
 use shardwright_core::model::membership::server_of;
 use shardwright_core::recovery::tail::LogEnd;
 use shardwright_core::voting::confirmation::WentBack;
@@ -10,15 +11,21 @@ use shardwright_core::voting::messages::{self, Content, Verdict};
 use shardwright_core::voting::raft::RaftView;
 use shardwright_runtime::stop::Stop;
 
-use super::{Driver, confirmation, election, full_disk};
+use super::{Driver, confirmation, contents, election, full_disk};
 use crate::voter::wire::Received;
 
 impl Driver {
     pub(super) fn receive(&mut self, received: Received) -> Result<(), Stop> {
-        let Received { mut message, round, history, run } = received;
+        let Received { mut message, preceding, round, history, run } = received;
         let sender = server_of(message.from);
         self.history.follow(&self.raft);
         if !self.history.admits(sender, &history) {
+            return Ok(());
+        }
+        if let Some(index) = contents::contradiction(&self.raft, &message, &preceding)
+            && !Flaw::IgnoreDivergence.is_planted()
+        {
+            self.history.contradicted(sender, index);
             return Ok(());
         }
         let content = content(&message);

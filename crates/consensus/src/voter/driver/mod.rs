@@ -5,6 +5,7 @@
 
 mod catch_up;
 mod confirmation;
+mod contents;
 mod election;
 mod full_disk;
 mod handoff;
@@ -39,7 +40,7 @@ use shardwright_core::voting::headway::Headway;
 use shardwright_core::voting::pacing::Pacing;
 use shardwright_core::voting::raft::RaftView;
 use shardwright_runtime::context::Context;
-use shardwright_runtime::rpc::message::{Commit, Notice, Reply};
+use shardwright_runtime::rpc::message::{Commit, Notice, RaftMessage, Reply};
 use shardwright_runtime::stop::Stop;
 use shardwright_store::archive::ArchiveFile;
 use shardwright_store::{Base, Recovered};
@@ -612,7 +613,8 @@ impl Driver {
             let is_vote = message.msg_type == MessageType::MsgRequestVoteResponse;
             let run = is_vote.then(|| self.recovery.run());
             let round = confirmation::round_for(&self.confirmation, &message);
-            let message = wire::encode(message, round, history, run);
+            let preceding = contents::preceding(&self.raft, &message);
+            let message = RaftMessage { preceding, ..wire::encode(message, round, history, run) };
             let notice = Notice::Raft(self.compressor.compress(message));
             if !self.shared.context.peers.notify(server_of(to), notice) {
                 self.raft.report_unreachable(to);

@@ -26,6 +26,8 @@ pub struct RaftMessage {
     pub entries: Vec<(u64, u8, Bytes)>,
     /// The entries, encoded and compressed. If this is set, `entries` is empty.
     pub compressed: Option<Bytes>,
+    /// In an append, the checksums of the entry at `index` and of a few before it, latest first.
+    pub preceding: Vec<u32>,
     /// The leader's latest round of confirmation, or a follower's echo of it.
     pub round: Stamp,
     /// The end of the history that the sender knows to be committed.

@@ -86,7 +86,7 @@ impl Peers {
         if let Some(verdict) = reaction.verdict {
             self.doubts.verdict.set(Some((from, verdict)));
         }
-        // A leader that must stop has to give up its lead first.
+        // A voter that must stop takes no further part in Raft meanwhile.
         if reaction.doubts || reaction.verdict.is_some() && self.identity.is_voter() {
             // A resumed machine may draw the same random numbers again, but the peer's clock has
             // moved on.
