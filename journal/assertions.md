@@ -54,4 +54,4 @@ counted it in 3,000 ordinary seeds, whose network reorders and repeats frames. I
 later message from that follower put it right; we did not trace the other five. No seed failed.
 
 It costs only time. `matched` never falls, so nothing is committed wrongly, and the leader resends entries that the follower
-has, or offers a snapshot that it declines. Real connections keep their order, except across a reconnection. We left it alone.
+has, or offers a snapshot that it declines. Real connections keep their order, except across a reconnection. We have since [applied the bound](bug-late-refusal-moves-a-probe-back.md).

@@ -10,6 +10,7 @@ on its disk lags, and a follower never did.
 A resumed leader gets no such majority, so it can append only what was settled before the snapshot, as its later self did too. The taking back of entries is gone.
 
 Each round is also marked with a hash of its entries, its time and the mark before. A follower that has heard the later self goes on echoing that self's mark, which confirms nothing and makes the leader restart. That needs no ping and no clock.
+[One case is left](bug-brief-resumption-forks.md), in which F followers have heard nothing of it.
 
 | other ways | what is wrong with them |
 |---|---|

@@ -16,7 +16,7 @@ A server of another set was called `up` without the shares that its copy had ack
 We did not restart the process at every doubt, since opening the shares may take an hour, and a partition would then cost that. Nor is one lost connection a break: with F servers down, each reset would cost 5 s.
 A server that is short of witnesses only because it has just lost their connections gives them half a second to come back.
 
-The simulator found one bug in this fix. A voter that doubted itself while it copied a snapshot took the snapshot's sender for its leader, and so never asked to recover. It now forgets that leader.
+The simulator found one bug in this fix. A voter that doubted itself while it copied a snapshot took the snapshot's sender for its leader, and so never asked to recover. It now forgets that leader (`a_receiver_that_doubts_itself_during_the_copy_recovers_afterwards`).
 The flaw `TrustOldEchoes` switches these rules off, since they stop a leader that has been paused for long before it can serve a stale read.
 
 **Cost.** A server that has been paused or cut off for 2 s is `recovering` for a moment afterwards, and its uncommitted packs lose its acknowledgements. If that happens while F other voters are down, the rest wait 5 s for those, as after a restart.
@@ -24,4 +24,4 @@ Each such pause begins that wait again, so nothing is served while F are down an
 Frames are about 11 bytes longer, and each takes one more lock.
 
 **Test.** `a_resumed_voter_does_not_vote_with_its_old_log`, `a_resumed_server_is_not_up_until_it_has_the_shares_that_its_clone_took` and `of_two_machines_with_one_id_one_stops`.
-The model has `a_server_that_is_resumed_with_its_memory` and `up_to_f_resumed_servers_doubt_themselves_before_they_are_heard`, and the simulator `a_voter_that_is_resumed_with_its_memory_loses_nothing`. Both catch the flaw `TrustResumedRun`.
+The model has `a_server_that_is_resumed_with_its_memory` and `up_to_f_resumed_servers_doubt_themselves_before_they_are_heard`, and the simulator `a_voter_that_is_resumed_with_its_memory_loses_nothing`. Both catch the flaw `TrustResumedRun`, and so does the random schedule `ResumedServers`.

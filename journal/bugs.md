@@ -707,5 +707,3 @@ Every server that any test started forked that process, and its threads were see
 ## Seen and not yet fixed
 
 **`a_full_cluster_recovers_though_its_sparse_packs_are_volumes` failed once, and its message was lost.** We fixed a bug that would explain it, in which `settled` was said too early, but about 300 runs did not reproduce the failure itself.
-
-**Simulator seed 2029 at `050a9c8`: a voter retired as superseded, ten seconds after its lost disk had been found.** A rejoin that it had asked for seems to have committed that late. No check of data or answers failed. We have not confirmed the cause.

@@ -112,8 +112,8 @@ We also removed other mechanisms by hand, one at a time. That was before an inte
 | twice the deadline for a voter that pings | nothing, since a slow voter is faulty in the model |
 | the candidate's log end in the second round; the vote recorded on a leader's word; asking again in a later term | nothing. By reasoning, the last two matter on five servers, beyond these bounds. |
 
-The timed runs have no faulty server that wins elections and dies before it commits. Beside a second one in a crash loop, such a server might have the sound voters
-abstain again and again, since each new run's inquiry can earn its own priority. We have only reasoned about that.
+The check of progress has no faulty server that wins elections and dies before it commits. `sick_leaders.rs` has one, beside a second faulty server, and showed [two](bug-abstaining-blocks-elections.md)
+[bugs](bug-brief-leader-doubles-the-wait.md).
 
 ## Wrong guesses
 

@@ -61,5 +61,4 @@ for what would follow, and found only a delay:
 - If it no longer has them, it offers a snapshot that the follower does not need. The library would then wait for ever, since only an acknowledgement beyond `matched` ends that state.
   But our leader declares every offer failed five times a second, because offers may be lost (`voter/driver/leading.rs`), and that resets `next_idx` to `matched + 1`.
 
-We also counted it in the simulator, with a temporary probe: it did not happen once in 250 seeds of one set. So we carry no patch. Whoever removes the repeated
-failure of offers must add upstream's bound.
+A temporary probe in the simulator did not see it in 250 seeds of one set, and a later one [did](assertions.md#the-librarys-next_idx). So we now [apply upstream's bound](bug-late-refusal-moves-a-probe-back.md) ourselves.

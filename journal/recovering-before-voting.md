@@ -76,7 +76,7 @@ the history, which [is loud](divergence.md).
 - **That no faulty minority can reset the deadline.** F faulty servers and one sound voter make a leader, which may vanish before it has helped the restarted voter. A link that worked for 60 ms in every
   2 s kept two sound servers of three from serving for 20 s, in 12 runs of 20. So an inquiry gives way to a leader only once. Its holder then stays out of Raft until the restarted voter has recovered, for 11 s at most.
   Refusing only votes did not help, because the leader's late heartbeats revived it. Nor did waiting only for one's own findings, because the restarted voter's deadline was reset too. The price is that
-  a voter which can talk but never recovers may make one failover take those 11 s.
+  a voter which can talk but never recovers could make one failover take those 11 s, until [the rule was changed](bug-abstaining-blocks-elections.md).
 
 ## Files that are out of sight
 

@@ -77,3 +77,13 @@ Things that were once seen, or found by reading, and what became of each.
 | Retiring all drives fills the flash. | [A bug](bug-retiring-fills-flash.md), fixed. The free bytes in `disk_full` are those of all the server's disks together. |
 | A bad sector in the index, or in 16 files of shares, stops a server for good. | Bugs in [the index and the log](bug-unreadable-index-stops-server.md) and in [the shares](bug-bad-sectors-stop-server.md), fixed. |
 | The scrub does not find a miscoded share. | True, and left so. No wrong byte reaches a client, and the holder counts as faulty whether or not that is noticed, as with rot. The promise to find damage is about stored bytes that change or cannot be read, and these never have: a server computed them wrongly. Unlike rot, though, such a share can stay for as long as nothing uses it. Finding it would take sending every share over the network in each round of the scrub. |
+
+## Voting
+
+| suspect | verdict |
+|---|---|
+| A voter that wins elections and dies, beside one in a crash loop, blocks elections. One that never recovers makes a failover take 11 s. | [A bug](bug-abstaining-blocks-elections.md), fixed. |
+| A restart with one slow voter takes 21 s, if another wins and dies. | [A bug](bug-brief-leader-doubles-the-wait.md), fixed. |
+| An inquirer waits for a tail that a deposed leader has taken back. | It cannot any more, since [no entry is taken back](bug-resumed-leader-killed-at-once.md). A log's end goes back only if its disk does. A tail that a voter has only fetched can be lost in a crash, but its owner is asked too, and the deadline covers both (`after_a_crash_that_loses_a_fetched_tail`). |
+| The Raft library's `next_idx`. | [A bug](bug-late-refusal-moves-a-probe-back.md), fixed. |
+| Simulator seed 2029 at `050a9c8`. | [A bug](bug-stale-rejoin-retires-a-found-disk.md), fixed. |

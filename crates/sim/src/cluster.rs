@@ -61,6 +61,8 @@ pub struct Server {
     pub lost: Option<u32>,
     /// What its disk has forgotten, though it looks sound, until that has been repaired.
     pub forgotten: Option<Forgotten>,
+    /// It can tell that its Raft log is a copy, so that log misleads nobody.
+    pub knows_of_copy: bool,
     /// It has lost shares, and no run that began afterwards has said that it is up.
     pub share_loss: Option<ShareLoss>,
     /// A vital part of its directory has been moved aside, and will be brought back.
@@ -147,6 +149,7 @@ impl Cluster {
             incarnation: 1,
             lost: None,
             forgotten: None,
+            knows_of_copy: false,
             share_loss: None,
             is_hiding_files: false,
             is_out_of_sight: false,

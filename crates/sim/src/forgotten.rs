@@ -100,7 +100,9 @@ impl Cluster {
 
     /// Whether a server may contradict a vote or an acknowledgement of its own without knowing it.
     pub fn may_mislead(&self, id: usize) -> bool {
-        self.is_harmed(id)
+        let knows = self.server(id).knows_of_copy;
+        !knows
+            && self.is_harmed(id)
             && self.server(id).forgotten.is_some_and(|forgotten| forgotten.log != LogDebt::Nothing)
     }
 

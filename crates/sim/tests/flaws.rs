@@ -181,6 +181,16 @@ fn counting_the_votes_of_restarted_voters_like_any_other_is_caught() {
     is_caught_soon(Flaw::IgnoreFullerLog, "two orders");
 }
 
+#[test]
+fn trusting_a_resumed_server_is_caught() {
+    is_caught_soon(Flaw::TrustResumedRun, "two orders");
+}
+
+#[test]
+fn trusting_a_copied_log_is_caught() {
+    is_caught_soon(Flaw::TrustCopiedLog, "two orders");
+}
+
 /// This flaw loses no byte. The harm is an outage that no command ends.
 #[test]
 fn discarding_an_identity_for_a_missing_file_is_caught() {

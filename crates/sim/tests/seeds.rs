@@ -50,6 +50,8 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "fault: at an instant of an election, NewTerm",
         "fault: F servers of each set get permanent gray faults",
         "fault: faulty voters have the longest logs",
+        "fault: resumed voters",
+        "schedule: CopiedLogs",
         "schedule: FaultyMinority",
         "schedule: ForgetfulMajority",
         "schedule: FoundDisk",

@@ -59,6 +59,8 @@ struct State {
     bad_sectors: Vec<(Inode, u64)>,
     /// The space that other programs use on the file system.
     other_bytes: u64,
+    /// What is added to an inode to give the birth of its file, if births are recorded.
+    first_birth: Option<u64>,
 }
 
 impl State {
@@ -140,6 +142,7 @@ impl MemoryDisk {
                 read_fault: None,
                 bad_sectors: Vec::new(),
                 other_bytes: 0,
+                first_birth: None,
             })),
             None,
         )
@@ -304,6 +307,12 @@ impl MemoryDisk {
         self.0.lock().tree.move_entry(from, to)
     }
 
+    /// Has it record when files were created, or not. With another time than before, every file
+    /// looks as if it had been copied.
+    pub fn date_files_from(&self, first_birth: Option<u64>) {
+        self.0.lock().first_birth = first_birth;
+    }
+
     /// Its contents now.
     pub fn image(&self) -> DiskImage {
         DiskImage(self.0.lock().tree.clone())
@@ -370,6 +379,12 @@ impl Disk for MemoryDisk {
             return Err(ErrorKind::PermissionDenied.into());
         }
         Ok(self.handle(&mut state, path, inode))
+    }
+
+    fn birth(&self, path: &str) -> io::Result<Option<u64>> {
+        let mut state = self.0.lock();
+        let Some(first) = state.first_birth else { return Ok(None) };
+        Ok(Some(first + if path.is_empty() { 0 } else { state.tree.inode(path)? }))
     }
 
     fn stamp(&self, path: &str) -> io::Result<Stamp> {

@@ -8,7 +8,7 @@
 //! Crashes, pauses and partitions alone may cost only time, so they may hit any number of servers
 //! for any time. They count only while some voter's Raft log has forgotten something, and only once
 //! they have lasted for longer than [`GRACE`]. That is the one assumption about time that the
-//! servers may make.
+//! servers may make. They may not make it for a log that was restored by copying files.
 //!
 //! Random faults are drawn without regard to the budget. When they make more than F voters faulty,
 //! all those in progress are ended early.
@@ -26,7 +26,10 @@ use crate::world::Pid;
 
 /// How long any number of voters may be out of touch, and still exchange messages "in good time".
 /// The servers wait for 5 s. The difference is what they have for starting and for being heard.
-pub const GRACE: Duration = Duration::from_secs(3);
+pub const GRACE: Duration = Duration::from_millis(4500);
+/// The same for voters that go on pinging each other, and whose disks are merely slow. The servers
+/// wait for 10 s.
+const SLOW_DISK_GRACE: Duration = Duration::from_millis(9500);
 /// Two voters must be in touch for this long to end an outage. A shorter contact may be of no use.
 const CONTACT: Duration = Duration::from_secs(1);
 const TICK: Duration = Duration::from_millis(25);
@@ -40,6 +43,14 @@ type Pair = (usize, usize);
 struct Outage {
     first: Duration,
     last: Duration,
+    /// There has been more to it than slow disks.
+    is_silent: bool,
+}
+
+impl Outage {
+    fn is_long(self) -> bool {
+        self.last - self.first > if self.is_silent { GRACE } else { SLOW_DISK_GRACE }
+    }
 }
 
 /// The record of the faults that count. It must be brought up to date at every [`TICK`].
@@ -58,7 +69,7 @@ impl Budget {
     fn is_overdrawn(&mut self, cluster: &Cluster) -> bool {
         self.record(cluster);
         let harmed = Vec::from_iter(cluster.members(0).filter(|&id| cluster.is_harmed(id)));
-        let long = self.outages.iter().filter(|(_, outage)| outage.last - outage.first > GRACE);
+        let long = self.outages.iter().filter(|(_, outage)| outage.is_long());
         let unexplained =
             long.map(|(&pair, _)| pair).filter(|(a, b)| !harmed.contains(a) && !harmed.contains(b));
         let left = usize::from(cluster.shape.faults()).checked_sub(harmed.len());
@@ -81,25 +92,31 @@ impl Budget {
 
         let now = cluster.world.now();
         let is_well = |id: usize| earlier.get(id) == Some(&processes[id]) && works(cluster, id);
-        let inactive_for = Vec::from_iter(cluster.members(0).map(is_well));
+        let are_well = Vec::from_iter(cluster.members(0).map(is_well));
+        let are_slow = Vec::from_iter(cluster.members(0).map(|id| is_slow(cluster, id)));
         self.outages.retain(|_, outage| now - outage.last < CONTACT);
         for (a, b) in cluster.members(0).flat_map(|b| (0..b).map(move |a| (a, b))) {
-            if !inactive_for[a] || !inactive_for[b] || cluster.network.are_partitioned(a, b) {
-                self.outages.entry((a, b)).or_insert(Outage { first: now, last: now }).last = now;
+            let is_silent = !are_well[a] || !are_well[b] || cluster.network.are_partitioned(a, b);
+            if is_silent || are_slow[a] || are_slow[b] {
+                let new = Outage { first: now, last: now, is_silent };
+                let outage = self.outages.entry((a, b)).or_insert(new);
+                (outage.last, outage.is_silent) = (now, outage.is_silent || is_silent);
             }
         }
     }
 }
 
-/// Whether a server runs, on a disk that is neither slow nor failing.
+/// Whether a server runs, on a disk that does not fail.
 fn works(cluster: &Cluster, id: usize) -> bool {
     let server = cluster.server(id);
-    let timing = *server.timing.lock();
     server.process.as_ref().is_some_and(|&(pid, _)| !cluster.world.is_paused(pid))
-        && timing.disk_slowdowns == 0
-        && timing.disk_delay.is_zero()
         && server.disk_failures == 0
         && server.foreign_files.is_empty()
+}
+
+fn is_slow(cluster: &Cluster, id: usize) -> bool {
+    let timing = *cluster.server(id).timing.lock();
+    timing.disk_slowdowns > 0 || !timing.disk_delay.is_zero()
 }
 
 /// Whether some choice of `servers` servers includes one of every pair: a vertex cover.

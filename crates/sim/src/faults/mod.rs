@@ -13,6 +13,7 @@ mod elections;
 mod files;
 mod fork;
 mod full_voters;
+mod going_back;
 mod gray;
 mod index;
 mod lasting;

@@ -47,6 +47,12 @@ pub enum Schedule {
     /// Servers die as a sync of their shares fails, and restart with the unwritten bytes still in
     /// the cache. Once they are up again, the power goes.
     FailedSyncs,
+    /// Like `ForgetfulMajority` among the voters, but the old disks are restored by copying files,
+    /// and those that remember start later than any deadline.
+    CopiedLogs,
+    /// Up to F servers are resumed from snapshots with their memory, after their clones have helped
+    /// with writes that exactly F others have missed.
+    ResumedServers,
 }
 
 impl Schedule {
@@ -59,6 +65,8 @@ impl Schedule {
             (Some(Schedule::LateVolumes), 2),
             (Some(Schedule::LateRecords), 3),
             (Some(Schedule::FailedSyncs), 2),
+            (Some(Schedule::CopiedLogs), 2),
+            (Some(Schedule::ResumedServers), 4),
             (Some(Schedule::StaleSubscribers), if sets > 1 { 3 } else { 0 }),
         ])
     }
@@ -76,6 +84,8 @@ impl Schedule {
                 Schedule::LateVolumes => stage.late_volumes().await,
                 Schedule::LateRecords => stage.late_records().await,
                 Schedule::FailedSyncs => stage.failed_syncs().await,
+                Schedule::CopiedLogs => stage.copied_logs().await,
+                Schedule::ResumedServers => stage.resumed_servers().await,
                 Schedule::StaleSubscribers => stage.stale_subscribers().await,
             }
         };
@@ -84,10 +94,10 @@ impl Schedule {
     }
 }
 
-struct Stage<'a> {
-    cluster: &'a Arc<Cluster>,
+pub(super) struct Stage<'a> {
+    pub(super) cluster: &'a Arc<Cluster>,
     workload: &'a Workload,
-    rng: SimRng,
+    pub(super) rng: SimRng,
 }
 
 /// The roles of a set's servers in writes that some have since forgotten.
@@ -360,27 +370,27 @@ impl Stage<'_> {
         self.all_are_up().await;
     }
 
-    fn shuffled(&mut self, set: usize) -> Vec<usize> {
+    pub(super) fn shuffled(&mut self, set: usize) -> Vec<usize> {
         self.rng.sample(self.cluster.members(set).collect(), usize::MAX)
     }
 
-    async fn wait(&mut self, max_ms: u64) {
+    pub(super) async fn wait(&mut self, max_ms: u64) {
         let duration = self.rng.millis(1..=max_ms).max(self.rng.millis(1..=max_ms));
         self.cluster.sleep(duration).await;
     }
 
-    async fn write(&self, gateway: usize) {
+    pub(super) async fn write(&self, gateway: usize) {
         Client::new(self.cluster).retry(gateway, || check::put(self.cluster)).await;
     }
 
     /// Has the run's usual clients work for a while.
-    async fn work(&mut self, max_ms: u64) {
+    pub(super) async fn work(&mut self, max_ms: u64) {
         let until = self.cluster.world.now() + self.rng.millis(100..=max_ms);
         let client = |_| Client::new(self.cluster).work(self.workload.clone(), until);
         join_all((0..self.workload.clients).map(client)).await;
     }
 
-    async fn all_are_up(&self) {
+    pub(super) async fn all_are_up(&self) {
         let cluster = self.cluster;
         let deadline = cluster.world.now() + RECOVERY_LIMIT;
         let is_up = |id| cluster.own_status(id).is_some_and(|own| own.state == NodeState::Up);

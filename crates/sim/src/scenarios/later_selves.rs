@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shardwright_api::{Command, Condition, Name};
+use shardwright_api::{Command, Condition, Name, Service};
 use shardwright_core::model::ids::ServerId;
 use shardwright_env::{Inbox, Lane};
 use shardwright_node::Settings;
@@ -18,7 +18,7 @@ use shardwright_runtime::rpc::message::{Body, Envelope, Notice};
 
 use super::lasting::{end_disk_stalls, follower, run_on_sizes};
 use super::old_disks::{key, last_answer, write};
-use super::until;
+use super::{expect_failure, until};
 use crate::check;
 use crate::client::Client;
 use crate::cluster::{Cluster, End};
@@ -56,13 +56,21 @@ fn go_back<F: Future<Output = ()> + Send + 'static>(
     sequel: fn(Arc<Cluster>, usize) -> F,
 ) {
     let alone = move |cluster: &Cluster| vec![chosen(cluster)];
-    go_back_together(&SIZES, alone, lasts, move |cluster, ids| sequel(cluster, ids[0]));
+    go_back_together(
+        &SIZES,
+        alone,
+        |_, _| true,
+        lasts,
+        move |cluster, ids| sequel(cluster, ids[0]),
+    );
 }
 
-/// The same for several servers, the first of which makes the delete.
+/// The same for several servers, the first of which makes the delete. What they send meanwhile
+/// reaches only those that `hear` it.
 fn go_back_together<F: Future<Output = ()> + Send + 'static>(
     sizes: &[(usize, u64)],
     chosen: impl Fn(&Cluster) -> Vec<usize> + Copy + Send + 'static,
+    hear: fn(&Cluster, usize) -> bool,
     lasts: Duration,
     sequel: impl Fn(Arc<Cluster>, Vec<usize>) -> F + Copy + Send + 'static,
 ) {
@@ -85,7 +93,7 @@ fn go_back_together<F: Future<Output = ()> + Send + 'static>(
             tapes.lock().insert(moment, tape);
             return;
         };
-        tape.retain(|(.., frame)| !is_echo(frame));
+        tape.retain(|(_, link, frame)| hear(&cluster, link.to) && !is_echo(frame));
         let processes = Vec::from_iter(ids.iter().map(|&id| cluster.process(id).expect("it runs")));
         for (&id, &(pid, _)) in ids.iter().zip(&processes) {
             cluster.world.pause(pid);
@@ -192,14 +200,21 @@ fn a_resumed_leader_that_is_killed_at_once_contradicts_nothing() {
 #[test]
 fn a_leader_and_a_follower_that_are_resumed_together_contradict_nothing() {
     let pair = |cluster: &Cluster| vec![leader(cluster), follower(cluster)];
-    go_back_together(&[(5, 8)], pair, Duration::ZERO, |cluster, ids| async move {
-        let links = both_ways(&ids, &Vec::from_iter(cluster.ids().filter(|id| !ids.contains(id))));
-        cluster.network.cut(&links);
-        ids.iter().for_each(|&id| resume(&cluster, id));
-        Client::prompt(&cluster).ask(ids[0], delete("second"), Duration::from_secs(5)).await;
-        cluster.network.heal(&links);
-        assert_deleted(&cluster, "first").await;
-    });
+    go_back_together(
+        &[(5, 8)],
+        pair,
+        |_, _| true,
+        Duration::ZERO,
+        |cluster, ids| async move {
+            let links =
+                both_ways(&ids, &Vec::from_iter(cluster.ids().filter(|id| !ids.contains(id))));
+            cluster.network.cut(&links);
+            ids.iter().for_each(|&id| resume(&cluster, id));
+            Client::prompt(&cluster).ask(ids[0], delete("second"), Duration::from_secs(5)).await;
+            cluster.network.heal(&links);
+            assert_deleted(&cluster, "first").await;
+        },
+    );
 }
 
 /// It has gone back by less than a ping, and all its links work.
@@ -218,5 +233,50 @@ fn a_leader_that_is_resumed_without_a_break_contradicts_nothing() {
 #[test]
 fn appending_without_confirmation_is_caught() {
     let scenario = a_resumed_leader_that_is_killed_at_once_contradicts_nothing;
-    super::fails_with(crate::Flaw::AppendUnconfirmed, "two orders", scenario);
+    super::fails_with(crate::Flaw::AppendUnconfirmed, "history has diverged", scenario);
+}
+
+/// One follower hears the later self commit a delete. The other hears only the resumed self, a moment
+/// later, and helps it to commit another in the same place.
+fn split_between_selves<F: Future<Output = ()> + Send + 'static>(
+    is_fork_allowed: bool,
+    sequel: impl Fn(Arc<Cluster>) -> F + Copy + Send + 'static,
+) {
+    let alone = |cluster: &Cluster| vec![leader(cluster)];
+    let hears = |cluster: &Cluster, id| id == follower(cluster);
+    go_back_together(&[(3, 8)], alone, hears, Duration::ZERO, move |cluster, ids| async move {
+        cluster.oracle.lock().is_forked = is_fork_allowed;
+        let links = both_ways(&ids, &[follower(&cluster)]);
+        cluster.network.cut(&links);
+        resume(&cluster, ids[0]);
+        Client::prompt(&cluster).ask(ids[0], delete("second"), Duration::from_millis(100)).await;
+        cluster.network.heal(&links);
+        sequel(cluster).await;
+    });
+}
+
+#[test]
+fn a_leader_that_goes_back_for_a_moment_unheard_by_half_of_its_followers_loses_nothing() {
+    expect_failure("brief-resumption-forks", "two orders", || {
+        split_between_selves(false, async |cluster: Arc<Cluster>| {
+            assert_deleted(&cluster, "first").await
+        })
+    });
+}
+
+#[test]
+fn two_entries_with_one_term_and_index_halt_the_voters() {
+    split_between_selves(true, async |cluster: Arc<Cluster>| {
+        let problem = |id| cluster.process(id).and_then(|(_, node)| node.status().problem);
+        let has_halted = |id| problem(id).is_some_and(|problem| problem.contains("diverged"));
+        cluster.sleep(Duration::from_secs(10)).await;
+        assert!(cluster.ids().all(has_halted), "unreported fork");
+    });
+}
+
+#[cfg(feature = "flaws")]
+#[test]
+fn ignoring_two_entries_with_one_term_and_index_is_caught() {
+    let scenario = two_entries_with_one_term_and_index_halt_the_voters;
+    super::fails_with(crate::Flaw::IgnoreDivergence, "unreported fork", scenario);
 }

@@ -14,6 +14,7 @@ use super::{until, wipe};
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
 use crate::history::{Request, Value};
+use crate::network::one_way;
 use crate::trace::counted;
 use crate::{check, trace};
 
@@ -190,6 +191,33 @@ fn a_copy_resumes_after_a_power_cut_of_its_receiver_and_of_its_source() {
                 cluster.sleep(Duration::from_secs(3)).await;
                 cluster.start(source);
                 bytes
+            },
+        )
+        .await;
+    });
+}
+
+/// The snapshot names the leader that offered it, and a voter that has a leader asks nobody for help.
+#[test]
+fn a_receiver_that_doubts_itself_during_the_copy_recovers_afterwards() {
+    let in_one_pass =
+        Settings { snapshot_pass_ms: 60_000, log_keep_bytes: 100_000, ..slow_copies() };
+    lasting::run_on_sizes(&[(5, 4)], in_one_pass, |cluster| async move {
+        copy(
+            &cluster,
+            Limit::Always(2.0),
+            async |Halfway { receiver, leader, index_bytes, .. }| {
+                until(&cluster, || received_bytes(&cluster, receiver) + 8000 > index_bytes as i64)
+                    .await;
+                let (pid, _) = cluster.process(receiver).expect("it runs");
+                cluster.world.pause(pid);
+                cluster.sleep(Duration::from_millis(2100)).await;
+                // This holds its recovery up until the copy is done.
+                cluster.network.stall(&one_way(&[leader], &[receiver]));
+                cluster.world.resume(pid);
+                until(&cluster, || counted(INSTALLS) > 0).await;
+                cluster.network.stall(&[]);
+                0
             },
         )
         .await;
