@@ -13,7 +13,7 @@
 | The archive, which was kept up to the size of the index | With over 1 GiB of values it may take 1/256 of those. Beyond that it goes after 30 s, unless `log_grace_ms` has been raised. |
 | The last 30 s of the Raft log | `settled` waits until they have gone, if they are larger than that. |
 
-With 400 bytes of key and metadata, shares now take 2.341 and the index 0.156. [Longer keys](bug-long-keys-with-four-down.md) still break the bound.
+With 300 bytes of key and metadata, 1.3 GB now settled at 2.472 times in all, in one run. With 400 bytes, shares take 2.341 and the index 0.156. [Longer keys](bug-long-keys-with-four-down.md) still break the bound.
 
 **The cost.** Only with exactly four of 25 absent, or the like in other sets. Small values that were written then are copied once more, `settled` comes later, and the four may need snapshots when they return.
 

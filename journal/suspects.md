@@ -56,11 +56,11 @@ Things that were once seen, or found by reading, and what became of each.
 | A server with too little room for one share counts as present, and keeps others `recovering`. | The others [no longer wait for it](bug-repair-waits-for-idle-server.md). It stayed `recovering` itself, which is [fixed](bug-full-server-never-up.md). |
 | A full voter never comes back. | Not once it has the room that it asks for. Random runs used to make its disk boundless, and now add just that, once. Few get that far (none of 100 with `--fill`), but `a_voter_with_no_room_for_a_snapshot_keeps_its_index_and_says_how_much_it_needs` always does. It asks for an eighth more than the copy, which covers the rounding to blocks. Deletes alone cannot do if two indexes do not fit, since it would have to destroy its own before it had the other. |
 | On disks with no free byte, elections or reclaiming wait for room. | They do once the ballast is spent, or if blocks that are reserved for root swallow what it frees. Neither a vote nor a copy can be made durable without a block. `status` names the wait. We built no further schedule. |
-| `a_full_cluster_recovers_though_its_sparse_packs_are_volumes` fails now and then. | It has not failed again, in 142 runs on starved cores and some more since. A [bug that would explain it](bugs.md) was fixed before those. |
+| `a_full_cluster_recovers_though_its_sparse_packs_are_volumes` fails now and then. | It has not failed again, in 142 runs on starved cores and 19 more since. A [bug that would explain it](bugs.md) was fixed before those. |
 | Uploads starve each other in little memory, which the simulator's check of progress hid. | The check has overlapping clients again. The starvation did not show in 600 seeds of its old form, nor in `uploads_that_begin_together_in_little_memory_do_not_starve_each_other`. Two other bugs did, and are fixed: in [fan-out](bug-fan-out-over-broken-link.md), and with [the least memory](bug-least-write-memory.md). |
 | Six miscoded shares and six servers down make a pack unreadable. | [A bug](bug-many-miscoded-shares-of-one-pack.md), open. |
 | A subscriber's feed waits behind repair. | [A bug](bug-subscriber-behind-upkeep.md), fixed. It showed behind merging. |
-| With F down, one server whose link is full fails reads through the others. | It did not show. With two of five down, links of 150 Mbit/s, and 64 or 200 viewers of 8 MiB at one server, all 78 reads through another took at most 1 s. A server admits only what its link carries in a second. |
+| With F down, one server whose link is full fails reads through the others. | It did not show. With two of five down, links of 150 Mbit/s, and 64 or 200 viewers of 8 MiB at one server, all 78 reads through another took at most 1 s. So did all 42 with 12 of 25 down. A server admits only what its link carries in a second. |
 | One throttled server makes large reads 50 times slower. | True with packs of 256 KiB, and only a matter of speed. Once the budget for hedges is spent, each pair of packs waits 400 ms, which with the usual packs is still 20 MB/s. No read fails or stands still: `a_download_keeps_moving_beside_a_server_whose_fragments_never_come`. |
 | A cluster that has fallen behind collapses, and is slow to recover. | It did not show: `a_steady_load_is_served_promptly_again_after_all_disks_have_stalled`. The simulator has no limit on processors, and the [runs that collapsed](spare-segments.md) at 350 MB/s were not repeated, so their cause is still unknown. |
 
