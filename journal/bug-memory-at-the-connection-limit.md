@@ -23,7 +23,7 @@ We did not lower the limit on connections, or evict downloads, since a crowd of 
 
 That is resident memory, over 3,000 to 6,000 connections once the budgets were full, in one or two runs each. By projection, 16,384 stalled downloads take 230 MiB, or 480 with TLS.
 
-**Cost.** Each request builds `hyper`'s state anew. While a thousand or more downloads have stalled, those that are sent copies take eight times the system calls. A download of 4 to 32 KiB now has a lease.
+**Cost.** Each request builds `hyper`'s state anew; we have not measured what that takes. While a thousand or more downloads have stalled, those that are sent copies take eight times the system calls. A download of 4 to 32 KiB now has a lease.
 A head may take 60 s after an idle time of 60 s, where the two shared that limit.
 
 **Tests.** `the_memory_of_a_stalled_download_does_not_grow_with_its_object`, `stalled_clients_hold_no_more_copies_than_their_budget`, and
