@@ -252,6 +252,13 @@ static long write_or_fail(int fd, const struct iovec *parts, long count, off_t o
     return written < 0 ? -errno : written;
 }
 
+// The rescue of a replaced file writes through the C library.
+ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t offset) {
+    long written = write_or_fail(fd, &(struct iovec){(void *)bytes, count}, 1, offset);
+    if (written < 0) errno = -written;
+    return written < 0 ? -1 : written;
+}
+
 static long answer(int call, long a, long b, long c, long d) {
     switch (call) {
     case SYS_pwritev: return write_or_fail(a, (void *)b, c, d);
