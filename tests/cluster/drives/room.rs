@@ -88,7 +88,15 @@ async fn drives_that_the_flash_cannot_hold_are_not_retired_onto_it() {
     (0..DRIVES).for_each(|number| Shim::size_drive(&cluster.drive(0, number), 1024 * MIB));
     let tuning = [SMALL_VOLUMES, ("merge_after_ms", 1000)];
     let (mut cluster, _) = Shim::open(cluster, &tuning, Some(FLASH_BYTES)).await;
-    let mut values = Values::write(&cluster.client(), vec![MIB; 2 * FLASH_BYTES / MIB]).await;
+    let mut values = Values::default();
+    // Writes that outran the merging would fill the flash by themselves.
+    for merged_bytes in (0..=FLASH_BYTES as u64).step_by(8 * MIB) {
+        values.write_more(&cluster.client(), [MIB; 8]).await;
+        let on_drives = |status: &Status| -> u64 {
+            status.nodes[0].drives.iter().map(|drive| drive.disk_bytes).sum()
+        };
+        cluster.until(0, "merging", |status| on_drives(status) >= merged_bytes).await;
+    }
     cluster.settled().await;
     for number in 0..DRIVES {
         succeeds(cluster.command("drive retire", 0).arg(cluster.drive(0, number))).await;
