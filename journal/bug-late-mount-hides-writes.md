@@ -37,4 +37,4 @@ What they leave beneath the mount points [is recognised as old](bug-used-mount-p
 ## The tests
 
 `new_values_avoid_a_set_that_started_before_its_data_directories_were_mounted`, `a_set_whose_shares_are_not_mounted_refuses_values_even_if_it_had_none`,
-`a_set_whose_shares_are_unmounted_while_it_runs_refuses_values_until_they_are_back`, `a_set_that_has_lost_its_shares_takes_values_again_once_it_is_reopened`, and for version 7 `the_directories_of_the_previous_release_are_adopted_with_all_that_they_hold`.
+`a_set_whose_shares_are_unmounted_while_it_runs_refuses_values_until_they_are_back`, `a_set_that_has_lost_its_shares_takes_values_again_once_it_is_reopened`, and for version 7 `the_directories_of_the_release_without_labels_are_adopted_with_all_that_they_hold`.

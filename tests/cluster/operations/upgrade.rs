@@ -1,5 +1,5 @@
-//! The data directories of the previous release, as it left them when all its servers were killed.
-//! `tests/fixtures/version-7/make` says what they hold.
+//! The data directories of earlier releases, as those left them when all their servers were killed.
+//! `tests/fixtures/make-directories` says what they hold.
 
 use std::fs;
 use std::path::Path;
@@ -9,18 +9,19 @@ use shardwright_store::{OsDisk, note};
 
 use crate::harness::{BUCKET, Cluster, KIB, UNCACHED, Values, files};
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/version-7");
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 const BUCKETS: [&str; 2] = ["indexed", "logged"];
 
-async fn on_old_directories() -> Cluster {
+async fn on_old_directories(version: u8) -> Cluster {
+    let fixture = Path::new(FIXTURES).join(format!("version-{version}"));
     let cluster = Cluster::formatted_sets(2, 3).await;
-    let id = fs::read_to_string(Path::new(FIXTURE).join("cluster-id")).unwrap();
+    let id = fs::read_to_string(fixture.join("cluster-id")).unwrap();
     for server in cluster.all() {
         let own_id = format!("{:016x}", cluster.owner(server).cluster);
         let config = fs::read_to_string(cluster.config(server)).unwrap();
         fs::write(cluster.config(server), config.replace(&own_id, id.trim())).unwrap();
         cluster.wipe(&[server]);
-        files::copy(&Path::new(FIXTURE).join(format!("node-{server}")), cluster.data_dir(server));
+        files::copy(&fixture.join(format!("node-{server}")), cluster.data_dir(server));
     }
     cluster.tune(&cluster.all(), &UNCACHED);
     cluster
@@ -54,7 +55,16 @@ async fn check_old_data(client: &Client) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_directories_of_the_previous_release_are_adopted_with_all_that_they_hold() {
-    let mut cluster = on_old_directories().await;
+    directories_are_adopted(8).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_directories_of_the_release_without_labels_are_adopted_with_all_that_they_hold() {
+    directories_are_adopted(7).await;
+}
+
+async fn directories_are_adopted(version: u8) {
+    let mut cluster = on_old_directories(version).await;
     cluster.start(&cluster.all());
     let status = cluster.settled().await;
     assert!(status.nodes.iter().all(|node| node.incarnation == 1), "a server has rejoined");
@@ -69,7 +79,7 @@ async fn the_directories_of_the_previous_release_are_adopted_with_all_that_they_
     cluster.settled().await;
     cluster.kill(&cluster.all());
     let disk = OsDisk::open(cluster.data_dir(1)).unwrap();
-    assert_eq!(note::load(&disk, cluster.owner(1), "version"), Ok(Some(8u8)));
+    assert_eq!(note::load(&disk, cluster.owner(1), "version"), Ok(Some(9u8)));
     drop(disk);
     cluster.wipe(&[0, 3]);
     cluster.start(&cluster.all());

@@ -29,9 +29,10 @@ use crate::holder::label::Unlabelled;
 
 pub(super) const IDENTITY: &str = "identity";
 /// The directory's format version. It is raised whenever any stored format or rule changes.
-const VERSION: u8 = 8;
-/// A directory of this version is read too, and is marked as [`VERSION`] at its first start.
-const PREVIOUS_VERSION: u8 = 7;
+const VERSION: u8 = 9;
+/// A directory of this version or a later one is read too, and is marked as [`VERSION`] at its first
+/// start. Only this one has no label on its shares.
+const OLDEST_VERSION: u8 = 7;
 /// Holds [`VERSION`] by itself, since shares outlive an identity.
 pub(super) const VERSION_NOTE: &str = "version";
 /// This empty file says that the last run stopped because it met damage.
@@ -205,8 +206,8 @@ fn create_log(
 /// the server to the same generation. This comes before all else.
 pub(super) fn check_origin(context: &Context) -> Result<(), Stop> {
     let (identity, disk) = (context.identity, &*context.disk);
-    if check_format(identity, disk)? == Some(PREVIOUS_VERSION) {
-        upgrade(identity, disk)?;
+    if let Some(version) = check_format(identity, disk)?.filter(|&version| version < VERSION) {
+        upgrade(identity, disk, version)?;
     }
     let of_identity = match read_identity(identity, disk) {
         Err(Stop::Restart(_)) => Generation(0),
@@ -222,14 +223,16 @@ pub(super) fn check_origin(context: &Context) -> Result<(), Stop> {
     generation::enter(disk, identity.owner(), context.peers.generation())
 }
 
-/// Marks a directory of the previous version as this one's, so that the previous release refuses it
+/// Marks a directory of an earlier version as this one's, so that the earlier release refuses it
 /// before it holds anything that that release could not read. No other file needs to change.
-fn upgrade(identity: Identity, disk: &dyn Disk) -> Result<(), Stop> {
+fn upgrade(identity: Identity, disk: &dyn Disk, version: u8) -> Result<(), Stop> {
     let stored = match read_identity(identity, disk) {
         Err(Stop::Restart(_)) => None,
         stored => Some(IdentityFile { version: VERSION, ..stored? }),
     };
-    Unlabelled::Upgraded.save(disk, identity.owner())?;
+    if version == OLDEST_VERSION {
+        Unlabelled::Upgraded.save(disk, identity.owner())?;
+    }
     note::save(disk, identity.owner(), VERSION_NOTE, &VERSION)?;
     Ok(stored.iter().try_for_each(|stored| note::save(disk, identity.owner(), IDENTITY, stored))?)
 }
@@ -244,10 +247,10 @@ pub(super) fn check_format(identity: Identity, disk: &dyn Disk) -> Result<Option
             Err(StoreError::Damaged(_)) => None,
             found => found?,
         };
-        if let Some(found) = found.filter(|found| !(PREVIOUS_VERSION..=VERSION).contains(found)) {
+        if let Some(found) = found.filter(|found| !(OLDEST_VERSION..=VERSION).contains(found)) {
             return Err(Stop::Fatal(format!(
                 "the data directory is in format version {found}, and this program knows only \
-                 versions {PREVIOUS_VERSION} and {VERSION}; nothing was changed, so run the release \
+                 versions {OLDEST_VERSION} to {VERSION}; nothing was changed, so run the release \
                  that wrote it"
             )));
         }
