@@ -56,7 +56,7 @@ On the server of `80c4248`, 32 of seeds 0 to 499 then failed, with sizes and set
 |---|--:|--:|
 | a forked history, each time in `FaultyMinority` | 9 | 55 |
 | no leader for 20 s | 22 | 20 |
-| no progress for a minute under a leader, which we did not look into | 1 | 325 |
+| no progress for a minute under a leader, [explained since](suspects.md#voting) | 1 | 325 |
 
 The stories in `crates/sim/src/scenarios` tell the same faults exactly. This is how many runs failed on that server.
 

@@ -86,4 +86,5 @@ Things that were once seen, or found by reading, and what became of each.
 | A restart with one slow voter takes 21 s, if another wins and dies. | [A bug](bug-brief-leader-doubles-the-wait.md), fixed. |
 | An inquirer waits for a tail that a deposed leader has taken back. | It cannot any more, since [no entry is taken back](bug-resumed-leader-killed-at-once.md). A log's end goes back only if its disk does. A tail that a voter has only fetched can be lost in a crash, but its owner is asked too, and the deadline covers both (`after_a_crash_that_loses_a_fetched_tail`). |
 | The Raft library's `next_idx`. | [A bug](bug-late-refusal-moves-a-probe-back.md), fixed. |
+| Simulator seed 325 at `80c4248` made no progress under a leader. | Not a matter of voting, and long fixed. It replays at `d04b83c`, which has the same servers. A read waited a second for two slow holders before it turned to the upper layers, and that run's requests timed out after a second. With a shorter wait that read succeeds, and `c1dd48a` tied the wait to the timeout. |
 | Simulator seed 2029 at `050a9c8`. | [A bug](bug-stale-rejoin-retires-a-found-disk.md), fixed. |
