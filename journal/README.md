@@ -128,6 +128,7 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [A resumed leader put other entries in the places of committed ones](bug-resumed-leader-rewrites-its-term.md)
 - [A resumed leader that was killed at once kept entries that it should not have made](bug-resumed-leader-killed-at-once.md)
 - [A leader that goes back for a moment can fork the history](bug-brief-resumption-forks.md) (open)
+- [A deposed leader's late append looked like a fork](bug-late-append-looks-like-a-fork.md)
 - [Two faulty voters kept a sound majority from electing a leader](bug-abstaining-blocks-elections.md)
 - [A leader that vanished at once doubled the wait after a restart](bug-brief-leader-doubles-the-wait.md)
 - [An old request to rejoin retired a disk that had been found](bug-stale-rejoin-retires-a-found-disk.md)
