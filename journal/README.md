@@ -176,6 +176,7 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [A recovery destroyed an intact value, by applying a write that never committed](bug-recovery-applies-dead-entry.md)
 - [A recovery can give a position to a second write](bug-recovery-reuses-positions.md) (open)
 - [After a recovery, a repeated append was acknowledged although its bytes were gone](bug-recovery-acknowledges-dead-append.md)
+- [After a recovery, a balancer's copy of an undone write was acknowledged](bug-recovery-acknowledges-balancers-copy.md)
 - [A recovery freed the shares of every write that its source had missed](bug-recovery-frees-lost-history.md)
 - [After a fork, another set acknowledged values and dropped them](bug-fork-drops-guest-values.md)
 - [A server that had followed a history that was given up halted the voters again](bug-given-up-history-halts-again.md)

@@ -7,7 +7,9 @@ use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::{Action, Record};
 use shardwright_core::model::rows::Value;
 
+use crate::repeats::once;
 use crate::story::{Story, append, delete, key, put};
+use crate::tokens::issue;
 use crate::uploads::{complete, part};
 
 impl Story {
@@ -164,4 +166,19 @@ fn a_doubtful_part_whose_bytes_are_gone_leaves_its_upload() {
         let gone = Vec::from_iter(is_gone.then(|| story.newest_pack()));
         assert_eq!(story.settle(&gone), if is_gone { 1 } else { 2 });
     }
+}
+
+#[test]
+fn a_balancers_copy_of_a_doubtful_put_or_part_is_not_acknowledged() {
+    let mut story = Story::new();
+    let (token, upload) = (issue(&mut story, 0, None), story.upload([1]));
+    story.machine.doubt_further_entries();
+    let writes = [once(put("k"), token, 1), once(part(upload, 2), token, 2)];
+    let gone = writes.clone().map(|write| {
+        story.write([write])[0].unwrap();
+        story.newest_pack()
+    });
+    assert_eq!(story.write(writes.clone()), [Err(Refusal::InDoubt); 2]);
+    assert_eq!((story.settle(&gone), story.object()), (1, None));
+    assert_eq!(story.write(writes), [Err(Refusal::InDoubt); 2]);
 }

@@ -8,6 +8,7 @@
 use shardwright_api::{Command, Etag, Position, Refusal, Sent, Step, TokenRecord, WriteId};
 
 use super::Machine;
+use super::fallbacks::Certainty;
 use super::writes::{Incoming, Verdict};
 use crate::model::forgotten::Forgotten;
 use crate::model::index::{IndexError, Result};
@@ -51,6 +52,9 @@ impl Machine {
         if let (Some(series), Ok(_)) = (id.series, result) {
             self.buffer.put(rows::series(series), &id.sent);
         }
+        // A recovery may yet undo this write, so no copy is told that the value is safe.
+        let is_doubtful = self.certainty != Certainty::Committed && etag.is_some();
+        let result = if is_doubtful { result.and(Err(Refusal::InDoubt)) } else { result };
         let additions = &mut self.meta.additions;
         self.buffer.put(rows::write_result(&id), &(result, etag));
         self.buffer.put(rows::write_id(additions.write_ids.end), &(id, additions.passed_ms));
