@@ -9,3 +9,6 @@
 **Cost.** None.
 
 **Tests.** `the_time_stays_exact_while_two_clocks_are_put_right_and_two_others_go_wrong`, and the black-box checker's drill pass_wrong_clocks_around, which found it.
+
+**Tried against it.** Random histories of three, five and seven clocks, with a ping every 250 ms. With up to F of them wrong or dead, and other ones every 300 ms or more, the time was right and never ahead in 9,000 histories.
+It can be wrong for a while if the wrong clocks change faster than the pings, or if F servers are dead beside F wrong clocks. More than F of the readings in hand can then be wrong.

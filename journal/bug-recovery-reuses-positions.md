@@ -10,6 +10,8 @@ The log now has X at P, and its `recover` line said that writes were lost only f
 **Why the tail keeps its positions.** The survivor's disk is the same in two histories: the one above, and the usual one, in which X was committed and acknowledged at P just before all voters died. A position is an append's only name.
 If X moved, then in the usual history an acknowledged append that the survivor has would get 410, and the recovery promises to keep it. If X stays, then in the other history P has had two writes. No rule is right in both, and we chose not to lose data.
 
+Only the writes before the disaster could avoid that choice. If every new leader skipped more positions than a tail can hold, Y would never get P. But then every election would leave a gap in the log, which we promise that none does.
+
 **What was fixed.** The `recover` line has `doubtful_from`, the position of the tail's first write. Every reader of the whole log passes that line, and reads again from there. A reader of appends alone sees no such line, and must be told by the operator.
 
 **Cost.** A new kind of row in the log's history, which only a recovery writes.

@@ -23,3 +23,6 @@ Each round is also marked with a hash of its entries, its time and the mark befo
 The model has `a_resumed_leader_that_takes_another_write` and `a_resumed_leader_contradicts_its_later_self_only_with_f_followers_that_never_heard_it`, which catch the flaws `AppendUnconfirmed` and `TrustUnmarkedEchoes`.
 
 Tests that need a minority with longer logs used to cut it off. They now hang the others' Raft logs, since a leader that is alone appends nothing.
+
+**Tried against it.** Sets of three and five took 45,000 writes while leaders and followers were stopped, killed, paused, cut off, wiped or caught in a crash loop, or their logs hung. Leaders were also stopped and paused in the middle of a change of membership.
+Nothing was lost, no sound server failed a request, and within the bound writes never stood still for a second. A lone voter went through kills, pauses and a hung log too.

@@ -11,3 +11,5 @@ forward by the monotonic clock, which had stood still too.
 **Cost.** After such a doubt, a fast clock beside F dead servers cannot be outvoted, just as after a restart. Dates then take the later bound, and objects expire late.
 
 **Tests.** `an_old_reading_that_no_majority_agreed_with_does_not_side_with_the_next_wrong_one` and `a_machine_that_was_suspended_beside_a_dead_server_does_not_outvote_the_right_clock`.
+
+**Tried against it.** [Random histories](bug-dated-ahead-while-clocks-change.md) of wrong clocks and dead servers.
