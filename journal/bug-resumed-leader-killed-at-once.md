@@ -24,5 +24,5 @@ The model has `a_resumed_leader_that_takes_another_write` and `a_resumed_leader_
 
 Tests that need a minority with longer logs used to cut it off. They now hang the others' Raft logs, since a leader that is alone appends nothing.
 
-**Tried against it.** Sets of three and five took 45,000 writes while leaders and followers were stopped, killed, paused, cut off, wiped or caught in a crash loop, or their logs hung. Leaders were also stopped and paused in the middle of a change of membership.
-Nothing was lost, no sound server failed a request, and within the bound writes never stood still for a second. A lone voter went through kills, pauses and a hung log too.
+**Tried against it.** Sets of three and five took 59,000 writes while leaders and followers were stopped, killed, paused, cut off, wiped or caught in a crash loop, or their logs hung. Leaders were also stopped and paused in the middle of a change of membership.
+Nothing was lost, no sound server failed a request, and within the bound writes stood still for 1.5 s at most. A lone voter went through kills, pauses and a hung log too.

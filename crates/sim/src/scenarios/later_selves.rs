@@ -96,15 +96,12 @@ fn go_back_together<F: Future<Output = ()> + Send + 'static>(
         tape.retain(|(_, link, frame)| hear(&cluster, link.to) && !is_echo(frame));
         let processes = Vec::from_iter(ids.iter().map(|&id| cluster.process(id).expect("it runs")));
         for (&id, &(pid, _)) in ids.iter().zip(&processes) {
+            cluster.server(id).may_rejoin = true;
             cluster.world.pause(pid);
             cluster.network.listen(id, Pid::HARNESS, Arc::new(LaterSelf));
         }
-        // A recorded ping may answer one that its receiver sends a moment later in this play. That
-        // server has gone back in time too, and may say so.
-        cluster.ids().for_each(|id| cluster.server(id).may_rejoin = true);
         cluster.network.replay(tape).await;
         cluster.sleep(Duration::from_millis(50)).await;
-        cluster.ids().for_each(|id| cluster.server(id).may_rejoin = ids.contains(&id));
         for (&id, (pid, node)) in ids.iter().zip(processes) {
             cluster.network.listen(id, pid, node);
         }
