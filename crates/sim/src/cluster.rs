@@ -71,6 +71,8 @@ pub struct Server {
     pub is_out_of_sight: bool,
     /// Its files have been missing for a while, so it may ask for a new incarnation.
     pub may_rejoin: bool,
+    /// Reads of its index and its Raft log have been made to fail.
+    pub has_been_unreadable: bool,
     /// Some of its files have been corrupted. There is no telling when all the damage has been
     /// found, so this stays set until the disk is replaced.
     pub rotten: bool,
@@ -154,6 +156,7 @@ impl Cluster {
             is_hiding_files: false,
             is_out_of_sight: false,
             may_rejoin: false,
+            has_been_unreadable: false,
             rotten: false,
             may_stop: false,
             disk_failures: 0,
@@ -365,7 +368,10 @@ impl Cluster {
     fn stopped(self: &Arc<Self>, id: usize, stop: Stop) {
         say(format_args!("s{id} stops: {stop:?}"));
         let seems_old = self.set_of(id) > 0 && self.server(id).missed_shares;
-        let may_rejoin = seems_old || self.server(id).may_rejoin;
+        // A failed read excuses a restart for that very reason, and the rejoin that may follow.
+        let is_for_a_read = self.server(id).has_been_unreadable
+            && (stop == Stop::Superseded || stop.to_string().contains("cannot be read"));
+        let may_rejoin = seems_old || is_for_a_read || self.server(id).may_rejoin;
         let (justified, what, max_delay_ms) = match stop {
             Stop::Restart(ref why) if why.contains("shares/ has been mounted") => {
                 (self.server(id).missed_shares, "stop: for a late mount", 20)

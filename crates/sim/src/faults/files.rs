@@ -59,7 +59,7 @@ impl Injector {
             self.put_out_of_reach(id);
             // An index or a Raft log that cannot be read counts as damaged while that lasts.
             let strikes_voter = fault.under.is_empty() && self.cluster.set_of(id) == 0;
-            self.cluster.server(id).may_rejoin |= strikes_voter && fault.read_chance > 0.0;
+            self.cluster.server(id).has_been_unreadable |= strikes_voter && fault.read_chance > 0.0;
             self.cluster.disk(id).set_read_fault(Some(fault));
             self.cluster.server(id).disk_failures += 1;
         }
