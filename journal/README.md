@@ -177,6 +177,7 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [A recovery can give a position to a second write](bug-recovery-reuses-positions.md) (open)
 - [After a recovery, a repeated append was acknowledged although its bytes were gone](bug-recovery-acknowledges-dead-append.md)
 - [After a recovery, a balancer's copy of an undone write was acknowledged](bug-recovery-acknowledges-balancers-copy.md)
+- [A recovery passed over a voter whose disk gave a read error](bug-recovery-passes-over-unreadable-voter.md)
 - [A recovery freed the shares of every write that its source had missed](bug-recovery-frees-lost-history.md)
 - [After a fork, another set acknowledged values and dropped them](bug-fork-drops-guest-values.md)
 - [A server that had followed a history that was given up halted the voters again](bug-given-up-history-halts-again.md)
@@ -241,6 +242,7 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [A stream of slow uploads into another set failed completely](bug-live-guest-is-fenced.md)
 - [One slow or hung disk kept all returning servers `recovering`, and stopped pruning](bug-repair-waits-for-idle-server.md)
 - [A bad sector in the index or the Raft log stopped its server at every start](bug-unreadable-index-stops-server.md)
+- [A server that waited for a leader said only that it was starting](bug-start-without-leader-unexplained.md)
 - [Bad sectors in 16 files of shares stopped their server at every start](bug-bad-sectors-stop-server.md)
 - [A server that pinged but moved nothing kept its part of compaction and merging](bug-idle-server-keeps-its-packs.md)
 - [An import sometimes takes a long network for a queue](bug-import-pauses-on-a-long-network.md)

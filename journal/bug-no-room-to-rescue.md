@@ -12,3 +12,5 @@ If its process ends first, there has been no moment at which they could have bee
 **Cost.** The memory for one file on each disk, 32 MiB for a usual segment, while it is being saved.
 
 **Test.** `writes_outlast_an_older_copy_on_a_disk_that_has_no_room_for_a_second`.
+
+**Tried against it.** On file systems that were really full, an older copy was renamed over the open segment of every server of a set, and they were stopped at once, or 3 s later. Each saved its file, and nothing was lost.

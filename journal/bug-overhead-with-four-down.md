@@ -18,3 +18,5 @@ With 300 bytes of key and metadata, 1.3 GB now settled at 2.472 times in all, in
 **The cost.** Only with exactly four of 25 absent, or the like in other sets. Small values that were written then are copied once more, `settled` comes later, and the four may need snapshots when they return.
 
 **The tests.** `small_packs_are_merged_and_the_index_is_compacted_with_four_servers_away`, and `with_four_of_twenty_five_down_the_archive_adds_almost_nothing_to_a_few_gigabytes`.
+
+**Tried against it.** With two of nine down, which is as tight, values were overwritten and all servers killed just as the merging of small packs fell due. The set settled each time, and every value could be read with four down.

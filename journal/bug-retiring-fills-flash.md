@@ -9,3 +9,5 @@
 **Cost.** None of such a drive's shares is moved meanwhile. They are served from where they are.
 
 **Test.** `drives_that_the_flash_cannot_hold_are_not_retired_onto_it`.
+
+**Tried against it.** The only other drive was too small, or had failed. The flash stayed empty, and writes went on.

@@ -15,3 +15,6 @@ These still stop the server: a file that cannot be opened, as with a wrong owner
 
 **Tests.** `a_server_whose_index_has_a_bad_sector_rejoins`, `a_server_whose_raft_log_has_a_bad_sector_rejoins`, `voters_that_all_cannot_read_their_indexes_wait_until_they_can` and
 `an_index_with_a_bad_sector_in_any_file_can_be_replaced_and_such_a_table_is_kept`.
+
+**Tried against it.** Under writes, one to all of three voters could not read their indexes or their logs, for 1 to 11 s, steadily or on and off, while they ran and as they started. Nothing was lost, and all were up within seconds of the end.
+[`cluster recover`](bug-recovery-passes-over-unreadable-voter.md) did break.

@@ -20,3 +20,7 @@ A server outside the first set now waits for a linearizable view of the state be
 
 **Tests.** `new_values_avoid_late_data_directories_although_each_mount_point_has_been_used_before`, `new_values_avoid_the_originals_of_data_directories_that_have_moved_to_new_disks` and
 `new_values_avoid_the_originals_of_shares_that_have_moved_to_new_disks`.
+
+**Tried against it.** Under writes, one to three of a set of three had their data directories or their `shares/` late, some sixty times, over mount points that were empty, used or the originals of copies, and also after an upgrade from both earlier formats.
+The disks were mounted in random orders, under running servers and stopped ones, and all servers were killed at random moments of their starts. Nothing was lost, and no set stayed closed.
+Servers also came up on disks with no free byte, and a set closed on its old directories after a `cluster recover` whose source had missed its last labels.

@@ -77,7 +77,10 @@ pub fn problem(context: &Context, order: Option<&Order>) -> Option<String> {
         None => Some(match (of_set(), context.startup_status.obstacle()) {
             (Some(of_set), Some(own)) => format!("{of_set}; here, {own}"),
             (Some(problem), None) | (None, Some(problem)) => problem,
-            (None, None) => "this server is starting".into(),
+            (None, None) if context.identity.is_voter() => "this server is starting".into(),
+            (None, None) => {
+                "this server is starting, and needs a voter that knows of a leader to finish".into()
+            }
         }),
     }
 }

@@ -154,3 +154,16 @@ fn assert_unavailable<T: Debug>(server: usize, outcome: Result<T, Error>) {
         other => panic!("server {server} should say 503, but says {:.200}", format!("{other:?}")),
     }
 }
+
+#[tokio::test]
+async fn a_server_that_cannot_start_without_a_leader_says_so() {
+    let mut cluster = Cluster::formatted_sets(2, 1).await;
+    cluster.start(&[1]);
+    let says_why = |status: &Status| {
+        let mut problems = status.problem.iter();
+        problems.any(|problem| problem.contains("leader"))
+    };
+    cluster.until(1, "the reason to be given", says_why).await;
+    cluster.start(&[0]);
+    cluster.recovered().await;
+}

@@ -14,7 +14,7 @@ use shardwright_runtime::divergence::DIVERGED;
 use shardwright_runtime::identity::Identity;
 use shardwright_runtime::stop::Stop;
 use shardwright_runtime::surroundings::IndexDir;
-use shardwright_store::{Base, HardState, LogWrite, RaftLog, ShareStore, StoreError, archive};
+use shardwright_store::{Base, HardState, LogWrite, RaftLog, Recovered, ShareStore, archive};
 
 use super::directory::{self, exists, read_identity, remove};
 use super::generation;
@@ -40,7 +40,7 @@ pub fn inspect(
     let disk = &**disk;
     directory::check_format(identity, disk)?;
     let replayed = unless_damaged(replay(identity, disk, index).and_then(|replayed| {
-        replayed.index.scrub(u64::MAX)?;
+        replayed.index.scrub(u64::MAX).map_err(IndexError::insisting)?;
         Ok(replayed)
     }))?;
     let history = replayed.map(|replayed| replayed.history);
@@ -48,8 +48,7 @@ pub fn inspect(
     let generation = generation::known(disk, identity.owner())?
         .max(stored.as_ref().map_or(Generation(0), |stored| stored.generation))
         .max(history.as_ref().map_or(Generation(0), |history| history.generation));
-    let log = RaftLog::read(disk, identity.owner()).map_err(StoreError::insisting);
-    let log = unless_damaged(log.map_err(Stop::from))?;
+    let log = read_log(identity, disk)?;
     let vote = match (stored, log, &history) {
         (Err(why), ..) | (_, Err(why), _) => Err(why),
         (_, _, Err(why)) => Err(why.clone()),
@@ -153,8 +152,7 @@ fn replay(identity: Identity, disk: &dyn Disk, index: &dyn IndexDir) -> Result<R
         Machine::open(index.clone(), identity.shape).map_err(IndexError::insisting)?;
     let meta = machine.publish().0.meta;
     let checkpoint = Base { index: meta.applied, term: meta.term };
-    let log = unless_damaged(RaftLog::read(disk, identity.owner()).map_err(Stop::from))?;
-    let log = log.map(|(_, log)| log).unwrap_or_default();
+    let log = read_log(identity, disk)?.map(|(_, log)| log).unwrap_or_default();
     let mut continues = log.base == checkpoint;
     let mut written_ms = None;
     for entry in log.entries {
@@ -177,6 +175,14 @@ fn replay(identity: Identity, disk: &dyn Disk, index: &dyn IndexDir) -> Result<R
     }
     let history = History::of(&machine.publish().0.meta, written_ms.filter(|_| continues));
     Ok(Replayed { index, machine, history })
+}
+
+/// The Raft log and its incarnation, or how it is damaged. A read that fails is an error.
+fn read_log(
+    identity: Identity,
+    disk: &dyn Disk,
+) -> Result<Result<(Incarnation, Recovered), String>, Stop> {
+    unless_damaged(RaftLog::read(disk, identity.owner()).map_err(|error| error.insisting().into()))
 }
 
 /// Separates damage, which is a fact about the disk, from failures that say nothing about it.

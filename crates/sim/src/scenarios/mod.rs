@@ -33,6 +33,7 @@ mod sets;
 mod slow_servers;
 mod snapshots;
 mod unequal_disks;
+mod unreadable_voters;
 mod uploads;
 mod volumes;
 mod waiting;
