@@ -178,3 +178,39 @@ async fn a_drive_that_reaches_the_data_directorys_shares_is_refused_although_no_
     still.fill().await;
     still.check_after_restart().await;
 }
+
+/// The first drive is mounted only once the second, into which it has a link, may be destroyed.
+async fn link_into_a_retired_drive(directory: &str) {
+    let mut still = Still::new(1).await;
+    add(&still.cluster, FIRST, 1).await;
+    still.up_with(FIRST, &[Up, Up]).await;
+    still.cluster.kill(&[FIRST]);
+    let drives = [0, 1].map(|number| still.cluster.drive(FIRST, number));
+    let [link, moved] = drives.each_ref().map(|drive| drive.join(directory));
+    fs::create_dir_all(&moved).unwrap();
+    for file in files::segments(&drives[0]) {
+        fs::rename(&file, moved.join(file.file_name().unwrap())).unwrap();
+    }
+    _ = fs::remove_dir_all(&link);
+    symlink(moved, link).unwrap();
+    let away = unmount(&drives[0]);
+    still.cluster.start(&[FIRST]);
+    still.up_with(FIRST, &[Failed, Up]).await;
+    succeeds(still.cluster.command("drive retire", FIRST).arg(&drives[1])).await;
+    still.with_drives(FIRST, &[Failed, Retired]).await;
+
+    mount(&away, &drives[0]);
+    let is_tried = |status: &shardwright_client::Status| {
+        let drive = &status.nodes[FIRST].drives[0];
+        drive.disk_bytes > 0 || drive.problem.as_ref().is_some_and(|it| it.contains("the link"))
+    };
+    still.cluster.until(FIRST, "the drive to be refused, or written to", is_tried).await;
+    still.cluster.settled().await;
+    unmount(&drives[1]);
+    still.check_after_restart().await;
+}
+
+#[tokio::test]
+async fn nothing_is_written_through_a_link_to_a_drive_that_has_been_retired() {
+    tokio::join!(link_into_a_retired_drive("shares"), link_into_a_retired_drive("shares/0001"));
+}

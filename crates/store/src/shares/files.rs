@@ -19,7 +19,7 @@ use super::origin::{Origin, Tags};
 use super::segment::{Segment, SegmentId};
 use super::space::Spare;
 use super::{DIR, ShareOptions};
-use crate::{Result, StoreError};
+use crate::{Result, StoreError, drive};
 
 pub struct Files {
     pub disk: Arc<dyn Disk>,
@@ -182,14 +182,30 @@ impl Files {
     /// Reserves `shares/`, so that no other store works on the same files. If one of these
     /// directories in it is a link into another `shares/`, that is reserved too.
     pub fn claim(&self, directories: &[Directory]) -> io::Result<()> {
-        self.disk.claim_dir(DIR)?;
+        let mut claims = vec![DIR.to_owned()];
         for path in directories.iter().map(|directory| directory.path()) {
             let beside = format!("{path}/../../{DIR}");
             if self.disk.is_link(&path)? && self.disk.stamp(&beside).is_ok() {
-                self.disk.claim_dir(&format!("{path}/.."))?;
+                claims.push(format!("{path}/.."));
             }
         }
-        Ok(())
+        for path in &claims {
+            if path != DIR || self.disk.is_link(DIR)? {
+                self.refuse_other_drive(path)?;
+            }
+        }
+        claims.iter().try_for_each(|path| self.disk.claim_dir(path))
+    }
+
+    /// Fails if this is a drive, and the `shares/` at `path` lies beside another drive's label. A
+    /// lock would not do: that drive gives it up when it is retired, and may then be destroyed.
+    fn refuse_other_drive(&self, path: &str) -> io::Result<()> {
+        if !drive::is_another(&*self.disk, self.owner, &format!("{path}/..")) {
+            return Ok(());
+        }
+        let why =
+            "is another drive's, reached by another path; move the files, and remove the link";
+        Err(io::Error::new(ErrorKind::ResourceBusy, format!("{path} {why}")))
     }
 
     /// A segment, if it is open already. This does no I/O.
