@@ -15,3 +15,5 @@ Until then it waits, and says why. So removing `diverged` from voters that were 
 **Cost.** One more note on a voter that has halted, and four more bytes for each term from then on. A voter halts for a server of another set only after a linearizable read, so not while there is no leader.
 
 **Test.** `a_server_that_was_away_when_its_history_was_given_up_does_not_halt_the_voters`, `a_set_that_missed_the_runbook_keeps_its_shares_and_waits_while_the_voters_serve` and `only_a_rival_from_before_the_operators_choice_has_been_given_up`.
+
+**Tried against it.** A voter that was away [still halted the others](bug-given-up-voter-halts-again.md). A reading of the code found no way for a server to forget its history before F+1 others of its set follow the one that was kept.

@@ -128,6 +128,12 @@ impl Fork {
     /// Follows the runbook, with every server dead. The `helper` is a voter of the other side that
     /// gives up its history, and keeps its vote.
     async fn keep(&mut self, kept: &[usize], helper: Option<usize>) {
+        self.choose(kept, helper).await;
+        self.cluster.start(&self.cluster.all());
+    }
+
+    /// The same, but it starts no server.
+    async fn choose(&mut self, kept: &[usize], helper: Option<usize>) {
         let cluster = &mut self.cluster;
         for id in cluster.all() {
             let is_unwanted = |name: &str| match id {
@@ -145,7 +151,6 @@ impl Fork {
         if let Some(id) = helper {
             succeeds(cluster.command("format", id).arg("--abandon-history")).await;
         }
-        cluster.start(&cluster.all());
     }
 
     /// Whether the second side accepts a write within several times the silence limit.
@@ -305,6 +310,41 @@ async fn a_server_that_was_away_when_its_history_was_given_up_does_not_halt_the_
         Ok(Ok(()))
     });
     verdict.await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_voter_that_was_away_when_its_history_was_given_up_halts_alone() {
+    let mut fork = Fork::prepare(USUAL).await;
+    write_in_turn(&fork.cluster, AWAY[0], &mut fork.second, FEW).await;
+    let [absent, _] = HOLDERS;
+    fork.cluster.kill(&[absent]);
+    fork.cluster.back_up(absent);
+    fork.proxy.cut([]);
+    let has_halted = |it: &Status| it.problem.as_ref().is_some_and(|it| it.contains("committed"));
+    for id in SECOND_SIDE {
+        fork.cluster.until(id, "the voter to halt", has_halted).await;
+    }
+    fork.cluster.kill(&fork.cluster.running());
+    fork.choose(&SECOND_SIDE, None).await;
+    fork.cluster.start(&fork.cluster.all_but(&[absent]));
+    fork.cluster.recovered().await;
+
+    fork.cluster.restore(absent);
+    fork.cluster.start(&[absent]);
+    for id in fork.cluster.all() {
+        fork.cluster.until(id, "the voter's halt to be reported", has_diverged).await;
+    }
+    assert!(fork.cluster.at(absent).health().await.is_err());
+    for id in fork.cluster.all_but(&[absent]) {
+        write_in_turn(&fork.cluster, id, &mut fork.second, 1).await;
+        assert!(!fork.cluster.data_dir(id).join("diverged").exists(), "server {id} has halted");
+    }
+
+    fork.cluster.kill(&[absent]);
+    fork.cluster.wipe(&[absent]);
+    fork.cluster.start(&[absent]);
+    fork.cluster.settled().await;
+    fork.second.check(&fork.cluster.client()).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

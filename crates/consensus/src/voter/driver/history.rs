@@ -50,10 +50,10 @@ impl History {
     }
 
     /// Whether a peer's history is known to be consistent with ours. If the two have diverged, this
-    /// server halts.
+    /// server halts, unless the peer's has been given up.
     pub(super) fn admits(&mut self, peer: ServerId, theirs: &Lineage) -> bool {
         self.committed.insert(peer, theirs.last_index());
-        let relation = divergence::compare(&self.context, &self.ours, peer, theirs);
+        let relation = self.compare(peer, theirs);
         if relation == Relation::Unknown {
             let history = self.ours.since(theirs.last_index());
             self.context.peers.notify(peer, Notice::History { history, is_own: true });
@@ -67,7 +67,15 @@ impl History {
         if is_own {
             self.committed.insert(peer, theirs.last_index());
         }
-        divergence::compare(&self.context, &self.ours, peer, theirs);
+        self.compare(peer, theirs);
+    }
+
+    /// A voter whose history has been given up halts alone, when ours reaches it.
+    fn compare(&self, peer: ServerId, theirs: &Lineage) -> Relation {
+        match self.ours.kept_over(theirs) {
+            Some(_) => divergence::relate(&self.ours, theirs),
+            None => divergence::compare(&self.context, &self.ours, peer, theirs),
+        }
     }
 
     /// Halts this server, because a peer has another entry than ours with one term and index.
