@@ -18,3 +18,5 @@ The source must be upgraded before the mirror.
 
 **Test.** `a_mirror_stops_for_old_copies_of_the_disks_although_their_log_has_been_trimmed_since`, `a_key_that_is_on_its_way_when_the_disks_go_back_does_not_go_back_in_the_copy`
 and `a_killed_mirror_resumes_across_restarts_and_a_trim_and_so_does_one_without_marks`.
+
+**Tried against it.** State that the last release wrote, with and without old disks and a trim, and a recovered source: no object was destroyed. Two ordinary cases were refused, [other buckets](bug-mirror-forgets-its-mark.md) and [an idle source](bug-mirror-idle-source-forgets-mark.md).

@@ -11,6 +11,16 @@ use crate::destination::Destination;
 use crate::state::{Known, Progress};
 use crate::stores::{Doubt, other_history};
 
+/// A cluster remembers its leaders for at least four times this many Raft entries.
+const RENEWAL_ENTRIES: u64 = 256;
+
+/// Whether an earlier mark can stand for a later one. A later one with no more writes would only make
+/// a harmless loss look like one that matters. But the source must not forget the earlier one's leader.
+pub fn will_do(earlier: Mark, later: Mark) -> bool {
+    earlier.position >= later.position
+        && (earlier.epoch == later.epoch || later.index < earlier.index + RENEWAL_ENTRIES)
+}
+
 /// Returns the end of the source's history. It fails with a [`Doubt`] unless that continues from `mark`.
 pub async fn confirm(source: &Client, mark: Option<Mark>) -> Result<Mark> {
     let history = ask(source, mark).await?;
@@ -100,4 +110,16 @@ async fn has_line(source: &Client, line: &LogLine) -> Result<bool> {
     };
     let held = source.head_with_metadata(bucket, key).await.context("reading the source")?;
     Ok(held.is_some_and(|(it, _)| it.position == Some(line.position) && Some(it.etag) == line.etag))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mark_is_renewed_by_a_write_and_before_an_idle_source_can_forget_it() {
+        let mark = |position, index, epoch| Mark { position, index, epoch };
+        let later = [mark(5, 9000, 1), mark(5, 20, 2), mark(6, 11, 1), mark(5, 500, 2)];
+        assert_eq!(later.map(|it| will_do(mark(5, 10, 1), it)), [true, true, false, false]);
+    }
 }

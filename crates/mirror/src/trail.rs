@@ -80,7 +80,10 @@ impl Trail {
             for name in [OLDER, NEWER].into_iter().filter(|_| is_afresh) {
                 if_found(fs::remove_file(self.dir.join(name)))?;
             }
-            open(&self.dir, reach)
+            let mut file = open(&self.dir, reach)?;
+            // A run that finds nothing new notes no mark of its own.
+            append(&mut file, mark.map(Line::Mark).as_slice())?;
+            file.0.sync_data().map(|()| file)
         };
         let file = begin().with_context(|| self.cannot("write"))?;
         self.waiting.lock().reach = reach;
@@ -135,8 +138,7 @@ impl Trail {
         };
         // Each of these callers had its answer from the source before this question is put.
         let mark = history::confirm(source, earlier).await?;
-        // A later mark with no more writes would only make a harmless loss look like one that matters.
-        let mark = earlier.filter(|earlier| earlier.position >= mark.position).unwrap_or(mark);
+        let mark = earlier.filter(|&earlier| history::will_do(earlier, mark)).unwrap_or(mark);
         let position = |line: &Line| if let Line::Put(_, _, at, _) = line { *at } else { 0 };
         self.waiting.lock().reach = lines.iter().map(position).fold(reach, Position::max);
         if !lines.is_empty() || earlier != Some(mark) {

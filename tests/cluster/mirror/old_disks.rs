@@ -94,6 +94,18 @@ async fn a_killed_mirror_resumes_across_restarts_and_a_trim_and_so_does_one_with
 }
 
 #[tokio::test]
+async fn a_mirror_that_was_given_other_buckets_and_had_nothing_to_copy_resumes_across_a_trim() {
+    let (source, copy) = source_with_an_old_disk().await;
+    let mut command = command(&source, &copy, &format!("{BUCKET} --once"));
+    succeeds(&mut command).await;
+    source.client().delete(BUCKET, "fresh").await.unwrap();
+    put(&source, "overwritten", "newer").await;
+    write_and_trim(&source).await;
+    succeeds(&mut command).await;
+    assert_holds(&copy, "overwritten=newer later=new").await;
+}
+
+#[tokio::test]
 async fn a_copy_whose_own_disks_are_old_is_neither_called_complete_nor_restored_from() {
     let (source, mut copy) = (Cluster::new(1).await, Cluster::new(1).await);
     put(&source, "kept deleted", "value").await;
