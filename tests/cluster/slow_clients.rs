@@ -120,7 +120,9 @@ async fn the_memory_of_a_stalled_download_does_not_grow_with_its_object() {
         resident_bytes()
     };
     // The first ones fill the budgets. A list of 2,048 extents, each with the key, would take over 2 MiB.
-    let before = stall(200).await;
+    let (idle, before) = (resident_bytes(), stall(200).await);
+    let first_bytes = before.saturating_sub(idle);
+    assert!(first_bytes <= 5 * MIB + 200 * 32 * KIB, "the first ones take {first_bytes} bytes");
     let each_bytes = stall(DOWNLOADS).await.saturating_sub(before) / DOWNLOADS;
     println!("each download takes {each_bytes} bytes");
     // A server takes 16,384 connections, and its buffers for values add up to 512 MiB by default.

@@ -89,6 +89,9 @@ async fn the_only_voter_that_a_subscriber_reaches_takes_it_along_when_it_stops()
     assert!(refusal.contains("do not stop"), "{refusal}");
     may_stop(&cluster, "0").await;
     may_stop(&cluster, "1 --server 3").await;
+    // The link from 3 to 2 would still be broken, and neither set could spare its end.
+    let refusal = fails(&mut command(&cluster, "may-stop --server 1 --server 4")).await;
+    assert!(refusal.contains("do not stop"), "{refusal}");
 }
 
 #[tokio::test]

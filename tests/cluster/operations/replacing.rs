@@ -339,5 +339,5 @@ async fn a_set_that_was_down_while_all_voters_moved_finds_them() {
         fleet.cluster.until(id, "the move", |it| it.nodes.iter().take(3).all(is_up)).await;
     }
     fleet.start(&others);
-    succeeds(&mut command(&fleet.cluster, "status --wait-up --timeout 30")).await;
+    succeeds(&mut command(&fleet.cluster, "status --wait-up --timeout 8")).await;
 }
