@@ -108,6 +108,7 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [A directory of shares that was reached by two paths was emptied](bug-one-directory-two-stores.md)
 - [Retiring a drive destroyed the files to which another drive had links](bug-retired-behind-links.md)
 - [Two mounts that share no locks let two stores work on one directory](bug-alias-without-locks.md)
+- [Shares were written through a link to a drive that had been retired](bug-written-to-retired-drive.md)
 - [Writes were acknowledged into a file that had lost its name](bug-writes-into-nameless-file.md)
 - [A segment that was put back over an older copy of itself was deleted unread](bug-restored-file-deleted.md)
 - [A drive was `retired` while unread files on it held the only copies](bug-retired-with-unread-files.md)
@@ -154,6 +155,8 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 
 - [The mirror did not know which stores it joined](bug-mirror-other-stores.md)
 - [The mirror followed old copies of the disks once their log had been trimmed](bug-mirror-trimmed-old-disks.md)
+- [A mirror that was given other buckets refused the next gap in the log](bug-mirror-forgets-its-mark.md)
+- [A running mirror stopped when its idle source had had 512 leaders](bug-mirror-idle-source-forgets-mark.md)
 - [The mirror called a copy complete whose own disks were old](bug-mirror-old-destination.md)
 - [The mirror could lose its last notes for a restore](bug-mirror-notes-not-synced.md)
 - [After `cluster recover`, the mirror destroyed the only copies of lost writes](bug-mirror-after-recovery.md)
@@ -166,6 +169,7 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [A key that could not be copied kept others out of the backup](bug-mirror-bad-key-holds-others.md)
 - [A frozen server of the destination undid the mirror's later writes](bug-mirror-late-write.md)
 - [A write that another store carried out very late stayed in the copy](bug-mirror-very-late-write.md)
+- [Another store's very late write can spoil a key of a copy that is called complete](bug-mirror-complete-before-late-write.md) (open)
 - [A restore took a lost value for the one before, if the two had one MD5](bug-restore-trusts-md5.md)
 - [An append was taken for a repeat of another value with its MD5](bug-repeat-trusts-md5.md)
 - [One silent server of the destination made `mirror --once` fail](bug-mirror-gives-up-on-one-silent-server.md)
@@ -181,6 +185,7 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [A recovery freed the shares of every write that its source had missed](bug-recovery-frees-lost-history.md)
 - [After a fork, another set acknowledged values and dropped them](bug-fork-drops-guest-values.md)
 - [A server that had followed a history that was given up halted the voters again](bug-given-up-history-halts-again.md)
+- [A voter whose history had been given up halted the others again](bug-given-up-voter-halts-again.md)
 - [A server that had rejoined in a history that was given up never recovered](bug-given-up-incarnation.md)
 - [Two copies of the directory gave two sets one id](bug-two-sets-with-one-id.md)
 - [One voter's index from before a recovery halted the whole cluster](bug-old-index-after-recovery.md)

@@ -16,3 +16,5 @@ It also needs the module `auth_request`, which Debian's and nginx's own packages
 **Test.** `playlists_are_taken_after_the_balancers_clock_is_set_back`, with both programs.
 
 A first form of that test also set the clock an hour forward. HAProxy 2.6 then answered the next write with 502 in a third of the runs. Its timers follow the time of day, which is the likely cause; we have not confirmed it.
+
+**Tried against it.** 600 writes whose clients hung up at once, half of them in chunks, were all stored, and 15 playlists that were each sent 20 times in that way ended with the last. A paused server undid no write.

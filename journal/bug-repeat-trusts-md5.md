@@ -9,3 +9,5 @@
 **Cost.** 33 bytes in each such record, and a SHA-256 of the value unless its signature needs one anyway. Rows are the same size.
 
 **Test.** `another_value_with_the_same_md5_is_no_repeat`, and `a_sealed_key_is_a_repeat_of_one_that_an_earlier_release_stored`.
+
+**Tried against it.** Keys that the last release had recorded, and new ones, with an empty value, one of 300 KB and a key of 256 bytes, across an upgrade and restarts. Each repeat got its position, and each other value 409.

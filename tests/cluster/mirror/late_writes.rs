@@ -2,13 +2,15 @@
 
 use std::convert::identity;
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use rustix::process::Signal;
 
 use super::proxy::{Withheld, disguised, serve, withholding};
 use super::{assert_complete_as_claimed, assert_copied, command, command_through, put, value};
 use crate::harness::mirror::{self, caught_up, progress, start};
-use crate::harness::{BUCKET, Cluster, MIB, colliding, eventually, fails, succeeds};
+use crate::harness::{
+    BUCKET, Cluster, MIB, colliding, eventually, expect_failure, fails, succeeds,
+};
 
 async fn holds(copy: &Cluster, expected: &str) {
     eventually(&format!("the copy to hold {expected}"), async || {
@@ -52,6 +54,11 @@ async fn a_write_that_reaches_another_store_after_the_copy_is_complete_is_undone
 
     let land = async || assert!(request.send(copy.endpoint(0)).await.starts_with(b"HTTP/1.1 200"));
     land().await;
+    let verdict = match value(&copy, "key").await {
+        Some(_) => Err(anyhow!("the copy is called complete, and has a key that was deleted")),
+        None => Ok(()),
+    };
+    expect_failure("mirror-complete-before-late-write", verdict);
     succeeds(command_through(&source, (&proxy, &copy), "").arg("--once")).await;
     assert_copied(&source, &copy).await;
 

@@ -1,0 +1,16 @@
+# Another store's very late write can spoil a key of a copy that is called complete
+
+**Open.** It needs a destination that is not Shardwright. The source loses nothing.
+
+**How it shows.** The destination gives no answer to a write, and carries it out over 30 s later. By then the mirror may have copied a newer value of that key, or deleted it, and moved its position on.
+The key is then older than [the position promises](../docs/mirror.md#what-complete-means), until the mirror [compares it again](bug-mirror-very-late-write.md). That takes up to about five minutes, or until its next run.
+A restore in that time takes the old value for the newest.
+
+**Cause.** S3 has no way to call off a request, or to learn that it will never be carried out. So a store that has dropped the write and one that still holds it give the same answers.
+
+**Why no fix is possible.** The mirror could rule it out only by never moving its position again after one request has timed out. A condition on each write would not do:
+a late `If-None-Match: *` succeeds once the key has been deleted, and a late `If-Match` once it has the same bytes again. A cluster has [leases](bug-mirror-late-write.md) for this.
+
+**Meanwhile,** mirror to a Shardwright cluster, or turn on versioning at the destination, which keeps the newer value too.
+
+**Test.** `a_write_that_reaches_another_store_after_the_copy_is_complete_is_undone_too` has a check that is expected to fail.
