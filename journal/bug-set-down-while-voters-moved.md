@@ -14,3 +14,5 @@ Voters that all move at once cannot be told from a copy. There is no majority to
 **The cost.** A new record, and a new value of an address's standing in the catalog. Old records have the effect that they had.
 
 **The tests.** `a_set_that_was_down_while_all_voters_moved_finds_them`, and `a_voter_that_has_stayed_confirms_the_subscribers_but_none_of_a_copy_does`.
+
+**Tried against it.** A copy of a cluster was started at other addresses, once before and once after all the original's servers had been replaced. It deleted keys, and the original lost none.
