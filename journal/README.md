@@ -271,6 +271,7 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [`settled` was said while the index was still being flushed and compacted](bug-settled-before-the-index.md)
 - [A cluster said `settled` a moment before its archive was removed](bug-settled-before-the-archive-was-removed.md)
 - [A full server was `recovering` for ever after a restart](bug-full-server-never-up.md)
+- [A full server could be `up` without a share that the others counted on](bug-forgiven-share-was-announced.md)
 - [Beside one broken link, every write waited for its fan-out to fail](bug-fan-out-over-broken-link.md)
 - [A subscriber's requests waited behind its relay's merging](bug-subscriber-behind-upkeep.md)
 - [With the least memory for writes, every large upload was refused](bug-least-write-memory.md)

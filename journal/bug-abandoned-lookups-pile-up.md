@@ -10,3 +10,5 @@ Meanwhile every read that was sent and abandoned left its key in the queue: at 5
 **Cost.** None that shows: each pass over the queue is followed by as many additions.
 
 **Test.** `lookups_whose_clients_have_gone_do_not_pile_up`.
+
+**Tried against it.** Only reading: no caller that still waits is dropped, and one that does not fit in a batch queues again.

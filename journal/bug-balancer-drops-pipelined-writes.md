@@ -30,6 +30,8 @@ We then tried to keep the failed answer from the program, and to send no answer.
    `User-Agent` does not tell: it passes through other proxies, which do wait, and it says nothing of what the next version of ffmpeg does. A client that can be told to send a header can be told not to pipeline.
 4. Passing the connection through to one server, as TCP, would let that server do the work. But then nothing repeats a write when the server dies, which is [what the balancer is for](../docs/load-balancers.md).
 
-What would work is a proxy of our own in front, or a script inside each program that replaces its handling of the socket. We have built neither. Without `-http_persistent`, which is ffmpeg's default, nothing is lost.
+What would work is a proxy of our own in front, or a script inside each program that replaces its handling of the socket. We have built neither.
+Such a proxy would read all that an encoder sends, hold answers back as a server does, ignore a failure to send one, and keep its connection to the balancer open until the last answer. It would also have to end TLS.
+Without `-http_persistent`, which is ffmpeg's default, nothing is lost.
 
 **Test.** `pipelined_writes_are_passed_on_though_their_encoder_has_hung_up`, which is expected to fail.

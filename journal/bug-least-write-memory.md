@@ -9,3 +9,5 @@
 **The cost.** None.
 
 **The test.** `the_least_memory_for_writes_is_enough_for_a_large_value`.
+
+**Tried against it.** Only reading: an upload that has the whole budget now takes more without counting it, but only those 2 KiB.

@@ -25,6 +25,10 @@ That is resident memory, over 3,000 to 6,000 connections once the budgets were f
 
 **Cost.** Each request builds `hyper`'s state anew; we have not measured what that takes. While a thousand or more downloads have stalled, those that are sent copies take eight times the system calls. A download of 4 to 32 KiB now has a lease.
 A head may take 60 s after an idle time of 60 s, where the two shared that limit.
+An upload counts among the 2,048 for as long as its body arrives, however steadily. Of 2,400 at once on one server 305 were cut, where all had been stored before.
 
 **Tests.** `the_memory_of_a_stalled_download_does_not_grow_with_its_object`, `stalled_clients_hold_no_more_copies_than_their_budget`, and
 `only_so_many_connections_may_stall_within_a_request_and_a_key_keeps_its_own`. `a_download_leaves_its_connection_as_its_head_says` covers what `hyper` no longer does.
+
+**Tried against it.** 480 connections with random pipelines of downloads, ranges, waiting reads, and accepted and refused writes, cut into pieces of 1 byte to 100 KB: every answer came in order, with the right bytes.
+In 160 requests with a body that the server has no use for, sent at once, late, in chunks or after `Expect`, no body was taken for the next request. None of this used TLS.

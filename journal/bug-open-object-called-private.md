@@ -10,3 +10,5 @@ and a PUT with `x-amz-acl: private` got 200, though anybody could read what it s
 **Cost.** A request with `x-amz-acl` waits for one more read of the log's end, which it shares with other reads. Some programs send that header with every PUT.
 
 **Test.** `a_server_that_has_not_heard_of_a_buckets_opening_calls_none_of_its_objects_private`.
+
+**Tried against it.** Presigned PUTs of the JavaScript SDK with the ACL `private`, which now take the new path, still work.

@@ -30,3 +30,5 @@ The later build was not optimised, which lengthened its clients' pauses. What re
 
 **Tests.** `a_stop_lets_each_connection_that_was_used_lately_make_a_last_request`, `a_request_whose_head_has_begun_to_arrive_is_not_cut_by_a_stop`, and
 `a_closing_port_refuses_new_clients_and_keeps_those_that_have_connected`.
+
+**Tried against it.** Eight stops of a server with 30 connections that were sending random pipelines in pieces. Each got whole answers up to its last request, or up to one that said `Connection: close`.

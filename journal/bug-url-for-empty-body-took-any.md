@@ -9,3 +9,5 @@
 **Cost.** A program that asks that SDK for a SHA, and presigns without the body or its hash, now has its uploads refused with `BadDigest`.
 
 **Test.** `headers_in_a_presigned_query_work_as_headers`.
+
+**Tried against it.** Presigned PUTs of the JavaScript SDK work by default and with CRC32 or CRC32C, and those of boto3 by default and with SHA-256. The JavaScript SDK's with SHA-1 or SHA-256 and no body get 400, as the cost says.

@@ -129,6 +129,8 @@ async fn the_memory_of_a_stalled_download_does_not_grow_with_its_object() {
     let total_mib = each_bytes * 16_384 / MIB + 512;
     assert!(total_mib <= 1024, "at its limit of connections a server takes {total_mib} MiB");
     let last = client.download(BUCKET, &key, None).await.unwrap().unwrap();
+    // A server that hung up on them would save memory too.
+    stalled.last_mut().unwrap().read_exact(&mut vec![0; MIB]).await.unwrap();
     drop(stalled);
     assert!(rest_of(last).await.unwrap() == film);
 }

@@ -40,7 +40,12 @@ impl<S: LocalShares> PrunePlanner<S> {
         self.check(later, changes.clone())?;
         let earlier = std::mem::replace(&mut self.floors, later.set.floors.clone());
         if earlier != self.floors {
-            self.lowered.extend(self.floors.changed_since(&earlier));
+            let runs = self.floors.changed_since(&earlier);
+            // A forgiven pack's floor may have fallen on a late announcement from before the start.
+            if let Some(run) = runs.iter().rfind(|run| *run.start() <= self.forgiven_through) {
+                self.owed_through = self.owed_through.max(self.forgiven_through.min(*run.end()));
+            }
+            self.lowered.extend(runs);
             self.review_lowered();
         }
         for (id, pack) in changes {

@@ -146,6 +146,11 @@ pub struct PrunePlanner<S> {
     /// Other servers may have pruned the packs up to this one because of this server's watermarks.
     /// It is `recovering` while it is short of any of them.
     owed_through: Serial,
+    /// The newest pack that it has been [forgiven](PrunePlanner::forgive).
+    forgiven_through: Serial,
+    /// The short packs whose shares it has lost while running. An announcement that claims one may
+    /// still be on its way, whatever the state says.
+    lost: DenseMap<Serial, ()>,
     acknowledgements: Acknowledgements,
     /// The number of lost drives whose shares the planner has not been told of yet.
     losses_under_way: u32,
@@ -169,6 +174,8 @@ impl<S: LocalShares> PrunePlanner<S> {
             search_cursor: Some(PackId::FIRST),
             lowered: VecDeque::new(),
             owed_through: Serial(0),
+            forgiven_through: Serial(0),
+            lost: DenseMap::default(),
             acknowledgements: Acknowledgements::Sound,
             losses_under_way: 0,
         }
@@ -202,6 +209,9 @@ impl<S: LocalShares> PrunePlanner<S> {
             self.shares.prune_to(id, Some(floor));
         }
         self.short.update(pack.serial, pack.len, held, floor);
+        if held >= Some(floor) {
+            self.lost.remove(pack.serial);
+        }
     }
 
     /// Notes that a share was found damaged. A live pack's share must be repaired, and an
@@ -209,7 +219,12 @@ impl<S: LocalShares> PrunePlanner<S> {
     pub fn damaged(&mut self, id: PackId) {
         self.review(id);
         match self.packs.get(id) {
-            Some(pack) => self.owed_through = self.owed_through.max(pack.serial),
+            Some(pack) => {
+                self.owed_through = self.owed_through.max(pack.serial);
+                if self.short.contains(pack.serial) {
+                    self.lost.insert(pack.serial, ());
+                }
+            }
             None if self.set_view.is_decided(id.batch) => {}
             None => self.doubt_acknowledgements(),
         }
@@ -282,10 +297,12 @@ impl<S: LocalShares> PrunePlanner<S> {
             let vouched: Vec<_> =
                 set.members.iter().map(|member| member.watermarks.at(*shape, serial)).collect();
             let floor = self.floor(&self.row(serial).1);
-            if vouched[place] > held || shape.cover(&vouched).is_none_or(|cover| cover > floor) {
+            let may_claim_more = vouched[place] > held || self.lost.get(serial).is_some();
+            if may_claim_more || shape.cover(&vouched).is_none_or(|cover| cover > floor) {
                 return false;
             }
             self.owed_through = Serial(serial.0 - 1);
+            self.forgiven_through = self.forgiven_through.max(serial);
         }
         true
     }
@@ -460,6 +477,7 @@ impl<S: LocalShares> PrunePlanner<S> {
             self.ids.remove(pack.serial);
             self.candidates.update(Some(&pack), None);
             self.short.remove(pack.serial, pack.len);
+            self.lost.remove(pack.serial);
         }
         let is_in_no_doubt = self.set_view.applied > 0 && self.set_view.losses.fallbacks == 0;
         self.review_unclaimed(id, row.is_some() && is_in_no_doubt);

@@ -363,3 +363,43 @@ fn pruning_ahead_drops_only_what_is_dead_or_above_its_floor_and_leaves_the_plann
     let whole = page(PackId::FIRST..PackId::END);
     assert!(world.planner.prune_ahead(&earlier, &whole, PackId::FIRST).is_err());
 }
+
+/// Four servers vouch for a pack, so its floor is 1. Server 0 holds this much, and has announced nothing.
+fn covered_by_the_others(held: Option<Level>) -> (World, PackId) {
+    let mut world = World::new(100);
+    let id = world.commit(1, 2, held);
+    (1..SERVERS).for_each(|place| world.vouch(place, Watermarks::summarize(Serial::FIRST, &[])));
+    world.follow(&[id]);
+    world.planner.caught_up();
+    (world, id)
+}
+
+#[test]
+fn a_full_server_is_forgiven_a_share_that_it_missed_but_not_one_that_it_may_have_announced() {
+    let me = Place::all(Shape::new(SERVERS).unwrap()).next().unwrap();
+    let (mut world, _) = covered_by_the_others(None);
+    world.planner.forgive(me);
+    assert!(!world.planner.is_recovering());
+
+    let (mut world, id) = covered_by_the_others(Some(1));
+    let on_its_way = world.planner.watermarks();
+    world.shares.set(id, None);
+    world.planner.damaged(id);
+    world.planner.forgive(me);
+    world.vouch(0, on_its_way);
+    world.follow(&[]);
+    assert_eq!(world.floor(&world.table[&id]), 0, "the others prune on its word");
+    assert!(world.planner.is_recovering());
+}
+
+#[test]
+fn a_forgiven_share_is_owed_again_if_its_floor_falls_on_the_word_of_an_earlier_run() {
+    let me = Place::all(Shape::new(SERVERS).unwrap()).next().unwrap();
+    let (mut world, _) = covered_by_the_others(None);
+    world.planner.forgive(me);
+    world.vouch(0, Watermarks::summarize(Serial::FIRST, &[]));
+    world.vouch(0, world.planner.watermarks());
+    world.follow(&[]);
+    world.planner.forgive(me);
+    assert!(world.planner.is_recovering());
+}
