@@ -267,6 +267,7 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 - [Behind a slow link that was not paced, repair stood still](bug-repair-stalls-on-an-unpaced-link.md)
 - [A server that counted as a failure got only a tenth of a busy link](bug-recovering-server-got-a-tenth.md)
 - [A link of under 21 Mbit/s was sent more than its rate](bug-slow-links-were-not-paced.md)
+- [A voter went on copying its snapshot from a sick one](bug-snapshot-sticks-to-slow-source.md)
 - [One byte written each second kept dead space for ever](bug-trickle-keeps-dead-space.md)
 - [`settled` was said while the index was still being flushed and compacted](bug-settled-before-the-index.md)
 - [A cluster said `settled` a moment before its archive was removed](bug-settled-before-the-archive-was-removed.md)

@@ -236,6 +236,35 @@ fn a_source_that_dies_for_good_costs_only_what_had_been_copied_from_it() {
     });
 }
 
+/// The source gives a table whenever it is fast, and each of those used to renew the receiver's patience.
+#[test]
+fn a_source_whose_disk_is_slow_again_and_again_is_given_up() {
+    lasting::run(
+        5,
+        Settings { snapshot_bytes_per_s: 4000, ..slow_copies() },
+        |cluster| async move {
+            lasting::end_disk_stalls(&cluster);
+            fill(&cluster, 0).await;
+            let receiver = follower(&cluster);
+            wipe(&cluster, receiver);
+            until(&cluster, || progress(&cluster, receiver).is_some()).await;
+            let source = || progress(&cluster, receiver).map(|copy| usize::from(copy.source));
+            let first = source().expect("as above");
+            let set_delay =
+                |ms| cluster.server(first).timing.lock().disk_delay = Duration::from_millis(ms);
+            for _ in 0..5 {
+                set_delay(0);
+                let copied = || progress(&cluster, receiver).map(|copy| copy.copied_bytes);
+                let before = copied();
+                until(&cluster, || copied() != before).await;
+                set_delay(800);
+                cluster.sleep(Duration::from_secs(2)).await;
+            }
+            assert!(source() != Some(first), "it still copies from server {first}");
+        },
+    );
+}
+
 #[test]
 fn a_receiver_whose_disk_fills_waits_and_says_why() {
     lasting::run(5, slow_copies(), |cluster| async move {

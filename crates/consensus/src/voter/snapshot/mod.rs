@@ -129,7 +129,8 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<Fetched>, Stop> {
         let earlier = whole.take();
         let outcome = pass.run(from.least, earlier.as_ref(), || room_wait = None).await;
         let bytes = pass.stored_bytes;
-        if bytes > 0 {
+        // A slow source gives a table now and then, which is no reason to wait for it any longer.
+        if bytes > 0 && !matches!(outcome, Err(Failure::Slow)) {
             from.useful_at = env.now();
         }
         let min_timeout = match outcome {
@@ -162,7 +163,7 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<Fetched>, Stop> {
                 from.least = least;
                 CHECKPOINT_WAIT
             }
-            Err(Failure::Source) => Duration::ZERO,
+            Err(Failure::Source | Failure::Slow) => Duration::ZERO,
             Err(Failure::Corrupt) => {
                 from.corrupt_passes += 1;
                 Duration::ZERO

@@ -35,8 +35,10 @@ const SLOW_FACTOR: u32 = 10;
 /// Why a pass did not end with a whole checkpoint. The tables that it finished are kept.
 #[derive(Clone, Copy)]
 pub(super) enum Failure {
-    /// The source is silent or slow, or no longer has a table of the checkpoint.
+    /// The source is silent, or no longer has a table of the checkpoint.
     Source,
+    /// The source is far slower than another voter.
+    Slow,
     /// The source has sent a corrupt table, or an invalid reply.
     Corrupt,
     /// The source's checkpoint is too old to be worth copying.
@@ -273,7 +275,7 @@ impl<'a> Pass<'a> {
         let context = &self.shared.context;
         for attempt in 1..=ATTEMPTS {
             if self.abandons_slow_source && is_slow(self.shared, self.source) {
-                break;
+                return Err(Failure::Slow);
             }
             match context.env.timeout(FIRST_WAIT * attempt, self.call(request)).await {
                 Some(Reply::Refused) => break,

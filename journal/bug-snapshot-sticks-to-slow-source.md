@@ -1,0 +1,11 @@
+# A voter went on copying its snapshot from a sick one
+
+**How it showed.** In a random run of the simulator, one of three voters needed a snapshot, and began to copy it from a voter whose disk was slow by fits. The majority needed it, and it served nothing for over 20 s, although the third voter was sound.
+
+**Cause.** A pass ends when its source is far slower than another voter. The source is then given up once it has given no table for 5 s, or for longer if much has been copied. This one gave a table in nearly every pass.
+
+**Fix.** A table from a pass that ended for slowness does not renew that wait. The run then finishes its copy in 6 s.
+
+**Cost.** What has been copied from such a source is copied again from another.
+
+**Test.** `a_source_whose_disk_is_slow_again_and_again_is_given_up`.
