@@ -101,6 +101,7 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 **Lost or altered data**
 
 - [A set took writes in old data directories beneath its mount points](bug-used-mount-points.md)
+- [Voters took values in old data directories until they had caught up](bug-old-voters-trust-their-labels.md)
 - [`cluster up` deleted the data of a cluster whose creation had been interrupted](bug-cluster-up-deleted-used-directories.md)
 - [A copy of a cluster, configured with other addresses, joined the original](bug-a-copy-joined-the-original.md)
 - [A failed drive that returned made its server delete the good shares that had replaced its own](bug-rotten-drive-displaces-repair.md)

@@ -7,7 +7,7 @@ The servers rejoined from the directories that were left there, the set took wri
 
 **Fix.** The replicated state says so. At each start, a server that has the newest label gives it a higher number, and records that with a `Label` record before it counts as `up`. A label with a lower number counts as none.
 A server without a label records nothing. So the real disks are still current after a whole set has started without them, which is why the incarnation could not serve as that number.
-A server outside the first set now waits for a linearizable view of the state before it takes shares. A voter does not, but a voter whose whole directory is old has an old Raft log, and more than F of those are [beyond the bound](old-disks.md).
+A server outside the first set now waits for a linearizable view of the state before it takes shares. A voter does not, but [counts its label as unchecked](bug-old-voters-trust-their-labels.md) until it has caught up.
 
 **What no rule can tell.** If directories are copied and the very next start is on the originals, those are the current ones, and the copies are old disks. The set closes when they are mounted.
 

@@ -1,9 +1,13 @@
 //! A whole set starts before its disks are mounted. Whatever it stored meanwhile would be hidden by them.
 
+use std::cell::Cell;
 use std::fs;
 use std::path::PathBuf;
+use std::time::Duration;
 
+use futures::future::{join, join_all};
 use shardwright_client::Status;
+use tokio::time::sleep;
 
 use super::{SIZES, two_sets_with_values_in_the_second, write_in_turn};
 use crate::harness::{BUCKET, Cluster, KIB, Values, files};
@@ -19,6 +23,14 @@ impl Unmounted {
         let disk = cluster.site.path(&format!("disk-{id}"));
         fs::rename(&point, &disk).unwrap();
         fs::create_dir(&point).unwrap();
+        Unmounted { point, disk }
+    }
+
+    /// A new disk with a copy of `path` in a server's data directory.
+    fn copied(cluster: &Cluster, id: usize, path: &str) -> Unmounted {
+        let point: PathBuf = cluster.data_dir(id).join(path).components().collect();
+        let disk = cluster.site.path(&format!("disk-{id}"));
+        files::copy(&point, &disk);
         Unmounted { point, disk }
     }
 
@@ -121,13 +133,7 @@ async fn write_beside_the_originals_of_moved_directories(path: &str) {
     let (mut cluster, mut values) = two_sets_with_values_in_the_second(3).await;
     let ids = cluster.set(1);
     cluster.kill(&ids);
-    let move_to_disk = |&id: &usize| {
-        let point: PathBuf = cluster.data_dir(id).join(path).components().collect();
-        let disk = cluster.site.path(&format!("disk-{id}"));
-        files::copy(&point, &disk);
-        Unmounted { point, disk }
-    };
-    let disks = Vec::from_iter(ids.iter().map(move_to_disk));
+    let disks = Vec::from_iter(ids.iter().map(|&id| Unmounted::copied(&cluster, id, path)));
     disks.iter().for_each(Unmounted::toggle);
     cluster.start(&ids);
     cluster.recovered().await;
@@ -152,6 +158,46 @@ async fn new_values_avoid_the_originals_of_data_directories_that_have_moved_to_n
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn new_values_avoid_the_originals_of_shares_that_have_moved_to_new_disks() {
     write_beside_the_originals_of_moved_directories("shares").await;
+}
+
+/// The voters beneath the mount points have old states too, in which their labels are the newest.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn voters_on_the_originals_of_their_data_directories_lose_no_values_while_they_catch_up() {
+    let mut cluster = Cluster::uncached(3).await;
+    cluster.recovered().await;
+    cluster.kill(&cluster.all());
+    let disks = [1, 2].map(|id| Unmounted::copied(&cluster, id, ""));
+    disks.iter().for_each(Unmounted::toggle);
+    cluster.start(&cluster.all());
+    cluster.recovered().await;
+
+    cluster.kill(&cluster.all());
+    disks.iter().for_each(Unmounted::toggle);
+    cluster.start(&cluster.all());
+    // A value may be taken before the last server is there, if the sound one gets all of it.
+    let (client, has_closed) = (cluster.at(0), Cell::new(false));
+    let write = async |writer| {
+        let mut taken = Vec::new();
+        while !has_closed.get() {
+            let key = format!("{writer}-{}", taken.len());
+            match client.put(BUCKET, &key, vec![7; 100 * KIB]).await {
+                Ok(_) => taken.push(key),
+                Err(_) => sleep(Duration::from_millis(10)).await,
+            }
+        }
+        taken
+    };
+    let close = async {
+        cluster.until(0, "the set to close", is_closed).await;
+        has_closed.set(true);
+    };
+    let (taken, ()) = join(join_all((0..4).map(write)), close).await;
+
+    mount(&mut cluster, 0, disks.into()).await;
+    for key in taken.concat() {
+        let read = cluster.client().get(BUCKET, &key).await;
+        assert!(read.is_ok_and(|found| found.is_some()), "{key} has been lost");
+    }
 }
 
 /// With no values to repair, nothing but the label shows that the disks are missing.

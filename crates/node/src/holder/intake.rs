@@ -115,7 +115,8 @@ impl Holder {
         purpose: Purpose,
         reply: impl FnOnce(Reply) + Send + 'static,
     ) {
-        let is_closed = !self.label.is_there() && self.context.peers.set_health().is_closed();
+        let is_doubtful = self.label.is_unchecked() || !self.label.is_there();
+        let is_closed = is_doubtful && self.context.peers.set_health().may_be_closed();
         let is_unwanted = {
             let planner = self.planner.lock();
             // An orphan could still commit, if its gateway follows another history.

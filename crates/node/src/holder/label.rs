@@ -37,7 +37,7 @@ const INTERVAL: Duration = Duration::from_millis(250);
 const PEERS_NOTICE: Duration = Duration::from_secs(2);
 /// The note in the data directory that holds an [`Unlabelled`].
 const UNLABELLED: &str = "unlabelled";
-/// The note in the data directory that holds the number of the newest label. A voter takes shares
+/// The note in the data directory that holds the number of the newest label. A voter may take shares
 /// before it has caught up with the state, and until then it goes by this.
 const LABELLED: &str = "labelled";
 
@@ -62,6 +62,7 @@ pub(crate) struct Label {
     /// The highest number that the data directory knew of at the start.
     first_number: u64,
     is_there: AtomicBool,
+    is_unchecked: AtomicBool,
     is_unrecorded: AtomicBool,
 }
 
@@ -69,6 +70,19 @@ impl Label {
     /// Whether `shares/` has the newest label.
     pub(super) fn is_there(&self) -> bool {
         self.is_there.load(Ordering::Relaxed)
+    }
+
+    /// Whether the label has been compared only with a state that may be as old as itself.
+    pub(super) fn is_unchecked(&self) -> bool {
+        self.is_unchecked.load(Ordering::Acquire)
+    }
+
+    /// Compares the label with the number in a current state. This comes before it is renewed.
+    pub(super) fn check(&self, recorded: u64) {
+        if recorded > self.first_number {
+            self.is_there.store(false, Ordering::Relaxed);
+        }
+        self.is_unchecked.store(false, Ordering::Release);
     }
 
     /// Whether this run has yet to outdate the labels of the directories that earlier ones used.
@@ -137,7 +151,12 @@ pub(crate) fn examine(context: &Context) -> Result<Label, Stop> {
             confirm(context, number)?;
         }
     }
-    Ok(Label { first_number: number, is_there: is_there.into(), is_unrecorded: true.into() })
+    Ok(Label {
+        first_number: number,
+        is_there: is_there.into(),
+        is_unchecked: context.identity.is_voter().into(),
+        is_unrecorded: true.into(),
+    })
 }
 
 /// Compares the label with the state before the server takes any share, and starts to keep it.
@@ -185,10 +204,10 @@ impl Keeper {
                 Some(true) if !self.has_had_label => {
                     return Err(Stop::Restart("the disk of shares/ has been mounted".into()));
                 }
-                Some(true) => {
+                Some(true) if has_caught_up => {
                     label.is_there.store(true, Ordering::Relaxed);
                     self.missed_at = None;
-                    if has_caught_up && !self.is_renewed {
+                    if !self.is_renewed {
                         self.renew(&set_view).await;
                     }
                 }

@@ -162,6 +162,7 @@ impl Holder {
             // An old checkpoint lists packs that have since died and floors that have since
             // fallen. Repairing by it would be safe, but wasted.
             holder.await_table(order.current().await.applied).await;
+            holder.label.check(order.set_view().labels.of(holder.context.identity.me));
             holder.planner.lock().caught_up();
             holder.caught_up.store(true, Ordering::Relaxed);
             let (repairer, its_order) = (holder.clone(), order.clone());
@@ -309,6 +310,7 @@ impl Holder {
         // Each of the N servers holds 1/K of the dead bytes that this one will compact, and N/K is
         // about 2.
         let due_on_disk = 2 * compaction.due_bytes;
+        let is_label_unchecked = self.label.is_unchecked();
         let has_lost_shares = !self.label.is_there();
         let recovering = !self.caught_up.load(Ordering::Relaxed)
             || planner.is_recovering()
@@ -359,6 +361,7 @@ impl Holder {
         Report {
             status,
             serving: true,
+            is_label_unchecked,
             doubts,
             headroom,
             has_refused,

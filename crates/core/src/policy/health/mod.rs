@@ -59,6 +59,8 @@ pub struct PeerHealth {
     pub is_faulty: bool,
     /// Its `shares/` has no label, so a disk that is mounted late may hide what it stores.
     pub has_lost_shares: bool,
+    /// It has yet to compare its label with a current state, and may then find that it has none.
+    pub is_label_unchecked: bool,
     /// Its room for shares.
     pub headroom: Headroom,
     /// The Raft index at which it has no share left to repair, prune or drop, if it has reached
@@ -75,6 +77,10 @@ impl PeerHealth {
                 Work::Optional => !self.is_slow_or_leaving,
                 Work::UpToDate => !self.is_lagging && !self.is_faulty,
             }
+    }
+
+    fn has_checked_label(&self) -> bool {
+        !self.has_lost_shares && !self.is_label_unchecked
     }
 
     fn takes(&self, purpose: Purpose, bytes: u64) -> bool {
@@ -173,9 +179,14 @@ impl SetHealth {
         self.count(|server| server.is_serving && server.has_lost_shares) > self.shape.faults()
     }
 
-    /// Whether more than F servers are up that have not lost their shares.
+    /// Whether the set may turn out to be closed, once every server has checked its label.
+    pub fn may_be_closed(&self) -> bool {
+        self.count(|server| server.is_serving && !server.has_checked_label()) > self.shape.faults()
+    }
+
+    /// Whether more than F servers are up that are known not to have lost their shares.
     pub fn has_labelled_majority(&self) -> bool {
-        self.count(|server| server.is_serving && !server.has_lost_shares) > self.shape.faults()
+        self.count(|server| server.is_serving && server.has_checked_label()) > self.shape.faults()
     }
 
     /// How suitable the set is for new packs.

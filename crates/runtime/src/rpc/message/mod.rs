@@ -124,6 +124,8 @@ pub struct Report {
     pub status: NodeStatus,
     /// It has loaded its data directory, and accepts shares.
     pub serving: bool,
+    /// It has yet to compare the label of its `shares/` with a current state.
+    pub is_label_unchecked: bool,
     /// How many of its [doubts](crate::rpc::peers::Peers::doubts) its state allows for.
     pub doubts: u64,
     /// It is a voter, and no change of membership that concerns it is under way.

@@ -48,7 +48,7 @@ impl Report {
     fn urgent_fields(&self) -> impl PartialEq + use<> {
         let Report { status, serving, leaving, headroom, settled_at, .. } = self;
         let room = (headroom.room(), headroom.admits(Purpose::Write));
-        let state = (status.state, status.slow, status.has_lost_shares);
+        let state = (status.state, status.slow, status.has_lost_shares, self.is_label_unchecked);
         (state, *serving, *leaving, room, *settled_at, self.unheard.clone())
     }
 }
@@ -152,6 +152,7 @@ impl Peers {
             is_compactor_stalled: report.is_compactor_stalled,
             is_faulty: report.status.fault.is_some(),
             has_lost_shares: report.status.has_lost_shares,
+            is_label_unchecked: report.is_label_unchecked,
             headroom: report.headroom,
             balanced_at: report.balanced_at,
         };
