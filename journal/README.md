@@ -246,6 +246,8 @@ The host was noisy. In the one quiet pair of runs, p99 went from 191 to 197 ms f
 **Hangs, and repair that does not end**
 
 - [A stream of slow uploads into another set failed completely](bug-live-guest-is-fenced.md)
+- [A pack that could no longer commit kept other writes out](bug-dead-pack-holds-the-window.md)
+- [Bulk uploads were refused halfway for newer ones, and none ended](bug-bulk-uploads-refuse-each-other.md)
 - [One slow or hung disk kept all returning servers `recovering`, and stopped pruning](bug-repair-waits-for-idle-server.md)
 - [A bad sector in the index or the Raft log stopped its server at every start](bug-unreadable-index-stops-server.md)
 - [A server that waited for a leader said only that it was starting](bug-start-without-leader-unexplained.md)

@@ -141,20 +141,31 @@ impl WriteAdmission {
         self.count_wait(WriteClass::Live, 0, begin).await
     }
 
-    /// Refuses a bulk write if its principal's queued ones have their share of the memory already.
-    fn join_bulk_queue(&self, client: Client, memory_bytes: u64) -> Result<fair::Permit> {
+    /// A place for a bulk write, unless its principal's queued ones have their share of the memory already.
+    fn join_bulk_queue(&self, client: Client, memory_bytes: u64) -> Option<fair::Permit> {
         let mut place = self.bulk_queue_memory.permit(client);
-        place.try_grow(memory_bytes).then_some(place).ok_or(Error::Overloaded)
+        place.try_grow(memory_bytes).then_some(place)
     }
 
-    /// Waits until a pack of `bytes`, which has begun to arrive, may be taken in.
+    /// Waits until a pack of `bytes`, which has begun to arrive, may be taken in. Its upload
+    /// holds `memory_bytes` meanwhile.
     async fn admit(
         &self,
         client: Client,
         class: WriteClass,
         bytes: usize,
+        memory_bytes: u64,
         is_first_pack: bool,
     ) -> Result<Permit> {
+        // A full queue refuses only new uploads. If it refused those that are under way, a steady
+        // stream of new ones would let none end.
+        let place = match class {
+            WriteClass::Live => None,
+            WriteClass::Bulk if is_first_pack => {
+                Some(self.join_bulk_queue(client, memory_bytes).ok_or(Error::Overloaded)?)
+            }
+            WriteClass::Bulk => self.join_bulk_queue(client, memory_bytes),
+        };
         // An import that began at full speed would fill the queues before its first pack had measured them.
         if class == WriteClass::Bulk
             && !self.write_classes().bulk
@@ -164,7 +175,8 @@ impl WriteAdmission {
         }
         let admit = async {
             let permit = self.queue(class).limiter.wait_for(client, bytes).await;
-            if class == WriteClass::Bulk {
+            // One that found the queue full must not wait for memory, since those in the queue hold it.
+            if place.is_some() {
                 self.memory.until_within(client, BULK_PERCENT).await;
             }
             permit

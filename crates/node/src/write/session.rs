@@ -226,6 +226,15 @@ impl Ticket {
         self.session.release()
     }
 
+    /// A test of whether the batch may still commit: its ticket is held, and its session goes on.
+    pub(super) fn may_commit(&self) -> impl Fn() -> bool + use<> {
+        let (session, sequence) = (self.session.clone(), self.id.sequence);
+        move || {
+            let batches = session.batches.lock();
+            !batches.is_over && batches.open.contains(&sequence)
+        }
+    }
+
     /// Marks the session as closed after this batch was fenced, so that later batches use a new
     /// one.
     pub(super) fn fenced(&self) {

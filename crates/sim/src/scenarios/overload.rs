@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use shardwright_api::{Command, Condition, Key, ListRequest, Name, Result, Service};
+use shardwright_api::{Command, Condition, Key, ListRequest, Name, Result, Service, WriteClass};
 use shardwright_env::Lane;
 use shardwright_node::Settings;
 
@@ -58,6 +58,30 @@ fn nor_do_those_that_could_each_have_only_a_part_of_their_value() {
     let settings =
         Settings { pack_bytes: 64 << 10, write_memory_bytes: 256 << 10, ..Settings::default() };
     run(3, settings, |cluster| all_get_through(cluster, 64, 60 << 10));
+}
+
+/// Otherwise each upload is refused halfway for the next, and none ever ends.
+#[test]
+fn a_bulk_upload_that_is_under_way_is_not_refused_for_those_that_queue_behind_it() {
+    const VALUE: Value = Value { seed: 1, size: 256 };
+    let settings = Settings { pack_bytes: 64, write_memory_bytes: 5128, ..Settings::default() };
+    run(3, settings, |cluster| async move {
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        let node = cluster.process(0).expect("it runs").1;
+        let upload = node.upload_as(Default::default(), Some(VALUE.size), Some(WriteClass::Bulk));
+        let mut upload = upload.await.unwrap();
+        upload.push(VALUE.bytes().slice(..64)).await.unwrap();
+        let go_on = async {
+            cluster.sleep(Duration::from_millis(100)).await;
+            upload.push(VALUE.bytes().slice(64..)).await?;
+            let (key, attributes) = (key(VALUE), VALUE.attributes());
+            upload.finish(Command::Put { key, attributes, condition: Condition::Always }).await
+        };
+        let newcomer = put(&cluster, 0, Value { seed: 2, ..VALUE }, true);
+        let outcomes = futures::join!(go_on, newcomer);
+        assert!(matches!(outcomes, (Ok(_), Ok(_))), "the uploads get {outcomes:?}");
+    });
 }
 
 #[test]

@@ -1,18 +1,20 @@
-//! Scenarios of clients that write slowly while memory is scarce.
+//! Scenarios of clients that write slowly while memory is scarce, or that give up.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use shardwright_api::{Command, Condition, Error, Key, Name, Refusal, Service, Span, Upload};
+use shardwright_env::Lane;
 use shardwright_node::{Node, Settings};
 
-use super::lasting::run;
-use super::{until, wipe};
+use super::lasting::{end_disk_stalls, run};
+use super::{admission, until, wipe};
 use crate::check;
 use crate::client::PERMANENT_BUCKET;
 use crate::cluster::Cluster;
 use crate::history::Value;
+use crate::network::{Link, both_ways};
 
 const SEGMENT: Value = Value { seed: 1, size: 1024 };
 const SPILL_BYTES: usize = 300;
@@ -84,5 +86,52 @@ fn a_spilled_upload_is_refused_if_a_disk_is_lost_meanwhile() {
         assert!(matches!(&outcome, Err(Error::Unavailable(why)) if why.contains("disk was lost")));
         let found = node.get(Default::default(), &Name::Key(key()), None).await;
         assert!(matches!(found, Err(Error::Refused(Refusal::NoSuchKey))));
+    });
+}
+
+/// The pack is not covered before its batch is released, and after that no server takes it.
+#[test]
+fn a_pack_of_an_abandoned_upload_does_not_keep_other_writes_out() {
+    let settings = Settings { pack_bytes: 64, dispersal_bytes: 1, ..Settings::default() };
+    run(3, settings, |cluster| async move {
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        let links = [1, 2].map(|to| Link { from: 0, to, lane: Lane::Write });
+        cluster.network.stall(&links);
+        let node = cluster.process(0).expect("it runs").1;
+        let mut upload = node.upload(Default::default(), Some(SEGMENT.size)).await.unwrap();
+        upload.push(SEGMENT.bytes().slice(..100)).await.unwrap();
+        cluster.sleep(Duration::from_millis(10)).await;
+        drop(upload);
+        cluster.sleep(Duration::from_millis(1500)).await;
+        cluster.network.stall(&[]);
+        let began = cluster.world.now();
+        admission::put(&cluster, 0, Value { seed: 2, size: 10 }, false).await.unwrap();
+        let took = cluster.world.now() - began;
+        assert!(took < Duration::from_secs(4), "a write takes {took:?}");
+    });
+}
+
+#[test]
+fn nor_does_a_pack_whose_session_has_been_closed() {
+    let settings = Settings { pack_bytes: 64, dispersal_bytes: 1, ..Settings::default() };
+    run(3, settings, |cluster| async move {
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        let node = cluster.process(0).expect("it runs").1;
+        let mut upload = node.upload(Default::default(), Some(SEGMENT.size)).await.unwrap();
+        upload.push(SEGMENT.bytes().slice(..100)).await.unwrap();
+        cluster.sleep(Duration::from_secs(1)).await;
+        let links = both_ways(&[0], &[1, 2]);
+        cluster.network.cut(&links);
+        cluster.sleep(Duration::from_secs(120)).await;
+        cluster.network.heal(&links);
+        check::recovers(&cluster).await;
+        upload.push(SEGMENT.bytes().slice(100..150)).await.unwrap();
+        let began = cluster.world.now();
+        admission::put(&cluster, 0, Value { seed: 2, size: 10 }, false).await.unwrap();
+        let took = cluster.world.now() - began;
+        assert!(took < Duration::from_secs(4), "a write takes {took:?}");
+        assert!(matches!(upload.finish(put()).await, Err(Error::Unavailable(_))));
     });
 }
