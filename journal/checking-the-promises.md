@@ -2,8 +2,8 @@
 
 Three checks in a row passed while data could be lost, because they lacked the right request or fault. So [the promises](../tests/blackbox/PROMISES.md) were listed afresh and frozen, and the black-box
 checker gained conditional reads and 27 [drills](../tests/blackbox/PROMISES.md#drills), by someone who wrote none of the server. Another 16 drills came later. This entry has what it found, with every server as its own process.
-All runs were on four to eight cores of a very busy machine, so the load was light. `678a4b7` and `ef2b930` were release builds, and those between had assertions on.
-[The latest check](#the-check-of-ef2b930) comes last.
+All runs were on four to eight cores of a very busy machine, so the load was light. `678a4b7`, `ef2b930` and `286cfd6` were release builds, and those between had assertions on.
+[The latest check](#the-check-of-286cfd6) comes last.
 
 ## Random faults
 
@@ -171,3 +171,53 @@ These runs broke only O12 and E3. The open bugs in the table above were still op
 | [A recovery acknowledged a dead append](bug-recovery-acknowledges-dead-append.md), and [a repeat trusted an MD5](bug-repeat-trusts-md5.md) | P5 O10 |
 | [A very late write stayed in the mirror's copy](bug-mirror-very-late-write.md) | R1 R2 |
 | Repair stood still behind a slow link that was not paced | D3 |
+
+## The check of `286cfd6`
+
+Every seed was new. No run lost data, and none found a new bug.
+
+| checker | seed | servers | faults | requests | violations |
+|---|---|---|---|---|---|
+| `run` | 5201 | 25, with drives and 12 down | those of seed 4102, by the same command; it settled at 2.005 times its 2.9 GB | 152,077 | none |
+| `run` | 5205 | 25, with no caches and 12 down | an old disk; a rotten log; a lost disk found; interrupted snapshots; restarts beside 12 slow disks, crash loops or few links; lost shares during uploads; hidden logs | 161,981 | none |
+| `run` | 5206 | 2 sets of 5, with drives and no caches | drives unmounted, swapped and retired; no indexes; leaders killed and paused; all killed; old disks | 114,299 | none |
+| the second recorder | 5203, 5204 | 3 in each of 3 sets, with sets added and drained | wrong clocks, kills, pauses, old and empty disks, rot, one-way and lossy links, over F down | 77,953 | none |
+| the 43 drills | 5202 | 3 or 5 in a set | | 286,788 | O12, [as known](bug-recovery-reuses-positions.md) |
+| downloads over TLS 1.2 and 1.3 | | 3 | kept-alive connections with up to 20 pipelined reads and writes, sent in fragments; 60 readers that stalled for up to 22 s, and 300 that never read | 9,240, with 1.9 GB compared | none |
+
+The same 254 core tests of ceph/s3-tests pass as before.
+
+A first run of seed 5203 is not counted. The shell that had started it ended, and two paused voters died of SIGHUP at that moment, as a paused `sleep` does when it is started in the same way. The recorder started them again
+but still took them for paused, and so reported the answers of the next second as given without a majority.
+
+All 74 cases that first showed the bugs passed. Two of them prove less than that suggests:
+
+- **The recovery that applied a dead entry** no longer gets that entry into the leader's log, since a leader that is alone appends nothing. When the followers' logs hang instead, only the leader has the entry.
+  Then `678a4b7` loses the older value, and this build keeps it. `recover_from_one_voter` already works in that way.
+- **The server beside its clone** passes only if the clone is the one that stops, and either may. The clone listens at an address that no other server knows. The voters cannot dial it, so `--wait-up` rightly reports broken links,
+  as it does if the original never wakes. It succeeded at once when the known address was forwarded to the same process. In six runs in which the clone survived and was moved there, nothing was lost.
+
+A promise that a known issue breaks counts as broken. Only O12 was broken by these runs.
+
+| verdict | count | promises |
+|---|---|---|
+| held | 110 | all others |
+| **broken** | 18 | B1 B2 B3 B5 B7 B10 D4 D5 D10 C1 O1 O12 A3 K2 M1 S14 R1 R2 |
+| not checked | 5 | I1 I2 I3 I4 I5; the checks by hand were not repeated |
+
+| bug | promises |
+|---|---|
+| [A server that goes back for a moment](bug-brief-resumption-forks.md) | B1 B2 B3 B7 B10 D4 C1 O1 M1 |
+| [Many miscoded shares of one pack](bug-many-miscoded-shares-of-one-pack.md) | B1 D5 A3 |
+| [A recovery reuses positions](bug-recovery-reuses-positions.md) | O12 |
+| [Another store's very late write](bug-mirror-complete-before-late-write.md) | R1 R2 |
+| [A balancer drops pipelined writes](bug-balancer-drops-pipelined-writes.md) | S14 |
+| [Long keys with four down](bug-long-keys-with-four-down.md) | B5 K2 |
+| Found by others, and fixed after this build: [voters in old data directories](bug-old-voters-trust-their-labels.md) | B1 D10 |
+| Likewise: [a dead pack](bug-dead-pack-holds-the-window.md) and [bulk uploads](bug-bulk-uploads-refuse-each-other.md) kept writes out | A3 |
+
+Seventeen that were broken at `ef2b930` now hold: D3 D12 O10 A2 M3 M5 P1 P2 P5 P7 P8 R4 E2 E3 T1 T3 T7. None that held is broken. Most of their bugs were found by review, and the schedules of those were not repeated here;
+for them the evidence is each fix's own test.
+
+[The leader's extra round trip](bug-resumed-leader-killed-at-once.md) broke no promise on time. The list has none on latency, and its limits held: after a restart beside 12 slow disks, the slowest of the four timed, a write took 11.6 s of the 20 allowed.
+The README's figures for latency were not measured again.
