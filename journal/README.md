@@ -271,6 +271,7 @@ Every write now takes [one more round trip](bug-resumed-leader-killed-at-once.md
 - [Behind a slow link that was not paced, repair stood still](bug-repair-stalls-on-an-unpaced-link.md)
 - [A server that counted as a failure got only a tenth of a busy link](bug-recovering-server-got-a-tenth.md)
 - [A link of under 21 Mbit/s was sent more than its rate](bug-slow-links-were-not-paced.md)
+- [A disk that was mounted late went unnoticed, and its set stayed closed](bug-late-label-is-not-noticed.md)
 - [A voter went on copying its snapshot from a sick one](bug-snapshot-sticks-to-slow-source.md)
 - [One byte written each second kept dead space for ever](bug-trickle-keeps-dead-space.md)
 - [`settled` was said while the index was still being flushed and compacted](bug-settled-before-the-index.md)

@@ -199,9 +199,13 @@ impl Keeper {
             context.env.tick(INTERVAL).await;
             let has_caught_up = holder.caught_up.load(Ordering::Relaxed);
             let set_view = self.follow_state();
-            let number = self.number;
-            match on_disk(context, move |context| find(context, number)).await {
-                Some(true) if !self.has_had_label => {
+            let (number, has_had_label) = (self.number, self.has_had_label);
+            // After a crash, the label that is late may have a number which was never noted.
+            let look = move |context: &Context| {
+                Some(find(context, number)? || !has_had_label && highest_number(context) > number)
+            };
+            match on_disk(context, look).await {
+                Some(true) if !has_had_label => {
                     return Err(Stop::Restart("the disk of shares/ has been mounted".into()));
                 }
                 Some(true) if has_caught_up => {

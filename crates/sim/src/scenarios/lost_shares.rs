@@ -88,3 +88,24 @@ fn a_value_whose_shares_are_gone_is_reported_and_listed() {
         assert_eq!(page.values.iter().find(is_ours).map(|value| value.state), Some(Loss::Gone));
     });
 }
+
+/// Two of three servers crash between raising their labels' numbers and noting that. Their disks are
+/// then late.
+#[test]
+fn a_late_disk_is_noticed_although_its_label_is_newer_than_any_that_was_noted() {
+    run(3, Default::default(), |cluster| async move {
+        check::recovers(&cluster).await;
+        let labels = [1, 2].map(|id| {
+            cluster.stop(id, End::PowerCut);
+            let mut paths = cluster.disk(id).files().into_iter().map(|(path, _)| path);
+            let label = paths.find(|path| path.ends_with(".label")).expect("it has a label");
+            cluster.disk(id).move_file(&label, "shares/away");
+            cluster.server(id).missed_shares = true;
+            cluster.start(id);
+            (id, label.replace(".label", "0.label"))
+        });
+        cluster.sleep(Duration::from_secs(5)).await;
+        labels.iter().for_each(|(id, label)| cluster.disk(*id).move_file("shares/away", label));
+        check::recovers(&cluster).await;
+    });
+}
