@@ -15,6 +15,12 @@ async fn connections_between_sets_are_opened_on_demand_and_closed_again() {
     let scene = Scene::new(&[&UNCACHED[..], &[("other_set_idle_ms", 15_000)]].concat()).await;
     let (cluster, reader) = (&scene.cluster, scene.one_of(2));
     let name = scene.put_in(1, 300 * KIB).await;
+    // That has asked for the status, which has the links tried in the background.
+    eventually("the links to be tried", async || {
+        ensure!(connections(cluster, &cluster.set(1), &cluster.set(2)) > 0);
+        Ok(())
+    })
+    .await;
     let until_none = async || {
         eventually("the sets to have no connection", async || {
             let count = connections(cluster, &cluster.set(1), &cluster.set(2));
