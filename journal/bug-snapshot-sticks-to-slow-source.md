@@ -4,8 +4,8 @@
 
 **Cause.** A pass ends when its source is far slower than another voter. The source is then given up once it has given no table for 5 s, or for longer if much has been copied. This one gave a table in nearly every pass.
 
-**Fix.** A table from a pass that ended for slowness does not renew that wait. The run then finishes its copy in 6 s.
+**Fix.** Of the passes that end for slowness, only the first renews that wait. At first none did, and one slow moment then threw away a long copy.
 
 **Cost.** What has been copied from such a source is copied again from another.
 
-**Test.** `a_source_whose_disk_is_slow_again_and_again_is_given_up`.
+**Tests.** `a_source_whose_disk_is_slow_again_and_again_is_given_up` and `a_source_whose_disk_is_slow_once_late_in_a_copy_is_kept`.

@@ -266,6 +266,28 @@ fn a_source_whose_disk_is_slow_again_and_again_is_given_up() {
 }
 
 #[test]
+fn a_source_whose_disk_is_slow_once_late_in_a_copy_is_kept() {
+    lasting::run(
+        5,
+        Settings { snapshot_bytes_per_s: 4000, ..slow_copies() },
+        |cluster| async move {
+            lasting::end_disk_stalls(&cluster);
+            fill(&cluster, 0).await;
+            let receiver = follower(&cluster);
+            wipe(&cluster, receiver);
+            until(&cluster, || progress(&cluster, receiver).is_some()).await;
+            cluster.sleep(Duration::from_secs(10)).await;
+            let source = progress(&cluster, receiver).expect("the copy takes longer").source.into();
+            cluster.server(source).timing.lock().disk_delay = Duration::from_millis(800);
+            cluster.sleep(Duration::from_secs(2)).await;
+            cluster.server(source).timing.lock().disk_delay = Duration::ZERO;
+            until(&cluster, || progress(&cluster, receiver).is_none()).await;
+            assert_eq!(counted(SOURCES_GIVEN_UP), 0);
+        },
+    );
+}
+
+#[test]
 fn a_receiver_whose_disk_fills_waits_and_says_why() {
     lasting::run(5, slow_copies(), |cluster| async move {
         copy(&cluster, Limit::Always(1.4), async |Halfway { receiver, index_bytes, .. }| {

@@ -101,11 +101,20 @@ struct Source {
     last_pass_bytes: Option<u64>,
     /// How many passes have met a corrupt table or an invalid reply.
     corrupt_passes: u32,
+    /// Whether a pass has ended because it was slow.
+    was_slow: bool,
 }
 
 impl Source {
     fn new(server: ServerId, least: u64, now: Moment) -> Source {
-        Source { server, least, useful_at: now, last_pass_bytes: None, corrupt_passes: 0 }
+        Source {
+            server,
+            least,
+            useful_at: now,
+            last_pass_bytes: None,
+            corrupt_passes: 0,
+            was_slow: false,
+        }
     }
 }
 
@@ -129,8 +138,11 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<Fetched>, Stop> {
         let earlier = whole.take();
         let outcome = pass.run(from.least, earlier.as_ref(), || room_wait = None).await;
         let bytes = pass.stored_bytes;
-        // A slow source gives a table now and then, which is no reason to wait for it any longer.
-        if bytes > 0 && !matches!(outcome, Err(Failure::Slow)) {
+        // A source that is slow again and again gives a table now and then, which is no reason to
+        // wait for it any longer.
+        let is_slow_again =
+            matches!(outcome, Err(Failure::Slow)) && std::mem::replace(&mut from.was_slow, true);
+        if bytes > 0 && !is_slow_again {
             from.useful_at = env.now();
         }
         let min_timeout = match outcome {
