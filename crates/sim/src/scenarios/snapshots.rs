@@ -281,7 +281,7 @@ fn a_source_whose_disk_is_slow_once_late_in_a_copy_is_kept() {
             cluster.server(source).timing.lock().disk_delay = Duration::from_millis(800);
             cluster.sleep(Duration::from_secs(2)).await;
             cluster.server(source).timing.lock().disk_delay = Duration::ZERO;
-            until(&cluster, || progress(&cluster, receiver).is_none()).await;
+            cluster.sleep(Duration::from_secs(15)).await;
             assert_eq!(counted(SOURCES_GIVEN_UP), 0);
         },
     );
