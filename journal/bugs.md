@@ -704,8 +704,8 @@ there after the entry has been taken back. The tests now read the log as a resta
 **`an_old_leader_of_twenty_five_that_reaches_a_single_peer_holds_up_no_restart` failed in two of three runs of the whole suite, and never alone.** For 15 s no server reached any other through the test's proxy. The proxy runs in the tests' process, which has grown to 1.6 GB by then.
 Every server that any test started forked that process, and its threads were seen waiting for the lock on its memory map. The harness now starts programs without a fork. The test is as it was, and shares the machine with the others.
 
-**`connections_between_sets_are_opened_on_demand_and_closed_again` found connections that nobody was using.** Its own request for the status now has [the links between sets tried](bug-links-between-sets-are-not-counted.md) in the background.
-On a busy machine the test saw no connection before that had begun, and then took those for the read's. It now waits until they have been opened, and then until they have been closed. What it asserts is unchanged.
+**`connections_between_sets_are_opened_on_demand_and_closed_again` once found four connections that nobody was using.** Its own requests for health and the status now have [the links between sets tried](bug-links-between-sets-are-not-counted.md) in the background.
+It must have seen no connection either before those were opened, or in a faulty reading of the kernel's table while they were being closed; we do not know which. It now has all links tried, sees the connections, and waits for three readings without any. Its assertions are unchanged.
 
 ## Seen and not yet fixed
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use anyhow::ensure;
+use shardwright_client::Links;
 
 use super::Scene;
 use crate::harness::{Cluster, KIB, UNCACHED, eventually};
@@ -12,19 +13,21 @@ const ESTABLISHED: &str = "01";
 
 #[tokio::test]
 async fn connections_between_sets_are_opened_on_demand_and_closed_again() {
-    let scene = Scene::new(&[&UNCACHED[..], &[("other_set_idle_ms", 15_000)]].concat()).await;
+    let mut scene = Scene::new(&[&UNCACHED[..], &[("other_set_idle_ms", 15_000)]].concat()).await;
+    scene.cluster.recovered().await;
     let (cluster, reader) = (&scene.cluster, scene.one_of(2));
     let name = scene.put_in(1, 300 * KIB).await;
-    // That has asked for the status, which has the links tried in the background.
-    eventually("the links to be tried", async || {
-        ensure!(connections(cluster, &cluster.set(1), &cluster.set(2)) > 0);
-        Ok(())
-    })
-    .await;
+    // Asking for health or the status has the links tried in the background. Connections that are
+    // opened now outlast those.
+    cluster.client().checked_status(Links::All).await.unwrap();
+    assert!(connections(cluster, &cluster.set(1), &cluster.set(2)) > 0);
     let until_none = async || {
         eventually("the sets to have no connection", async || {
-            let count = connections(cluster, &cluster.set(1), &cluster.set(2));
-            ensure!(count == 0, "they have {count}");
+            // The kernel's table can miss a socket while others are being closed.
+            for _ in 0..3 {
+                let count = connections(cluster, &cluster.set(1), &cluster.set(2));
+                ensure!(count == 0, "they have {count}");
+            }
             Ok(())
         })
         .await;
