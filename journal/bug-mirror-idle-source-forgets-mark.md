@@ -4,8 +4,8 @@
 
 **Cause.** The mirror took a new [mark](bug-mirror-trimmed-old-disks.md) only after a write, and a cluster remembers only its last 1,024 epochs.
 
-**Fix.** It also takes one when the leader has changed and the Raft log has grown by 256 entries.
+**Fix.** At first it also took one after a change of leader. Its mark is now [pinned](bug-mirror-resumed-source.md), and so needs no epoch to be remembered.
 
-**Cost.** Old disks from before such a mark stop the mirror, even if they lack no write.
+**Cost.** That of the pins.
 
-**Test.** `a_mark_is_renewed_by_a_write_and_before_an_idle_source_can_forget_it`. The restarts take five minutes, so they were run by hand.
+**Test.** `a_pinned_mark_outlasts_any_number_of_leaders_but_not_of_readers`.

@@ -9,11 +9,10 @@ A running mirror could also put a key's old value into the copy before it had re
 **Fix.** Clients can ask for [a mark](../docs/http.md#marks) of the history, and whether the history continues from an earlier one. The answer comes from [the list of epochs](divergence.md), which no trim touches.
 The mirror asks between every read of the source and acting on it, and syncs the new mark first. So even after a crash, its mark covers every value in the copy. A restore asks too.
 
-A mark relies on the history having a new leader after it has gone back, as it has after any restart. If all the voters are resumed together with their memory, and their leader goes on in its term,
-then only the last line shows it, as before. We had no way to bring that about with processes.
+That relies on the history having a new leader after it has gone back, as it has after any restart. [Resumed voters](bug-mirror-resumed-source.md) need more.
 
 **Cost.** One request and one sync for each round of keys, which adds a round trip and a sync to each key's time. State from earlier versions has no mark. It is taken up if the source still has its last line,
-or the object that this line put. Otherwise nothing tells a trim from old disks, and the mirror stops until it is given `--start-over`. So it does after some 500 elections that it has missed, if that line is gone.
+or the object that this line put. Otherwise nothing tells a trim from old disks, and the mirror stops until it is given `--start-over`.
 The source must be upgraded before the mirror.
 
 **Test.** `a_mirror_stops_for_old_copies_of_the_disks_although_their_log_has_been_trimmed_since`, `a_key_that_is_on_its_way_when_the_disks_go_back_does_not_go_back_in_the_copy`

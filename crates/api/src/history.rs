@@ -2,6 +2,9 @@
 //!
 //! If all its disks are put back from old copies, a cluster keeps its id, and gives out the same
 //! positions again. The log shows that only until it is trimmed. A mark outlasts the log.
+//!
+//! Servers that are all resumed from snapshots, with their memory, even keep their leader. Only a
+//! *pinned* mark shows that: the history itself records how far its reader has got.
 
 use std::fmt;
 use std::str::FromStr;
@@ -18,6 +21,8 @@ pub struct Mark {
     pub index: u64,
     /// A hash that covers that entry's leader, and every leader before it.
     pub epoch: u64,
+    /// If it is pinned, a random number that it shares with the marks that it follows from.
+    pub reader: Option<u64>,
 }
 
 /// A cluster's history, as of some moment during the request.
@@ -26,13 +31,14 @@ pub struct History {
     /// Its end.
     pub mark: Mark,
     /// Whether it continues from the mark that was given. That is not known if none was, or if
-    /// hundreds of leaders have come and gone since.
+    /// hundreds of leaders have come and gone since, or for a pinned one thousands of readers.
     pub continues: Option<bool>,
 }
 
 impl fmt::Display for Mark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}.{}.{:016x}", self.position, self.index, self.epoch)
+        write!(f, "{}.{}.{:016x}", self.position, self.index, self.epoch)?;
+        self.reader.map_or(Ok(()), |reader| write!(f, ".{reader:016x}"))
     }
 }
 
@@ -40,9 +46,11 @@ impl FromStr for Mark {
     type Err = std::num::ParseIntError;
 
     fn from_str(text: &str) -> Result<Mark, Self::Err> {
-        let mut parts = text.splitn(3, '.');
+        let mut parts = text.splitn(4, '.');
         let mut next = |radix| u64::from_str_radix(parts.next().unwrap_or_default(), radix);
-        Ok(Mark { position: next(10)?, index: next(10)?, epoch: next(16)? })
+        let (position, index, epoch) = (next(10)?, next(10)?, next(16)?);
+        let reader = parts.next().map(|part| u64::from_str_radix(part, 16)).transpose()?;
+        Ok(Mark { position, index, epoch, reader })
     }
 }
 

@@ -178,6 +178,12 @@ pub trait Service: Send + Sync + 'static {
     /// The end of the cluster's history, and whether that continues from an earlier mark.
     async fn history(&self, from: Option<Mark>) -> Result<History>;
 
+    /// The same with a pinned mark, unless the history is not known to continue from `from`. That
+    /// may be the answer itself, if there has been no write since.
+    async fn pin_history(&self, from: Option<Mark>) -> Result<History> {
+        self.history(from).await
+    }
+
     /// One page of the values whose bytes cannot be rebuilt. `after` is the `next` of the last page.
     async fn lost(&self, after: Option<&str>) -> Result<LostPage>;
 

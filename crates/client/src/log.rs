@@ -187,6 +187,13 @@ impl<R: Route> Client<R> {
         self.route.exchange(&request).await?.json()
     }
 
+    /// The same, with a mark that also shows whether all servers have been resumed from snapshots.
+    /// It needs a key that may read all buckets.
+    pub async fn pin_history(&self, from: Option<Mark>) -> Result<History> {
+        let request = Request::new(Method::POST, "/shardwright/history").param_if("from", from);
+        self.route.exchange(&request.effect(Effect::Idempotent)).await?.json()
+    }
+
     /// The cluster as one server sees it.
     pub async fn status(&self) -> Result<Status> {
         self.route.exchange(&Request::new(Method::GET, "/shardwright/status")).await?.json()

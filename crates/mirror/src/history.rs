@@ -11,19 +11,10 @@ use crate::destination::Destination;
 use crate::state::{Known, Progress};
 use crate::stores::{Doubt, other_history};
 
-/// A cluster remembers its leaders for at least four times this many Raft entries.
-const RENEWAL_ENTRIES: u64 = 256;
-
-/// Whether an earlier mark can stand for a later one. A later one with no more writes would only make
-/// a harmless loss look like one that matters. But the source must not forget the earlier one's leader.
-pub fn will_do(earlier: Mark, later: Mark) -> bool {
-    earlier.position >= later.position
-        && (earlier.epoch == later.epoch || later.index < earlier.index + RENEWAL_ENTRIES)
-}
-
-/// Returns the end of the source's history. It fails with a [`Doubt`] unless that continues from `mark`.
+/// Returns a pinned mark of all the source's writes. It fails with a [`Doubt`] unless its history
+/// continues from `mark`.
 pub async fn confirm(source: &Client, mark: Option<Mark>) -> Result<Mark> {
-    let history = ask(source, mark).await?;
+    let history = answered(source.pin_history(mark).await)?;
     match (mark, history.continues) {
         (Some(mark), Some(false)) => Err(lacks_write(mark.position).into()),
         (Some(_), None) => Err(Doubt(format!("the source {FORGOTTEN}")).into()),
@@ -48,7 +39,7 @@ impl Proof {
         known: &Known,
         progress: &Progress,
     ) -> Result<Proof> {
-        let continues = ask(source, mark).await?.continues;
+        let continues = answered(source.history(mark).await)?.continues;
         if let (Some(mark), Some(false)) = (mark, continues) {
             return Err(lacks_write(mark.position).into());
         }
@@ -64,13 +55,33 @@ impl Proof {
     }
 }
 
+/// Like [`confirm_copy`], but the mark is pinned if the destination's key is allowed to do that.
+pub async fn pin_copy(destination: &Destination, mark: Option<Mark>) -> Result<Option<Mark>> {
+    match destination.ask(|| destination.client.pin_history(mark)).await {
+        Err(Error::Refused(_)) => confirm_copy(destination, mark).await,
+        history => judge_copy(mark, history),
+    }
+}
+
 /// Returns the end of the destination's history. It fails with a [`Doubt`] unless that continues from
 /// `mark`. An older version, or a proxy, may refuse to say, and then only samples vouch for the copy.
 pub async fn confirm_copy(destination: &Destination, mark: Option<Mark>) -> Result<Option<Mark>> {
-    let history = match destination.ask(|| destination.client.history(mark)).await {
-        Err(Error::Refused(_)) => return Ok(mark),
-        history => history.context("asking for the destination's history")?,
-    };
+    match destination.ask(|| destination.client.history(mark)).await {
+        Err(Error::Refused(_)) => Ok(mark),
+        history => judge_copy(mark, history),
+    }
+}
+
+/// Like [`confirm_copy`], between a restore's reading of the copy and its acting on that.
+pub async fn confirm_restored_copy(copy: &Client, mark: Mark) -> Result<()> {
+    match copy.history(Some(mark)).await {
+        Err(Error::Refused(refusal)) if refusal.status < 500 => Ok(()),
+        history => judge_copy(Some(mark), history).map(drop),
+    }
+}
+
+fn judge_copy(mark: Option<Mark>, history: Result<History, Error>) -> Result<Option<Mark>> {
+    let history = history.context("asking for the destination's history")?;
     let why = match (mark, history.continues) {
         (Some(_), Some(false)) => "has lost writes: its disks may be old copies",
         (Some(_), None) => FORGOTTEN,
@@ -86,11 +97,12 @@ pub fn lacks_write(position: u64) -> Doubt {
     ))
 }
 
-const FORGOTTEN: &str = "has had too many leaders since to tell whether its history is the same";
+const FORGOTTEN: &str =
+    "has had too many leaders or other mirrors since to tell whether its history is the same";
 
-async fn ask(source: &Client, mark: Option<Mark>) -> Result<History> {
-    match source.history(mark).await {
-        Err(error) if error.status() == Some(404) => {
+fn answered(history: Result<History, Error>) -> Result<History> {
+    match history {
+        Err(error) if matches!(error.status(), Some(404 | 405)) => {
             let why = "the source does not say which history it has. Upgrade it first";
             Err(anyhow!(Error::Invalid(why.into())))
         }
@@ -110,16 +122,4 @@ async fn has_line(source: &Client, line: &LogLine) -> Result<bool> {
     };
     let held = source.head_with_metadata(bucket, key).await.context("reading the source")?;
     Ok(held.is_some_and(|(it, _)| it.position == Some(line.position) && Some(it.etag) == line.etag))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_mark_is_renewed_by_a_write_and_before_an_idle_source_can_forget_it() {
-        let mark = |position, index, epoch| Mark { position, index, epoch };
-        let later = [mark(5, 9000, 1), mark(5, 20, 2), mark(6, 11, 1), mark(5, 500, 2)];
-        assert_eq!(later.map(|it| will_do(mark(5, 10, 1), it)), [true, true, false, false]);
-    }
 }

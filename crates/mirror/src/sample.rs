@@ -62,7 +62,7 @@ pub async fn check_next_page(mirror: &Mirror, copier: &Copier) -> Result<()> {
 pub async fn check_history(mirror: &Mirror, copier: &Copier) -> Result<()> {
     let Known { destination_cluster, destination_mark, .. } = *mirror.state.known.lock();
     if destination_cluster.is_some() {
-        let mark = history::confirm_copy(&copier.destination, destination_mark).await?;
+        let mark = history::pin_copy(&copier.destination, destination_mark).await?;
         mirror.state.known.lock().destination_mark = mark;
     }
     Ok(())

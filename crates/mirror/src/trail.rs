@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
@@ -41,6 +41,8 @@ pub struct Trail {
     /// There is one once a run has begun. A restore notes nothing. The lock is held until the file is
     /// synced, even if the future that took it is dropped.
     writer: Arc<tokio::sync::Mutex<Option<Writer>>>,
+    /// In a restore, the mark that the copy's history must continue from.
+    copy_mark: OnceLock<Mark>,
 }
 
 #[derive(Default)]
@@ -70,7 +72,12 @@ pub struct Recalled {
 
 impl Trail {
     pub fn new(dir: PathBuf) -> Trail {
-        Trail { dir, waiting: Mutex::default(), writer: Arc::default() }
+        Trail { dir, waiting: Mutex::default(), writer: Arc::default(), copy_mark: OnceLock::new() }
+    }
+
+    /// Begins a restore, whose source is the copy. That is asked as any source is.
+    pub fn begin_restore(&self, copy_mark: Mark) {
+        self.copy_mark.get_or_init(|| copy_mark);
     }
 
     /// Begins to take notes of the history that continues from `mark`. With `is_afresh` it forgets
@@ -113,6 +120,9 @@ impl Trail {
     }
 
     async fn commit(&self, source: &Client, note: Option<Line>) -> Result<()> {
+        if let Some(&mark) = self.copy_mark.get() {
+            return history::confirm_restored_copy(source, mark).await;
+        }
         let number = {
             let mut waiting = self.waiting.lock();
             let number = waiting.next;
@@ -138,7 +148,6 @@ impl Trail {
         };
         // Each of these callers had its answer from the source before this question is put.
         let mark = history::confirm(source, earlier).await?;
-        let mark = earlier.filter(|&earlier| history::will_do(earlier, mark)).unwrap_or(mark);
         let position = |line: &Line| if let Line::Put(_, _, at, _) = line { *at } else { 0 };
         self.waiting.lock().reach = lines.iter().map(position).fold(reach, Position::max);
         if !lines.is_empty() || earlier != Some(mark) {

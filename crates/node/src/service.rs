@@ -201,6 +201,28 @@ impl Service for Node {
         self.serve(async |server| server.order.ask(HistoryFrom(from)).await).await
     }
 
+    async fn pin_history(&self, from: Option<Mark>) -> Result<History> {
+        // The mark is taken first, so every history that has the pin has all that the mark covers.
+        let History { mark, continues } = self.history(from).await?;
+        let (reader, pinned) = match from {
+            Some(_) if continues != Some(true) => return Ok(History { mark, continues }),
+            Some(from @ Mark { reader: Some(_), .. }) if from.position == mark.position => {
+                return Ok(History { mark: from, continues });
+            }
+            Some(Mark { reader: Some(reader), index, .. }) => (reader, index),
+            _ => (self.context.env.random(), 0),
+        };
+        let pin = Action::Pin { reader, from: pinned, to: mark.index };
+        match self.serve(async |server| server.gateway.administer(pin).await).await {
+            Err(Error::Refused(Refusal::ConditionFailed)) => {
+                Ok(History { mark, continues: Some(false) })
+            }
+            done => {
+                done.map(|_| History { mark: Mark { reader: Some(reader), ..mark }, continues })
+            }
+        }
+    }
+
     async fn lost(&self, after: Option<&str>) -> Result<LostPage> {
         self.serve(async |server| server.loss_search().lost_values(after).await).await
     }

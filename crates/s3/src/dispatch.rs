@@ -163,6 +163,10 @@ impl Dispatcher {
                 let history = service.history(query.parsed("from")?).await;
                 Ok(reply::json(&history.map_err(from_service)?))
             }
+            Operation::PinHistory => {
+                let history = service.pin_history(query.parsed("from")?).await;
+                Ok(reply::json(&history.map_err(from_service)?))
+            }
             Operation::Status if let Some(name) = query.get("links") => {
                 let links = [Links::Main, Links::All].into_iter().find(|it| it.name() == name);
                 let links =

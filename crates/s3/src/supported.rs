@@ -68,6 +68,7 @@ pub enum Operation {
     ReadLog,
     Trim,
     History,
+    PinHistory,
     Status,
     /// One page of the values that cannot be rebuilt.
     ListLost,
@@ -225,6 +226,7 @@ fn own_route(method: &str, path: &str) -> S3Result<Route> {
         ("GET", "log", _) => (Operation::ReadLog, &["from", "limit", "follow", "op"]),
         ("DELETE", "log", _) => (Operation::Trim, &["before"]),
         ("GET", "history", _) => (Operation::History, &["from"]),
+        ("POST", "history", _) => (Operation::PinHistory, &["from"]),
         ("GET", "status", _) => (Operation::Status, &["links"]),
         ("GET", "lost", _) => (Operation::ListLost, &["after"]),
         ("POST", "lost/give-up", _) => (Operation::Change(Change::GiveUpLostWrites), &[]),

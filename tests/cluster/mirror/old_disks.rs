@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use rustix::process::Signal;
+use shardwright_client::Mark;
 
 use super::lost_history::{go_back, keep_disk, source_with_an_old_disk};
 use super::proxy::withholding;
 use super::restore::assert_holds;
-use super::{assert_copied, command, put, value};
+use super::{assert_copied, command, command_through, put, value};
 use crate::harness::drill::restore_as_documented;
 use crate::harness::mirror::{caught_up, start};
 use crate::harness::{BUCKET, Cluster, Shim, eventually, fails, succeeds};
@@ -53,6 +54,36 @@ async fn a_mirror_stops_for_old_copies_of_the_disks_although_their_log_has_been_
     restore_as_documented(&source, (copy.endpoint(0), &copy.credentials())).await;
     assert_holds(&source, "unchanged=old overwritten=old fresh=new later=new").await;
     assert_copied(&source, &copy).await;
+}
+
+/// No test can take a process back with its memory. But a mirror could tell that from old disks only
+/// by the cluster's new leader, so its mark is given that leader.
+#[tokio::test]
+async fn a_mirror_stops_for_a_source_that_has_gone_back_and_kept_its_leader() {
+    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "overwritten", "old").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    source.kill(&[0]);
+    keep_disk(&source, 0);
+    restart(&mut source).await;
+    put(&source, "fresh overwritten", "new").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    let lost = source.client().history(None).await.unwrap().mark;
+
+    go_back(&mut source).await;
+    let mut end = Mark::default();
+    while end.index <= lost.index {
+        write_and_trim(&source).await;
+        end = source.client().history(None).await.unwrap().mark;
+    }
+    let path = source.site.path("mirror/trail");
+    let [old, new] = [lost, end].map(|mark| format!("{:016x}", mark.epoch));
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace(&old, &new)).unwrap();
+    let outcome = command(&source, &copy, "--once").output().unwrap();
+    assert_holds(&copy, "fresh=new overwritten=new later").await;
+    assert!(!outcome.status.success());
+    succeeds(&mut command(&source, &copy, "--restore --overwrite")).await;
+    assert_holds(&source, "fresh=new overwritten=new later=new").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -123,6 +154,49 @@ async fn a_copy_whose_own_disks_are_old_is_neither_called_complete_nor_restored_
     }
     succeeds(&mut command(&source, &copy, "--once --start-over --delete-extra")).await;
     assert_copied(&source, &copy).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_fails_if_the_copy_goes_back_meanwhile_and_takes_no_old_value_from_it() {
+    let (source, mut copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&copy, "key", "oldest").await;
+    copy.kill(&[0]);
+    keep_disk(&copy, 0);
+    restart(&mut copy).await;
+    put(&source, "key", "old").await;
+    put(&copy, "key", "new").await;
+    let (proxy, mut withheld) = withholding(&copy, format!("GET /{BUCKET}/key"), |it| it).await;
+    let mut command = command_through(&source, (&proxy, &copy), "--restore --overwrite");
+    let mut restore = start(&source, &mut command);
+    let read = withheld.recv().await.unwrap();
+
+    restore.signal(Signal::STOP);
+    go_back(&mut copy).await;
+    _ = read.answer.send(read.request.send(copy.endpoint(0)).await);
+    restore.signal(Signal::CONT);
+    let exit = restore.exit().await;
+    assert_ne!(value(&source, "key").await.unwrap(), "oldest");
+    assert_eq!(exit.code(), Some(1));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_fails_if_the_cluster_goes_back_meanwhile() {
+    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&copy, "key", "precious").await;
+    source.kill(&[0]);
+    keep_disk(&source, 0);
+    restart(&mut source).await;
+    let (proxy, mut withheld) = withholding(&source, format!("PUT /{BUCKET}/key"), |it| it).await;
+    let mut command = command(&source, &copy, &format!("--endpoints {proxy} --restore"));
+    let mut restore = start(&source, &mut command);
+    let write = withheld.recv().await.unwrap();
+
+    restore.signal(Signal::STOP);
+    let answer = write.request.send(source.endpoint(0)).await;
+    go_back(&mut source).await;
+    _ = write.answer.send(answer);
+    restore.signal(Signal::CONT);
+    assert_eq!(restore.exit().await.code(), Some(1));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

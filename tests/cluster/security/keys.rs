@@ -225,6 +225,7 @@ async fn a_token_works_under_its_prefix_until_it_is_revoked_even_in_the_middle_o
         ("GET", "/shardwright/log"),
         ("GET", "/shardwright/log/1"),
         ("GET", "/shardwright/history"),
+        ("POST", "/shardwright/history"),
         ("GET", "/shardwright/status"),
         ("GET", "/shardwright/keys"),
     ] {

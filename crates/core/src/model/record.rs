@@ -185,18 +185,27 @@ pub enum Action {
     Administer(Author, Box<Command>),
     /// A refusal. The leader puts this in place of a write that the voters' disks have no room for.
     NoRoom,
+    /// Notes that a reader has [a mark](shardwright_api::Mark) of this history. It takes no position.
+    Pin {
+        /// The reader.
+        reader: u64,
+        /// The index of its last mark, or 0. Unless that is pinned here, this is refused.
+        from: u64,
+        /// The index of its new mark.
+        to: u64,
+    },
 }
 
 impl Action {
     /// Whether it may make the index larger. Among administrative changes only a new token counts,
     /// because the catalog's size is bounded, and a full cluster must still accept a lifecycle
-    /// rule.
+    /// rule. The number of pins is bounded too.
     pub fn adds_rows(&self) -> bool {
         match self {
             Action::Client(command) => command.adds_rows(),
             Action::Administer(_, command) => command.adds_rows(),
             Action::Change(_, Change::IssueToken { .. }) => true,
-            Action::Move { .. } | Action::Change(..) | Action::NoRoom => false,
+            Action::Move { .. } | Action::Change(..) | Action::NoRoom | Action::Pin { .. } => false,
         }
     }
 }

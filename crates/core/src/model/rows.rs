@@ -15,6 +15,7 @@
 //! | `k` token | when each balancer sent the latest of its writes whose ids are forgotten |
 //! | `l` series | when the latest stored version of a playlist was sent |
 //! | `m` upload, number | a part's [`Value`], from its upload until its object's death |
+//! | `n` reader | the Raft index of its latest pinned [`Mark`](shardwright_api::Mark) |
 //! | `o` bucket, 0, key | an object's [`Value`] |
 //! | `p` set, pack | a live [`Pack`], and what it leaves [`Unlisted`]: the pack table |
 //! | `q` number | a [`WriteId`], and when it was ordered, so that the oldest can be found |
@@ -46,6 +47,9 @@ pub const META: &[u8] = b"z";
 pub const MAX_PACK_BYTES: u32 = 8 << 20;
 /// The largest pack of any kind: a volume with 64 MiB of values, and room for their names.
 pub const MAX_VOLUME_BYTES: u32 = 72 << 20;
+
+/// How many readers' pins are kept.
+pub const MOST_PINS: usize = 2048;
 
 /// An object, an appended value or a part.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -304,6 +308,10 @@ pub(crate) fn fallback(number: u64) -> Vec<u8> {
 
 pub(crate) fn fallback_in(key: &[u8]) -> Result<u64> {
     Ok(!u64::from_be_bytes(tail(key)?))
+}
+
+pub(crate) fn pin(reader: u64) -> Vec<u8> {
+    [b"n", &reader.to_be_bytes()[..]].concat()
 }
 
 pub(crate) fn reserved_set(set: SetId) -> Vec<u8> {

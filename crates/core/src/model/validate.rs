@@ -34,6 +34,7 @@ pub(crate) fn is_well_formed(key: &[u8], row: &[u8]) -> bool {
             name.len() == size_of::<UploadId>() + size_of::<u16>()
                 && exactly::<Value>(row).is_some()
         }
+        b'n' => is_number && exactly::<u64>(row).is_some(),
         b'o' => name.contains(&0) && exactly::<Value>(row).is_some(),
         b'p' => {
             let is_named =

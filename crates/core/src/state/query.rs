@@ -156,5 +156,5 @@ queries! {
     ValuesIn -> Suspects, Upkeep: |state, asked| state.values_in(&asked.packs, &asked.from).map(Ok);
     AllUsage -> Vec<BucketUsage>, Upkeep: |state, _| state.usage().map(Ok);
     TokensAfter -> Vec<(TokenSerial, TokenRecord)>, Upkeep: |state, asked| state.tokens_after(asked.0).map(Ok);
-    HistoryFrom -> History, Row: |state, asked| Ok(Ok(state.history(asked.0)));
+    HistoryFrom -> History, Row: |state, asked| state.history(asked.0).map(Ok);
 }

@@ -99,15 +99,29 @@ impl State {
     }
 
     /// The end of this history, and whether it continues from an earlier mark.
-    pub fn history(&self, from: Option<Mark>) -> History {
-        let ClusterMeta { lineage, catalog, position, .. } = &*self.meta;
-        // The indexes that a recovery skips seem to belong to the epoch before it.
-        let has = |mark: Mark| match catalog.recovery_that_lost(Position(mark.position)) {
-            Some(_) => Some(false),
-            None => lineage.has(mark.index, mark.epoch),
-        };
+    pub fn history(&self, from: Option<Mark>) -> Result<History> {
+        let ClusterMeta { lineage, position, .. } = &*self.meta;
         let (index, epoch) = (lineage.last_index(), lineage.current().id());
-        History { mark: Mark { position: position.0, index, epoch }, continues: from.and_then(has) }
+        Ok(History {
+            mark: Mark { position: position.0, index, epoch, reader: None },
+            continues: from.map_or(Ok(None), |mark| self.has(mark))?,
+        })
+    }
+
+    fn has(&self, mark: Mark) -> Result<Option<bool>> {
+        // The indexes that a recovery skips seem to belong to the epoch before it.
+        let has_epoch = match self.meta.catalog.recovery_that_lost(Position(mark.position)) {
+            Some(_) => Some(false),
+            None => self.meta.lineage.has(mark.index, mark.epoch),
+        };
+        let Some(reader) = mark.reader.filter(|_| has_epoch != Some(false)) else {
+            return Ok(has_epoch);
+        };
+        if let Some(row) = self.view.get(&rows::pin(reader))? {
+            return Ok(Some(rows::decode::<u64>(&row)? >= mark.index));
+        }
+        let pins = self.view.scan(b"n", b"o").try_fold(0, |pins, row| row.map(|_| pins + 1))?;
+        Ok((pins < rows::MOST_PINS).then_some(false))
     }
 
     /// What each bucket holds, by name. It reads one row for each bucket, and none of the objects'.

@@ -38,11 +38,11 @@ pub async fn run(mirror: &Mirror) -> Result<()> {
     let other_copy =
         "this is not the copy that the state directory is of, so name another directory";
     stores.check_destination(&known).map_err(|Doubt(why)| anyhow!("{why}; {other_copy}"))?;
-    if known.destination_mark.is_some() {
+    if known.destination_mark.is_some() || stores.destination.config.cluster.is_some() {
         let copy = Destination::new(&stores.destination, &mirror.shared.leases)?;
-        history::confirm_copy(&copy, known.destination_mark).await.map_err(|error| {
-            error.downcast().map_or_else(|error| error, |Doubt(why)| anyhow!("{why}; {other_copy}"))
-        })?;
+        let mark = history::confirm_copy(&copy, known.destination_mark).await;
+        let mark = mark.map_err(|error| advise(error, other_copy))?;
+        mark.into_iter().for_each(|mark| mirror.shared.trail.begin_restore(mark));
     }
     let is_same = known.target.endpoints.is_empty()
         || known.target.names == options.buckets
@@ -64,11 +64,22 @@ pub async fn run(mirror: &Mirror) -> Result<()> {
         };
         buckets = names.into_iter().map(|name| (name.clone(), name)).collect();
     }
+    let cluster = stores.source.client()?;
+    let beginning = history::confirm(&cluster, None).await?;
     let evidence = Evidence::gather(&stores, &known, &progress, &mirror.shared.trail).await?;
     let mut restore = Restore { mirror, copiers, evidence, deleted: Vec::new(), unsure_keys: 0 };
     let outcome = restore.all(&buckets).await;
     let _ = timeout(STOP_TIMEOUT, restore.copiers[0].destination.tidy_up()).await;
-    outcome
+    let again = "it has gone back during the restore, so run that again";
+    outcome.map_err(|error| advise(error, again))?;
+    // The guide's next command deletes whatever the cluster lacks from the copy.
+    let ending = history::confirm(&cluster, Some(beginning)).await;
+    ending.map(drop).map_err(|error| advise(error, again))
+}
+
+/// Replaces the advice of a [`Doubt`], which is for a mirror.
+fn advise(error: anyhow::Error, advice: &str) -> anyhow::Error {
+    error.downcast().map_or_else(|error| error, |Doubt(why)| anyhow!("{why}; {advice}"))
 }
 
 impl Restore<'_> {
@@ -81,6 +92,7 @@ impl Restore<'_> {
         for (bucket, name) in buckets {
             self.bucket(bucket, name).await?;
         }
+        self.mirror.shared.trail.confirm(&self.copiers[0].source).await?;
         self.delete().await?;
         let failures = self.mirror.totals.lock().failures;
         ensure!(failures == 0, "the restore is not complete: {failures} keys have failed");
@@ -187,9 +199,9 @@ impl Restore<'_> {
         Ok(())
     }
 
-    /// Reports a key's failure. Only an answer from another store ends the restore.
+    /// Reports a key's failure. Only another store, or another history, ends the restore.
     fn fail(&self, Key { bucket, key }: &Key, error: anyhow::Error) -> Result<()> {
-        if is_other_cluster(&error) {
+        if is_other_cluster(&error) || error.is::<Doubt>() {
             return Err(error);
         }
         warn!("cannot restore {key:?} of bucket {bucket}: {error:#}");

@@ -30,6 +30,8 @@ enum Need<'a> {
     Filtered,
     /// The right to read whatever was written at this position.
     ValueAt(Position),
+    /// The right to read all buckets.
+    ReadAll,
     /// The right to see status and metrics, which cover all buckets.
     Watch,
     /// The same right as `Cluster`. The key routes check for revocation themselves, so that is
@@ -48,6 +50,7 @@ impl<'a> Need<'a> {
             ("", _) => Need::Cluster,
             (RESERVED, "status" | "metrics" | "") if reads => Need::Watch,
             (RESERVED, "log" | "history") if reads => Need::Filtered,
+            (RESERVED, "history") if posts => Need::ReadAll,
             (RESERVED, "log") if posts => Need::Bucket(Right::Write, RESERVED),
             (RESERVED, route) if route == "keys" || route.starts_with("keys/") => Need::Keys,
             (RESERVED, route) => match route.strip_prefix("log/").map(str::parse) {
@@ -92,6 +95,7 @@ impl<'a> Need<'a> {
             Need::ValueAt(position) => {
                 reads_buckets(grant) && Box::pin(may_read_at(service, caller, position)).await?
             }
+            Need::ReadAll => caller.may_read_all(),
             Need::Watch => grant.allows_everywhere(Right::Watch),
             Need::Keys | Need::Cluster => grant.allows_everywhere(Right::Admin),
         })

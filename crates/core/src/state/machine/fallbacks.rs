@@ -58,7 +58,7 @@ impl Machine {
                 Some(target) => target,
                 None => return self.apply_action(action, incoming, ops),
             },
-            Action::NoRoom | Action::Change(..) | Action::Administer(..) => {
+            Action::NoRoom | Action::Change(..) | Action::Administer(..) | Action::Pin { .. } => {
                 return self.apply_action(action, incoming, ops);
             }
         };

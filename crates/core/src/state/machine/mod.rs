@@ -18,6 +18,7 @@ mod disaster;
 mod expiry;
 mod fallbacks;
 mod known_uploads;
+mod pins;
 mod repeats;
 mod sessions;
 mod sets;

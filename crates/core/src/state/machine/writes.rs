@@ -90,6 +90,7 @@ impl Machine {
             Action::Move { name, pack, offset } => {
                 self.relocate(&name, (pack, offset), incoming)?
             }
+            Action::Pin { reader, from, to } => self.pin(reader, from, to)?,
             Action::NoRoom => Verdict::Refused(Refusal::IndexFull),
             Action::Change(author, change) => self.apply_change(author, change)?,
             Action::Administer(author, command) => self.administer(author, *command, incoming)?,

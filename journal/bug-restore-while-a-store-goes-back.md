@@ -1,0 +1,13 @@
+# A restore did not notice that a store went back while it ran
+
+**How it showed.** In review, and then in tests. The copy's disks were replaced by old ones during a restore, which put an older value over the cluster's, and exited with 0.
+If the cluster went back instead, the restore exited with 0 although what it had brought back was gone again. The guide's next command would delete that from the copy.
+
+**Cause.** It asked about both histories only when it began. Its requests are repeated across a restart, and old disks have the same id.
+
+**Fix.** It asks a copy that is a cluster between reading each value and writing it, and before it deletes or succeeds. It [pins a mark](bug-mirror-resumed-source.md) of the cluster when it begins, and asks for that at the end.
+Disks of the cluster that were copied during the restore itself are still not noticed.
+
+**Cost.** One more request to such a copy for each object that is restored.
+
+**Test.** `a_restore_fails_if_the_copy_goes_back_meanwhile_and_takes_no_old_value_from_it` and `a_restore_fails_if_the_cluster_goes_back_meanwhile`.
