@@ -5,10 +5,12 @@
 //! and its peers are sent the recording. Then it runs on, and is given another delete.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::select;
 use parking_lot::Mutex;
 use shardwright_api::{Command, Condition, Name, Service};
 use shardwright_core::model::ids::ServerId;
@@ -23,7 +25,7 @@ use crate::check;
 use crate::client::Client;
 use crate::cluster::{Cluster, End};
 use crate::history::{Answer, Request};
-use crate::network::{Link, Tape, both_ways};
+use crate::network::{Link, Tape, both_ways, one_way};
 use crate::world::Pid;
 
 const SIZES: [(usize, u64); 2] = [(3, 8), (5, 8)];
@@ -276,4 +278,62 @@ fn two_entries_with_one_term_and_index_halt_the_voters() {
 fn ignoring_two_entries_with_one_term_and_index_is_caught() {
     let scenario = two_entries_with_one_term_and_index_halt_the_voters;
     super::fails_with(crate::Flaw::IgnoreDivergence, "unreported fork", scenario);
+}
+
+/// A follower's later self acknowledges a delete, which only it and one other follower are sent. The
+/// follower is then resumed from before that, and the leader dies. Only those two are ever faulty.
+///
+/// The later self is not played twice here: it answers the leader just as the other follower does.
+async fn forget_an_acknowledgement(cluster: Arc<Cluster>) {
+    end_disk_stalls(&cluster);
+    let leader = leader(&cluster);
+    let [holder, resumed, unaware @ ..] = [1, 2, 3, 4].map(|step| (leader + step) % 5);
+    write(&cluster, leader, "first").await;
+    check::recovers(&cluster).await;
+    let sent = cluster.network.record(&[resumed], cluster.sleep(Duration::from_secs(3))).await;
+    let (.., echo) = sent.iter().rfind(|(.., frame)| is_echo(frame)).expect("it follows");
+    let Some(Envelope { body: Body::Notice(Notice::Raft(own)), .. }) = Envelope::decode(echo)
+    else {
+        unreachable!()
+    };
+    let origin = Envelope::decode(&sent[sent.len() - 1].2).expect("it is a frame").origin;
+
+    let (pid, node) = cluster.process(resumed).expect("it runs");
+    cluster.world.pause(pid);
+    cluster.network.listen(resumed, Pid::HARNESS, Arc::new(LaterSelf));
+    cluster.network.stall(&one_way(&[leader], &unaware));
+    let later_self = async {
+        loop {
+            let moment = cluster.sleep(Duration::from_micros(100));
+            let mut tape = cluster.network.record(&[holder], moment).await;
+            tape.retain(|(.., frame)| is_echo(frame));
+            for (_, link, frame) in &mut tape {
+                let mut envelope = Envelope::decode(frame).expect("it is an echo");
+                if let Body::Notice(Notice::Raft(message)) = &mut envelope.body {
+                    message.from = own.from;
+                }
+                let forged = Envelope { origin, ..envelope }.encode();
+                (link.from, *frame) = (resumed, forged.concat().into());
+            }
+            cluster.network.replay(tape).await;
+        }
+    };
+    let mut client = Client::prompt(&cluster);
+    let deletion = client.ask(leader, delete("first"), Duration::from_millis(300));
+    select(pin!(later_self), pin!(deletion)).await;
+    assert!(matches!(last_answer(&cluster), Answer::Written(_)), "it is not as scripted");
+
+    cluster.network.stall(&one_way(&[leader], &others(&cluster, leader)));
+    cluster.network.listen(resumed, pid, node);
+    resume(&cluster, resumed);
+    cluster.stop(leader, End::Kill);
+    Client::new(&cluster).retry(holder, || Request::Get(Name::Key(key("first")), None)).await;
+    assert!(matches!(last_answer(&cluster), Answer::Refused(_)), "the deleted key is back");
+}
+
+#[test]
+fn a_follower_that_goes_back_for_a_moment_as_its_leader_dies_loses_nothing() {
+    expect_failure("brief-resumption-forks", "is back", || {
+        run_on_sizes(&[(5, 20)], Settings::default(), forget_an_acknowledgement)
+    });
 }
