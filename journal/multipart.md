@@ -56,7 +56,7 @@ recognised without the parts.
 
 Sharing extents would make a copy free, but a pack's live bytes would need counts of references, and a move would have
 to find every owner. So a copy is a read and a write. The source is looked up once more before the write is ordered,
-and a copy onto itself is also conditional on the source's tag, so that it cannot undo an overwrite.
+and a copy onto itself is also conditional on [the source's position](bug-copy-onto-itself-undoes-write.md), so that it cannot undo an overwrite.
 
 Authorisation and the copy take the source from one function (`copy::source`). At first each parsed the header for
 itself, and any difference between the two would have been a way to read what one may not.

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BucketSetting, Credential, Info, Position, Secret, Step, TokenRecord, TokenSerial, UploadId,
+    BucketSetting, Credential, Info, Position, Refusal, Secret, Step, TokenRecord, TokenSerial,
+    UploadId,
 };
 
 /// A lease is a multipart upload to this key that is never completed. See [`Condition::Leased`].
@@ -78,6 +79,26 @@ pub enum Condition {
     /// This upload to the bucket's [`LEASE_KEY`] is still pending. Aborting it stops every write
     /// that names it, however long that has been on its way.
     Leased(UploadId),
+    /// The key still holds the write at this position (a copy onto itself).
+    Unchanged(Position),
+}
+
+impl Condition {
+    /// Why a write may not go ahead, given what its key holds. A lease is not checked here.
+    pub fn refusal(&self, held: Option<&Info>) -> Option<Refusal> {
+        let holds = match (self, held) {
+            (Condition::Always | Condition::Leased(_), _) => true,
+            (Condition::Absent | Condition::Differs(_), None) => true,
+            (_, None) => return Some(Refusal::NoSuchKey),
+            (Condition::Absent, Some(_)) => false,
+            (Condition::Present, Some(_)) => true,
+            (Condition::Matches(tags), Some(held)) => tags.contains(&held.attributes.etag),
+            (Condition::Differs(tags), Some(held)) => !tags.contains(&held.attributes.etag),
+            (Condition::MatchesFields(expected), Some(held)) => expected.fits(held),
+            (Condition::Unchanged(position), Some(held)) => *position == held.position,
+        };
+        (!holds).then_some(Refusal::ConditionFailed)
+    }
 }
 
 /// What a conditional delete expects of a value. A field that is `None` matches anything.

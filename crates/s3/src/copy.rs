@@ -93,25 +93,27 @@ impl Copy {
             "COPY" => stored::without_checksums(kept)?,
             other => return Err(s3_error!(InvalidArgument, "{other:?} is not a directive")),
         };
-        let asked_condition = conditions::of_write(request)?;
-        // A copy onto itself is made conditional, so that it cannot undo a concurrent overwrite.
-        let is_guarded = is_onto_itself && asked_condition == Condition::Always;
-        let guard = || Condition::Matches(vec![source.attributes.etag]);
-        let condition = if is_guarded { guard() } else { asked_condition };
+        let condition = conditions::of_write(request)?;
+        let condition = if is_onto_itself { guarded(condition, source)? } else { condition };
         let algorithm = asked.or(stored::checksums(kept)?.first().map(|sum| sum.algorithm));
-        Ok(Target::Object { key: self.target, headers, condition, is_guarded, algorithm })
+        Ok(Target::Object { key: self.target, headers, condition, algorithm })
+    }
+}
+
+/// The condition of a copy onto itself. It replaces only the very write that it has read, so it undoes
+/// no other, and the client's own condition can be judged against that write here.
+fn guarded(asked: Condition, source: &Info) -> S3Result<Condition> {
+    if let Condition::Leased(_) = asked {
+        return Err(s3_error!(NotImplemented, "a copy onto itself cannot have a lease"));
+    }
+    match asked.refusal(Some(source)) {
+        Some(refusal) => Err(from_service(refusal.into())),
+        None => Ok(Condition::Unchanged(source.position)),
     }
 }
 
 enum Target {
-    Object {
-        key: Key,
-        headers: Vec<u8>,
-        condition: Condition,
-        /// Whether the server added the condition, to guard a copy onto itself.
-        is_guarded: bool,
-        algorithm: Option<Algorithm>,
-    },
+    Object { key: Key, headers: Vec<u8>, condition: Condition, algorithm: Option<Algorithm> },
     Part(Slot),
 }
 
@@ -191,7 +193,8 @@ async fn transfer(
     let verified = checksums.verify(&[])?;
     let position = match target {
         Target::Part(slot) => upload.finish(slot.fill(&verified)).await.map(|_| None),
-        Target::Object { key, headers, condition, is_guarded, .. } => {
+        Target::Object { key, headers, condition, .. } => {
+            let is_guarded = matches!(condition, Condition::Unchanged(_));
             let attributes = stored::attributes(headers, &verified);
             match upload.finish(Command::Put { key, attributes, condition }).await {
                 Err(Error::Refused(_)) if is_guarded => return Err(source_changed()),

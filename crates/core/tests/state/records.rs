@@ -39,6 +39,15 @@ fn conditions_are_decided_in_order_and_refusals_take_no_position() {
 }
 
 #[test]
+fn a_value_that_was_written_again_has_changed_even_if_its_tag_has_not() {
+    let since = |position| put_if("k", 1, Condition::Unchanged(Position(position)));
+    let results =
+        Story::new().write([since(1), put_if("k", 1, Condition::Always), since(2), since(2)]);
+    let failed = Err(Refusal::ConditionFailed);
+    assert_eq!(results, [Err(Refusal::NoSuchKey), Ok(Position(2)), Ok(Position(3)), failed]);
+}
+
+#[test]
 fn a_value_must_differ_from_every_tag_or_fit_every_part_of_a_expected() {
     let differs = |tags: [u8; 2]| Condition::Differs(tags.map(|tag| Etag::of([tag; 16])).into());
     let like = |tag, size: u32, modified_s| {

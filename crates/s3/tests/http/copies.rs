@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardwright_api::Position;
+use shardwright_api::{Command, Condition, Key, Position};
 use shardwright_s3::Limits;
 
 use crate::client::{Connection, Request, Server, request};
@@ -47,6 +47,55 @@ fn a_source_that_changes_or_goes_stores_nothing() {
         assert!(outcome(&server, connection).starts_with("<Error><Code>ServiceUnavailable"));
         assert_eq!(server.position(), 3);
     }
+}
+
+#[test]
+fn a_copy_onto_itself_undoes_no_write_that_is_ordered_just_before_it() {
+    let replace = || copy("a%20b").header("x-amz-metadata-directive", "REPLACE");
+    let copies = [
+        copy("a%20b").header("x-amz-checksum-algorithm", "CRC32"),
+        replace(),
+        replace().header("if-match", "*"),
+        replace().header("if-none-match", "\"another\""),
+    ];
+    for (copy, deletes) in copies.iter().flat_map(|copy| [(copy, false), (copy, true)]) {
+        let server = Server::start();
+        server.send(request("PUT /pail/a%20b").body("first")).expect(200);
+        server.send(copy.clone()).expect(200);
+
+        // The put has the same tag, as it would if only its headers differed.
+        let (key, condition) =
+            (Key { bucket: "pail".into(), key: "a b".into() }, Condition::Always);
+        let mut state = server.memory.state.lock();
+        let (info, value) = state.values[&Position(3)].clone();
+        let command = match deletes {
+            true => Command::Delete { key, condition },
+            false => Command::Put { key, attributes: info.attributes, condition },
+        };
+        state.overtaking = Some((command, value));
+        drop(state);
+        server.send(copy.clone()).expect_error(503, "ServiceUnavailable");
+        assert_eq!(server.position(), 4);
+    }
+}
+
+#[test]
+fn a_copy_onto_itself_keeps_to_its_own_condition() {
+    let server = Server::start();
+    let put = server.send(request("PUT /pail/a%20b").body("first")).expect(200);
+    let tag = &*put.headers["etag"];
+    let replace = || copy("a%20b").header("x-amz-metadata-directive", "REPLACE");
+    for (name, value) in
+        [("if-match", "\"another\""), ("if-none-match", "*"), ("if-none-match", tag)]
+    {
+        server.refuses(replace().header(name, value), 412, "PreconditionFailed");
+    }
+    server.refuses(
+        replace().header("x-shardwright-lease", "0000000000000001"),
+        501,
+        "NotImplemented",
+    );
+    server.send(replace().header("if-match", tag)).expect(200);
 }
 
 #[test]

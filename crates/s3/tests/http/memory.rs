@@ -25,6 +25,8 @@ pub struct State {
     pub failure: Option<Error>,
     /// Downloads fail after their first byte.
     pub cut_downloads: bool,
+    /// A write that is ordered just before the next upload's.
+    pub overtaking: Option<(Command, Bytes)>,
     pub uploads_begun: usize,
     pub log_reads: usize,
     pub keyring_reads: usize,
@@ -130,10 +132,8 @@ impl State {
 
     fn remove(&mut self, key: &Key, condition: Condition) -> Result<(), Refusal> {
         let held = self.bucket(&key.bucket)?.get(&key.key).copied();
-        match (condition, held.map(|position| self.values[&position].0.attributes.etag)) {
-            (Condition::Always, _) | (Condition::Absent, None) | (Condition::Present, Some(_)) => {}
-            (Condition::Matches(tags), Some(tag)) if tags.contains(&tag) => {}
-            _ => return Err(Refusal::ConditionFailed),
+        if condition.refusal(held.map(|position| &self.values[&position].0)).is_some() {
+            return Err(Refusal::ConditionFailed);
         }
         self.bucket(&key.bucket)?.remove(&key.key);
         self.values.remove(&held.unwrap_or(Position(0)));
@@ -374,6 +374,11 @@ impl Upload for Pending {
 
     async fn finish(self: Box<Self>, command: Command) -> Result<Position> {
         let Pending(memory, value) = *self;
-        memory.with(|state| state.apply(command, value.into()))
+        memory.with(|state| {
+            if let Some((command, value)) = state.overtaking.take() {
+                state.apply(command, value).expect("it has no condition");
+            }
+            state.apply(command, value.into())
+        })
     }
 }

@@ -101,6 +101,7 @@ pub fn holds(condition: &Condition, held: Option<Etag>) -> bool {
     match condition {
         Condition::Always => true,
         Condition::Leased(_) => unreachable!("no client takes a lease"),
+        Condition::Unchanged(_) => unreachable!("no client copies"),
         Condition::Absent => held.is_none(),
         Condition::Present => held.is_some(),
         Condition::Matches(tags) => held.is_some_and(|tag| tags.contains(&tag)),

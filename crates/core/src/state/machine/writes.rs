@@ -194,7 +194,7 @@ impl Machine {
             }
         }
         let old: Option<Value> = self.buffer.get(row)?;
-        if let Some(refusal) = refusal(condition, old.as_ref().map(|old| &old.info)) {
+        if let Some(refusal) = condition.refusal(old.as_ref().map(|old| &old.info)) {
             return Ok(Err(refusal));
         }
         let Some(old) = old else { return Ok(Ok(None)) };
@@ -346,19 +346,4 @@ impl Machine {
         }
         self.packs.insert((set, id), live);
     }
-}
-
-/// Why a write may not go ahead, given what its key holds.
-fn refusal(condition: &Condition, held: Option<&Info>) -> Option<Refusal> {
-    let holds = match (condition, held) {
-        (Condition::Always | Condition::Leased(_), _) => true,
-        (Condition::Absent | Condition::Differs(_), None) => true,
-        (_, None) => return Some(Refusal::NoSuchKey),
-        (Condition::Absent, Some(_)) => false,
-        (Condition::Present, Some(_)) => true,
-        (Condition::Matches(tags), Some(held)) => tags.contains(&held.attributes.etag),
-        (Condition::Differs(tags), Some(held)) => !tags.contains(&held.attributes.etag),
-        (Condition::MatchesFields(expected), Some(held)) => expected.fits(held),
-    };
-    (!holds).then_some(Refusal::ConditionFailed)
 }
