@@ -240,6 +240,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [An escaped bucket name stripped the headers that keep a cache's answers apart](bug-escaped-bucket-loses-headers.md)
 - [A follower of the log outlived its presigned URL](bug-follow-outlives-url.md)
 - [A waiting read returned what was put after its token was revoked](bug-waiting-read-outlasts-revocation.md)
+- [Anyone could read a private bucket that had the name of a deleted open one](bug-private-bucket-read-as-open.md)
 - [One token made a server stop accepting connections](bug-woken-reads-stop-accepting.md)
 - [Each open download kept hundreds of KiB that no budget counted](bug-download-memory.md)
 - [Listings queued without bound, in front of the Raft log's writes](bug-abandoned-listings-stall-voters.md)

@@ -20,6 +20,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::arrivals::Arrival;
+use crate::auth::access::Basis;
 use crate::auth::caller::{Authenticated, Authenticator, Caller, RECHECK_PERIOD};
 use crate::auth::{access, token};
 use crate::body::payload::Payload;
@@ -278,7 +279,8 @@ impl Router {
     ) -> S3Result<Reply> {
         let service = &*self.service;
         let head = request.head;
-        let Authenticated { caller, claim, .. } = self.admit(request, raw_body, entry).await?;
+        let (Authenticated { caller, claim, .. }, basis) =
+            self.admit(request, raw_body, entry).await?;
         let operation = Operation::of(request)?;
         object_acl::check_canned(service, request).await?;
         self.watch_for_revocation(raw_body, &caller);
@@ -286,11 +288,14 @@ impl Router {
         payload.class = caller.class();
         payload.write_id = write_id::of(request, &caller)?;
         let waiter = waiting::may_wait(service, request, &operation).then(|| caller.clone());
+        let visitor = (basis == Basis::OpenBucket).then(|| caller.clone());
         let outcome = self.dispatcher.perform(operation, request, caller, &mut payload).await;
         if let Some(caller) = waiter
             && let Some(keyring) = Box::pin(waiting::keyring_after(service, &outcome)).await?
         {
             access::authorise_read_again(service, &caller, request, &keyring)?;
+        } else if let Some(caller) = visitor {
+            Box::pin(access::confirm_open(service, &caller, request, &outcome)).await?;
         }
         outcome
     }
@@ -315,7 +320,7 @@ impl Router {
         request: &Request<'_>,
         raw_body: &mut RawBody,
         entry: &mut Entry<'_>,
-    ) -> S3Result<Authenticated> {
+    ) -> S3Result<(Authenticated, Basis)> {
         let authenticated =
             self.authenticator.authenticate(&*self.service, request, raw_body).await?;
         entry.authenticated(&authenticated.caller);
@@ -323,13 +328,13 @@ impl Router {
         let url_signature = request.query.get("X-Amz-Signature").filter(|_| is_presigned);
         let id = authenticated.caller.id();
         raw_body.connection.attribute(id, id.and(url_signature));
-        access::authorise(&*self.service, &authenticated, request).await?;
+        let basis = access::authorise(&*self.service, &authenticated, request).await?;
         // A client that sent a body slowly could delay its read until after its right to read had
         // ended.
         if request.reads() && raw_body.length() != Some(0) {
             return Err(s3_error!(InvalidRequest, "a GET or a HEAD cannot have a body"));
         }
-        Ok(authenticated)
+        Ok((authenticated, basis))
     }
 
     /// Shows the metrics or the status page, to whoever may see them.

@@ -24,7 +24,7 @@ use crate::bucket::config;
 use crate::head;
 use crate::query::Query;
 use crate::reply::error::from_service;
-use crate::reply::{self, Reply};
+use crate::reply::{self, Finding, Reply};
 use crate::request::Request;
 use crate::supported::Operation;
 
@@ -51,15 +51,10 @@ pub async fn keyring_after(
     service: &dyn Service,
     outcome: &S3Result<Reply>,
 ) -> S3Result<Option<Arc<Keyring>>> {
-    let position =
-        |reply: &Reply| reply.headers().get(reply::POSITION)?.to_str().ok()?.parse().ok();
-    let keyring = match outcome.as_ref().map(position) {
-        Ok(Some(position)) => service.keyring_at(position).await,
-        Err(error) if *error.code() == S3ErrorCode::NoSuchKey => return Ok(None),
-        Err(error) if error.status_code().is_none_or(|status| status.is_server_error()) => {
-            return Ok(None);
-        }
-        _ => service.current_keyring().await,
+    let keyring = match Finding::of(outcome) {
+        Finding::Nothing => return Ok(None),
+        Finding::Version(position) => service.keyring_at(position).await,
+        Finding::Other => service.current_keyring().await,
     };
     keyring.map(Some).map_err(from_service)
 }

@@ -18,6 +18,7 @@ use crate::auth::sigv4::UrlExpiry;
 use crate::head::RESERVED;
 use crate::query::Query;
 use crate::reply::error::from_service;
+use crate::reply::{Finding, Reply};
 use crate::request::{Request, copy_source};
 
 /// The right that a request requires of its caller.
@@ -102,12 +103,20 @@ impl<'a> Need<'a> {
     }
 }
 
+/// Why a request is allowed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Basis {
+    Credential,
+    /// This server's copy of the configuration opens the bucket. See [`confirm_open`].
+    OpenBucket,
+}
+
 /// Succeeds if the caller may make this request, and otherwise returns the error to send.
 pub async fn authorise(
     service: &dyn Service,
     Authenticated { caller, is_confirmed, .. }: &Authenticated,
     request: &Request<'_>,
-) -> S3Result<()> {
+) -> S3Result<Basis> {
     let Request { head, query, .. } = request;
     let need = Need::of(request);
     if !need.is_met(service, caller).await? {
@@ -116,7 +125,7 @@ pub async fn authorise(
         if need.is_public(service, query) {
             caller.confirm(service).await?;
             if need.is_public(service, query) {
-                return Ok(());
+                return Ok(Basis::OpenBucket);
             }
         }
         return Err(denied(caller));
@@ -139,13 +148,33 @@ pub async fn authorise(
     match need {
         // Operators need the status most when there is no majority, so it skips the revocation
         // check.
-        Need::Watch => Ok(()),
+        Need::Watch => {}
         // Refuse a revoked key before reading the body. The voters check the key again when they
         // apply the change.
-        Need::Cluster => caller.confirm_now(service).await,
-        _ if *is_confirmed => Ok(()),
-        _ => caller.confirm(service).await,
+        Need::Cluster => caller.confirm_now(service).await?,
+        _ if *is_confirmed => {}
+        _ => caller.confirm(service).await?,
     }
+    Ok(Basis::Credential)
+}
+
+/// Succeeds if a bucket is still open by a configuration that is as new as what a read has found.
+///
+/// The read is linearizable, and the copy that allowed it is not. So it may have found what was put
+/// after the bucket was closed, or in a private bucket that has since taken its name.
+pub async fn confirm_open(
+    service: &dyn Service,
+    caller: &Caller,
+    request: &Request<'_>,
+    outcome: &S3Result<Reply>,
+) -> S3Result<()> {
+    match Finding::of(outcome) {
+        Finding::Nothing => return Ok(()),
+        Finding::Version(position) => service.keyring_at(position).await.map(drop),
+        Finding::Other => service.current_bucket(request.bucket).await.map(drop),
+    }
+    .map_err(from_service)?;
+    Need::of(request).is_public(service, &request.query).then_some(()).ok_or_else(|| denied(caller))
 }
 
 /// Succeeds if a read of an object, which was authorised before its lookup, may still be answered.

@@ -11,7 +11,7 @@ use http_body_util::StreamBody;
 use hyper::StatusCode;
 use hyper::body::Frame;
 use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue};
-use s3s::Body;
+use s3s::{Body, S3ErrorCode, S3Result};
 use serde::Serialize;
 use shardwright_api::{Etag, Position};
 
@@ -20,6 +20,30 @@ use crate::date;
 pub type Reply = hyper::Response<Body>;
 
 pub const POSITION: HeaderName = HeaderName::from_static("x-shardwright-position");
+
+/// What the outcome of a read shows of the store.
+pub enum Finding {
+    /// The key is missing, or the server has failed.
+    Nothing,
+    /// The write at this position.
+    Version(Position),
+    /// Something whose position is not known, such as a listing, or the size in a 416.
+    Other,
+}
+
+impl Finding {
+    pub fn of(outcome: &S3Result<Reply>) -> Finding {
+        let position = |reply: &Reply| reply.headers().get(POSITION)?.to_str().ok()?.parse().ok();
+        match outcome.as_ref().map(position) {
+            Ok(Some(position)) => Finding::Version(position),
+            Err(error) if *error.code() == S3ErrorCode::NoSuchKey => Finding::Nothing,
+            Err(error) if error.status_code().is_none_or(|status| status.is_server_error()) => {
+                Finding::Nothing
+            }
+            _ => Finding::Other,
+        }
+    }
+}
 
 pub fn empty(status: StatusCode) -> Reply {
     let mut reply = Reply::new(Body::empty());

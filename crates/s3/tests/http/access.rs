@@ -230,6 +230,31 @@ fn a_server_that_has_not_heard_of_a_buckets_opening_calls_none_of_its_objects_pr
     }
 }
 
+#[test]
+fn a_server_that_still_takes_a_bucket_for_open_shows_nothing_that_was_put_since() {
+    let server = Server::start();
+    let with_token = encoder(&server);
+    set_acl(&server, "public-read");
+    let open = server.memory.state.lock().configs.clone();
+    set_acl(&server, "private");
+    server.send(request("PUT /pail/secret").body("secret")).expect(200);
+    let anonymous = |line| request(line).anonymous();
+    for read in [
+        anonymous("GET /pail/secret"),
+        anonymous("HEAD /pail/secret"),
+        anonymous("GET /pail/secret?partNumber=1"),
+        anonymous("GET /pail/secret").header("if-none-match", "*"),
+        anonymous("GET /pail/secret").header("range", "bytes=99-"),
+        anonymous("GET /pail"),
+        anonymous("GET /pail?list-type=2"),
+        with_token("GET /pail/secret"),
+        with_token("GET /pail?prefix=live/"),
+    ] {
+        server.memory.state.lock().lagging_configs = Some(open.clone());
+        server.send(read).expect(403);
+    }
+}
+
 /// That a crowd of these shares a few reads is a story in the simulator.
 #[test]
 fn only_an_unknown_id_asks_for_the_current_keyring_and_only_once() {

@@ -33,7 +33,7 @@ pub struct State {
     pub keyring: Arc<Keyring>,
     pub tokens: Vec<TokenRecord>,
     pub configs: BTreeMap<String, Arc<BucketConfig>>,
-    /// The server's own copy of `configs`, until it next asks for the buckets.
+    /// The server's own copy of `configs`, until it next asks for the buckets or the keyring.
     pub lagging_configs: Option<BTreeMap<String, Arc<BucketConfig>>>,
 }
 
@@ -210,6 +210,7 @@ impl Service for Memory {
 
     async fn current_keyring(&self) -> Result<Arc<Keyring>> {
         self.state.lock().keyring_reads += 1;
+        self.state.lock().lagging_configs = None;
         Ok(self.keyring().keyring)
     }
 
