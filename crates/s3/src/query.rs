@@ -128,6 +128,8 @@ impl Role {
             // Our own routes are not S3's, and a misspelt parameter there is better reported.
             _ if bucket == RESERVED && !key.starts_with("log/") => Role::Selector,
             _ if subresources.contains(&name) => Role::Selector,
+            // Without its key, the abort of an upload would otherwise delete the bucket.
+            _ if OBJECT_SUBRESOURCES.contains(&name) => Role::Selector,
             _ if arguments.contains(&name) => Role::Argument,
             _ if reads && !key.is_empty() && name.starts_with("response-") => Role::Selector,
             // S3 names each new operation by a parameter without a value. If that were ignored,

@@ -64,6 +64,19 @@ fn an_ignored_parameter_opens_nothing_and_is_still_signed() {
 }
 
 #[test]
+fn a_request_about_an_object_that_lacks_its_key_leaves_the_bucket_alone() {
+    let server = Server::start();
+    for line in [
+        "DELETE /pail/?uploadId=0000000000000001",
+        "DELETE /pail?versionId=null",
+        "PUT /tub/?partNumber=1&uploadId=0000000000000001",
+        "GET /pail/?uploadId=0000000000000001",
+    ] {
+        server.refuses(request(line), 501, "NotImplemented");
+    }
+}
+
+#[test]
 fn headers_that_mean_nothing_to_s3_are_ignored() {
     let server = open_bucket();
     let (read, write) = (request("GET /pail/a"), request("PUT /pail/b"));
