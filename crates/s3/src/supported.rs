@@ -8,7 +8,7 @@ use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 use s3s::path::{ParseS3PathError, S3Path, parse_path_style};
 use s3s::{S3Error, S3Result, s3_error};
-use shardwright_api::{Change, Key, Name};
+use shardwright_api::{Change, Key, LEASE_HEADER, Name};
 
 use crate::auth::keys::KeyOperation;
 use crate::checksum;
@@ -93,6 +93,9 @@ impl Operation {
             return Err(s3_error!(NotImplemented, "the parameter {name:?} is not supported here"));
         }
         check_version(query.get("versionId"))?;
+        if !request.reads() && !operation.takes_lease() && headers.contains_key(LEASE_HEADER) {
+            return Err(s3_error!(NotImplemented, "this write cannot have a lease"));
+        }
         match headers
             .iter()
             .find(|(name, value)| !operation.supports(name.as_str(), value.as_ref()))
@@ -112,6 +115,16 @@ impl Operation {
             (_, other) => return other,
         };
         Operation::Copy(Box::new(Copy { source, target, is_part }))
+    }
+
+    fn takes_lease(&self) -> bool {
+        match self {
+            Operation::Put(_) | Operation::Delete(_) | Operation::Multipart(Verb::Complete, _) => {
+                true
+            }
+            Operation::Copy(copy) => !copy.is_part,
+            _ => false,
+        }
     }
 
     fn supports(&self, header: &str, value: &[u8]) -> bool {

@@ -248,3 +248,31 @@ fn a_transfer_coding_that_is_not_undone_is_refused() {
     let coded = coded.without("content-length").header("transfer-encoding", "gzip, chunked");
     Server::start().refuses(coded, 501, "NotImplemented");
 }
+
+#[test]
+fn a_write_that_cannot_keep_to_a_lease_is_refused() {
+    let server = Server::start();
+    server.send(request("PUT /pail/a").body("value")).expect(200);
+    server.send(request("PUT /tub")).expect(200);
+    let leased = |line| request(line).header("x-shardwright-lease", "0000000000000001");
+    let part = "PUT /pail/b?partNumber=1&uploadId=0000000000000002";
+    for write in [
+        leased("POST /pail?delete").body("<Delete><Object><Key>a</Key></Object></Delete>"),
+        leased("DELETE /tub"),
+        leased("PUT /pail?acl").header("x-amz-acl", "public-read"),
+        leased("POST /shardwright/log").body("value"),
+        leased("DELETE /shardwright/log?before=2"),
+        leased("DELETE /pail/b?uploadId=0000000000000002"),
+        leased(part).body("value"),
+        leased(part).header("x-amz-copy-source", "pail/a"),
+    ] {
+        server.refuses(write, 501, "NotImplemented");
+    }
+    for honoured in [
+        leased("GET /pail/a"),
+        leased("PUT /pail/b"),
+        leased("PUT /pail/b").header("x-amz-copy-source", "pail/a"),
+    ] {
+        server.send(honoured).expect(200);
+    }
+}
