@@ -291,6 +291,10 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [With 4 of 25 down, overhead took the disk over 2.5 times](bug-overhead-with-four-down.md)
 - [With 4 of 25 down and long keys or headers, disk settles over 2.5 times](bug-long-keys-with-four-down.md) (open)
 
+**Tests that failed by chance**
+
+- [A test assumed that every voter halts at a fork](bug-test-assumed-every-voter-halts.md)
+
 ## History
 
 These describe earlier versions, and mechanisms that have been wholly or mostly removed.

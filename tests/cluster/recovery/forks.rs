@@ -64,6 +64,11 @@ pub(super) fn has_diverged(status: &Status) -> bool {
     status.problem.as_ref().is_some_and(|problem| problem.contains("diverged"))
 }
 
+/// Whether this very server has halted, and has saved the evidence.
+pub(super) fn has_halted(status: &Status) -> bool {
+    status.problem.as_ref().is_some_and(|problem| problem.contains("this server has committed"))
+}
+
 impl Fork {
     /// Writes the first history, rolls the disk back, and starts the second side.
     async fn prepare(plan: Plan) -> Fork {
@@ -320,7 +325,6 @@ async fn a_voter_that_was_away_when_its_history_was_given_up_halts_alone() {
     fork.cluster.kill(&[absent]);
     fork.cluster.back_up(absent);
     fork.proxy.cut([]);
-    let has_halted = |it: &Status| it.problem.as_ref().is_some_and(|it| it.contains("committed"));
     for id in SECOND_SIDE {
         fork.cluster.until(id, "the voter to halt", has_halted).await;
     }

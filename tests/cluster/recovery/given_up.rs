@@ -5,7 +5,7 @@ use std::fs;
 use anyhow::ensure;
 use shardwright_client::Status;
 
-use super::forks::has_diverged;
+use super::forks::{has_diverged, has_halted};
 use super::{SIZES, two_sets_with_values_in_the_second, write_in_turn};
 use crate::harness::{Cluster, Values, eventually};
 
@@ -38,7 +38,26 @@ async fn halted_voters() -> (Cluster, Values) {
     for &id in &voters {
         cluster.until(id, "the fork to be reported", has_diverged).await;
     }
+    // A voter that has committed no part of either history only reports that another has halted.
+    // Two such voters would elect a leader, commit, and halt too.
+    eventually("a majority to halt", async || {
+        let mut halted = 0;
+        for &id in &voters {
+            halted += usize::from(has_halted(&cluster.at(id).status().await?));
+        }
+        ensure!(halted > voters.len() / 2);
+        Ok(())
+    })
+    .await;
     (cluster, values)
+}
+
+/// Keeps the history of the voters, which are dead, as the runbook says.
+fn keep_history(cluster: &Cluster) {
+    let mut halted = cluster.set(0);
+    halted.retain(|&id| cluster.data_dir(id).join("diverged").exists());
+    assert!(halted.len() >= 2, "only {halted:?} have saved the evidence");
+    remove(cluster, &halted, "diverged");
 }
 
 /// Removes a note from these servers' data directories.
@@ -50,7 +69,7 @@ fn remove(cluster: &Cluster, ids: &[usize], note: &str) {
 async fn a_set_that_missed_the_runbook_keeps_its_shares_and_waits_while_the_voters_serve() {
     let (mut cluster, mut values) = halted_voters().await;
     cluster.kill(&[0, 1, 2, 3]);
-    remove(&cluster, &[0, 1, 2], "diverged");
+    keep_history(&cluster);
     cluster.start(&[0, 1, 2, 3]);
     let waits = |status: &Status| status.problem.as_ref().is_some_and(|it| it.contains("given up"));
     for id in cluster.set(1) {
@@ -70,7 +89,7 @@ async fn a_set_that_missed_the_runbook_keeps_its_shares_and_waits_while_the_vote
 async fn a_server_that_rejoined_in_a_history_that_was_given_up_rejoins_again() {
     let (mut cluster, mut values) = halted_voters().await;
     cluster.kill(&cluster.all());
-    remove(&cluster, &cluster.set(0), "diverged");
+    keep_history(&cluster);
     remove(&cluster, &cluster.set(1), "followed");
     cluster.start(&cluster.all());
     cluster.settled().await;
