@@ -6,8 +6,7 @@
 
 **Fix.** Before a drive's store is opened, the server creates a file with a random name in its `shares/`, and looks for that in the data directory's. If it is there, the drive fails, and says why.
 
-Two drives are still told apart only by their labels and the lock. Looking into each other drive would let one that hangs [hold up the rest](bug-hung-drive-delays-start.md). To get past both, two drives with different labels
-must have their `shares/` linked together, through mounts that share no locks.
+Two drives need no such test, since [a drive whose `shares/` is a link or a mount point is never used](bug-bind-mount-between-drives.md).
 
 **Cost.** One empty file is created and removed whenever a drive is opened.
 

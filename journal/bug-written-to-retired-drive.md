@@ -7,6 +7,6 @@ the first drive opened, and the server moved the shares back through the link. W
 
 **Fix.** A drive whose `shares/`, or a numbered directory in it, is a link into the `shares/` beside another drive's label is never used, and says why. So the drive that has the files is the one that opens.
 
-**Cost.** Such a drive is refused even if the other is not listed. A bind mount is not a link, and is still kept out only by the lock.
+**Cost.** Such a drive is refused even if the other is not listed. The rule [now covers every link and mount](bug-bind-mount-between-drives.md).
 
 **Test.** `nothing_is_written_through_a_link_to_a_drive_that_has_been_retired`.

@@ -71,7 +71,8 @@ Things that were once seen, or found by reading, and what became of each.
 | `drive remove` accepts a drive that is in use, and `drive add` two empty mount points on one file system. | [A bug](bug-working-drive-removed.md), fixed. So was [a configuration that lacks a drive](bug-drive-missing-from-configuration.md). |
 | `drive retire` forgets files that it cannot read. | [A bug](bug-retired-with-unread-files.md), fixed. |
 | A second path to a drive is opened, and writes footers, before it is refused. | [A bug](bug-one-directory-two-stores.md), fixed: the label is reserved first. |
-| Aliased paths on NFS or FUSE get past the locks. | [A bug](bug-alias-without-locks.md) for a drive and the data directory, fixed. One drive at two paths is caught by its label. Two drives whose `shares/` alone are linked still rest on the lock. |
+| Aliased paths on NFS or FUSE get past the locks. | [A bug](bug-alias-without-locks.md) for a drive and the data directory, fixed. One drive at two paths is caught by its label. Two drives whose `shares/` alone are linked no longer rest on the lock. |
+| A bind mount from one drive into another's `shares/` loses data, as links did. | [A bug](bug-bind-mount-between-drives.md), fixed. Hard links and moved files do not: each name keeps its bytes when the other goes, and a file with two names is never reused. |
 | After a restart, a forgotten copy on flash displaces the moved one unverified. | [A bug](bug-rotten-drive-displaces-repair.md), fixed: whichever copy stays is read first. |
 | The runbook for a miscoded share keeps the drives, and so the share. | That step is gone, since [the share is replaced by itself](bug-miscoded-share.md) on every disk. |
 | Retiring all drives fills the flash. | [A bug](bug-retiring-fills-flash.md), fixed. The free bytes in `disk_full` are those of all the server's disks together. |

@@ -20,7 +20,7 @@ pub trait Disk: Send + Sync + 'static {
     fn birth(&self, _path: &str) -> io::Result<Option<u64>> {
         Ok(None)
     }
-    /// Whether a name is a symbolic link, so that its bytes may lie on another disk.
+    /// Whether a name is a symbolic link or a mount point, so that its bytes may lie on another disk.
     fn is_link(&self, _path: &str) -> io::Result<bool> {
         Ok(false)
     }

@@ -49,12 +49,6 @@ pub fn read_label(disk: &dyn Disk, owner: Owner) -> Result<Option<Label>> {
     Ok(Some(Label { id, is_retiring: has(RETIRING), is_retired: has(RETIRED) }))
 }
 
-/// Whether this is a drive, and `dir`, which a link leads to, is another of its server's drives.
-pub(crate) fn is_another(disk: &dyn Disk, owner: Owner, dir: &str) -> bool {
-    let load = |path: &str| note::read_at::<StoredLabel>(disk, owner, LABEL, path).ok().flatten();
-    load(LABEL).zip(load(&format!("{dir}/{LABEL}"))).is_some_and(|(own, it)| own.id != it.id)
-}
-
 /// Fails unless the drive can make a small write durable. A drive that is merely full passes.
 pub fn test_write(disk: &dyn Disk, owner: Owner) -> Result<()> {
     match note::save(disk, owner, WRITE_TEST, &()) {

@@ -55,17 +55,7 @@ pub(crate) fn read<T: DeserializeOwned>(
     owner: Owner,
     name: &str,
 ) -> Result<Option<T>> {
-    read_at(disk, owner, name, name)
-}
-
-/// Like [`read`], for a note that is reached by another path than the name that it was saved under.
-pub(crate) fn read_at<T: DeserializeOwned>(
-    disk: &dyn Disk,
-    owner: Owner,
-    name: &str,
-    path: &str,
-) -> Result<Option<T>> {
-    let file = match disk.open(path) {
+    let file = match disk.open(name) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         opened => opened.map_err(|error| StoreError::io(name, error))?,
     };

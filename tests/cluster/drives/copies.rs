@@ -214,3 +214,50 @@ async fn link_into_a_retired_drive(directory: &str) {
 async fn nothing_is_written_through_a_link_to_a_drive_that_has_been_retired() {
     tokio::join!(link_into_a_retired_drive("shares"), link_into_a_retired_drive("shares/0001"));
 }
+
+/// Nothing at the link's end shows whose it is. Nor does anything at the end of a bind mount.
+#[tokio::test]
+async fn nothing_is_written_through_a_link_to_any_other_place_on_a_retired_drive() {
+    let mut still = Still::new(1).await;
+    let drives = [0, 1].map(|number| still.cluster.drive(FIRST, number));
+    succeeds(still.cluster.command("drive retire", FIRST).arg(&drives[0])).await;
+    still.with_drives(FIRST, &[Retired]).await;
+    still.cluster.kill(&[FIRST]);
+    add(&still.cluster, FIRST, 1).await;
+    let spare = drives[0].join("spare/room");
+    fs::create_dir_all(&spare).unwrap();
+    symlink(spare, drives[1].join("shares")).unwrap();
+    still.cluster.start(&[FIRST]);
+    let is_tried = |status: &shardwright_client::Status| {
+        let Some(drive) = status.nodes[FIRST].drives.get(1) else { return false };
+        drive.disk_bytes > 0 || drive.problem.as_ref().is_some_and(|it| it.contains("the link"))
+    };
+    still.cluster.until(FIRST, "the drive to be refused, or written to", is_tried).await;
+    still.cluster.settled().await;
+    unmount(&drives[0]);
+    still.check_after_restart().await;
+}
+
+/// Without locks, the link is as a bind mount would be: the drive is used beside it.
+#[tokio::test]
+async fn a_drive_can_be_destroyed_once_it_is_retired_although_the_data_directory_reaches_into_it() {
+    let mut still = Still::new(1).await;
+    let drive = still.cluster.drive(FIRST, 0);
+    succeeds(still.cluster.command("drive retire", FIRST).arg(&drive)).await;
+    still.with_drives(FIRST, &[Retired]).await;
+    still.cluster.kill(&[FIRST]);
+    let [link, moved] = [still.cluster.data_dir(FIRST), &drive].map(|it| it.join("shares/0001"));
+    fs::create_dir(&moved).unwrap();
+    for file in files::segments(link.parent().unwrap()) {
+        fs::rename(&file, moved.join(file.file_name().unwrap())).unwrap();
+    }
+    symlink(moved, &link).unwrap();
+    fs::rename(drive.join("retired"), drive.join("retiring")).unwrap();
+    Shim::new(&still.cluster).await.start_without_locks(&mut still.cluster, FIRST);
+    still.with_drives(FIRST, &[Retired]).await;
+    still.cluster.kill(&[FIRST]);
+    unmount(&drive);
+    files::remove(link);
+    still.cluster.start(&[FIRST]);
+    still.check_after_restart().await;
+}

@@ -4,7 +4,8 @@
 //! elsewhere, and when an operator copies files. One copy is dropped because of another only if
 //!
 //! - the one that is kept has just been read from its device and verified,
-//! - the server wrote that one itself, and reaches it through no link, and
+//! - the server wrote that one itself, under a name that the other has not, and reaches it through
+//!   no link or mount, and
 //! - nobody else put the dropped one where it is, unless it is being moved away from there.
 //!
 //! Otherwise both stay, and `status` counts them. Whoever made the copy is about to remove one of the
@@ -108,7 +109,8 @@ impl Holder {
         if others.is_empty() {
             return;
         }
-        let read = move |shares: &ShareStore| verified_level(shares, pack, is_own);
+        let is_apart = !others.iter().any(|it| it.shares().may_share_file(keeper.shares(), pack));
+        let read = move |shares: &ShareStore| verified_level(shares, pack, is_own && is_apart);
         if let Some(verified) = keeper.run_while_in_use(self.env(), read).await.flatten() {
             self.shares.drop_in_favour_of(&keeper, verified, pack, &others);
         }

@@ -96,6 +96,20 @@ fn is_tmpfs(dir: &fs::File) -> bool {
     rustix::fs::fstatfs(dir).is_ok_and(|stat| i128::from(stat.f_type) == TMPFS_MAGIC)
 }
 
+/// Linux says so from 5.8 on. Otherwise only a directory of another file system can be recognised.
+fn is_mount_point(path: &Path, stat: &fs::Metadata) -> io::Result<bool> {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+        if let Ok(more) = statx(CWD, path, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::empty())
+            && more.stx_attributes_mask.contains(StatxAttributes::MOUNT_ROOT)
+        {
+            return Ok(more.stx_attributes.contains(StatxAttributes::MOUNT_ROOT));
+        }
+    }
+    Ok(stat.is_dir() && fs::metadata(path.join(".."))?.dev() != stat.dev())
+}
+
 fn create_durably(dir: &Path) -> io::Result<()> {
     let Some(parent) = dir.parent().filter(|_| !dir.is_dir()) else { return Ok(()) };
     create_durably(parent)?;
@@ -134,7 +148,9 @@ impl Disk for OsDisk {
     }
 
     fn is_link(&self, path: &str) -> io::Result<bool> {
-        Ok(fs::symlink_metadata(self.files.locate(path)?)?.is_symlink())
+        let located = self.files.locate(path)?;
+        let stat = fs::symlink_metadata(&located)?;
+        Ok(stat.is_symlink() || is_mount_point(&located, &stat)?)
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {

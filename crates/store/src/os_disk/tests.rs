@@ -186,3 +186,10 @@ fn a_directory_that_two_disks_reach_is_claimed_by_one() {
     drop(one);
     other.claim_dir("inner").unwrap();
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_mount_point_counts_as_a_link() {
+    let root = OsDisk::peek(Path::new("/")).unwrap();
+    assert!(root.is_link("proc").unwrap() && !root.is_link("proc/self/task").unwrap());
+}

@@ -32,8 +32,20 @@ impl ShareStore {
         index.quarantine.entries_of(pack).any(is_suspect)
     }
 
-    /// Whether a held layer of a pack may be behind a link. Its file may then be the very one that
-    /// another disk has, whatever its name says.
+    /// Whether both stores have layers of a pack in files of one name. Those may be one file, however
+    /// it comes to be in both places. No I/O.
+    pub fn may_share_file(&self, other: &ShareStore, pack: PackId) -> bool {
+        let [ours, theirs] = [self, other].map(|store| {
+            let index = store.index.lock();
+            let entries = index.entries_of(pack).chain(index.quarantine.entries_of(pack));
+            let names = entries.filter_map(|entry| store.files.name(entry.segment));
+            names.map(|name| (name.number, name.tag)).collect::<Vec<_>>()
+        });
+        ours.iter().any(|name| theirs.contains(name))
+    }
+
+    /// Whether a held layer of a pack may be behind a link or a mount. Its file may then be the very
+    /// one that another disk has, whatever its name says.
     pub fn may_be_linked(&self, pack: PackId) -> bool {
         let segments: Vec<_> = self.index.lock().entries_of(pack).map(|it| it.segment).collect();
         segments.into_iter().any(|id| self.files.may_be_link(id))

@@ -19,7 +19,7 @@ use super::origin::{Origin, Tags};
 use super::segment::{Segment, SegmentId};
 use super::space::Spare;
 use super::{DIR, ShareOptions};
-use crate::{Result, StoreError, drive};
+use crate::{Result, StoreError};
 
 pub struct Files {
     pub disk: Arc<dyn Disk>,
@@ -135,10 +135,11 @@ impl Files {
         let filling = &mut *self.filling.lock();
         let limit = self.options.directory_segments;
         let count = |directory| self.names.lock().counts.get(&directory).copied().unwrap_or(0);
-        if let Some(directory) = filling.filter(|&directory| count(directory) < limit) {
+        let is_link = |directory| self.lies_elsewhere(directory).unwrap_or(false);
+        if let Some(directory) = filling.filter(|&it| count(it) < limit && !is_link(it)) {
             return Ok(directory);
         }
-        let roomy = (0..).map(Directory).find(|&directory| count(directory) <= limit / 2);
+        let roomy = (0..).map(Directory).find(|&it| count(it) <= limit / 2 && !is_link(it));
         let directory = roomy.expect("some directory is empty");
         if directory != Directory::TOP {
             let path = directory.path();
@@ -174,38 +175,45 @@ impl Files {
         self.disk.stamp(&self.path(id, Kind::Segment).ok_or(ErrorKind::NotFound)?)
     }
 
-    /// Whether a segment's name may be a link to a file that another store reads and removes.
+    /// Whether a segment's name may lead, by a link or a mount, to a file that another store reads
+    /// and removes.
     pub fn may_be_link(&self, id: SegmentId) -> bool {
-        self.path(id, Kind::Segment).is_some_and(|path| self.disk.is_link(&path).unwrap_or(true))
+        self.name(id).is_some_and(|name| {
+            self.disk.is_link(&name.path(self.owner, Kind::Segment)).unwrap_or(true)
+                || self.lies_elsewhere(name.directory).unwrap_or(true)
+        })
+    }
+
+    /// Whether a numbered directory is a link or a mount point. No label vouches for what that leads
+    /// to, so nothing new is put there.
+    fn lies_elsewhere(&self, directory: Directory) -> io::Result<bool> {
+        Ok(directory != Directory::TOP && self.disk.is_link(&directory.path())?)
     }
 
     /// Reserves `shares/`, so that no other store works on the same files. If one of these
     /// directories in it is a link into another `shares/`, that is reserved too.
+    ///
+    /// A drive's label is beside `shares/`, and vouches only for what lies on the drive. So there it
+    /// fails if any of them is a link or a mount point. A lock would not do: the drive that it leads to
+    /// gives that up when it is retired, and may then be destroyed.
     pub fn claim(&self, directories: &[Directory]) -> io::Result<()> {
+        let is_drive = self.options.drive_id.is_some();
         let mut claims = vec![DIR.to_owned()];
-        for path in directories.iter().map(|directory| directory.path()) {
-            let beside = format!("{path}/../../{DIR}");
-            if self.disk.is_link(&path)? && self.disk.stamp(&beside).is_ok() {
+        for directory in is_drive.then_some(&Directory::TOP).into_iter().chain(directories) {
+            let path = directory.path();
+            if !self.disk.is_link(&path)? {
+                continue;
+            }
+            if is_drive {
+                let why = "may be another disk's, reached by another path; move its files onto \
+                           this drive, and remove the link or the mount";
+                return Err(io::Error::new(ErrorKind::ResourceBusy, format!("{path} {why}")));
+            }
+            if self.disk.stamp(&format!("{path}/../../{DIR}")).is_ok() {
                 claims.push(format!("{path}/.."));
             }
         }
-        for path in &claims {
-            if path != DIR || self.disk.is_link(DIR)? {
-                self.refuse_other_drive(path)?;
-            }
-        }
         claims.iter().try_for_each(|path| self.disk.claim_dir(path))
-    }
-
-    /// Fails if this is a drive, and the `shares/` at `path` lies beside another drive's label. A
-    /// lock would not do: that drive gives it up when it is retired, and may then be destroyed.
-    fn refuse_other_drive(&self, path: &str) -> io::Result<()> {
-        if !drive::is_another(&*self.disk, self.owner, &format!("{path}/..")) {
-            return Ok(());
-        }
-        let why =
-            "is another drive's, reached by another path; move the files, and remove the link";
-        Err(io::Error::new(ErrorKind::ResourceBusy, format!("{path} {why}")))
     }
 
     /// A segment, if it is open already. This does no I/O.

@@ -255,3 +255,15 @@ fn an_older_copy_over_a_closed_segment_is_noticed_without_a_read() {
     assert_eq!(store.packs(), [pack(1)]);
     assert!(store.take_damaged().contains(&pack(2)));
 }
+
+#[test]
+fn a_file_that_two_stores_list_under_one_name_is_not_taken_for_two_copies() {
+    let (store, path, bytes) = with_one_segment(&MemoryDisk::new(0));
+    let disk = MemoryDisk::new(1);
+    drop(open_drive(&disk));
+    disk.plant_file(&path, &bytes);
+    let drive = open_drive(&disk);
+    assert!(store.may_share_file(&drive, pack(1)));
+    store.make_own(pack(1)).unwrap();
+    assert!(!store.may_share_file(&drive, pack(1)));
+}
