@@ -119,6 +119,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A file that was being put back was taken for an older copy, and destroyed](bug-slow-restore-undone.md)
 - [A replaced file that could not be copied at once was closed](bug-failed-rescue-closes-file.md)
 - [A file that was replaced on a full disk was lost with the process](bug-no-room-to-rescue.md)
+- [A server ended its own process while that had the only copy of a file](bug-ended-with-unsaved-file.md)
 - [Writes were acknowledged into a Raft log that had been overwritten with an older copy](bug-log-overwritten-in-place.md)
 - [A store deleted its own file because of one that was copied to it](bug-own-file-dropped-for-copy.md)
 - [A drive was `retired` while the only copies lay in the wrong directory on it](bug-retired-with-misplaced-files.md)
@@ -279,6 +280,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A server that counted as a failure got only a tenth of a busy link](bug-recovering-server-got-a-tenth.md)
 - [A link of under 21 Mbit/s was sent more than its rate](bug-slow-links-were-not-paced.md)
 - [A disk that was mounted late went unnoticed, and its set stayed closed](bug-late-label-is-not-noticed.md)
+- [A late disk went unnoticed if it hid a copy that had a label](bug-late-label-over-a-copy.md)
 - [A voter went on copying its snapshot from a sick one](bug-snapshot-sticks-to-slow-source.md)
 - [One byte written each second kept dead space for ever](bug-trickle-keeps-dead-space.md)
 - [`settled` was said while the index was still being flushed and compacted](bug-settled-before-the-index.md)

@@ -11,4 +11,4 @@
 **Test.** `a_drive_that_replaces_one_that_hangs_for_ever_is_used`.
 
 **Tried against it.** Drives whose reads or writes began to hang while they were in use, or being retired. No request waited, the replacement was used, and nothing was lost with another server down.
-While a hung call keeps the old drive's lock, `status` wrongly blames "another server" for it.
+A hung call keeps the old drive's lock. `status` blamed "another server" for that, and now names the call first.

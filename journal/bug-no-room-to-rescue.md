@@ -7,7 +7,7 @@
 **Fix.** A file without a name is no more durable than memory. So the server copies it into memory, closes it, and writes the copy into the blocks that this frees.
 
 **What cannot be fixed.** A disk may take no byte even then, as when another program takes whatever is freed. The server keeps the bytes and tries each second, and acknowledges nothing more into that file.
-If its process ends first, there has been no moment at which they could have been stored. The disk is then what the rename made it, an [old disk](old-disks.md), as it would be had the server been stopped for the rename.
+It [does not end by itself](bug-ended-with-unsaved-file.md) meanwhile. If it is killed first, there has been no moment at which that disk could have stored them. The disk is then what the rename made it, an [old disk](old-disks.md), as it would be had the server been stopped for the rename.
 
 **Cost.** The memory for one file on each disk, 32 MiB for a usual segment, while it is being saved.
 

@@ -73,6 +73,9 @@ Things that were once seen, or found by reading, and what became of each.
 | A second path to a drive is opened, and writes footers, before it is refused. | [A bug](bug-one-directory-two-stores.md), fixed: the label is reserved first. |
 | Aliased paths on NFS or FUSE get past the locks. | [A bug](bug-alias-without-locks.md) for a drive and the data directory, fixed. One drive at two paths is caught by its label. Two drives whose `shares/` alone are linked no longer rest on the lock. |
 | A bind mount from one drive into another's `shares/` loses data, as links did. | [A bug](bug-bind-mount-between-drives.md), fixed. Hard links and moved files do not: each name keeps its bytes when the other goes, and a file with two names is never reused. |
+| A disk with a label that was never noted goes unnoticed if it is mounted over a labelled copy. | [A bug](bug-late-label-over-a-copy.md), fixed. It kept a set closed. If the copy's label has been raised to the same number or beyond, the copy is the current disk by [the usual rule](bug-used-mount-points.md), and the real one is an old disk. |
+| A replaced file is lost if its disk takes no byte and the process ends. | [A bug](bug-ended-with-unsaved-file.md) where the server ended the process itself, fixed. Nothing is acknowledged into such a file, since each sync checks its name and fails. |
+| An unreadable `identity` stops the server. | It does, with the disk's error, and nothing is changed. That is one faulty server. The error may pass, and the file says whose the directory is and of which generation, so a rejoin must not replace it unread. By reading. |
 | After a restart, a forgotten copy on flash displaces the moved one unverified. | [A bug](bug-rotten-drive-displaces-repair.md), fixed: whichever copy stays is read first. |
 | The runbook for a miscoded share keeps the drives, and so the share. | That step is gone, since [the share is replaced by itself](bug-miscoded-share.md) on every disk. |
 | Retiring all drives fills the flash. | [A bug](bug-retiring-fills-flash.md), fixed. The free bytes in `disk_full` are those of all the server's disks together. |

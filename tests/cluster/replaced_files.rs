@@ -8,7 +8,7 @@ use std::path::PathBuf;
 
 use rustix::process::Signal;
 
-use crate::harness::{Cluster, KIB, Shim, UNCACHED, Values, eventually, files};
+use crate::harness::{BUCKET, Cluster, KIB, Shim, UNCACHED, Values, eventually, files};
 
 const SIZES: [usize; 8] = [20 * KIB; 8];
 
@@ -86,6 +86,60 @@ async fn writes_outlast_an_older_copy_on_a_disk_that_has_no_room_for_a_second() 
     }
 }
 
+/// Puts an older copy over a file, on a disk that takes no byte.
+async fn replaced_without_room(part: &str) -> (Cluster, Shim, Values) {
+    let (mut cluster, shim) = Shim::cluster(1, &[("scrub_bytes_per_s", 0)]).await;
+    let mut values = Values::write(&cluster.client(), SIZES).await;
+    cluster.settled().await;
+    let largest = copy(&mut cluster, part).into_iter().max_by_key(|(_, bytes)| bytes.len());
+    values.write_more(&cluster.client(), SIZES).await;
+    cluster.settled().await;
+    shim.fill(0, part);
+    put_back(&mut cluster, largest.as_slice());
+    (cluster, shim, values)
+}
+
+async fn until_logged(cluster: &Cluster, texts: &[&str]) {
+    eventually(texts[0], async || {
+        anyhow::ensure!(texts.iter().any(|text| cluster.log(0).contains(text)));
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_server_does_not_restart_itself_while_a_replaced_file_waits_for_room() {
+    let (mut cluster, shim, values) = replaced_without_room("raft").await;
+    // The shim does not outlast a restart, so the next run is started by hand.
+    let (client, server) = (cluster.at(0), cluster.release(&[0]));
+    let refused = async {
+        assert!(client.put(BUCKET, "new", "value").await.is_err());
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = refused => {}
+        () = until_logged(&cluster, &["file_unsaved", "will restart"]) => {}
+    }
+    shim.make_room(0);
+    until_logged(&cluster, &["will restart"]).await;
+    drop(server);
+    check_after_start(cluster, values).await;
+}
+
+#[tokio::test]
+async fn a_server_that_is_told_to_stop_waits_for_room_for_a_replaced_file() {
+    let (mut cluster, shim, values) = replaced_without_room("shares").await;
+    let mut server = cluster.release(&[0]).remove(0);
+    tokio::select! {
+        biased;
+        _ = server.stop(Signal::TERM) => {}
+        () = until_logged(&cluster, &["file_unsaved"]) => {}
+    }
+    shim.make_room(0);
+    assert!(server.exit().await.success());
+    check_after_start(cluster, values).await;
+}
+
 #[tokio::test]
 async fn an_idle_server_soon_saves_the_writes_that_an_older_copy_lacks() {
     let (mut cluster, mut values) = with_values().await;
@@ -137,11 +191,7 @@ async fn a_segment_that_is_put_back_slowly_over_an_older_copy_of_itself_is_kept(
     let mut file = fs::File::create_new(path).unwrap();
     file.write_all(&real[..KIB]).unwrap();
     cluster.resume(&[0]);
-    eventually("the server to meet the file", async || {
-        anyhow::ensure!(cluster.log(0).contains("file_rescued"));
-        Ok(())
-    })
-    .await;
+    until_logged(&cluster, &["file_rescued"]).await;
     file.write_all(&real[KIB..]).unwrap();
     cluster.until(0, "the loss to end", |status| status.lost_packs == 0).await;
     cluster.settled().await;

@@ -1,7 +1,8 @@
 //! A server's data directory, and `shardwright format`.
 
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, Weak, mpsc};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex, Weak};
 use std::thread;
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use super::drives::{self, MountCheck};
 pub(super) const UNBORN: &str = "unborn";
 /// How long a server that is ending waits for its disks, which may hang.
 const LAST_GUARD_TIMEOUT: Duration = Duration::from_secs(3);
+const GUARD_PAUSE: Duration = Duration::from_millis(250);
 
 /// The options of `format`.
 #[derive(clap::Args)]
@@ -85,19 +87,35 @@ impl OpenDisks {
         disks.push(Arc::downgrade(disk));
     }
 
-    /// Saves the bytes that only descriptors hold, before the end of the process closes those.
+    /// Saves the bytes that only descriptors hold, before the end of the process closes those. If it
+    /// knows of any, it waits for as long as that takes.
     pub fn guard_names(&self) {
         let (working, all_done) = mpsc::channel::<()>();
         let disks = self.0.lock().expect("nothing panics with the lock").clone();
-        for disk in disks.iter().filter_map(Weak::upgrade) {
-            let working = working.clone();
+        let disks: Vec<_> = disks.iter().filter_map(Weak::upgrade).collect();
+        for disk in &disks {
+            let (disk, working) = (disk.clone(), working.clone());
             _ = thread::Builder::new().spawn(move || {
                 disk.guard_names();
+                while disk.has_unsaved_files() {
+                    thread::sleep(GUARD_PAUSE);
+                    disk.guard_names();
+                }
                 drop(working);
             });
         }
         drop(working);
-        _ = all_done.recv_timeout(LAST_GUARD_TIMEOUT);
+        while all_done.recv_timeout(LAST_GUARD_TIMEOUT) == Err(RecvTimeoutError::Timeout)
+            && disks.iter().any(|disk| disk.has_unsaved_files())
+        {
+            tracing::warn!(
+                event = "file_unsaved",
+                "a file was replaced or removed while it was open, and only this process has its \
+                 bytes; it ends once they are saved, so make room on its disks, and do not kill it"
+            );
+        }
+        // Dropping the last handle on a disk that hangs would hang too.
+        std::mem::forget(disks);
     }
 }
 

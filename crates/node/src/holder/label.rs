@@ -200,14 +200,21 @@ impl Keeper {
             let has_caught_up = holder.caught_up.load(Ordering::Relaxed);
             let set_view = self.follow_state();
             let (number, has_had_label) = (self.number, self.has_had_label);
-            // After a crash, the label that is late may have a number which was never noted.
             let look = move |context: &Context| {
-                Some(find(context, number)? || !has_had_label && highest_number(context) > number)
+                let is_there = find(context, number);
+                // After a crash, the label that is late may have a number which was never noted.
+                let is_new = match is_there {
+                    Some(true) => !has_had_label,
+                    Some(false) => highest_number(context) > number,
+                    None => false,
+                };
+                (is_there, is_new)
             };
-            match on_disk(context, look).await {
-                Some(true) if !has_had_label => {
-                    return Err(Stop::Restart("the disk of shares/ has been mounted".into()));
-                }
+            let (is_there, is_new) = on_disk(context, look).await;
+            if is_new {
+                return Err(Stop::Restart("the disk of shares/ has been mounted".into()));
+            }
+            match is_there {
                 Some(true) if has_caught_up => {
                     label.is_there.store(true, Ordering::Relaxed);
                     self.missed_at = None;

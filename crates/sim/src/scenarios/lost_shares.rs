@@ -109,3 +109,19 @@ fn a_late_disk_is_noticed_although_its_label_is_newer_than_any_that_was_noted() 
         check::recovers(&cluster).await;
     });
 }
+
+/// The same, but the two have started on copies that lie beneath the mount points, and have labels.
+#[test]
+fn a_late_disk_with_a_newer_label_is_noticed_although_it_hides_a_copy_that_has_one() {
+    run(3, Default::default(), |cluster| async move {
+        check::recovers(&cluster).await;
+        for id in [1, 2] {
+            let mut paths = cluster.disk(id).files().into_iter().map(|(path, _)| path);
+            let label = paths.find(|path| path.ends_with(".label")).expect("it has a label");
+            cluster.server(id).missed_shares = true;
+            cluster.disk(id).move_file(&label, &label.replace(".label", "0.label"));
+        }
+        cluster.sleep(Duration::from_secs(5)).await;
+        check::recovers(&cluster).await;
+    });
+}

@@ -52,7 +52,12 @@ impl OsDisk {
     }
 
     fn lock(dir: &Path, is_pinned: bool) -> io::Result<OsDisk> {
-        OsDisk::new(dir, lock(&std::path::absolute(dir)?, "another server")?, is_pinned)
+        // A drive that was given up stays locked until the last call to it has returned.
+        let rival = match is_pinned {
+            true => "a call of this server's that hangs, by another path, or by another server",
+            false => "another server",
+        };
+        OsDisk::new(dir, lock(&std::path::absolute(dir)?, rival)?, is_pinned)
     }
 
     fn new(dir: &Path, locked: fs::File, is_pinned: bool) -> io::Result<OsDisk> {
@@ -196,6 +201,10 @@ impl Disk for OsDisk {
 
     fn guard_names(&self) {
         self.files.guard();
+    }
+
+    fn has_unsaved_files(&self) -> bool {
+        self.files.has_stranded()
     }
 }
 

@@ -56,7 +56,7 @@ struct Table {
     /// The paths at which a call is under way.
     reserved: BTreeSet<String>,
     lingering: VecDeque<Arc<OpenFile>>,
-    /// The files that were replaced and could not be rescued, with their paths. Each stays open until
+    /// The files that were replaced and are not yet rescued, with their paths. Each stays open until
     /// its bytes have been saved.
     stranded: Vec<(Arc<OpenFile>, String)>,
 }
@@ -211,11 +211,19 @@ impl OpenFiles {
         }
         let stranded = self.table.lock().stranded.clone();
         for (file, path) in stranded {
-            if self.check(&file).is_ok() || !self.save(&file, &path).is_err_and(|it| may_pass(&it))
-            {
-                self.table.lock().stranded.retain(|(other, _)| !Arc::ptr_eq(other, &file));
+            if self.check(&file).is_err() {
+                if self.save(&file, &path).is_err_and(|it| may_pass(&it)) {
+                    continue;
+                }
+                // Room may have been made since it was last refused its name.
+                _ = self.check(&file);
             }
+            self.unstrand(&file);
         }
+    }
+
+    pub fn has_stranded(&self) -> bool {
+        !self.table.lock().stranded.is_empty()
     }
 
     /// Copies a file that has no name left, once.
@@ -265,6 +273,10 @@ impl OpenFiles {
         }
     }
 
+    fn unstrand(&self, file: &Arc<OpenFile>) {
+        self.table.lock().stranded.retain(|(other, _)| !Arc::ptr_eq(other, file));
+    }
+
     /// Checks a file whose handle is being dropped, if that may close it.
     pub fn close(&self, file: &Arc<OpenFile>, has_written: bool) {
         let is_last = Arc::strong_count(file) == 1;
@@ -301,6 +313,7 @@ impl OpenFiles {
             }
             Ok(_) => {}
         }
+        self.strand(file, path);
         let mut descriptor = file.descriptor.write();
         let claim = match file.writers.load(Ordering::Relaxed) {
             1.. => Claim::Writing,
@@ -311,15 +324,13 @@ impl OpenFiles {
         let rescued = self.making_room(file, &mut descriptor, rescue).inspect_err(|error| {
             tracing::debug!(path, %error, "an open file that has lost its name cannot be copied");
         });
-        let Ok(Some(named)) = rescued else {
-            self.strand(file, path);
-            return Err(io::Error::other(Displaced));
-        };
+        let Ok(Some(named)) = rescued else { return Err(io::Error::other(Displaced)) };
         let id = id_of(&named.metadata()?);
         let mut state = file.state.lock();
         (state.id, state.is_in_memory) = (id, false);
         drop(state);
         *descriptor = named;
+        self.unstrand(file);
         Ok(())
     }
 
