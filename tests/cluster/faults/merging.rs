@@ -102,14 +102,17 @@ async fn merging_survives_crashes_and_a_lost_disk_among_readers_overwrites_and_d
 }
 
 /// A share takes several timeouts to cross a link, and waits in its connection, since nothing paces it.
+///
+/// A call may be silent for half a timeout. That must cover the time between two pings, the third of a
+/// second for which the sockets hide the end of a share, and the sync of that share.
 #[tokio::test]
 async fn volumes_are_merged_and_repaired_over_slow_links_that_are_not_paced() {
     let mut cluster = Cluster::uncached(3).await;
     let all = cluster.all();
-    let values = Values::write(&cluster.client(), repeat_n(MIB, 8)).await;
+    let values = Values::write(&cluster.client(), repeat_n(2 * MIB, 8)).await;
     cluster.settled().await;
     cluster.kill(&all);
-    cluster.tune(&all, &[("merge_after_ms", 1000), ("request_timeout_ms", 1000)]);
+    cluster.tune(&all, &[("merge_after_ms", 1000), ("request_timeout_ms", 2000)]);
     let _proxy = Proxy::with_rate(&cluster, Some(MIB)).await;
     cluster.start(&all);
     cluster.serving().await;
