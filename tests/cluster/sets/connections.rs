@@ -23,11 +23,8 @@ async fn connections_between_sets_are_opened_on_demand_and_closed_again() {
     assert!(connections(cluster, &cluster.set(1), &cluster.set(2)) > 0);
     let until_none = async || {
         eventually("the sets to have no connection", async || {
-            // The kernel's table can miss a socket while others are being closed.
-            for _ in 0..3 {
-                let count = connections(cluster, &cluster.set(1), &cluster.set(2));
-                ensure!(count == 0, "they have {count}");
-            }
+            let count = connections(cluster, &cluster.set(1), &cluster.set(2));
+            ensure!(count == 0, "they have {count}");
             Ok(())
         })
         .await;
@@ -47,7 +44,8 @@ async fn connections_between_sets_are_opened_on_demand_and_closed_again() {
 
 /// The TCP connections with one end in each group of servers.
 fn connections(cluster: &Cluster, one: &[usize], other: &[usize]) -> usize {
-    let table = fs::read_to_string("/proc/net/tcp").unwrap();
+    // One reading of the kernel's table can miss a socket while others are being closed.
+    let table = String::from_iter((0..5).map(|_| fs::read_to_string("/proc/net/tcp").unwrap()));
     let rows: Vec<Vec<_>> = table.lines().map(|line| line.split_whitespace().collect()).collect();
     let ends = |ids: &[usize]| -> BTreeSet<(&str, &str)> {
         let files: BTreeSet<_> = ids.iter().flat_map(|&id| open_files(cluster.pid(id))).collect();
