@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
+use std::path::PathBuf;
 
 use shardwright_client::DriveState::{Failed, Retired, Up};
 
@@ -13,7 +14,7 @@ use crate::harness::{KIB, Shim, files, succeeds};
 const FIRST: usize = 0;
 
 /// Takes the first drive away until it has been repaired onto a second, and rots it meanwhile.
-async fn repair_and_rot(still: &mut Still) -> std::path::PathBuf {
+async fn repair_and_rot(still: &mut Still) -> PathBuf {
     add(&still.cluster, FIRST, 1).await;
     still.up_with(FIRST, &[Up, Up]).await;
     let away = unmount(&still.cluster.drive(FIRST, 0));
@@ -112,13 +113,8 @@ async fn files_that_are_copied_between_the_drives_of_a_stopped_server_are_all_ke
     tokio::join!(copy_to_another_drive(true, 0), copy_to_another_drive(true, 1));
 }
 
-#[tokio::test]
-async fn a_directory_of_shares_that_is_reached_by_two_paths_is_used_once() {
-    let mut still = Still::new(1).await;
-    still.cluster.kill(&[FIRST]);
-    add(&still.cluster, FIRST, 1).await;
-    let shares = [0, 1].map(|number| still.cluster.drive(FIRST, number).join("shares"));
-    symlink(&shares[0], &shares[1]).unwrap();
+/// Starts the server, two of whose drives lead to the same shares.
+async fn assert_one_path_is_refused(mut still: Still) {
     still.cluster.start(&[FIRST]);
     let status = still.cluster.settled().await;
     let problems = status.nodes[FIRST].drives.iter().filter_map(|drive| drive.problem.as_ref());
@@ -127,12 +123,28 @@ async fn a_directory_of_shares_that_is_reached_by_two_paths_is_used_once() {
 }
 
 #[tokio::test]
-async fn a_drive_to_whose_files_another_has_links_can_be_destroyed_once_it_is_retired() {
+async fn a_directory_of_shares_that_is_reached_by_two_paths_is_used_once() {
+    let mut still = Still::new(1).await;
+    still.cluster.kill(&[FIRST]);
+    add(&still.cluster, FIRST, 1).await;
+    let shares = [0, 1].map(|number| still.cluster.drive(FIRST, number).join("shares"));
+    symlink(&shares[0], &shares[1]).unwrap();
+    assert_one_path_is_refused(still).await;
+}
+
+/// A dead server whose first drive has all its volumes, and the paths of its drives.
+async fn stopped_with_two_drives() -> (Still, [PathBuf; 2]) {
     let mut still = Still::new(1).await;
     add(&still.cluster, FIRST, 1).await;
     still.up_with(FIRST, &[Up, Up]).await;
     still.cluster.kill(&[FIRST]);
     let drives = [0, 1].map(|number| still.cluster.drive(FIRST, number));
+    (still, drives)
+}
+
+#[tokio::test]
+async fn a_drive_to_whose_files_another_has_links_can_be_destroyed_once_it_is_retired() {
+    let (mut still, drives) = stopped_with_two_drives().await;
     for file in files::segments(&drives[0]) {
         let moved = drives[1].join("shares").join(file.file_name().unwrap());
         fs::rename(&file, &moved).unwrap();
@@ -148,22 +160,14 @@ async fn a_drive_to_whose_files_another_has_links_can_be_destroyed_once_it_is_re
 
 #[tokio::test]
 async fn a_drive_that_has_a_link_to_a_directory_of_anothers_shares_is_not_used_beside_it() {
-    let mut still = Still::new(1).await;
-    add(&still.cluster, FIRST, 1).await;
-    still.up_with(FIRST, &[Up, Up]).await;
-    still.cluster.kill(&[FIRST]);
-    let drives = [0, 1].map(|number| still.cluster.drive(FIRST, number));
+    let (still, drives) = stopped_with_two_drives().await;
     let [link, moved] = drives.each_ref().map(|drive| drive.join("shares/0001"));
     fs::create_dir(&moved).unwrap();
     for file in files::segments(&drives[0]) {
         fs::rename(&file, moved.join(file.file_name().unwrap())).unwrap();
     }
     symlink(moved, link).unwrap();
-    still.cluster.start(&[FIRST]);
-    let status = still.cluster.settled().await;
-    let problems = status.nodes[FIRST].drives.iter().filter_map(|drive| drive.problem.as_ref());
-    assert_eq!(problems.filter(|it| it.contains("by another path")).count(), 1, "{status:#?}");
-    still.check_after_restart().await;
+    assert_one_path_is_refused(still).await;
 }
 
 #[tokio::test]
@@ -181,11 +185,7 @@ async fn a_drive_that_reaches_the_data_directorys_shares_is_refused_although_no_
 
 /// The first drive is mounted only once the second, into which it has a link, may be destroyed.
 async fn link_into_a_retired_drive(directory: &str) {
-    let mut still = Still::new(1).await;
-    add(&still.cluster, FIRST, 1).await;
-    still.up_with(FIRST, &[Up, Up]).await;
-    still.cluster.kill(&[FIRST]);
-    let drives = [0, 1].map(|number| still.cluster.drive(FIRST, number));
+    let (mut still, drives) = stopped_with_two_drives().await;
     let [link, moved] = drives.each_ref().map(|drive| drive.join(directory));
     fs::create_dir_all(&moved).unwrap();
     for file in files::segments(&drives[0]) {

@@ -88,6 +88,19 @@ async fn new_values_avoid_a_set_that_started_before_its_data_directories_were_mo
     cluster.settled().await;
 }
 
+/// Restarts the second set without these disks, writes through every server, and mounts them again.
+async fn write_while_unmounted(cluster: &mut Cluster, values: &mut Values, disks: Vec<Unmounted>) {
+    let ids = cluster.set(1);
+    cluster.kill(&ids);
+    disks.iter().for_each(Unmounted::toggle);
+    cluster.start(&ids);
+    cluster.serving().await;
+    for id in cluster.all() {
+        write_in_turn(cluster, id, values, 3).await;
+    }
+    mount(cluster, 1, disks).await;
+}
+
 /// Each server of the second set runs without its disk once, and is repaired beneath the mount point.
 /// Then all the disks are late at once.
 async fn write_beside_used_mount_points(path: &str) -> (Cluster, Values) {
@@ -105,14 +118,7 @@ async fn write_beside_used_mount_points(path: &str) -> (Cluster, Values) {
         cluster.recovered().await;
         disks.push(disk);
     }
-    cluster.kill(&ids);
-    disks.iter().for_each(Unmounted::toggle);
-    cluster.start(&ids);
-    cluster.serving().await;
-    for id in cluster.all() {
-        write_in_turn(&cluster, id, &mut values, 3).await;
-    }
-    mount(&mut cluster, 1, disks).await;
+    write_while_unmounted(&mut cluster, &mut values, disks).await;
     (cluster, values)
 }
 
@@ -138,14 +144,7 @@ async fn write_beside_the_originals_of_moved_directories(path: &str) {
     cluster.start(&ids);
     cluster.recovered().await;
 
-    cluster.kill(&ids);
-    disks.iter().for_each(Unmounted::toggle);
-    cluster.start(&ids);
-    cluster.serving().await;
-    for id in cluster.all() {
-        write_in_turn(&cluster, id, &mut values, 3).await;
-    }
-    mount(&mut cluster, 1, disks).await;
+    write_while_unmounted(&mut cluster, &mut values, disks).await;
     values.check(&cluster.client()).await;
     cluster.settled().await;
 }
