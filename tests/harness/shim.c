@@ -4,6 +4,7 @@
 //
 //   $SHIM_GATE        a path prefix. Before fdatasync of a file in a directory named D, the server
 //                     waits while another process holds the lock on the file ${SHIM_GATE}D.
+//                     Before fsync of a directory named D, it waits for ${SHIM_GATE}D-names.
 //   $SHIM_SLOW_SYNCS  every sync takes 1.5 to 2.5 s longer.
 //
 // Errors need $SHIM_ERRORS to be set. The shim then traps reads and writes, which slows them down.
@@ -165,11 +166,11 @@ int flock(int fd, int operation) {
     return getenv("SHIM_NO_LOCKS") ? 0 : syscall(SYS_flock, fd, operation);
 }
 
-static void wait_at_gate(int fd) {
+static void wait_at_gate(int fd, int is_directory) {
     char name[PATH_MAX], path[PATH_MAX];
     if (path_of(fd, path) <= 0) return;
-    *strrchr(path, '/') = 0;
-    snprintf(name, sizeof name, "%s%s", gate, strrchr(path, '/') + 1);
+    if (!is_directory) *strrchr(path, '/') = 0;
+    snprintf(name, sizeof name, "%s%s%s", gate, strrchr(path, '/') + 1, is_directory ? "-names" : "");
     int lock = open(name, O_RDONLY | O_CLOEXEC);
     if (lock < 0) return;
     while (flock(lock, LOCK_SH) < 0 && errno == EINTR) {}
@@ -183,7 +184,7 @@ static void delay_sync(void) {
 }
 
 static int sync_or_fail(long call, int fd) {
-    if (gate && call == SYS_fdatasync) wait_at_gate(fd);
+    if (gate) wait_at_gate(fd, call == SYS_fsync);
     if (slow_syncs) delay_sync();
     if ((errno = drive_error(fd, 1))) return -1;
     if (fd == doomed.fd) lose_write_and_die();

@@ -98,6 +98,11 @@ impl Shim {
         Stall { _locks: ids.iter().map(lock).collect() }
     }
 
+    /// Holds up a server's syncs of this directory itself, which make its new names durable.
+    pub fn stall_names(&self, id: usize, dir: &Path) -> Stall {
+        self.stall(&[id], &format!("{}-names", dir.file_name().unwrap().display()))
+    }
+
     fn gate(&self, id: usize, part: &str) -> PathBuf {
         self.library.with_file_name(format!("gate-{id}-{part}"))
     }

@@ -9,7 +9,7 @@ use shardwright_client::{DriveStatus, Status};
 
 use super::still::Still;
 use super::{DRIVES, Scene, VICTIM, add, mount, states_of, unmount};
-use crate::harness::{Cluster, DriveFault, fails, files, succeeds};
+use crate::harness::{Cluster, DriveFault, Shim, fails, files, succeeds};
 
 async fn run(scene: &Scene, verb: &str, number: usize) {
     succeeds(scene.cluster.command(verb, VICTIM).arg(scene.drive(number))).await;
@@ -87,6 +87,27 @@ async fn a_drive_is_not_retired_while_it_has_a_file_that_has_never_been_read() {
     still.up_with(0, &[Retired]).await;
     succeeds(still.cluster.command("drive remove", 0).arg(&drive)).await;
     fs::remove_dir_all(&drive).unwrap();
+    still.check_after_restart().await;
+}
+
+#[tokio::test]
+async fn a_drive_that_is_slow_to_be_marked_retired_takes_no_shares_meanwhile() {
+    let mut still = Still::new(1).await;
+    still.cluster.kill(&[0]);
+    add(&still.cluster, 0, 1).await;
+    let shim = Shim::new(&still.cluster).await;
+    shim.start_stallable(&mut still.cluster, &[0]);
+    still.up_with(0, &[Up, Up]).await;
+    let [full, slow] = [0, 1].map(|number| still.cluster.drive(0, number));
+    // The command syncs the directory too, but it has no shim.
+    let stall = shim.stall_names(0, &slow);
+    succeeds(still.cluster.command("drive retire", 0).arg(&slow)).await;
+    still.cluster.until(0, "the mark to be made", |_| slow.join("retired").exists()).await;
+
+    succeeds(still.cluster.command("drive retire", 0).arg(&full)).await;
+    still.cluster.until(0, "the shares to move", |status| states_of(status, 0)[0] == Retired).await;
+    drop(stall);
+    still.with_drives(0, &[Retired, Retired]).await;
     still.check_after_restart().await;
 }
 

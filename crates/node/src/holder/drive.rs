@@ -46,6 +46,9 @@ pub(super) struct Drive {
     pub(super) id: u64,
     pub(super) queue: Queue,
     pub(super) is_retiring: AtomicBool,
+    /// It has been found to hold nothing, and is being marked retired. Whatever its label says
+    /// meanwhile, no share may reach it.
+    pub(super) is_vacated: AtomicBool,
     /// It is no longer in the configuration, so the next start would not find a share put there.
     pub(super) is_unlisted: AtomicBool,
     /// Why it cannot finish retiring.
@@ -84,6 +87,7 @@ impl Drive {
             id,
             queue: Queue::default(),
             is_retiring: AtomicBool::new(false),
+            is_vacated: AtomicBool::new(false),
             is_unlisted: AtomicBool::new(false),
             obstacle: Mutex::default(),
             credit: Mutex::default(),
@@ -106,7 +110,7 @@ impl Drive {
     }
 
     pub(super) fn is_retiring(&self) -> bool {
-        self.is_retiring.load(Ordering::Relaxed)
+        self.is_retiring.load(Ordering::Relaxed) || self.is_vacated.load(Ordering::Relaxed)
     }
 
     pub(super) fn takes_shares(&self) -> bool {

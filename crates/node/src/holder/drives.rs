@@ -311,6 +311,10 @@ async fn watch_label(bay: &Bay<'_>, drive: &Arc<Drive>) -> String {
 async fn write(holder: &Holder, drive: &Arc<Drive>) -> StoreError {
     loop {
         drive.queue.arrived.notified().await;
+        if drive.is_vacated.load(Ordering::Relaxed) {
+            holder.refuse_waiting(drive);
+            continue;
+        }
         let (deliveries, senders) = drive.queue.take();
         let packs: Vec<_> = deliveries.iter().map(|delivery| delivery.pack).collect();
         let context = holder.context.clone();

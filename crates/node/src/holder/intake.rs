@@ -331,7 +331,7 @@ impl Holder {
         packs.iter().for_each(|&pack| planner.review(pack));
     }
 
-    /// Refuses the shares that were waiting for a drive that has failed.
+    /// Refuses the shares that were waiting for a drive that has failed, or has been retired.
     pub(super) fn refuse_waiting(&self, drive: &Drive) {
         drive.queue.take().1.into_iter().for_each(|sender| sender.reply(Reply::Refused));
     }

@@ -5,6 +5,7 @@
 //! one has been read back, by the rule for all second copies in [`copies`](super::copies).
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use shardwright_core::model::ids::PackId;
@@ -25,6 +26,7 @@ const NO_ROOM: &str = "no other drive takes shares, and the data directory has n
 /// Waits until an operator retires a drive, and returns once nothing on it can be needed.
 pub(super) async fn retire(holder: &Holder, drive: &Arc<Drive>) -> Result<(), StoreError> {
     let (store, shares) = (Store::Drive(drive.clone()), drive.shares());
+    let is_empty = || shares.packs_from(PackId::FIRST, 1).is_empty();
     let mut from = PackId::FIRST;
     loop {
         holder.env().tick(INTERVAL).await;
@@ -32,12 +34,14 @@ pub(super) async fn retire(holder: &Holder, drive: &Arc<Drive>) -> Result<(), St
             continue;
         }
         shares.expect_no_files();
-        if shares.packs_from(PackId::FIRST, 1).is_empty() {
+        if is_empty() {
             for pack in shares.packs_set_aside() {
                 holder.drop_copies(pack, None).await;
             }
             let obstacle = store.run(holder.env(), ShareStore::why_not_vacated).await?;
-            if obstacle.is_none() && !drive.is_writing() {
+            if obstacle.is_none() && !drive.is_writing() && is_empty() {
+                // The drive's writer is in this same task, so it has begun nothing since that check.
+                drive.is_vacated.store(true, Ordering::Relaxed);
                 return drive.call(Call::Upkeep, |drive| label::mark_retired(drive.disk())).await;
             }
             *drive.obstacle.lock() = obstacle;
