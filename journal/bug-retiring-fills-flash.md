@@ -5,6 +5,7 @@
 **Cause.** Shares were moved one at a time to wherever they fitted, without asking whether the move could ever end.
 
 **Fix.** If no drive takes shares, the move waits until the flash has room for all of them beside its reserve. `status` says to add a drive.
+That was at first asked once for a whole page of shares. A page that had begun while another drive was still up then went to flash, so it is now asked for each share.
 
 **Cost.** None of such a drive's shares is moved meanwhile. They are served from where they are.
 

@@ -52,7 +52,9 @@ pub(super) async fn retire(holder: &Holder, drive: &Arc<Drive>) -> Result<(), St
                 continue;
             }
         }
-        for pack in next_page(holder, shares, &mut from) {
+        // The drive that takes them may be retired too meanwhile.
+        let packs = next_page(holder, shares, &mut from);
+        for pack in packs.into_iter().take_while(|_| has_room_to_retire(holder)) {
             move_share(holder, &store, pack).await;
         }
     }
