@@ -26,8 +26,9 @@ use std::time::Duration;
 
 use shardwright_api::Position;
 use shardwright_consensus::order::Order;
+use shardwright_core::maintenance::compaction;
 use shardwright_core::model::ids::Serial;
-use shardwright_core::policy::room::Room;
+use shardwright_core::policy::room::{Purpose, Room};
 use shardwright_core::prune::planner::PrunePlanner;
 use shardwright_env::Moment;
 use shardwright_runtime::divergence;
@@ -148,6 +149,9 @@ pub(super) async fn reclaim(holder: &Holder, store: &Store) -> StoreError {
             env.tick(RECLAIM_INTERVAL).await;
             continue;
         }
+        // With so many servers absent, the usual waste alone could break the bound on disk use.
+        let absent = holder.context.peers.set_health().absent(Purpose::Upkeep);
+        store.shares().set_frugal(compaction::is_tight(holder.context.identity.shape, absent));
         let usage = store.shares().usage();
         let is_steady_due = env.since(last_steady) >= steady_pause
             && usage.waste_bytes > usage.held_bytes / STEADY_WASTE_DIVISOR + 4 * segment_bytes;

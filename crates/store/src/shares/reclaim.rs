@@ -57,6 +57,11 @@ impl ShareStore {
         self.reclaim_with(Effort::Steady)
     }
 
+    /// Sets whether thorough reclaiming goes on until almost no waste is left. No I/O.
+    pub fn set_frugal(&self, is_frugal: bool) {
+        self.index.lock().space.is_frugal = is_frugal;
+    }
+
     fn reclaim_with(&self, effort: Effort) -> Result<bool> {
         let thorough = effort == Effort::Thorough;
         let reclaimer = &mut *self.reclaimer.lock();

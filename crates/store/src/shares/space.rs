@@ -27,6 +27,8 @@ const SMALL_BYTES: u64 = 1 << 20;
 const BUSY_DIVISOR: u64 = 4;
 /// When the store is idle, waste may reach 1/128 of the held bytes.
 const QUIET_DIVISOR: u64 = 128;
+/// A frugal store tolerates this fraction of that, and of the slack.
+const FRUGAL_DIVISOR: u64 = 16;
 /// The open segments that may be all waste: two for appends and two for reclaiming. The two for
 /// volumes are not counted, since they seldom have waste.
 const OPEN_SEGMENTS: u64 = 4;
@@ -100,6 +102,7 @@ pub struct SpaceAccounting {
     /// How many more bytes of upper layers may share layer 0's file. See [`COLOCATE_DIVISOR`].
     colocate_bytes: u64,
     pub written_bytes: u64,
+    pub is_frugal: bool,
 }
 
 fn weight(entry: &LayerEntry) -> u64 {
@@ -123,6 +126,7 @@ impl SpaceAccounting {
             waste_bytes: 0,
             colocate_bytes: 0,
             written_bytes: 0,
+            is_frugal: false,
         }
     }
 
@@ -323,7 +327,8 @@ impl SpaceAccounting {
             true => self.held_bytes / QUIET_DIVISOR,
             false => self.held_bytes / BUSY_DIVISOR + OPEN_SEGMENTS * self.options.segment_bytes,
         };
-        self.waste_bytes > allowed_bytes + self.options.slack_bytes
+        let divisor = if thorough && self.is_frugal { FRUGAL_DIVISOR } else { 1 };
+        self.waste_bytes > (allowed_bytes + self.options.slack_bytes) / divisor
     }
 
     fn state(&self, account: &Account) -> SegmentState {

@@ -85,6 +85,20 @@ fn upper_layers_that_lie_beside_layer_0_are_freed_too() {
 }
 
 #[test]
+fn a_frugal_store_frees_the_waste_that_an_idle_one_keeps() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open_real(dir.path(), 8 * MIB);
+    append_all(&store, 0..1000);
+    (0..50).for_each(|number| store.prune_to(pack(number), None));
+    settle(&store);
+    assert!(store.usage().waste_bytes > 50 * LENS[0] as u64);
+    store.set_frugal(true);
+    assert!(store.usage().reclaim_bytes > 0);
+    settle(&store);
+    assert!(store.usage().waste_bytes < 8 * LENS[0] as u64);
+}
+
+#[test]
 fn the_small_segments_of_many_restarts_are_merged() {
     let disk = MemoryDisk::new(0);
     (0..50).for_each(|number| open(&disk).append(&[delivery(number, 0, &[10])]).unwrap());
