@@ -4,7 +4,8 @@
 
 **Cause.** A pass ends when its source is far slower than another voter. The source is then given up once it has given no table for 5 s, or for longer if much has been copied. This one gave a table in nearly every pass.
 
-**Fix.** Of the passes that end for slowness, only the first renews that wait. At first none did, and one slow moment then threw away a long copy.
+**Fix.** Of the passes that end for slowness, only one that follows a minute without any renews that wait. At first none did, and one slow moment then threw away a long copy.
+Then only the very first did, [and two such moments](bug-two-slow-moments-restart-a-snapshot.md) threw it away.
 
 **Cost.** What has been copied from such a source is copied again from another.
 

@@ -31,6 +31,7 @@ mod restarts;
 mod resumed;
 mod sets;
 mod slow_servers;
+mod slow_sources;
 mod snapshots;
 mod unequal_disks;
 mod unreadable_voters;

@@ -18,12 +18,12 @@ use crate::network::one_way;
 use crate::trace::counted;
 use crate::{check, trace};
 
-const INSTALLS: &str = "server: installed a snapshot";
-const SOURCES_GIVEN_UP: &str = "server: gave up on a snapshot's source";
+pub(super) const INSTALLS: &str = "server: installed a snapshot";
+pub(super) const SOURCES_GIVEN_UP: &str = "server: gave up on a snapshot's source";
 
 /// A copy takes about ten seconds, in which the others write several times the log that they keep
 /// for a voter that is away.
-fn slow_copies() -> Settings {
+pub(super) fn slow_copies() -> Settings {
     Settings {
         log_keep_bytes: 2000,
         snapshot_page_bytes: 500,
@@ -62,7 +62,7 @@ pub(super) fn put(cluster: &Cluster, key: String) -> Request {
 }
 
 /// Puts 600 keys that do not compress, and waits for their compaction.
-async fn fill(cluster: &Arc<Cluster>, gateway: usize) {
+pub(super) async fn fill(cluster: &Arc<Cluster>, gateway: usize) {
     let put_some = async |_| {
         for _ in 0..30 {
             let letter = |_| cluster.world.with_rng(|rng| char::from(b'a' + rng.below(26) as u8));
@@ -74,7 +74,7 @@ async fn fill(cluster: &Arc<Cluster>, gateway: usize) {
     cluster.sleep(Duration::from_secs(7)).await;
 }
 
-fn progress(cluster: &Cluster, id: usize) -> Option<SnapshotProgress> {
+pub(super) fn progress(cluster: &Cluster, id: usize) -> Option<SnapshotProgress> {
     cluster.own_status(id)?.snapshot
 }
 
@@ -234,57 +234,6 @@ fn a_source_that_dies_for_good_costs_only_what_had_been_copied_from_it() {
         .await;
         assert_eq!(counted(SOURCES_GIVEN_UP), 1);
     });
-}
-
-/// The source gives a table whenever it is fast, and each of those used to renew the receiver's patience.
-#[test]
-fn a_source_whose_disk_is_slow_again_and_again_is_given_up() {
-    lasting::run(
-        5,
-        Settings { snapshot_bytes_per_s: 4000, ..slow_copies() },
-        |cluster| async move {
-            lasting::end_disk_stalls(&cluster);
-            fill(&cluster, 0).await;
-            let receiver = follower(&cluster);
-            wipe(&cluster, receiver);
-            until(&cluster, || progress(&cluster, receiver).is_some()).await;
-            let source = || progress(&cluster, receiver).map(|copy| usize::from(copy.source));
-            let first = source().expect("as above");
-            let set_delay =
-                |ms| cluster.server(first).timing.lock().disk_delay = Duration::from_millis(ms);
-            for _ in 0..5 {
-                set_delay(0);
-                let copied = || progress(&cluster, receiver).map(|copy| copy.copied_bytes);
-                let before = copied();
-                until(&cluster, || copied() != before).await;
-                set_delay(800);
-                cluster.sleep(Duration::from_secs(2)).await;
-            }
-            assert!(source() != Some(first), "it still copies from server {first}");
-        },
-    );
-}
-
-#[test]
-fn a_source_whose_disk_is_slow_once_late_in_a_copy_is_kept() {
-    lasting::run(
-        5,
-        Settings { snapshot_bytes_per_s: 4000, ..slow_copies() },
-        |cluster| async move {
-            lasting::end_disk_stalls(&cluster);
-            fill(&cluster, 0).await;
-            let receiver = follower(&cluster);
-            wipe(&cluster, receiver);
-            until(&cluster, || progress(&cluster, receiver).is_some()).await;
-            cluster.sleep(Duration::from_secs(10)).await;
-            let source = progress(&cluster, receiver).expect("the copy takes longer").source.into();
-            cluster.server(source).timing.lock().disk_delay = Duration::from_millis(800);
-            cluster.sleep(Duration::from_secs(2)).await;
-            cluster.server(source).timing.lock().disk_delay = Duration::ZERO;
-            cluster.sleep(Duration::from_secs(15)).await;
-            assert_eq!(counted(SOURCES_GIVEN_UP), 0);
-        },
-    );
 }
 
 #[test]

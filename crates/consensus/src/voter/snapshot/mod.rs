@@ -46,6 +46,8 @@ const CHECKPOINT_WAIT: Duration = Duration::from_secs(6);
 /// It is abandoned after this many such passes. A single one may be the fault of this server's own
 /// disk.
 const CORRUPT_PASSES: u32 = 3;
+/// A source that has been fast for this long is forgiven its earlier slow moments.
+const STEADY: Duration = Duration::from_secs(60);
 /// How long a server that has no room for a snapshot waits before it tries again.
 const ROOM_WAIT: Duration = Duration::from_secs(2);
 
@@ -101,8 +103,8 @@ struct Source {
     last_pass_bytes: Option<u64>,
     /// How many passes have met a corrupt table or an invalid reply.
     corrupt_passes: u32,
-    /// Whether a pass has ended because it was slow.
-    was_slow: bool,
+    /// When a pass last ended because it was slow.
+    slow_at: Option<Moment>,
 }
 
 impl Source {
@@ -113,7 +115,7 @@ impl Source {
             useful_at: now,
             last_pass_bytes: None,
             corrupt_passes: 0,
-            was_slow: false,
+            slow_at: None,
         }
     }
 }
@@ -140,8 +142,8 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<Fetched>, Stop> {
         let bytes = pass.stored_bytes;
         // A source that is slow again and again gives a table now and then, which is no reason to
         // wait for it any longer.
-        let is_slow_again =
-            matches!(outcome, Err(Failure::Slow)) && std::mem::replace(&mut from.was_slow, true);
+        let is_slow_again = matches!(outcome, Err(Failure::Slow))
+            && from.slow_at.replace(env.now()).is_some_and(|at| env.since(at) < STEADY);
         if bytes > 0 && !is_slow_again {
             from.useful_at = env.now();
         }

@@ -1,0 +1,12 @@
+# Two slow moments of its source, however far apart, restarted a snapshot
+
+**How it showed.** By reading, and then in the simulator: the source's disk is slow for two seconds, and again a minute later. In two runs of ten the voter threw away all that it had copied.
+
+**Cause.** [The fix for a sick source](bug-snapshot-sticks-to-slow-source.md) remembered for ever that a source had been slow. At its second slow moment, the whole pass since the first therefore counted as
+waiting, although tables had arrived all along. The copy did always end, since a source that is chosen a second time is kept however slow. But it could first be begun once for every other voter.
+
+**Fix.** A slow moment is forgotten after a minute without another.
+
+**Cost.** A source that is slow only once a minute is kept. One that is slow more often is still given up, once.
+
+**Test.** `a_source_whose_disk_is_slow_at_moments_far_apart_is_kept`.
