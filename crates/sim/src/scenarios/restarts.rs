@@ -8,7 +8,7 @@ use shardwright_env::DiskImage;
 use shardwright_node::Settings;
 use shardwright_store::note;
 
-use super::lasting::{follower, run};
+use super::lasting::{end_disk_stalls, follower, run};
 use super::{until, wipe};
 use crate::check;
 use crate::client::Client;
@@ -28,6 +28,7 @@ pub(super) fn links_between(some: &[usize], others: &[usize]) -> Vec<Link> {
 #[test]
 fn a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader() {
     run(5, Settings::default(), |cluster| async move {
+        end_disk_stalls(&cluster);
         cluster.sleep(Duration::from_secs(3)).await;
         let leader = cluster.leader().expect("a leader");
         let [loyal, candidate, forgetful, late] = [1, 2, 3, 4].map(|step| (leader + step) % 5);
@@ -41,31 +42,34 @@ fn a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader() {
         cluster.network.cut(&from_rest);
         let from_late = links_between(&[forgetful], &[late]);
         cluster.network.cut(&from_late);
+        let image = cluster.disk(forgetful).image();
         let deadline = cluster.world.now() + Duration::from_secs(60);
         while term(candidate) == old_term {
             assert!(cluster.world.now() < deadline, "the scenario does not go as scripted");
             // No frame arrives as soon as this.
             cluster.sleep(Duration::from_micros(100)).await;
         }
-        let image = cluster.disk(forgetful).image();
-        assert_eq!(term(forgetful), old_term, "the scenario does not go as scripted");
 
         // It gets one vote. Its request for the other is held up, and it is paused in its turn.
         cluster.network.stall(&links_between(&[candidate], &[late]));
+        until(&cluster, || term(forgetful) > old_term).await;
         cluster.sleep(Duration::from_millis(100)).await;
         cluster.world.pause(process(candidate).0);
         let from_candidate = links_between(&[forgetful], &[candidate]);
         cluster.network.cut(&from_candidate);
 
-        // The voter comes back without its vote, and follows the old leader. So does the late one.
+        // The late one follows the old leader again, and so starts no inquiry that would end its
+        // term. Then the voter comes back without its vote, and follows too.
         cluster.stop(forgetful, End::Kill);
         replace_disk(&cluster, forgetful, &image);
         let from_holders = links_between(&[leader, loyal], &[candidate]);
         cluster.network.cut(&from_holders);
         cluster.network.heal(&from_rest);
-        cluster.start(forgetful);
         cluster.world.resume(process(leader).0);
-        until(&cluster, || process(forgetful).1.status().leader == Some(leader as u16)).await;
+        let follows = |id| process(id).1.status().leader == Some(leader as u16);
+        until(&cluster, || follows(late)).await;
+        cluster.start(forgetful);
+        until(&cluster, || follows(forgetful)).await;
         assert_eq!(term(leader), old_term, "the scenario does not go as scripted");
 
         // It helps to commit a write that the late one misses.
@@ -80,7 +84,7 @@ fn a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader() {
         // The request arrives, and the candidate has three votes from logs that lack the write.
         // It would be dropped as too old if the candidate's next pings overtook it.
         cluster.network.stall(&[]);
-        cluster.sleep(Duration::from_millis(2)).await;
+        until(&cluster, || term(late) > old_term).await;
         cluster.world.resume(process(candidate).0);
         cluster.sleep(Duration::from_millis(100)).await;
         assert_eq!(term(late), old_term + 1, "the scenario does not go as scripted");
