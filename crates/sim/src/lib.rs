@@ -42,6 +42,7 @@ pub use shardwright_core::flaws::Flaw;
 use shardwright_erasure::Shape;
 
 use crate::cluster::Cluster;
+pub use crate::faults::Schedule;
 use crate::plan::RunPlan;
 use crate::rng::SimRng;
 pub use crate::trace::Counts;
@@ -69,6 +70,8 @@ pub struct Options {
     pub fill: bool,
     /// Whether every run gives servers drives. Otherwise one seed in four does.
     pub drives: bool,
+    /// The targeted schedule that every run begins with.
+    pub schedule: Option<Schedule>,
     /// Whether to print everything that happens.
     pub verbose: bool,
 }

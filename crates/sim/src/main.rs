@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use shardwright_erasure::Shape;
-use shardwright_sim::{Counts, Flaw, Options, run_seeds};
+use shardwright_sim::{Counts, Flaw, Options, Schedule, run_seeds};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -47,6 +47,9 @@ struct Arguments {
     /// Gives servers drives in every run, and not just in one of four.
     #[arg(long)]
     drives: bool,
+    /// Begins every run with this targeted schedule.
+    #[arg(long)]
+    schedule: Option<Schedule>,
     /// How many seeds run at once. By default, one for each core.
     #[arg(long)]
     threads: Option<usize>,
@@ -74,10 +77,12 @@ impl Arguments {
         let garble = self.garble.then(|| " --garble".into());
         let fill = self.fill.then(|| " --fill".into());
         let drives = self.drives.then(|| " --drives".into());
-        let options: String = [servers, sets, flaw, defer_frees, spoil, garble, fill, drives]
-            .into_iter()
-            .flatten()
-            .collect();
+        let schedule = self.schedule.map(|schedule| format!(" --schedule {schedule:?}"));
+        let options: String =
+            [servers, sets, flaw, defer_frees, spoil, garble, fill, drives, schedule]
+                .into_iter()
+                .flatten()
+                .collect();
         let features = if cfg!(feature = "flaws") { " --features flaws" } else { "" };
         format!("cargo run --release -p shardwright-sim{features} -- --replay {seed}{options}")
     }
@@ -98,6 +103,7 @@ fn main() -> ExitCode {
         garble: arguments.garble,
         fill: arguments.fill,
         drives: arguments.drives,
+        schedule: arguments.schedule,
         verbose: arguments.replay.is_some(),
     };
     if options.needs_flaws() && !cfg!(feature = "flaws") {
@@ -107,8 +113,10 @@ fn main() -> ExitCode {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let (started, mut simulated) = (Instant::now(), Duration::ZERO);
     let (mut totals, mut ran, mut failed) = (Counts::new(), 0, 0);
+    let mut fingerprint = 0;
     run_seeds(seeds, options, arguments.threads.unwrap_or(cores).max(1), |report| {
         (ran, simulated) = (ran + 1, simulated + report.elapsed);
+        fingerprint ^= report.fingerprint;
         report
             .counts
             .into_iter()
@@ -128,6 +136,7 @@ fn main() -> ExitCode {
     });
     totals.iter().for_each(|(what, count)| println!("{count:>12}  {what}"));
     let (hours, took) = (simulated.as_secs_f64() / 3600.0, started.elapsed());
+    println!("fingerprint of all runs: {fingerprint:016x}");
     println!("{ran} seeds, {failed} failed; {hours:.1} hours simulated in {took:.1?}");
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

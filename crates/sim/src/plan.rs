@@ -94,6 +94,7 @@ impl RunPlan {
             ]),
             has_waiters: rng.chance(0.3),
         };
+        plan.schedule = options.schedule.or(plan.schedule);
         if options.fill {
             plan.ending = Ending::Filled;
         }

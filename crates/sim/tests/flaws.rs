@@ -5,7 +5,7 @@
 mod common;
 
 use shardwright_erasure::Shape;
-use shardwright_sim::{Flaw, Options, run, run_seeds};
+use shardwright_sim::{Flaw, Options, Schedule, run, run_seeds};
 
 use crate::common::{passes, threads};
 
@@ -30,25 +30,31 @@ fn is_caught(flaw: Flaw, kind: &str) {
 }
 
 fn is_caught_among(sets: usize, flaw: Flaw, kind: &str) {
-    is_caught_within(20_000, sets, flaw, kind);
+    is_caught_within(20_000, sets_of_three(sets), flaw, kind);
 }
 
-/// A schedule aims at this flaw, so a few hundred seeds must be enough.
-fn is_caught_soon(flaw: Flaw, kind: &str) {
-    is_caught_within(500, 1, flaw, kind);
+/// Every run begins with a schedule that aims at this flaw, so a few hundred seeds must be enough,
+/// however a change to the servers shifts them.
+fn is_caught_by(schedule: Schedule, flaw: Flaw, kind: &str) {
+    let sets = if matches!(schedule, Schedule::StaleSubscribers) { 2 } else { 1 };
+    is_caught_within(500, Options { schedule: Some(schedule), ..sets_of_three(sets) }, flaw, kind);
 }
 
-fn is_caught_within(seeds: u64, sets: usize, flaw: Flaw, kind: &str) {
-    let options = Options { shape: Shape::new(3).ok(), sets: Some(sets), ..Options::default() };
-    let mut caught = None;
+fn sets_of_three(sets: usize) -> Options {
+    Options { shape: Shape::new(3).ok(), sets: Some(sets), ..Options::default() }
+}
+
+fn is_caught_within(seeds: u64, options: Options, flaw: Flaw, kind: &str) {
+    let mut caught = Vec::new();
     run_seeds(0..seeds, Options { flaw: Some(flaw), ..options }, threads(), |report| {
         if report.failure.is_some_and(|failure| failure.starts_with(kind)) {
-            caught = Some(report.seed);
+            caught.push(report.seed);
         }
-        caught.is_none()
+        caught.is_empty()
     });
-    let seed = caught.unwrap_or_else(|| panic!("{flaw:?} went unnoticed"));
-    assert_eq!(run(seed, options).failure, None);
+    // Seeds begin in order and are all finished, so the least does not depend on the threads' timing.
+    let seed = caught.into_iter().min().unwrap_or_else(|| panic!("{flaw:?} went unnoticed"));
+    assert_eq!(run(seed, options).failure, None, "seed {seed}, {options:?}");
 }
 
 #[test]
@@ -63,22 +69,23 @@ fn announcing_before_the_sync_is_caught() {
 
 #[test]
 fn counting_a_lost_disk_is_caught() {
-    is_caught(Flaw::CountLostDisk, "not durable");
+    is_caught_by(Schedule::StalledUpload, Flaw::CountLostDisk, "not durable");
 }
 
 #[test]
 fn counting_the_acknowledgement_of_a_lost_share_is_caught() {
-    is_caught(Flaw::SkipRetraction, "not durable");
+    is_caught_by(Schedule::StalledUpload, Flaw::SkipRetraction, "not durable");
 }
 
 #[test]
 fn recovering_from_a_lost_drive_before_its_open_batches_are_decided_is_caught() {
-    is_caught(Flaw::ForgetOpenBatches, "not durable");
+    let options = Options { drives: true, ..sets_of_three(1) };
+    is_caught_within(20_000, options, Flaw::ForgetOpenBatches, "not durable");
 }
 
 #[test]
 fn rejoining_with_one_fragment_is_caught() {
-    is_caught(Flaw::RejoinWithOneFragment, "not durable");
+    is_caught_by(Schedule::StuckRepairs, Flaw::RejoinWithOneFragment, "not durable");
 }
 
 #[test]
@@ -148,7 +155,7 @@ fn dropping_the_pack_of_a_session_not_yet_heard_of_is_caught() {
 
 #[test]
 fn trusting_the_old_disk_of_a_subscriber_is_caught() {
-    is_caught_among(2, Flaw::TrustOldShares, "not durable");
+    is_caught_by(Schedule::StaleSubscribers, Flaw::TrustOldShares, "not durable");
 }
 
 #[test]
@@ -168,41 +175,41 @@ fn trusting_the_blocks_of_a_range_is_caught() {
 
 #[test]
 fn believing_the_cache_after_a_failed_sync_is_caught() {
-    is_caught(Flaw::TrustCache, "not durable");
+    is_caught_by(Schedule::FailedSyncs, Flaw::TrustCache, "not durable");
 }
 
 #[test]
 fn starting_without_a_check_is_caught() {
-    is_caught_soon(Flaw::SkipRecovery, "two orders");
+    is_caught_by(Schedule::ForgetfulMajority, Flaw::SkipRecovery, "two orders");
 }
 
 #[test]
 fn counting_the_votes_of_restarted_voters_like_any_other_is_caught() {
-    is_caught_soon(Flaw::IgnoreFullerLog, "two orders");
+    is_caught_by(Schedule::ForgetfulMajority, Flaw::IgnoreFullerLog, "two orders");
 }
 
 #[test]
 fn trusting_a_resumed_server_is_caught() {
-    is_caught_soon(Flaw::TrustResumedRun, "two orders");
+    is_caught_by(Schedule::ResumedServers, Flaw::TrustResumedRun, "two orders");
 }
 
 #[test]
 fn trusting_a_copied_log_is_caught() {
-    is_caught_soon(Flaw::TrustCopiedLog, "two orders");
+    is_caught_by(Schedule::CopiedLogs, Flaw::TrustCopiedLog, "two orders");
 }
 
 /// This flaw loses no byte. The harm is an outage that no command ends.
 #[test]
 fn discarding_an_identity_for_a_missing_file_is_caught() {
-    is_caught_soon(Flaw::DiscardIdentity, "no progress");
+    is_caught_by(Schedule::LateVolumes, Flaw::DiscardIdentity, "no progress");
 }
 
 #[test]
 fn deposing_a_disk_that_has_been_found_is_caught() {
-    is_caught_soon(Flaw::DeposeFoundDisk, "stopped: nothing was done");
+    is_caught_by(Schedule::FoundDisk, Flaw::DeposeFoundDisk, "stopped: nothing was done");
 }
 
 #[test]
 fn ignoring_a_fork_is_caught() {
-    is_caught_soon(Flaw::IgnoreDivergence, "unreported fork");
+    is_caught_within(500, sets_of_three(1), Flaw::IgnoreDivergence, "unreported fork");
 }

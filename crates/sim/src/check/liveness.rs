@@ -100,7 +100,12 @@ pub async fn refuses(cluster: &Arc<Cluster>) {
 
 /// A write of a fresh value.
 pub fn put(cluster: &Cluster) -> Request {
-    let value = Value { seed: cluster.world.with_rng(|rng| rng.bits()), size: 100 };
+    put_of(cluster, 100)
+}
+
+/// A write of a fresh value of this size.
+pub fn put_of(cluster: &Cluster, size: u64) -> Request {
+    let value = Value { seed: cluster.world.with_rng(|rng| rng.bits()), size };
     let key = Key { bucket: PERMANENT_BUCKET.into(), key: "last".into() };
     Request::Write(Command::Put {
         key,

@@ -12,7 +12,7 @@ mod settled;
 mod waiters;
 
 pub use self::durability::{Auditor, Holdings, open_shares};
-pub use self::liveness::{put, recovers, refuses, serves, serves_without};
+pub use self::liveness::{put, put_of, recovers, refuses, serves, serves_without};
 use self::model::Model;
 pub use self::oracle::Oracle;
 pub use self::progress::{MAJORITY_LIMIT, writes_within};

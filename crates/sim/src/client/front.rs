@@ -1,6 +1,7 @@
 //! A stand-in for the HTTP front end. It runs in the server's process, and dies with it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
@@ -11,16 +12,26 @@ use crate::rng::SimRng;
 use crate::trace::count;
 use crate::world::{Pid, World};
 
+/// When a client stops for a while in a put.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stalls {
+    Never,
+    /// After any piece, for up to eight seconds.
+    Sometimes,
+    /// After its last byte.
+    BeforeTheEnd(Duration),
+}
+
 pub(super) async fn serve(
     service: Arc<dyn Service>,
     request: Request,
     slowness: f64,
-    may_stall: bool,
+    stalls: Stalls,
     world: World,
 ) -> Result<Answer> {
     Ok(match request {
         Request::Write(command) => Answer::Written(match Value::carried_by(&command) {
-            Some(value) => upload(&*service, command, value.bytes(), may_stall, world).await?,
+            Some(value) => upload(&*service, command, value.bytes(), stalls, world).await?,
             None => service.execute(command).await?,
         }),
         Request::Head(name) => Answer::Described(version(&service.head(&name).await?)),
@@ -69,7 +80,7 @@ pub(super) async fn upload(
     service: &dyn Service,
     command: Command,
     mut rest: Bytes,
-    may_stall: bool,
+    stalls: Stalls,
     world: World,
 ) -> Result<Position> {
     let mut rng = world.with_rng(SimRng::fork);
@@ -80,11 +91,14 @@ pub(super) async fn upload(
         let len = if rng.chance(0.5) { rest.len() } else { 1 + rng.below(rest.len()) };
         upload.push(rest.split_to(len)).await?;
         // A slow sender leaves covered packs waiting to be ordered, while disks come and go.
-        if rng.chance(0.05) && may_stall {
+        if rng.chance(0.05) && stalls == Stalls::Sometimes {
             count("client: slow upload");
             world.sleep(Pid::HARNESS, rng.millis(100..=8000)).await;
             upload.on_stall().await?;
         }
+    }
+    if let Stalls::BeforeTheEnd(pause) = stalls {
+        world.sleep(Pid::HARNESS, pause).await;
     }
     upload.finish(command).await
 }

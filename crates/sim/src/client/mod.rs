@@ -13,7 +13,7 @@ use futures::channel::oneshot;
 use futures::future::{Either, select};
 use shardwright_api::{Error, Position, Result, Service};
 
-use self::front::serve;
+use self::front::{Stalls, serve};
 pub use self::workload::Workload;
 use crate::cluster::Cluster;
 use crate::history::{Answer, Operation, Request};
@@ -35,8 +35,7 @@ pub struct Client {
     position: Position,
     /// The chance that it stops for a while in the middle of a download.
     slowness: f64,
-    /// Whether it sometimes stops for up to eight seconds in the middle of a put.
-    may_stall: bool,
+    stalls: Stalls,
 }
 
 impl Client {
@@ -46,13 +45,18 @@ impl Client {
             rng: cluster.world.with_rng(SimRng::fork),
             position: Position(0),
             slowness: 0.0,
-            may_stall: true,
+            stalls: Stalls::Sometimes,
         }
     }
 
     /// A client that sends its values without a pause, so that a put's time is all the servers'.
     pub fn prompt(cluster: &Arc<Cluster>) -> Client {
-        Client { may_stall: false, ..Client::new(cluster) }
+        Client { stalls: Stalls::Never, ..Client::new(cluster) }
+    }
+
+    /// A client that sends each value at once, and finishes its put only after this pause.
+    pub fn hesitant(cluster: &Arc<Cluster>, pause: Duration) -> Client {
+        Client { stalls: Stalls::BeforeTheEnd(pause), ..Client::new(cluster) }
     }
 
     /// A random server. Its set may have been removed, if the server has not noticed yet.
@@ -92,12 +96,11 @@ impl Client {
             self.cluster.sleep(Duration::from_millis(5)).await;
             return Answer::Declined;
         }
-        let (world, slowness, may_stall) =
-            (self.cluster.world.clone(), self.slowness, self.may_stall);
+        let (world, slowness, stalls) = (self.cluster.world.clone(), self.slowness, self.stalls);
         let (called, asked) = (world.turns(), request.clone());
         say(format_args!("client asks s{server} ({called}): {request:?}"));
         let answer =
-            self.call(server, timeout, |node| serve(node, asked, slowness, may_stall, world)).await;
+            self.call(server, timeout, |node| serve(node, asked, slowness, stalls, world)).await;
         self.record(request, called, answer.clone());
         answer
     }

@@ -12,7 +12,7 @@ use shardwright_api::{
     Service, Step, UploadId, UploadsRequest,
 };
 
-use super::front::upload;
+use super::front::{Stalls, upload};
 use super::{Client, PERMANENT_BUCKET, TRANSIENT_BUCKET};
 use crate::history::{Answer, Request, Value};
 use crate::trace::count;
@@ -92,7 +92,7 @@ impl Client {
         let (server, world) = (self.any_server(), self.cluster.world.clone());
         let work = async move |service: Arc<dyn Service>| {
             Ok(Answer::Written(match part {
-                Some(bytes) => upload(&*service, command, bytes, true, world).await?,
+                Some(bytes) => upload(&*service, command, bytes, Stalls::Sometimes, world).await?,
                 None => service.execute(command).await?,
             }))
         };

@@ -10,6 +10,7 @@ mod budget;
 mod disks;
 mod drives;
 mod elections;
+mod few_holders;
 mod files;
 mod fork;
 mod full_voters;

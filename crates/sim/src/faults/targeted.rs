@@ -26,7 +26,9 @@ use crate::trace::{count, say};
 /// How long all servers may take to be up again.
 const RECOVERY_LIMIT: Duration = Duration::from_secs(60);
 
-#[derive(Clone, Copy, Debug)]
+/// A targeted schedule.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+#[value(rename_all = "verbatim")]
 pub enum Schedule {
     /// Writes are made with exactly F away. Their holders crash, up to F of them forget those
     /// writes, and then all servers return.
@@ -53,10 +55,15 @@ pub enum Schedule {
     /// Up to F servers are resumed from snapshots with their memory, after their clones have helped
     /// with writes that exactly F others have missed.
     ResumedServers,
+    /// Some servers miss writes and cannot repair them, although they ping. Others lose their shares
+    /// of those, so the layers that would do if all repaired are not enough.
+    StuckRepairs,
+    /// Servers lose their shares of an upload that stalls before its end, and are up again by then.
+    StalledUpload,
 }
 
 impl Schedule {
-    pub fn random(rng: &mut SimRng, sets: usize) -> Option<Schedule> {
+    pub(crate) fn random(rng: &mut SimRng, sets: usize) -> Option<Schedule> {
         rng.weighted(&[
             (None, 20),
             (Some(Schedule::ForgetfulMajority), 6),
@@ -67,11 +74,13 @@ impl Schedule {
             (Some(Schedule::FailedSyncs), 2),
             (Some(Schedule::CopiedLogs), 2),
             (Some(Schedule::ResumedServers), 4),
+            (Some(Schedule::StuckRepairs), 1),
+            (Some(Schedule::StalledUpload), 1),
             (Some(Schedule::StaleSubscribers), if sets > 1 { 3 } else { 0 }),
         ])
     }
 
-    pub async fn play(self, cluster: &Arc<Cluster>, workload: &Workload) {
+    pub(crate) async fn play(self, cluster: &Arc<Cluster>, workload: &Workload) {
         count(&format!("schedule: {self:?}"));
         let mut stage = Stage { cluster, workload, rng: cluster.world.with_rng(SimRng::fork) };
         stage.all_are_up().await;
@@ -86,6 +95,8 @@ impl Schedule {
                 Schedule::FailedSyncs => stage.failed_syncs().await,
                 Schedule::CopiedLogs => stage.copied_logs().await,
                 Schedule::ResumedServers => stage.resumed_servers().await,
+                Schedule::StuckRepairs => stage.stuck_repairs().await,
+                Schedule::StalledUpload => stage.stalled_upload().await,
                 Schedule::StaleSubscribers => stage.stale_subscribers().await,
             }
         };
