@@ -8,6 +8,9 @@ Things that were once seen, or found by reading, and what became of each.
 |---|---|
 | A quoted or empty `If-None-Match` lets a PUT overwrite. | [A bug](bug-unparsed-if-none-match.md), fixed. |
 | 200,000 keys that cannot be copied stop the mirror from reading the log. | [A bug](bug-mirror-bad-key-holds-others.md), fixed. |
+| The mirror destroys its copy after all voters have been resumed with their memory. | [A bug](bug-mirror-resumed-source.md), fixed. |
+| The restore reads the copy with a plain client, and may take a wrong answer from it. | Only from a copy that went back meanwhile, which was [a bug](bug-restore-while-a-store-goes-back.md). By reading, that client refuses another cluster too, every value is checked against its ETag, and an error fails the restore. |
+| After a recovery, a balancer's copy of some other doubtful write is acknowledged. | No way was found, by reading. Only puts, parts and deletes have such copies. [The first two get 503](bug-recovery-acknowledges-balancers-copy.md), and no recovery undoes a delete. |
 | A late `drain` undoes a `keep`. | The client's own repeat did, which was [a bug](bug-repeated-trim.md). A drain that got no answer may still land late, as any write may. The command says so, and a drain loses nothing. |
 | Two values with one MD5 are taken for the same. | A bug in [the mirror](bug-mirror-trusts-md5.md), in [its restore](bug-restore-trusts-md5.md) and in [repeated appends](bug-repeat-trusts-md5.md), all fixed. A first listing still goes by ETags, as `If-Match` does. |
 | A copy in parts is not checked against its ETag. | [A bug](bug-mirror-unchecked-parts.md), fixed. |
@@ -89,6 +92,7 @@ Things that were once seen, or found by reading, and what became of each.
 | A voter that wins elections and dies, beside one in a crash loop, blocks elections. One that never recovers makes a failover take 11 s. | [A bug](bug-abstaining-blocks-elections.md), fixed. |
 | A restart with one slow voter takes 21 s, if another wins and dies. | [A bug](bug-brief-leader-doubles-the-wait.md), fixed. |
 | An inquirer waits for a tail that a deposed leader has taken back. | It cannot any more, since [no entry is taken back](bug-resumed-leader-killed-at-once.md). A log's end goes back only if its disk does. A tail that a voter has only fetched can be lost in a crash, but its owner is asked too, and the deadline covers both (`after_a_crash_that_loses_a_fetched_tail`). |
+| The check of entries' contents can still halt a healthy cluster. | No way was found, by reading. It compares only entries that Raft takes for the same, and a leader changes none once it is in its log. Fetched tails, archived pages and compressed rounds keep their bytes, and no restart lets a voter lead twice in one term. |
 | The Raft library's `next_idx`. | [A bug](bug-late-refusal-moves-a-probe-back.md), fixed. |
 | Simulator seed 325 at `80c4248` made no progress under a leader. | Not a matter of voting, and long fixed. It replays at `d04b83c`, which has the same servers. A read waited a second for two slow holders before it turned to the upper layers, and that run's requests timed out after a second. With a shorter wait that read succeeds, and `c1dd48a` tied the wait to the timeout. |
 | Simulator seed 2029 at `050a9c8`. | [A bug](bug-stale-rejoin-retires-a-found-disk.md), fixed. |
