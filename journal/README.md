@@ -146,6 +146,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A copy onto itself undid a write that had been acknowledged meanwhile](bug-copy-onto-itself-undoes-write.md)
 - [An abort that lacked its key deleted the bucket and all its uploads](bug-abort-without-key-deletes-bucket.md)
 - [A bulk delete, a part or an append ignored its lease](bug-lease-ignored.md)
+- [In HTTP/1.0, a read of the log that had failed looked whole](bug-cut-log-looks-whole.md)
 - [`put` stored nothing of a file that has no size](bug-put-of-unsized-file.md)
 - [A repeated trim deleted newer appends](bug-repeated-trim.md)
 - [Behind a balancer, one paused server undid later writes](bug-balancer-repeats-write.md)

@@ -14,7 +14,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{Either, ok};
+use hyper::Version;
 use hyper::body::{Body, Frame, SizeHint};
+use hyper::header::CONTENT_LENGTH;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -68,6 +70,7 @@ impl Conversation<'_> {
                     connection.attribute_to_address(address);
                 }
             }
+            let lacks_chunks = request.version() == Version::HTTP_10;
             let is_encoder = encoder::is_writing(&request);
             *latest.lock() = if is_encoder { Latest::Unanswered } else { Latest::Ordinary };
             let ordinary = if is_encoder {
@@ -88,6 +91,9 @@ impl Conversation<'_> {
                         reply
                     }
                 };
+                if lacks_chunks && !has_length(&reply) {
+                    *latest.lock() = Latest::Unframed;
+                }
                 Ok::<_, Infallible>(send(reply))
             }
         };
@@ -159,6 +165,10 @@ impl Conversation<'_> {
         detached.finish().await;
         outcome
     }
+}
+
+fn has_length(reply: &Reply) -> bool {
+    reply.body().size_hint().exact().is_some() || reply.headers().contains_key(CONTENT_LENGTH)
 }
 
 /// The body of a reply, which tells its connection when it has ended. In place of a download's,

@@ -37,6 +37,9 @@ pub enum Latest {
     Answered,
     /// It is any other, and pointless once its client has gone.
     Ordinary,
+    /// It is such a request in HTTP/1.0, and only the end of the connection will end its answer. Until
+    /// the answer is whole, the connection is set to end with a reset, even if the server dies.
+    Unframed,
 }
 
 /// A socket whose writes fail once the client has stopped reading.
@@ -72,11 +75,17 @@ impl<'a> Socket<'a> {
     }
 
     fn poll_send(&mut self, cx: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
+        let latest = *self.latest.lock();
+        if latest == Latest::Unframed {
+            SockRef::from(&*self.stream).set_linger(Some(Duration::ZERO))?;
+        }
         if let Poll::Ready(written) = Pin::new(&mut self.stream).poll_write_vectored(cx, slices) {
             self.stalled = None;
             self.connection.note_activity();
             return Poll::Ready(match written {
-                Err(_) if *self.latest.lock() != Latest::Ordinary => Ok(total_bytes(slices)),
+                Err(_) if matches!(latest, Latest::Unanswered | Latest::Answered) => {
+                    Ok(total_bytes(slices))
+                }
                 written => written,
             });
         }

@@ -1,5 +1,7 @@
 //! The log, status and health.
 
+use std::io::{ErrorKind, Read};
+
 use serde_json::json;
 use shardwright_api::Position;
 
@@ -107,6 +109,24 @@ fn a_follower_that_is_overtaken_by_a_trim_is_cut_off() {
     server.memory.state.lock().oldest = Position(3);
     append(&server, "x");
     assert_eq!(follower.rest(), b"", "neither a line nor a proper end");
+}
+
+#[test]
+fn in_http_1_0_a_read_that_is_cut_off_does_not_end_like_a_whole_one() {
+    for is_trimmed in [false, true] {
+        let server = Server::start();
+        let read = request("GET /shardwright/log?follow=true&from=2&limit=1").bytes();
+        let read = String::from_utf8(read).unwrap().replace("HTTP/1.1", "HTTP/1.0");
+        let mut reader = server.connect();
+        reader.write(read.as_bytes());
+        reader.answer(true).expect(200);
+        server.memory.state.lock().oldest = Position(if is_trimmed { 3 } else { 1 });
+        append(&server, "x");
+        let mut rest = Vec::new();
+        let end = reader.0.read_to_end(&mut rest).map_err(|error| error.kind());
+        let expected = if is_trimmed { Err(ErrorKind::ConnectionReset) } else { Ok(2) };
+        assert_eq!(end.map(|_| if rest.is_empty() { 0 } else { position(&rest) }), expected);
+    }
 }
 
 #[test]
