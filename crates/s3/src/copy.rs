@@ -127,10 +127,12 @@ async fn open(
 ) -> S3Result<Download> {
     let range = header(request, "x-amz-copy-source-range")?.map(parse_range).transpose()?;
     let span = range.map(|(first, last)| Span::From { first, last: Some(last) });
-    let of_source = |name: &'static str| {
-        Some((name.try_into().ok()?, request.get(format!("{COPY_SOURCE}-{name}"))?.clone()))
-    };
-    let conditions: HeaderMap = CONDITIONS.into_iter().filter_map(of_source).collect();
+    let mut conditions = HeaderMap::new();
+    for name in CONDITIONS {
+        for value in request.get_all(format!("{COPY_SOURCE}-{name}")) {
+            conditions.append(name, value.clone());
+        }
+    }
     // HTTP tells a read to ignore a malformed date. This condition guards a write, so it is refused
     // instead.
     for name in CONDITIONS.into_iter().filter(|name| name.ends_with("-since")) {

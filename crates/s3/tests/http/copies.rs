@@ -109,6 +109,20 @@ fn a_copy_that_outlasts_its_key_stores_nothing() {
 }
 
 #[test]
+fn a_second_condition_of_the_same_name_on_the_source_is_not_dropped() {
+    let server = Server::start();
+    let put = server.send(request("PUT /pail/a%20b").body("first")).expect(200);
+    let (name, tag) = ("x-amz-copy-source-if-none-match", &put.headers["etag"]);
+    // A signature covers the two lines as one.
+    let one_line = copy("c").header(name, format!("\"another\",{tag}")).bytes();
+    let one_line = String::from_utf8(one_line).unwrap();
+    let mut connection = server.connect();
+    connection
+        .write(one_line.replace("\"another\",", &format!("\"another\"\r\n{name}: ")).as_bytes());
+    connection.answer(false).expect_error(400, "InvalidArgument");
+}
+
+#[test]
 fn a_source_that_is_cut_short_stores_nothing() {
     let server = Server::start();
     server.send(request("PUT /pail/a%20b").body("first")).expect(200);
