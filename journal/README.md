@@ -148,6 +148,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A bulk delete, a part or an append ignored its lease](bug-lease-ignored.md)
 - [In HTTP/1.0, a read of the log that had failed looked whole](bug-cut-log-looks-whole.md)
 - [A copy dropped all but the first line of a condition on its source](bug-second-source-condition-dropped.md)
+- [The client library gave a whole value for a range that ends before it begins](bug-backward-range-gets-whole-value.md)
 - [`put` stored nothing of a file that has no size](bug-put-of-unsized-file.md)
 - [A repeated trim deleted newer appends](bug-repeated-trim.md)
 - [Behind a balancer, one paused server undid later writes](bug-balancer-repeats-write.md)

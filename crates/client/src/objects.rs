@@ -208,6 +208,10 @@ pub(crate) fn conditional(request: Request, condition: Condition) -> Request {
 }
 
 fn reading(bucket: &str, key: &str, span: Option<Span>) -> Result<Request> {
+    if matches!(span, Some(Span::From { first, last: Some(last) }) if last < first) {
+        // A server must ignore such a range, and would send the whole value.
+        return Err(Error::Invalid("the range ends before it begins".into()));
+    }
     let range = span.map(|span| match span {
         Span::From { first, last: Some(last) } => format!("bytes={first}-{last}"),
         Span::From { first, last: None } => format!("bytes={first}-"),

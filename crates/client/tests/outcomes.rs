@@ -241,6 +241,14 @@ async fn awkward_keys_are_escaped_on_the_way_out_and_restored_on_the_way_back() 
 }
 
 #[tokio::test]
+async fn a_range_that_ends_before_it_begins_does_not_get_the_whole_value() {
+    let servers = Servers::start([answer(200, "the whole value")]).await;
+    let span = shardwright_client::Span::From { first: 5, last: Some(4) };
+    let outcome = servers.client().get_range("b", "k", span).await;
+    assert!(matches!(outcome, Err(Error::Invalid(_))), "{outcome:?}");
+}
+
+#[tokio::test]
 async fn a_key_has_one_server_for_all_clients_and_another_while_that_one_fails() {
     let servers = Servers::start([]).await;
     let server_of = async |client: &Client, key: &str| {
