@@ -96,3 +96,23 @@ Things that were once seen, or found by reading, and what became of each.
 | The Raft library's `next_idx`. | [A bug](bug-late-refusal-moves-a-probe-back.md), fixed. |
 | Simulator seed 325 at `80c4248` made no progress under a leader. | Not a matter of voting, and long fixed. It replays at `d04b83c`, which has the same servers. A read waited a second for two slow holders before it turned to the upper layers, and that run's requests timed out after a second. With a shorter wait that read succeeds, and `c1dd48a` tied the wait to the timeout. |
 | Simulator seed 2029 at `050a9c8`. | [A bug](bug-stale-rejoin-retires-a-found-disk.md), fixed. |
+
+## Uploads in parts, copies, listings, the log and the client library
+
+We read all of the S3 front end, the state machine's writes and queries, the path of a read, the compactor's moves, expiry and the client library. That found bugs in
+[a copy onto itself](bug-copy-onto-itself-undoes-write.md), [a bucket that takes an open one's name](bug-private-bucket-read-as-open.md), [an abort without a key](bug-abort-without-key-deletes-bucket.md), [leases](bug-lease-ignored.md),
+[the log in HTTP/1.0](bug-cut-log-looks-whole.md), [a source's conditions](bug-second-source-condition-dropped.md) and [the library's ranges](bug-backward-range-gets-whole-value.md), all fixed.
+
+We also compared two sets of three servers with a model, over some 26,000 random steps through any server, while the first set's drain was begun and called off again and again. Half of them ran with packs of 64 KiB that were merged after a second.
+No server was killed. No answer differed, and deleting everything left no live byte and no pack.
+
+| suspect | verdict |
+|---|---|
+| Parts that are replaced, left out, empty or copied from a range give a wrong object, ETag or checksum. | Not in 539 completions, each sent twice, with composite and full checksums. Ranges at the parts' edges and `partNumber` agreed too. |
+| A completion races an abort, a new part or another completion. | The count of replaced parts and the upload's row decide it in the state machine. Values share no parts or extents, so there are no references to miscount. By reading. |
+| An aws-chunked body that is cut short or has a flipped byte is stored. | None of 1,012 was. |
+| The four listings skip or repeat keys across pages. | Not with pages of 1 to 3, odd keys, and delimiters of one or two characters. |
+| Uploads or lifecycle rules outlive their bucket. | No upload did. An expiry is checked against the rules in force when it is applied. A key or token that is limited to a name does hold in a new bucket of that name, as in S3. |
+| The read cache or a slow download mixes versions. | Both name bytes by pack, offset, length and checksum, and a download follows a move only within the same write. By reading. |
+| A follower with `op=append` skips an append. | It skips only to a position that was applied before a linearizable read that came back short. By reading. |
+| A form that is posted is taken for something else. | It gets 501, and with `?delete` its body is read as XML. By reading. |
