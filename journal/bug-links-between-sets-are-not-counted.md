@@ -21,4 +21,4 @@ beyond that they try the links to the voters and to one server of each set, and 
 **The tests.** `may_stop_sees_a_subscribers_only_voter_when_it_is_given_endpoints`, `a_broken_link_between_sets_that_nobody_uses_counts_as_one_failure`, and
 `a_server_that_is_cut_off_from_a_whole_set_fails_health_unless_all_are`.
 
-**Tried against it.** 21 questions to `may-stop`, with random links cut between three sets, were checked against a search of all choices. It never said yes wrongly. It once said no where a stop was safe: of two equally short lists of servers to blame, it took one with two of the same set.
+**Tried against it.** 21 questions to `may-stop`, with random links cut between three sets, were checked against a search of all choices. It never said yes wrongly. It once said no where a stop was safe: of two equally short lists of servers to blame, it took one with two of the same set. [That is fixed](bug-blame-fell-on-one-set.md).

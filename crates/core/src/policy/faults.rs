@@ -4,7 +4,7 @@
 //! faults. So the sound servers are the largest group in which all reach each other. Every figure
 //! that an operator sees comes from the states that [`blame_broken_links`] leaves.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shardwright_api::{NodeState, NodeStatus, Phase, Status};
 
@@ -77,28 +77,47 @@ fn up_in(nodes: &[NodeStatus], set: u16) -> i16 {
     nodes.iter().filter(|node| node.set == set && node.state == NodeState::Up).count() as i16
 }
 
-/// The most servers that have nothing wrong with themselves, and all reach each other.
+/// The most servers that have nothing wrong with themselves, and all reach each other. Of several
+/// such groups, it is the one that leaves the weakest set the most.
 fn largest_group<'a>(nodes: impl Iterator<Item = &'a NodeStatus>) -> Vec<u16> {
     let well: Vec<_> = nodes.filter(|node| is_well(node)).collect();
     let (whole, mut cut): (Vec<&NodeStatus>, Vec<_>) =
         well.iter().partition(|node| node.cut_off_from.is_empty());
     // Of two ends that are alike the later is blamed, so let that be in the set with more to spare.
     cut.sort_by_cached_key(|node| well.iter().filter(|other| other.set == node.set).count());
-    let mut search = Search { best: Vec::new(), steps_left: SEARCH_STEPS };
-    search.extend(whole.iter().map(|node| node.id).collect(), cut);
-    search.best
+    let sets = BTreeSet::from_iter(cut.iter().map(|node| node.set));
+    let mut search = Search { sets, best: Vec::new(), steps_left: SEARCH_STEPS, tries_ties: false };
+    search.extend(whole.clone(), cut.clone());
+    // Ties come second, since there may be so many that they would take all the steps.
+    if search.sets.len() > 1 {
+        (search.steps_left, search.tries_ties) = (SEARCH_STEPS, true);
+        search.extend(whole, cut);
+    }
+    search.best.iter().map(|node| node.id).collect()
 }
 
-struct Search {
-    best: Vec<u16>,
+struct Search<'a> {
+    /// The sets that have an end of a broken link.
+    sets: BTreeSet<u16>,
+    best: Vec<&'a NodeStatus>,
     steps_left: u32,
+    tries_ties: bool,
 }
 
-impl Search {
+impl<'a> Search<'a> {
+    /// A group's size, and then how many it has of each of those sets, the fewest first.
+    fn merit(&self, group: &[&NodeStatus]) -> (usize, Vec<usize>) {
+        let mut counts = BTreeMap::from_iter(self.sets.iter().map(|&set| (set, 0)));
+        group.iter().for_each(|node| _ = counts.entry(node.set).and_modify(|count| *count += 1));
+        let mut counts = Vec::from_iter(counts.into_values());
+        counts.sort_unstable();
+        (group.len(), counts)
+    }
+
     /// Tries the ways to add to `group` some of the `candidates`, each of which reaches all of it.
     /// The one with the most broken links is first left out, so the first try is already a good one.
-    fn extend(&mut self, mut group: Vec<u16>, mut candidates: Vec<&NodeStatus>) {
-        if group.len() + candidates.len() <= self.best.len() {
+    fn extend(&mut self, mut group: Vec<&'a NodeStatus>, mut candidates: Vec<&'a NodeStatus>) {
+        if group.len() + candidates.len() + usize::from(self.tries_ties) <= self.best.len() {
             return;
         }
         self.steps_left = self.steps_left.saturating_sub(1);
@@ -107,14 +126,16 @@ impl Search {
             |node: &NodeStatus| node.cut_off_from.iter().filter(|id| ids.contains(id)).count();
         let worst = candidates.iter().map(|node| cuts(node)).zip(0..).max();
         let Some((1.., at)) = worst else {
-            group.extend(ids);
-            self.best = group;
+            group.extend(candidates);
+            if self.merit(&group) > self.merit(&self.best) {
+                self.best = group;
+            }
             return;
         };
         let worst = candidates.remove(at);
         self.extend(group.clone(), candidates.clone());
         if self.steps_left > 0 {
-            group.push(worst.id);
+            group.push(worst);
             candidates.retain(|node| !worst.cut_off_from.contains(&node.id));
             self.extend(group, candidates);
         }
@@ -150,6 +171,17 @@ mod tests {
             assert_eq!(up(&nodes) as i16, most(1 << 6), "{broken:?}");
             assert_eq!(cost_of_stop(&nodes, |node| node.id >= 4)(0), most(1 << 6) - most(1 << 4));
         }
+    }
+
+    #[test]
+    fn the_blame_for_links_between_sets_is_spread_over_them() {
+        let node =
+            |id| NodeStatus { id, set: id / 5, state: NodeState::Up, ..NodeStatus::default() };
+        let mut nodes: Vec<_> = (0..10).map(node).collect();
+        blame_broken_links(&mut nodes, |a, b| a < 3 && b == a + 5);
+        assert_eq!([0, 1].map(|set| up_in(&nodes, set)).iter().min(), Some(&3));
+        let cost = cost_of_stop(&nodes, |node| node.id == 4);
+        assert_eq!([0, 1].map(|set| up_in(&nodes, set) - cost(set)), [3, 3]);
     }
 
     #[test]
