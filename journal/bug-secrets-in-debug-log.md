@@ -12,4 +12,5 @@ only the error's code is logged, since somebody may give a secret key where its 
 **Test.** `secrets_are_in_no_log_or_answer_and_their_files_are_private`.
 
 **Tried against it.** Tokens, escaped URLs and control characters in the path, in 15 parameters and in 13 headers, and a key swapped with its id, at `debug`. No line was forged. A secret was logged only
-from a URL that had been both escaped and put in lower case. The error for a `max-keys` that is no number repeats it to its sender.
+from a URL that had been both escaped and put in lower case, so case is now ignored (`a_secret_is_cut_off_in_either_case`).
+The errors that `s3s` writes itself, as for a `max-keys` that is no number, repeated a secret to its sender. They are now cut too (`no_error_repeats_a_token`).

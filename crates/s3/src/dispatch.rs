@@ -28,7 +28,7 @@ use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
 use crate::supported::Operation;
-use crate::{log, object, waiting, xml};
+use crate::{log, object, redact, waiting, xml};
 
 /// The largest XML body. It must hold a list of 10,000 parts and their checksums.
 const MAX_DOCUMENT_BYTES: u64 = 4 << 20;
@@ -265,6 +265,10 @@ async fn delegate(
     let answered = to.call(request).await;
     let mut reply =
         answered.map_err(|error| S3Error::with_source(S3ErrorCode::InternalError, error.into()))?;
+    let error = reply.body().bytes().filter(|_| !reply.status().is_success());
+    if let Some(cut) = error.and_then(|xml| redact::error_without_secrets(&xml)) {
+        *reply.body_mut() = cut.into();
+    }
     let xml = reply.body().bytes().filter(|_| !is_policy);
     if let Some(escaped) = xml.and_then(|xml| with_returns_escaped(&xml)) {
         *reply.body_mut() = escaped.into();

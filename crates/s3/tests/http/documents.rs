@@ -186,6 +186,16 @@ fn json_that_gives_a_field_twice_is_refused() {
 }
 
 #[test]
+fn no_error_repeats_a_token() {
+    let server = Server::start();
+    for target in ["/pail?max-keys", "/?max-buckets", "/pail?uploads=&max-uploads"] {
+        let answer = server.send(request(&format!("GET {target}=swt_secret")));
+        let text = answer.expect_error(400, "InvalidArgument").text();
+        assert!(!text.contains("secret") && text.ends_with("</Error>"), "{text}");
+    }
+}
+
+#[test]
 fn numbers_and_dates_in_queries_and_headers_are_read_whole_or_refused() {
     let server = Server::start();
     server.send(request("PUT /pail/a").body("x")).expect(200);
