@@ -206,6 +206,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 **Wrong answers**
 
 - [Broken links between sets were not counted as failures](bug-links-between-sets-are-not-counted.md)
+- [Broken links between two sets were all blamed on one of them](bug-blame-fell-on-one-set.md)
 - [`may-stop` allowed stopping the only voter that a subscriber reached](bug-may-stop-strands-subscribers.md)
 - [A server judged `settled` by caps that nobody enforced](bug-settled-by-own-caps.md)
 - [One voter's `[tuning]` made a retried append happen twice](bug-tuning-repeated-appends.md)
@@ -233,6 +234,8 @@ Every write now takes one more round trip, in which the leader confirms its lead
 **Security, and clients that harm others**
 
 - [At its limit of connections, a server could take more than 1 GiB](bug-memory-at-the-connection-limit.md)
+- [Three kinds of connection still kept memory that no budget counted](bug-connections-kept-uncounted-buffers.md)
+- [Steady uploads were cut for newer ones, and for strangers](bug-steady-uploads-were-cut.md)
 - [A URL that was signed for the SHA of an empty body took any body](bug-url-for-empty-body-took-any.md)
 - [While no relay answered, a subscriber kept the lookups of clients that had hung up](bug-abandoned-lookups-pile-up.md)
 - [Each DeleteBucket scanned all of the bucket's deleted uploads on the applier](bug-delete-bucket-rescans-uploads.md)

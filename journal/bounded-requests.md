@@ -6,7 +6,7 @@ entries that link to a bug have a test of their own.
 
 **The rule.** Whatever admits work must be held until that work has ended. Work that can be dropped waits where dropping it is free. Work that cannot be called back, such as a record or a query at a relay, keeps its reservation in a task of its own.
 
-Every request also has a connection, of which there are at most 16,384, and a head of at most 32 KiB. At most 2,048 of them may [wait for their clients](bug-memory-at-the-connection-limit.md) with the HTTP library's buffers. Each call to the service ends at `request_timeout_ms`.
+Every request also has a connection, of which there are at most 16,384, and a head of at most 32 KiB. At most 3,072 [uploads](bug-steady-uploads-were-cut.md) and 512 others may [wait for their clients](bug-memory-at-the-connection-limit.md) with the HTTP library's buffers. Each call to the service ends at `request_timeout_ms`.
 
 | request | blocking threads | memory | applier | if the client hangs up |
 |---|---|---|---|---|

@@ -36,7 +36,7 @@ Things that were once seen, or found by reading, and what became of each.
 | Behind a balancer, an older playlist lands after a newer one. | [A bug](bug-balancer-reorders-playlists.md), fixed. Two balancers share no order, so an encoder must keep to one. |
 | A graceful rolling restart cuts requests. | [A bug](bug-requests-cut-by-a-stop.md), fixed for every request that has reached the server. One that crosses the close of a long-silent connection is not carried out, and a client that retries loses nothing. |
 | Pipelined waiting reads keep a connection from seeing that it must close. | [A bug](bug-woken-reads-stop-accepting.md), fixed: a second after the signal its task is aborted, whatever it does. |
-| Thousands of slow uploads swell every record, which names their open batches. | Bounded. Only an upload that has sent a pack has an open batch, which takes about 5 bytes. At most 2,048 may wait for their clients, so they add some 10 KB. By reading. |
+| Thousands of slow uploads swell every record, which names their open batches. | Bounded. Only an upload that has sent a pack has an open batch, which takes about 5 bytes. At most 3,072 may be arriving, so they add some 15 KB. By reading. |
 | 400 and 501 lack `no-store`. | They did. Every status from 400 up now has it. |
 | A slow PUT can finish after its presigned URL has expired. | It can, as in S3: a URL's lifetime limits when a request begins. Revoking its key does end the upload. |
 | Abandoned DeleteObjects get other clients refused. | [A bug](bug-abandoned-deletes-pile-up.md), fixed. |

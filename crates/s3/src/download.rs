@@ -1,4 +1,5 @@
-//! Sending a value's bytes, so that a client that stops reading holds next to no uncounted memory.
+//! Sending a value's bytes or the log's lines, so that a client that stops reading, or follows a quiet
+//! log, holds next to no uncounted memory.
 //!
 //! `hyper` only formats the head of such an answer, and is then [dropped](crate::suspension). It
 //! would keep its buffers for as long as the client stalls, and queue 32 KiB of the body besides.
@@ -21,10 +22,12 @@ use crate::resumable::Resumable;
 /// Pieces that are ready are gathered into one write until they have this much.
 const WRITE_BYTES: usize = 32 << 10;
 
-/// The body of an answer that is streamed, and whose length is known.
+/// The body of an answer that is streamed.
 pub struct Download {
     body: s3s::Body,
-    owed_bytes: u64,
+    /// It is `None` while a body of unknown length has not ended.
+    owed_bytes: Option<u64>,
+    is_chunked: bool,
 }
 
 impl Download {
@@ -33,8 +36,11 @@ impl Download {
         if reply.body().size_hint().exact().is_some() {
             return None;
         }
-        let owed_bytes = reply.headers().get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok()?;
-        (owed_bytes > 0).then(|| Download { body: std::mem::take(reply.body_mut()), owed_bytes })
+        let owed_bytes = match reply.headers().get(CONTENT_LENGTH) {
+            Some(length) => Some(length.to_str().ok()?.parse().ok().filter(|&bytes| bytes > 0)?),
+            None => None,
+        };
+        Some(Download { body: std::mem::take(reply.body_mut()), owed_bytes, is_chunked: false })
     }
 
     /// Sends the head that `hyper` has made, and the body. Returns whether the connection can carry
@@ -45,16 +51,18 @@ impl Download {
         socket: &mut Resumable<'_, S>,
         connection: &Connection,
     ) -> io::Result<bool> {
-        let stays_open = stays_open(&head);
+        self.is_chunked = has_line(&head, b"transfer-encoding: chunked");
+        // HTTP/1.0 has no chunks, so there only the end of the connection can end such a body.
+        let stays_open = stays_open(&head) && (self.is_chunked || self.owed_bytes.is_some());
         let mut pieces = vec![Bytes::from(head)];
-        while self.owed_bytes > 0 {
+        while !self.has_ended() {
             poll_fn(|cx| match self.poll_gather(cx, &mut pieces) {
                 Poll::Pending => socket.poll_hang_up(cx).map(Err),
                 gathered => gathered,
             })
             .await?;
             write_all(socket, &pieces).await?;
-            if self.owed_bytes == 0 {
+            if self.has_ended() {
                 connection.note_answered();
             }
             // TLS copies what it is given. The pieces' budgets stand for that copy until it has gone.
@@ -64,39 +72,63 @@ impl Download {
         Ok(stays_open)
     }
 
+    fn has_ended(&self) -> bool {
+        self.owed_bytes == Some(0)
+    }
+
     /// Adds the pieces that are ready, and waits only if there are none at all.
     fn poll_gather(&mut self, cx: &mut Context, pieces: &mut Vec<Bytes>) -> Poll<io::Result<()>> {
         let (mut bytes, mut uncounted_bytes) = (0, 0);
-        while self.owed_bytes > 0 && bytes < WRITE_BYTES && uncounted_bytes < UNCOUNTED_PIECE_BYTES
-        {
+        while !self.has_ended() && bytes < WRITE_BYTES && uncounted_bytes < UNCOUNTED_PIECE_BYTES {
             let piece = match Pin::new(&mut self.body).poll_frame(cx) {
                 Poll::Pending if pieces.is_empty() => return Poll::Pending,
                 Poll::Pending => break,
+                Poll::Ready(None) if self.owed_bytes.is_none() => {
+                    self.owed_bytes = Some(0);
+                    self.add(Bytes::new(), pieces);
+                    break;
+                }
                 Poll::Ready(frame) => {
                     let frame = frame.ok_or(io::ErrorKind::UnexpectedEof)?;
                     frame.map_err(io::Error::other)?.into_data().unwrap_or_default()
                 }
             };
-            let owed_bytes = self.owed_bytes.checked_sub(piece.len() as u64);
-            self.owed_bytes = owed_bytes.ok_or(io::ErrorKind::InvalidData)?;
+            if let Some(owed) = &mut self.owed_bytes {
+                *owed = owed.checked_sub(piece.len() as u64).ok_or(io::ErrorKind::InvalidData)?;
+            }
             bytes += piece.len();
             if piece.len() <= UNCOUNTED_PIECE_BYTES {
                 uncounted_bytes += piece.len();
             }
-            pieces.extend(Some(piece).filter(|piece| !piece.is_empty()));
+            if !piece.is_empty() {
+                self.add(piece, pieces);
+            }
         }
         Poll::Ready(Ok(()))
     }
+
+    /// Adds a piece with its framing. An empty chunk ends the body.
+    fn add(&self, piece: Bytes, pieces: &mut Vec<Bytes>) {
+        if self.is_chunked {
+            pieces.extend([format!("{:X}\r\n", piece.len()).into(), piece, "\r\n".into()]);
+        } else if !piece.is_empty() {
+            pieces.push(piece);
+        }
+    }
 }
 
-/// What a head tells the client. `hyper` writes names in lower case, and no value has a line break.
+/// What a head tells the client.
 fn stays_open(head: &[u8]) -> bool {
-    let has = |line: &[u8]| head.split(|&byte| byte == b'\n').any(|found| found == line);
     if head.starts_with(b"HTTP/1.1") {
-        !has(b"connection: close\r")
+        !has_line(head, b"connection: close")
     } else {
-        has(b"connection: keep-alive\r")
+        has_line(head, b"connection: keep-alive")
     }
+}
+
+/// `hyper` writes names in lower case, and no value has a line break.
+fn has_line(head: &[u8], line: &[u8]) -> bool {
+    head.split(|&byte| byte == b'\n').any(|found| found.strip_suffix(b"\r") == Some(line))
 }
 
 async fn write_all(socket: &mut (impl AsyncWrite + Unpin), pieces: &[Bytes]) -> io::Result<()> {

@@ -7,7 +7,9 @@ use std::time::Duration;
 pub struct Limits {
     /// The most open connections. Beyond it, the client that has the most loses one.
     pub connections: usize,
-    /// The most of them that may wait for their clients in the middle of a request, downloads aside.
+    /// The most of them whose uploads may be arriving. Beyond it, a new upload is refused.
+    pub arriving_uploads: usize,
+    /// The most that may wait for their clients in the middle of a request, uploads and downloads aside.
     pub stalled_connections: usize,
     /// The wait for a request's headers, from their first byte. A connection may be idle for as long,
     /// and a TLS handshake may take as long.
@@ -34,7 +36,8 @@ impl Default for Limits {
     fn default() -> Limits {
         Limits {
             connections: 16_384,
-            stalled_connections: 2048,
+            arriving_uploads: 3072,
+            stalled_connections: 512,
             header_timeout: Duration::from_secs(60),
             last_request_wait: Duration::from_secs(2),
             stall_timeout: Duration::from_secs(30),

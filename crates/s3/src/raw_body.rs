@@ -13,6 +13,7 @@ use hyper::body::{Body, Incoming};
 use hyper::header::EXPECT;
 use s3s::{S3Result, s3_error};
 use sha2::{Digest, Sha256};
+use shardwright_api::fair::Permit;
 use tokio::time::{Instant, timeout};
 
 use crate::budget::Budgets;
@@ -35,11 +36,14 @@ pub struct RawBody {
     received_bytes: u64,
     /// The client is waiting for `100 Continue`, which the first read sends.
     awaits_continue: bool,
-    broken: bool,
+    /// No more of it is read, not even to be discarded.
+    is_given_up: bool,
     was_awaited: bool,
     held: VecDeque<Vec<u8>>,
     held_memory: Option<Reservation>,
-    /// It is kept from the first wait for the client until the body has ended.
+    /// An upload's place, which is kept until its body has ended.
+    place: Option<Permit>,
+    /// Any other body has this, from the first wait for the client.
     stall: Option<Reservation>,
     recheck: Option<Recheck>,
 }
@@ -69,10 +73,11 @@ impl RawBody {
             length,
             received_bytes: 0,
             awaits_continue,
-            broken: false,
+            is_given_up: false,
             was_awaited: false,
             held: VecDeque::new(),
             held_memory: None,
+            place: None,
             stall: None,
             recheck: None,
         }
@@ -107,6 +112,16 @@ impl RawBody {
         !self.body.is_end_stream()
     }
 
+    /// Takes a place among the arriving uploads, or fails before any of the body has been asked for.
+    pub fn admit_as_upload(&mut self) -> S3Result<()> {
+        if self.is_arriving() && !self.was_awaited {
+            let place = self.budgets.stalls.admit_upload(&self.connection);
+            self.is_given_up = place.is_err();
+            self.place = Some(place?);
+        }
+        Ok(())
+    }
+
     /// The next bytes, or `None` at the body's proper end.
     pub async fn next(&mut self) -> S3Result<Option<Bytes>> {
         if let Some(block) = self.held.pop_front() {
@@ -130,14 +145,14 @@ impl RawBody {
         self.awaits_continue = false;
         let frame = poll_fn(|cx| {
             let polled = Pin::new(&mut self.body).poll_frame(cx);
-            if polled.is_pending() {
+            if polled.is_pending() && self.place.is_none() {
                 self.stall.get_or_insert_with(|| self.budgets.stalls.count(&self.connection));
             }
             polled
         });
         let frame = timeout(self.limits.stall_timeout, frame).await;
         if self.body.is_end_stream() || !matches!(frame, Ok(Some(Ok(_)))) {
-            self.stall = None;
+            (self.place, self.stall) = (None, None);
         }
         let error = match frame {
             Ok(None) => return Ok(None),
@@ -151,7 +166,7 @@ impl RawBody {
             Ok(Some(Err(_))) => s3_error!(IncompleteBody, "the body was cut short"),
             Err(_) => s3_error!(RequestTimeout, "the body stopped arriving"),
         };
-        self.broken = true;
+        self.is_given_up = true;
         Err(error)
     }
 
@@ -209,7 +224,7 @@ impl RawBody {
     pub async fn drain(mut self) -> bool {
         self.held.clear();
         self.held_memory = None;
-        if self.awaits_continue || self.broken {
+        if self.awaits_continue || self.is_given_up {
             return false;
         }
         if self.body.is_end_stream() {

@@ -191,6 +191,8 @@ impl Router {
     /// Answers a read that has missed, once the key has been put or the wait has ended. Everything
     /// but the wait itself is boxed, so that a waiting read's future stays small.
     async fn answer_after(&self, mut wait: Wait, mut exchange: Box<Exchange<'_>>) -> Reply {
+        let _stall = waiting::has_long_head(&exchange.head)
+            .then(|| self.budgets.stalls.count(&exchange.raw_body.connection));
         loop {
             let (outcome, is_last) =
                 match exchange.counted.waiting(wait.next(&self.ends_waits)).await {

@@ -5,7 +5,7 @@
 //! each wake-up, and once more when its time is up, the request is authorised and answered afresh.
 //! A lookup may itself be slow, so the caller's right is checked once more against what it has found.
 //! In between it holds its connection and nothing else, so the limit on connections bounds the
-//! waiting reads, and shares them out among clients.
+//! waiting reads, and shares them out among clients. One with a long head counts as [stalled](crate::budget).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +21,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::bucket::config;
+use crate::budget::pool::UNCOUNTED_BYTES;
 use crate::head;
 use crate::query::Query;
 use crate::reply::error::from_service;
@@ -29,6 +30,7 @@ use crate::request::Request;
 use crate::supported::Operation;
 
 const PREFER: HeaderName = HeaderName::from_static("prefer");
+const HEADER_OVERHEAD_BYTES: usize = 128;
 
 /// Whether a request is a read that asks to wait if it misses.
 pub fn is_asked_for(head: &Parts) -> bool {
@@ -39,6 +41,14 @@ pub fn is_asked_for(head: &Parts) -> bool {
 pub fn may_wait(service: &dyn Service, request: &Request, operation: &Operation) -> bool {
     matches!(operation, Operation::Read(Name::Key(_)) | Operation::ReadPart(_))
         && wait_s(service, request.head, request.bucket) > 0
+}
+
+/// Whether a head takes too much memory for every connection to keep one like it.
+pub fn has_long_head(head: &Parts) -> bool {
+    let target_bytes = head.uri.path_and_query().map_or(0, |target| target.as_str().len());
+    let headers = head.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
+    target_bytes + headers.map(|bytes| bytes + HEADER_OVERHEAD_BYTES).sum::<usize>()
+        > UNCOUNTED_BYTES
 }
 
 fn wait_s(service: &dyn Service, head: &Parts, bucket: &str) -> u32 {

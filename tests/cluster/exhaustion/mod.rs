@@ -94,6 +94,42 @@ async fn idle_connections_leave_room_for_files_peers_and_new_clients() {
     assert!(!cluster.log(0).contains("Too many open files"));
 }
 
+/// Makes a request on one connection after another, sends `more` once its answer has begun, and
+/// leaves it open. A server must have room for 16,384 of them beside 512 MiB of buffers for values.
+async fn assert_takes_little_memory(head: impl Fn(&Cluster) -> String, more: &[u8]) {
+    allow_many_sockets();
+    let cluster = Cluster::new(1).await;
+    let (head, mut open) = (head(&cluster), Vec::new());
+    let mut peak_after = async |connections: usize| {
+        for _ in 0..connections {
+            let mut socket = begin(cluster.endpoint(0), &[head.as_bytes()]).await;
+            socket.read_u8().await.unwrap();
+            socket.write_all(more).await.ok();
+            open.push(socket);
+        }
+        peak_memory_bytes(&cluster)
+    };
+    let before_bytes = peak_after(200).await;
+    let each_bytes = peak_after(2000).await.saturating_sub(before_bytes) / 2000;
+    println!("each connection takes {each_bytes} bytes");
+    assert!(each_bytes * 16_384 <= 512 * MIB, "each connection takes {each_bytes} bytes");
+}
+
+#[tokio::test]
+async fn connections_that_go_on_sending_after_their_last_answer_take_little_memory() {
+    let head = |_: &Cluster| "GET / HTTP/1.1\r\nconnection: close\r\n\r\n".into();
+    assert_takes_little_memory(head, &[0; 64 * KIB]).await;
+}
+
+#[tokio::test]
+async fn followers_of_the_log_take_little_memory() {
+    let cookie = format!("\r\ncookie: {}\r\n\r\n", "c".repeat(30_000));
+    let head = |cluster: &Cluster| {
+        presigned(cluster, "GET /shardwright/log?follow=true", 0).replace("\r\n\r\n", &cookie)
+    };
+    assert_takes_little_memory(head, &[]).await;
+}
+
 #[tokio::test]
 async fn unfinished_xml_bodies_take_bounded_memory_and_keep_nobody_out() {
     let cluster = target().await;

@@ -101,6 +101,7 @@ impl<'a> Payload<'a> {
     /// Streams the content to the service as a value. The caller finishes the upload.
     pub async fn upload(&mut self, service: &dyn Service) -> S3Result<(Box<dyn Upload>, Verified)> {
         self.check_size()?;
+        self.raw_body.admit_as_upload()?;
         let connection = self.connection().clone();
         let mut stalled = StalledUpload::new(&connection, self.budgets().slow_uploads.clone());
         let upload = service.upload_as(connection.client(), self.declared_bytes, self.class);

@@ -40,7 +40,7 @@ impl Budgets {
             monitoring: Pool::new(MONITORING_BYTES),
             held_bodies: Pool::new(4 * limits.held_body_bytes),
             slow_uploads: Pool::new(limits.write_memory_bytes),
-            stalls: Stalls::new(limits.stalled_connections),
+            stalls: Stalls::new(limits),
         }
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use shardwright_api::Error;
 use shardwright_s3::Limits;
 
-use crate::client::{Server, request};
+use crate::client::{Connection, Server, request};
 
 const MOMENT: Duration = Duration::from_millis(500);
 
@@ -123,36 +123,85 @@ fn strangers_take_each_others_connections_and_not_those_of_a_key() {
     ask();
 }
 
+fn patient() -> Limits {
+    let hour = Duration::from_secs(3600);
+    Limits { header_timeout: hour, stall_timeout: hour, drain_timeout: hour, ..Limits::default() }
+}
+
+/// Opens connections that send only `part` of a request, until the first has been closed.
+fn stall_until_one_is_cut(server: &Server, part: &str) {
+    let mut first = server.connect();
+    first.write(part.as_bytes());
+    first.0.get_ref().set_read_timeout(Some(MOMENT / 5)).unwrap();
+    let mut others = Vec::new();
+    while first.0.fill_buf().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
+        assert!(others.len() < 200, "{part:?} has kept its connection");
+        others.push(server.connect());
+        others.last_mut().unwrap().write(part.as_bytes());
+    }
+    assert_eq!(first.rest(), b"");
+}
+
 #[test]
 fn only_so_many_connections_may_stall_within_a_request_and_a_key_keeps_its_own() {
-    let hour = Duration::from_secs(3600);
-    let limits = Limits {
-        header_timeout: hour,
-        stall_timeout: hour,
-        drain_timeout: hour,
-        ..Limits::default()
-    };
-    let server = Server::within(Limits { stalled_connections: 4, ..limits });
-    let (mut honest, put) = (server.connect(), request("PUT /pail/a").body("value"));
-    let put = put.header("expect", "100-continue");
-    honest.write(&put.head_bytes());
+    let server = Server::within(Limits { stalled_connections: 4, ..patient() });
+    let mut honest = server.connect();
+    let delete =
+        request("POST /pail?delete").body("<Delete><Object><Key>a</Key></Object></Delete>");
+    let delete = delete.header("expect", "100-continue");
+    honest.write(&delete.head_bytes());
     honest.answer(false).expect(100);
-    for part in
-        ["GET /pail/a HTTP/1.1\r\nhost", "PUT /pail/a HTTP/1.1\r\ncontent-length: 1\r\n\r\n"]
-    {
-        let mut first = server.connect();
-        first.write(part.as_bytes());
-        first.0.get_ref().set_read_timeout(Some(MOMENT / 5)).unwrap();
-        let mut others = Vec::new();
-        while first.0.fill_buf().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
-            assert!(others.len() < 200, "{part:?} has kept its connection");
-            others.push(server.connect());
-            others.last_mut().unwrap().write(part.as_bytes());
-        }
-        assert_eq!(first.rest(), b"");
-    }
-    honest.write(&put.body);
+    let upload = begin_upload(&server);
+    stall_until_one_is_cut(&server, "GET /pail/a HTTP/1.1\r\nhost");
+    stall_until_one_is_cut(&server, "PUT /pail/a HTTP/1.1\r\ncontent-length: 1\r\n\r\n");
+    end_upload(upload);
+    honest.write(&delete.body);
     honest.answer(false).expect(200);
+}
+
+/// Begins an upload, and returns once the server has asked for its body, "value".
+fn begin_upload(server: &Server) -> Connection {
+    let mut connection = server.connect();
+    let put = request("PUT /pail/a").body("value").header("expect", "100-continue");
+    connection.write(&put.head_bytes());
+    connection.answer(false).expect(100);
+    connection
+}
+
+fn end_upload(mut connection: Connection) {
+    connection.write(b"value");
+    connection.answer(false).expect(200);
+}
+
+#[test]
+fn strangers_that_stall_get_no_upload_cut() {
+    let server = Server::within(Limits { stalled_connections: 4, ..patient() });
+    let uploads: Vec<_> = (0..8).map(|_| begin_upload(&server)).collect();
+    stall_until_one_is_cut(&server, "GET /pail/a HTTP/1.1\r\nhost");
+    uploads.into_iter().for_each(end_upload);
+}
+
+#[test]
+fn a_read_that_waits_with_a_long_head_counts_as_stalled() {
+    let server = Server::within(Limits { stalled_connections: 4, ..patient() });
+    let read = request("GET /pail/a").header("prefer", "wait=60");
+    let read = read.header("cookie", "c".repeat(9000)).bytes();
+    stall_until_one_is_cut(&server, &String::from_utf8(read).unwrap());
+}
+
+#[test]
+fn an_upload_beyond_the_limit_is_refused_at_its_start_and_none_is_cut_for_it() {
+    let server = Server::within(Limits { arriving_uploads: 5, ..patient() });
+    let mut uploads: Vec<_> = (0..4).map(|_| begin_upload(&server)).collect();
+    let put = || request("PUT /pail/b").body("value");
+    let mut asking = server.connect();
+    asking.write(&put().header("expect", "100-continue").head_bytes());
+    asking.answer(false).expect_error(503, "SlowDown");
+    server.refuses(put(), 503, "SlowDown");
+
+    end_upload(uploads.remove(0));
+    server.send(put()).expect(200);
+    uploads.into_iter().for_each(end_upload);
 }
 
 /// Whether a viewer keeps its connection while another anonymous client opens many. Each begins a

@@ -101,6 +101,26 @@ fn a_follower_of_appends_waits_out_other_writes() {
 }
 
 #[test]
+fn a_log_of_several_pages_ends_as_its_version_of_http_requires() {
+    let server = Server::start();
+    let text = String::from_utf8(request("GET /shardwright/log?follow=true&limit=2").bytes());
+    let new = text.unwrap();
+    let old = new.replace(" HTTP/1.1\r\n", " HTTP/1.0\r\nconnection: keep-alive\r\n");
+    let [mut chunked, mut plain] = [new.repeat(2), old].map(|requests| {
+        let mut follower = server.connect();
+        follower.write(requests.as_bytes());
+        follower.answer(true).expect(200);
+        follower
+    });
+    append(&server, "x");
+    let lines = [chunked.chunk(), chunked.chunk()];
+    assert_eq!(lines.each_ref().map(|line| position(line)), [1, 2]);
+    assert_eq!(chunked.chunk(), b"");
+    chunked.answer(true).expect(200);
+    assert_eq!(plain.rest(), lines.concat());
+}
+
+#[test]
 fn a_follower_that_is_overtaken_by_a_trim_is_cut_off() {
     let server = Server::start();
     let mut follower = server.connect();

@@ -1,0 +1,18 @@
+# Three kinds of connection still kept memory that no budget counted
+
+**How it showed.** Measured with 5,000 connections of each kind to one server, which at the limit of 16,384 has about 32 KiB for each:
+
+| KiB for each connection | before | after |
+|---|---|---|
+| it goes on sending after its last answer, which needs no credential | 76 | 3 |
+| it follows the log | 30, or 40 after a long head | 4 |
+| its read waits, and has a head of 30 KB | 42 | nothing beyond 512 of them |
+
+**Cause.** The [first fix](bug-memory-at-the-connection-limit.md) missed them. A closing connection had a buffer of 64 KiB to discard into. A follower stayed inside `hyper`, because its answer has no length. A waiting read keeps its head.
+
+**Fix.** A closing connection discards on the stack. Every streamed answer now leaves `hyper` as a download does, and `s3/src/download.rs` frames the chunks. A waiting read whose head takes over 8 KiB counts as stalled.
+
+**Cost.** Beyond 512 stalled connections, a read that waits with such a head may be disconnected.
+
+**Tests.** `connections_that_go_on_sending_after_their_last_answer_take_little_memory`, `followers_of_the_log_take_little_memory` and `a_read_that_waits_with_a_long_head_counts_as_stalled`.
+`a_log_of_several_pages_ends_as_its_version_of_http_requires` covers the framing.
