@@ -234,7 +234,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 **Security, and clients that harm others**
 
 - [At its limit of connections, a server could take more than 1 GiB](bug-memory-at-the-connection-limit.md)
-- [Three kinds of connection still kept memory that no budget counted](bug-connections-kept-uncounted-buffers.md)
+- [Four kinds of connection still kept memory that no budget counted](bug-connections-kept-uncounted-buffers.md)
 - [Steady uploads were cut for newer ones, and for strangers](bug-steady-uploads-were-cut.md)
 - [A URL that was signed for the SHA of an empty body took any body](bug-url-for-empty-body-took-any.md)
 - [While no relay answered, a subscriber kept the lookups of clients that had hung up](bug-abandoned-lookups-pile-up.md)

@@ -26,7 +26,7 @@ That is resident memory, over 3,000 to 6,000 connections once the budgets were f
 
 **Cost.** Each request builds `hyper`'s state anew; we have not measured what that takes. While a thousand or more downloads have stalled, those that are sent copies take eight times the system calls. A download of 4 to 32 KiB now has a lease.
 A head may take 60 s after an idle time of 60 s, where the two shared that limit.
-The first form of this fix [cut steady uploads](bug-steady-uploads-were-cut.md), and [missed three kinds of connection](bug-connections-kept-uncounted-buffers.md).
+The first form of this fix [cut steady uploads](bug-steady-uploads-were-cut.md), and [missed four kinds of connection](bug-connections-kept-uncounted-buffers.md).
 
 **Tests.** `the_memory_of_a_stalled_download_does_not_grow_with_its_object`, `stalled_clients_hold_no_more_copies_than_their_budget`, and
 `only_so_many_connections_may_stall_within_a_request_and_a_key_keeps_its_own`. `a_download_leaves_its_connection_as_its_head_says` covers what `hyper` no longer does.

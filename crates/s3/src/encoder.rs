@@ -20,7 +20,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use hyper::header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE, HeaderValue};
-use hyper::{Method, Request};
+use hyper::{HeaderMap, Method, Request};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use tokio::sync::watch;
@@ -87,11 +87,12 @@ impl Drop for QueueEntry<'_> {
 
 impl Encoders {
     /// Waits for the earlier writes that must precede this one, adds the default headers, and then
-    /// runs `answer`.
-    pub async fn write<B, F: Future<Output = Reply>>(
+    /// runs `answer`. While it waits, it keeps what `count_wait` returns.
+    pub async fn write<B, C, F: Future<Output = Reply>>(
         &self,
         arrival: &Arrival,
         mut request: Request<B>,
+        count_wait: impl FnOnce(&HeaderMap) -> C,
         answer: impl FnOnce(Request<B>) -> F,
     ) -> Reply {
         let token = Sha256::digest(&request.headers()[AUTHORIZATION]).into();
@@ -101,7 +102,10 @@ impl Encoders {
         self.writes.lock().insert((token, turn.number), (path.clone(), watch::Sender::new(())));
         let _entry = QueueEntry(self, arrival, (token, turn.number));
         arrival.note_entered();
-        let _ = timeout(MAX_QUEUE_WAIT, self.await_earlier(token, turn, &path)).await;
+        if self.earlier(token, turn, &path).is_none_or(|earlier| !earlier.is_empty()) {
+            let _counted = count_wait(request.headers());
+            let _ = timeout(MAX_QUEUE_WAIT, self.await_earlier(token, turn, &path)).await;
+        }
         if let Some((media_type, lifetime)) = media(&path)
             && request.headers().get(CONTENT_TYPE).is_none_or(|given| given == DEFAULT_MEDIA_TYPE)
         {

@@ -115,7 +115,7 @@ impl RawBody {
     /// Takes a place among the arriving uploads, or fails before any of the body has been asked for.
     pub fn admit_as_upload(&mut self) -> S3Result<()> {
         if self.is_arriving() && !self.was_awaited {
-            let place = self.budgets.stalls.admit_upload(&self.connection);
+            let place = self.budgets.stalls.admit_upload(self.connection.client());
             self.is_given_up = place.is_err();
             self.place = Some(place?);
         }

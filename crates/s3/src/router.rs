@@ -9,10 +9,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::FutureExt;
 use futures::future::{self, BoxFuture};
-use hyper::Method;
 use hyper::body::{Body, Incoming};
 use hyper::header::{AUTHORIZATION, CONNECTION, DATE, HeaderValue, X_CONTENT_TYPE_OPTIONS};
 use hyper::http::request::Parts;
+use hyper::{HeaderMap, Method};
 use s3s::{S3Result, s3_error};
 use serde_json::json;
 use shardwright_api::{ClusterIdentity, Service};
@@ -124,7 +124,15 @@ impl Router {
         request: hyper::Request<Incoming>,
     ) -> Reply {
         let answer = async |request| self.answer(connection, request).await.reply().await;
-        self.encoders.write(arrival, request, answer).await
+        // Strangers must not be able to evict a real encoder's write, so that waits as an upload.
+        let count_wait = |headers: &HeaderMap| {
+            let (stalls, keyring) = (&self.budgets.stalls, self.service.keyring().keyring);
+            let token = token::presented(headers).and_then(|text| token::verify(&text, &keyring));
+            let client = token.map(|token| connection.client().with(Some(&token.id), None));
+            let place = client.and_then(|client| stalls.admit_upload(client).ok());
+            place.ok_or_else(|| stalls.count(connection))
+        };
+        self.encoders.write(arrival, request, count_wait, answer).await
     }
 
     pub async fn answer(

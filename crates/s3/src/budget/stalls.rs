@@ -10,8 +10,8 @@
 use std::sync::Arc;
 
 use s3s::S3Result;
-use shardwright_api::Error;
 use shardwright_api::fair::{Permit, Semaphore, Sharing};
+use shardwright_api::{Client, Error};
 
 use super::pool::{Pool, Reservation};
 use crate::connections::Connection;
@@ -35,8 +35,8 @@ impl Stalls {
     }
 
     /// A place for an authorised upload, or `SlowDown`.
-    pub fn admit_upload(&self, connection: &Connection) -> S3Result<Permit> {
-        let mut place = self.uploads.permit(connection.client());
+    pub fn admit_upload(&self, client: Client) -> S3Result<Permit> {
+        let mut place = self.uploads.permit(client);
         place.try_grow(1).then_some(place).ok_or_else(|| from_service(Error::Overloaded))
     }
 

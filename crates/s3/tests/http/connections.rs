@@ -135,7 +135,7 @@ fn stall_until_one_is_cut(server: &Server, part: &str) {
     first.0.get_ref().set_read_timeout(Some(MOMENT / 5)).unwrap();
     let mut others = Vec::new();
     while first.0.fill_buf().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
-        assert!(others.len() < 200, "{part:?} has kept its connection");
+        assert!(others.len() < 120, "{part:?} has kept its connection");
         others.push(server.connect());
         others.last_mut().unwrap().write(part.as_bytes());
     }
@@ -187,6 +187,14 @@ fn a_read_that_waits_with_a_long_head_counts_as_stalled() {
     let read = request("GET /pail/a").header("prefer", "wait=60");
     let read = read.header("cookie", "c".repeat(9000)).bytes();
     stall_until_one_is_cut(&server, &String::from_utf8(read).unwrap());
+}
+
+/// Only the first waits for its body. Each of the others waits for those before it.
+#[test]
+fn writes_that_queue_under_a_false_token_count_as_stalled() {
+    let server = Server::within(Limits { stalled_connections: 4, ..patient() });
+    let put = "PUT /pail/a HTTP/1.1\r\nauthorization: Bearer false\r\ncontent-length: 1\r\n\r\n";
+    stall_until_one_is_cut(&server, put);
 }
 
 #[test]
