@@ -295,6 +295,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A cluster said `settled` a moment before its archive was removed](bug-settled-before-the-archive-was-removed.md)
 - [A full server was `recovering` for ever after a restart](bug-full-server-never-up.md)
 - [A full server could be `up` without a share that the others counted on](bug-forgiven-share-was-announced.md)
+- [Two full servers could each be forgiven on the other's claim](bug-forgiven-on-a-withdrawn-claim.md)
 - [Beside one broken link, every write waited for its fan-out to fail](bug-fan-out-over-broken-link.md)
 - [A subscriber's requests waited behind its relay's merging](bug-subscriber-behind-upkeep.md)
 - [With the least memory for writes, every large upload was refused](bug-least-write-memory.md)

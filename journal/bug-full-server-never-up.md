@@ -14,4 +14,4 @@ Such a set still does not say `settled`, since a share is left to repair.
 
 **The tests.** `a_full_server_is_up_again_after_a_restart`, `a_server_that_no_share_fits_keeps_no_other_recovering`, and `a_full_server_is_not_up_while_it_lacks_shares_that_the_others_count_on`.
 
-**Tried against it.** An announcement that is still on its way [broke it](bug-forgiven-share-was-announced.md). Two full servers cannot excuse each other: each must first see its own claim withdrawn, and the later one then sees that of the other withdrawn too.
+**Tried against it.** An announcement that is still on its way [broke it](bug-forgiven-share-was-announced.md). It also let [two full servers excuse each other](bug-forgiven-on-a-withdrawn-claim.md).

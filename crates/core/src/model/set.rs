@@ -114,6 +114,12 @@ impl Set {
         cover.level <= shape.faults() && shape.cover(&held).is_some()
     }
 
+    /// The lowest cover that its servers' watermarks make for a pack.
+    pub fn vouched_cover(&self, shape: Shape, serial: Serial) -> Option<Level> {
+        let vouched = self.members.iter().map(|member| member.watermarks.at(shape, serial));
+        shape.cover(&Vec::from_iter(vouched))
+    }
+
     /// For each place, the cover's level if that server's acknowledgement still counts.
     fn still_acknowledged(&self, cover: &Cover) -> impl Iterator<Item = Option<Level>> {
         self.members.iter().zip(0..).map(|(member, place)| {

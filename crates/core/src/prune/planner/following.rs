@@ -3,11 +3,16 @@
 //!
 //! A wrong state could make the server drop its only copy of a share, so each is checked first.
 
+use std::ops::RangeInclusive;
+
+use shardwright_erasure::Level;
+
 use super::{LocalShares, PrunePlanner};
 use crate::flaws::Flaw;
 use crate::model::ids::{PackId, Serial};
 use crate::model::rows::{Pack, PackPage};
-use crate::model::set::SetView;
+use crate::model::set::{Set, SetView};
+use crate::model::watermarks::runs;
 
 /// A state that cannot follow the previous one in any log. The planner has ignored it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -26,8 +31,28 @@ impl<S: LocalShares> PrunePlanner<S> {
             // The shares that were kept have been given up, and are listed nowhere.
             self.search_cursor = Some(PackId::FIRST);
         }
+        if let Some(serial) = self.newest_uncovered(&set_view.set) {
+            self.owed_through = self.owed_through.max(serial);
+        }
         self.set_view = set_view;
         Ok(())
+    }
+
+    /// The newest pack that has been [forgiven](PrunePlanner::forgive), and for which the watermarks of
+    /// a later state make a worse cover. Whoever has withdrawn a claim may have been forgiven too.
+    fn newest_uncovered(&self, later: &Set) -> Option<Serial> {
+        let SetView { shape, set, .. } = &self.set_view;
+        if self.forgiven_through < Serial::FIRST || set.members == later.members {
+            return None;
+        }
+        let cover = |set: &Set, serial| set.vouched_cover(*shape, serial).unwrap_or(Level::MAX);
+        let members = set.members.iter().chain(later.members.iter());
+        let edges = members.flat_map(|member| member.watermarks.edges());
+        let uncovered = |run: RangeInclusive<Serial>| {
+            let (serial, _) = self.short.last_up_to(*run.end())?;
+            (run.contains(&serial) && cover(later, serial) > cover(set, serial)).then_some(serial)
+        };
+        runs(edges.map(|edge| edge.min(self.forgiven_through))).filter_map(uncovered).last()
     }
 
     /// Applies some of a later state's rows and all of its floors. The planner's own state stays

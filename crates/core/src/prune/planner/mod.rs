@@ -294,11 +294,10 @@ impl<S: LocalShares> PrunePlanner<S> {
             let Some((serial, held)) = self.short.last_up_to(self.owed_through) else {
                 return false;
             };
-            let vouched: Vec<_> =
-                set.members.iter().map(|member| member.watermarks.at(*shape, serial)).collect();
+            let vouched = set.members[place].watermarks.at(*shape, serial);
             let floor = self.floor(&self.row(serial).1);
-            let may_claim_more = vouched[place] > held || self.lost.get(serial).is_some();
-            if may_claim_more || shape.cover(&vouched).is_none_or(|cover| cover > floor) {
+            let may_claim_more = vouched > held || self.lost.get(serial).is_some();
+            if may_claim_more || set.vouched_cover(*shape, serial).is_none_or(|it| it > floor) {
                 return false;
             }
             self.owed_through = Serial(serial.0 - 1);
@@ -495,11 +494,7 @@ impl<S: LocalShares> PrunePlanner<S> {
 
 /// Whether a planted flaw lets a server finish recovering although it is short of this pack.
 fn flaw_excuses(set_view: &SetView, serial: Serial, held: Option<Level>) -> bool {
-    let seems_covered = || {
-        let vouched =
-            set_view.set.members.iter().map(|one| one.watermarks.at(set_view.shape, serial));
-        set_view.shape.cover(&vouched.collect::<Vec<_>>()).is_some()
-    };
+    let seems_covered = || set_view.set.vouched_cover(set_view.shape, serial).is_some();
     Flaw::RejoinWithOneFragment.is_planted() && held.is_some()
         || Flaw::RejoinOnOthersWord.is_planted() && seems_covered()
 }

@@ -403,3 +403,30 @@ fn a_forgiven_share_is_owed_again_if_its_floor_falls_on_the_word_of_an_earlier_r
     world.planner.forgive(me);
     assert!(world.planner.is_recovering());
 }
+
+/// Servers 0 and 1 are full, and both have lost their shares. Server 1 was forgiven on the claim that
+/// server 0 has since withdrawn. Its own claim is from an earlier run, and arrived only after that.
+#[test]
+fn a_forgiven_share_is_owed_again_if_another_server_withdraws_its_claim() {
+    let me = Place::all(Shape::new(SERVERS).unwrap()).next().unwrap();
+    let (mut world, _) = covered_by_the_others(None);
+    world.planner.forgive(me);
+    world.vouch(1, Watermarks::summarize(Serial::FIRST, &[(Serial::FIRST, None)]));
+    world.follow(&[]);
+    world.planner.forgive(me);
+    assert!(world.planner.is_recovering(), "three shares of level 1 survive only one failure");
+
+    world.vouch(1, Watermarks::summarize(Serial::FIRST, &[]));
+    world.follow(&[]);
+    world.planner.forgive(me);
+    assert!(!world.planner.is_recovering());
+
+    // Claims about later packs make no difference.
+    let later = world.commit(1, 2, None);
+    let serial = world.table[&later].serial;
+    for short in [&[][..], &[(serial, None)]] {
+        world.vouch(1, Watermarks::summarize(serial, short));
+        world.follow(&[later]);
+        assert!(!world.planner.is_recovering());
+    }
+}
