@@ -103,6 +103,8 @@ Every write now takes one more round trip, in which the leader confirms its lead
 
 - [A set took writes in old data directories beneath its mount points](bug-used-mount-points.md)
 - [Voters took values in old data directories until they had caught up](bug-old-voters-trust-their-labels.md)
+- [Voters on old data directories took values if they did not hear each other](bug-old-voters-unheard.md)
+- [Servers pruned on the word of more than F whose disks were late](bug-pruned-for-hidden-shares.md)
 - [`cluster up` deleted the data of a cluster whose creation had been interrupted](bug-cluster-up-deleted-used-directories.md)
 - [A copy of a cluster, configured with other addresses, joined the original](bug-a-copy-joined-the-original.md)
 - [A failed drive that returned made its server delete the good shares that had replaced its own](bug-rotten-drive-displaces-repair.md)
@@ -296,6 +298,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A full server was `recovering` for ever after a restart](bug-full-server-never-up.md)
 - [A full server could be `up` without a share that the others counted on](bug-forgiven-share-was-announced.md)
 - [Two full servers could each be forgiven on the other's claim](bug-forgiven-on-a-withdrawn-claim.md)
+- [After a restart of the voters, new values waited for the whole pack table](bug-values-wait-for-pack-table.md)
 - [Beside one broken link, every write waited for its fan-out to fail](bug-fan-out-over-broken-link.md)
 - [A subscriber's requests waited behind its relay's merging](bug-subscriber-behind-upkeep.md)
 - [With the least memory for writes, every large upload was refused](bug-least-write-memory.md)

@@ -13,3 +13,5 @@ Nor does an unchecked label count among the F+1 that let another server write a 
 **Cost.** After more than F voters have restarted together, the first values wait until all but F of them have applied the log. Pings have one more field.
 
 **Test.** `voters_on_the_originals_of_their_data_directories_lose_no_values_while_they_catch_up`.
+
+**Tried against it.** It failed if those voters [did not hear each other](bug-old-voters-unheard.md), or [repaired a value afterwards](bug-pruned-for-hidden-shares.md). And it made values [wait for the pack table](bug-values-wait-for-pack-table.md).

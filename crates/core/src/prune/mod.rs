@@ -75,7 +75,8 @@
 //!
 //! # Why it is safe
 //!
-//! - A server announces only what is synced to its disk.
+//! - A server announces only what is synced to its disk. If a late mount may hide that disk, it does
+//!   so only while at most F servers are like it.
 //! - Floors are replicated state, so all servers agree on them, and remember them across restarts.
 //! - Floors only fall. A server that acts on an old state therefore keeps too much, never too
 //!   little, and an announcement stays true when its sender prunes.

@@ -24,9 +24,15 @@ const RETRACT_INTERVAL: Duration = Duration::from_millis(250);
 impl Holder {
     /// This server's watermarks, if they differ from those in the replicated state.
     pub(super) fn unannounced(&self, planner: &PrunePlanner<Stores>) -> Option<Watermarks> {
-        let watermarks = planner.watermarks();
+        let watermarks = if self.may_vouch() { planner.watermarks() } else { Default::default() };
         let me = planner.set_view().member(self.context.identity.me);
         (me.incarnation != self.incarnation || me.watermarks != watermarks).then_some(watermarks)
+    }
+
+    /// A mount may yet hide all that a server without a [label](super::label) holds. So the others may
+    /// prune on its word only while there can be no more than F like it.
+    fn may_vouch(&self) -> bool {
+        self.label.is_there() || self.context.peers.set_health().has_labelled_majority()
     }
 
     /// Calls for a retraction if this run has doubted its memory since the last call, since a later

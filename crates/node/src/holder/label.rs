@@ -2,7 +2,8 @@
 //!
 //! The two look alike when a disk has been replaced, so a server with no label takes shares and is
 //! repaired. But a mount may yet hide all of that, so it counts as one of the F failures. If more than F
-//! of a set have no label, a cover could rest on them, and the set takes no new values.
+//! of a set have no label, a cover could rest on them, and the set takes no new values. Nor do they
+//! vouch for what they have repaired.
 //!
 //! A server writes its label when it has been repaired while F+1 others have theirs, or when an
 //! operator reopens its set. So once more than F have none, only their disks or an operator can end that.

@@ -159,10 +159,12 @@ impl Holder {
         label::start(self, order);
         let (holder, order) = (self.clone(), order.clone());
         context.env.spawn(async move {
+            // New values may be waiting for this check, and the pack table may be slow to load.
+            let current = order.current().await;
+            holder.label.check(current.labels.of(holder.context.identity.me));
             // An old checkpoint lists packs that have since died and floors that have since
             // fallen. Repairing by it would be safe, but wasted.
-            holder.await_table(order.current().await.applied).await;
-            holder.label.check(order.set_view().labels.of(holder.context.identity.me));
+            holder.await_table(current.applied).await;
             holder.planner.lock().caught_up();
             holder.caught_up.store(true, Ordering::Relaxed);
             let (repairer, its_order) = (holder.clone(), order.clone());

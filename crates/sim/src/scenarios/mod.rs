@@ -20,6 +20,7 @@ mod index;
 mod isolation;
 mod keys;
 mod lasting;
+mod late_mounts;
 mod later_selves;
 mod links;
 mod lost_shares;

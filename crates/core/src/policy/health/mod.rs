@@ -224,7 +224,8 @@ impl SetHealth {
         slack: Level,
         most_left_out: Level,
     ) -> Dispersal {
-        if self.is_closed() {
+        // Servers whose labels are in doubt refuse shares too, but only if they hear each other.
+        if self.may_be_closed() {
             return Dispersal::new(self.shape, vec![true; absent.len()], slack);
         }
         let count = |servers: &[bool]| servers.iter().filter(|&&is_out| is_out).count() as Level;

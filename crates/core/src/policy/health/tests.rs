@@ -107,3 +107,15 @@ fn a_slow_server_is_not_spared_a_move_that_would_then_free_nothing() {
     assert_eq!(set_health.dispersal_of_move(&recipients, true).level(), 0);
     assert_eq!(set_health.dispersal_of_move(&set_health.recipients(), true).level(), 1);
 }
+
+#[test]
+fn no_pack_is_sent_to_more_servers_with_doubtful_labels_than_may_fail() {
+    let mut set_health = with_free([64_000; 5]);
+    set_health.servers[0].has_lost_shares = true;
+    for (place, is_refused) in [(1, false), (2, true)] {
+        set_health.servers[place].is_label_unchecked = true;
+        assert_eq!(set_health.dispersal(Purpose::Write, 1, true).is_hopeless(), is_refused);
+        let of_move = set_health.dispersal_of_move(&set_health.recipients(), true);
+        assert_eq!(of_move.is_hopeless(), is_refused);
+    }
+}
