@@ -201,6 +201,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [After a fork, another set acknowledged values and dropped them](bug-fork-drops-guest-values.md)
 - [A server that had followed a history that was given up halted the voters again](bug-given-up-history-halts-again.md)
 - [A voter whose history had been given up halted the others again](bug-given-up-voter-halts-again.md)
+- [A voter whose history was given up halts the kept side, if it returns before that has a leader](bug-given-up-voter-returns-early.md) (open)
 - [A server that had rejoined in a history that was given up never recovered](bug-given-up-incarnation.md)
 - [Two copies of the directory gave two sets one id](bug-two-sets-with-one-id.md)
 - [One voter's index from before a recovery halted the whole cluster](bug-old-index-after-recovery.md)

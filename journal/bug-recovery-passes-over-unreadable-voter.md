@@ -10,3 +10,5 @@ It would then have gone on from a voter that had less, and lost the writes in be
 **Cost.** None.
 
 **Tests.** `a_recovery_does_not_pass_over_a_voter_with_a_bad_sector` and `a_recovery_does_not_pass_over_a_raft_log_that_fails_one_read`.
+
+**Tried against it.** Opens and reads that fail at random, of any of a voter's files, gave the full report or an error: `a_recovery_does_not_pass_over_any_file_that_fails_to_open_or_to_be_read_once`.

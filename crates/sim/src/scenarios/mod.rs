@@ -11,6 +11,7 @@ mod drives;
 mod expiry;
 mod found_disks;
 mod full_voters;
+mod given_up;
 mod gray_minorities;
 mod gray_peers;
 mod hidden_logs;

@@ -57,3 +57,14 @@ fn a_recovery_does_not_pass_over_a_raft_log_that_fails_one_read() {
         (0..100).for_each(|_| check(&copy));
     });
 }
+
+#[test]
+fn a_recovery_does_not_pass_over_any_file_that_fails_to_open_or_to_be_read_once() {
+    inspect_with(|disk, check| {
+        for (open_chance, read_chance) in [(0.1, 0.0), (0.0, 0.1), (0.0, 0.01)] {
+            let copy = disk.copy();
+            copy.set_read_fault(Some(ReadFault { under: "", open_chance, read_chance }));
+            (0..100).for_each(|_| check(&copy));
+        }
+    });
+}
