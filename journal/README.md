@@ -233,6 +233,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [After nginx's clock was set back, it got writes on reused connections refused](bug-nginx-clock-set-back.md)
 - [A graceful stop cut a few requests](bug-requests-cut-by-a-stop.md)
 - [Just after a bucket was opened, another server could call its objects private](bug-open-object-called-private.md)
+- [A value that miscoded shares kept from being read was in no report](bug-undecodable-value-unreported.md)
 
 **Security, and clients that harm others**
 

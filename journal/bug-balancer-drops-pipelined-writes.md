@@ -34,4 +34,6 @@ What would work is a proxy of our own in front, or a script inside each program 
 Such a proxy would read all that an encoder sends, hold answers back as a server does, ignore a failure to send one, and keep its connection to the balancer open until the last answer. It would also have to end TLS.
 Without `-http_persistent`, which is ffmpeg's default, nothing is lost.
 
+**Cost.** None, since nothing has changed.
+
 **Test.** `pipelined_writes_are_passed_on_though_their_encoder_has_hung_up`, which is expected to fail.

@@ -16,4 +16,6 @@ That passes 2.5 at H = 460, with no byte of checksum, framing or log.
 **What is left.** Headers could be erasure-coded with their value, so that every HEAD reads shares. Keys cannot be, since any 13 voters must order them, and any one of those may be the only one that is current.
 An entropy code in the index would save a quarter of keys in Base64, and nothing of random ones.
 
+**Cost.** None, since nothing has changed.
+
 **The test.** `disk_stays_under_the_promise_with_four_servers_away_and_long_keys` is an expected failure.

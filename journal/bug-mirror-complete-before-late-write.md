@@ -13,4 +13,6 @@ a late `If-None-Match: *` succeeds once the key has been deleted, and a late `If
 
 **Meanwhile,** mirror to a Shardwright cluster, or turn on versioning at the destination, which keeps the newer value too.
 
+**Cost.** None, since nothing has changed.
+
 **Test.** `a_write_that_reaches_another_store_after_the_copy_is_complete_is_undone_too` has a check that is expected to fail.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 #[serde(rename_all = "lowercase")]
 pub enum Loss {
     /// The servers that answer hold too little, but those that do not answer may hold the rest.
+    /// Or so many shares are miscoded that the right ones have not been found.
     Unreachable,
     /// Every server has answered, and too little is left.
     Gone,

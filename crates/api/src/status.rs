@@ -107,7 +107,8 @@ pub struct SetStatus {
     /// At least this many of its packs are [gone](crate::Loss::Gone).
     #[serde(default)]
     pub lost_packs: u64,
-    /// At least this many cannot be rebuilt until servers that do not answer are back.
+    /// At least this many cannot be rebuilt until servers that do not answer are back, or because
+    /// many of their shares are miscoded.
     #[serde(default)]
     pub unreachable_packs: u64,
     /// The recent client traffic of its servers, whichever set holds the values.

@@ -20,6 +20,7 @@ pub fn gather(context: &Context) -> SetReport {
     let mut tally = Box::<Tally>::default();
     let mut caps = None;
     let mut unheard = BTreeSet::new();
+    let mut undecodable = BTreeSet::new();
     let nodes = set.servers(context.identity.shape).map(|id| {
         let (report, alive) = context.peers.report_of(id);
         settled_at.extend(alive.then_some(report.settled_at));
@@ -27,6 +28,7 @@ pub fn gather(context: &Context) -> SetReport {
         if alive {
             *tally = tally.plus(*report.tally);
             caps = caps.or(report.caps);
+            undecodable.extend(report.undecodable);
             unheard.extend(report.unheard.iter().map(|other| (id.0, other.0)));
         }
         if !alive || status.state == NodeState::Down {
@@ -41,5 +43,5 @@ pub fn gather(context: &Context) -> SetReport {
     faults::blame_broken_links(&mut nodes, |from, to| unheard.contains(&(from, to)));
     let is_diskless = |&id: &ServerId| context.peers.stage_of(id) == Some(Stage::Diskless);
     let diskless = set.servers(context.identity.shape).filter(is_diskless).count();
-    SetReport { nodes, settled_at, caps, diskless, tally }
+    SetReport { nodes, settled_at, caps, diskless, undecodable, tally }
 }

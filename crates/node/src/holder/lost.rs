@@ -1,7 +1,8 @@
 //! Listing the values whose bytes cannot be rebuilt, a page at a time.
 //!
-//! 1. One server of each set looks for such packs, among those that too few servers vouch for. If
-//!    there are none, the search ends here, and its cost does not depend on the size of the cluster.
+//! 1. One server of each set looks for such packs, among those that too few servers vouch for, and
+//!    adds those that reads could not decode. If there are none, the search ends here, and its cost
+//!    does not depend on the size of the cluster.
 //! 2. Otherwise the index is read once, for the values in the range of pack ids that step 1 found.
 //!    Each of their packs is checked again, since the range may include packs that are sound. A
 //!    value that lies wholly in fragments that are left can be read, and is not listed.
@@ -24,9 +25,9 @@ use shardwright_core::state::lost_values::Suspect;
 use shardwright_core::state::query::ValuesIn;
 use shardwright_env::Lane;
 use shardwright_runtime::context::Context;
-use shardwright_runtime::errors;
 use shardwright_runtime::rpc::message::{LossQuery, LostPacks, MAX_LISTED_PACKS, Reply, Request};
 use shardwright_runtime::rpc::peers::Responder;
+use shardwright_runtime::{errors, set_report};
 
 use crate::holder::Holder;
 
@@ -173,10 +174,17 @@ impl LossSearch {
     }
 
     async fn lost_packs(&self, query: LossQuery) -> LostPacks {
-        let (packs, next) = match query {
+        let mut undecodable = set_report::gather(&self.context).undecodable;
+        let (mut packs, next) = match query {
             LossQuery::From(serial) => self.holder.find_lost_from(&self.order, serial).await,
-            LossQuery::Among(packs) => (self.holder.find_lost(&self.order, &packs).await, None),
+            LossQuery::Among(packs) => {
+                undecodable.retain(|pack| packs.contains(pack));
+                (self.holder.find_lost(&self.order, &packs).await, None)
+            }
         };
+        for pack in undecodable {
+            packs.entry(pack).or_insert(LostPack { loss: Loss::Unreachable, rows: Vec::new() });
+        }
         LostPacks { packs, next }
     }
 

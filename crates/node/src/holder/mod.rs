@@ -350,7 +350,10 @@ impl Holder {
             status.repaired_bytes,
             status.repair_bytes,
         );
+        let mut undecodable = Vec::from_iter(self.context.undecodable.lock().iter().copied());
+        undecodable.retain(|&pack| planner.is_live(pack));
         let is_balanced = !recovering
+            && undecodable.is_empty()
             && usage.reclaim_bytes == 0
             && is_measured
             && planner.is_balanced()
@@ -368,6 +371,7 @@ impl Holder {
             headroom,
             has_refused,
             is_compactor_stalled: compaction.is_stalled(self.env().now()),
+            undecodable,
             balanced_at,
             settled_at,
             ..Report::default()

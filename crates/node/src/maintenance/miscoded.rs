@@ -26,8 +26,8 @@ const INTERVAL: Duration = Duration::from_millis(500);
 /// How many of the holders that have yet to answer are told in one round.
 const ROUND_SHARES: usize = 256;
 /// The wait after an audit that has settled nothing doubles up to this, if the share is this
-/// server's own.
-const MAX_OWN_WAIT: Duration = Duration::from_secs(8);
+/// server's own, or if the pack is undecodable.
+const MAX_URGENT_WAIT: Duration = Duration::from_secs(8);
 /// Otherwise the audit may be waiting for a server that is gone for long.
 const MAX_WAIT: Duration = Duration::from_secs(512);
 
@@ -62,11 +62,12 @@ async fn audit_packs(server: &Server) {
     let mut failures: BTreeMap<PackId, (Moment, Duration)> = BTreeMap::new();
     loop {
         env.tick(INTERVAL).await;
-        let own = server.holder.accused();
-        let packs: BTreeSet<_> = &own | &*server.reader.suspicions.packs.lock();
+        let mut urgent = server.holder.accused();
+        urgent.extend(&*server.context.undecodable.lock());
+        let packs: BTreeSet<_> = &urgent | &*server.reader.suspicions.packs.lock();
         failures.retain(|id, _| packs.contains(id));
         for id in packs {
-            let longest = if own.contains(&id) { MAX_OWN_WAIT } else { MAX_WAIT };
+            let longest = if urgent.contains(&id) { MAX_URGENT_WAIT } else { MAX_WAIT };
             let failure = failures.get(&id).map(|&(at, wait)| (at, wait.min(longest)));
             if failure.is_none_or(|(at, wait)| env.since(at) >= wait) {
                 audit(server, id).await;
@@ -83,11 +84,13 @@ async fn audit(server: &Server, id: PackId) {
         // A pack that has yet to commit is audited when it has.
         if holder.is_dead(id) || !holder.has_share(id) {
             suspected.lock().remove(&id);
+            server.context.undecodable.lock().remove(&id);
             holder.acquit(id).await;
         }
         return;
     };
     let Some(audit) = server.reader.audit(id, &pack).await else { return };
+    server.context.undecodable.lock().remove(&id);
     if audit.is_conclusive {
         suspected.lock().remove(&id);
     }

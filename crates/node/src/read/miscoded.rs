@@ -30,6 +30,8 @@ const SHUFFLES: usize = 64;
 const COLUMN_SHUFFLES: usize = 2048;
 /// Further suspicions are dropped. The next read of such a pack raises them again.
 const MAX_SUSPICIONS: usize = 4096;
+/// The same for packs that could not be decoded, which every ping names.
+const MAX_UNDECODABLE: usize = 256;
 
 /// What reads have found out, and nobody has acted on yet.
 #[derive(Default)]
@@ -59,13 +61,14 @@ impl Reader {
         let (rows, bytes) = self.find_right_bytes(extent, lane).await.unzip();
         let rows = rows.unwrap_or_default();
         if rows.is_empty() {
-            insert_bounded(&self.suspicions.packs, extent.pack);
+            insert_bounded(&self.suspicions.packs, extent.pack, MAX_SUSPICIONS);
         }
         rows.into_iter().for_each(|row| self.blame(extent, row));
         bytes
     }
 
-    /// The bytes of an extent, and the plain rows whose fragments differ from them.
+    /// The bytes of an extent, and the plain rows whose fragments differ from them. If enough
+    /// shares came but no choice was right, the pack is undecodable until an audit has read it.
     async fn find_right_bytes(&self, extent: &Extent, lane: Lane) -> Option<(Vec<CodeRow>, Bytes)> {
         let (env, shape) = (&self.context.env, self.context.identity.shape);
         let servers = shape.servers();
@@ -84,7 +87,8 @@ impl Reader {
             // The order in which the rows' shares are tried.
             let mut ranks: Vec<u64> = (0..servers as u64).collect();
             let mut unlikely = Vec::new();
-            (0..servers + SHUFFLES).find_map(|attempt| {
+            let mut has_enough = false;
+            let found = (0..servers + SHUFFLES).find_map(|attempt| {
                 if attempt == servers {
                     let of =
                         |(_, shares): &(_, Vec<_>)| outvoted(&context.code, &context.env, shares);
@@ -104,9 +108,14 @@ impl Reader {
                     decode_from_fewest(&context.code, extent.pack_len, stripe, shares)
                 };
                 let bytes = gathered.iter_mut().map(decode).collect::<Option<Vec<_>>>()?.concat();
+                has_enough = true;
                 let is_right = checksum(&bytes) == extent.checksum;
                 is_right.then(|| (contradicted(&gathered, &bytes), Bytes::from(bytes)))
-            })
+            });
+            if found.is_none() && has_enough {
+                insert_bounded(&context.undecodable, extent.pack, MAX_UNDECODABLE);
+            }
+            found
         };
         self.context.computations.run(search).await
     }
@@ -150,16 +159,16 @@ impl Reader {
     fn blame(&self, extent: &Extent, row: CodeRow) {
         let (shape, pack) = (self.context.identity.shape, extent.pack);
         let server = extent.set.server(shape, pack.place(shape, row));
-        if insert_bounded(&self.suspicions.shares, (pack, server)) {
+        if insert_bounded(&self.suspicions.shares, (pack, server), MAX_SUSPICIONS) {
             tracing::error!(%pack, %server, "this server holds a miscoded share, and will replace it");
             self.suspicions.has_culprit.notify_one();
         }
     }
 }
 
-fn insert_bounded<T: Ord>(set: &Mutex<BTreeSet<T>>, item: T) -> bool {
+fn insert_bounded<T: Ord>(set: &Mutex<BTreeSet<T>>, item: T, limit: usize) -> bool {
     let mut set = set.lock();
-    set.len() < MAX_SUSPICIONS && set.insert(item)
+    set.len() < limit && set.insert(item)
 }
 
 /// The rows whose layer 0 is probably wrong. Random orders of whole shares would hardly ever avoid

@@ -1,5 +1,6 @@
 //! The status of the whole cluster, gathered when somebody wants it from one server of each set.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -152,10 +153,17 @@ fn all_problems(set_report: &SetReport, shape: Shape) -> Option<String> {
             packs(set_report.lost_packs())
         )
     });
-    let unreachable = (set_report.unreachable_packs() > 0).then(|| {
+    let unreachable = (set_report.packs_of_the_absent() > 0).then(|| {
         format!(
             "at least {} cannot be read until servers that do not answer are back",
-            packs(set_report.unreachable_packs())
+            packs(set_report.packs_of_the_absent())
+        )
+    });
+    let miscoded = (!set_report.undecodable.is_empty()).then(|| {
+        format!(
+            "at least {} cannot be read, because many shares are miscoded: `shardwright lost` \
+                 lists the keys",
+            packs(set_report.undecodable.len() as u64)
         )
     });
     let is_stuck = |node: &&NodeStatus| node.state != NodeState::Down && node.cannot_drain;
@@ -163,7 +171,8 @@ fn all_problems(set_report: &SetReport, shape: Shape) -> Option<String> {
     let drain = stuck.reduce(|a, b| format!("{a}, {b}")).map(|servers| {
         format!("the drain is held up on these servers, which reach no set with room: {servers}")
     });
-    [of_servers, gone, unreachable, drain].into_iter().flatten().reduce(|a, b| format!("{a}; {b}"))
+    let problems = [of_servers, gone, unreachable, miscoded, drain];
+    problems.into_iter().flatten().reduce(|a, b| format!("{a}; {b}"))
 }
 
 /// Whether more than F servers have lost their shares, or cannot be refilled.
@@ -200,6 +209,7 @@ fn silent_set(server: &Server, set: SetId) -> SetReport {
         settled_at: Vec::new(),
         caps: None,
         diskless: 0,
+        undecodable: BTreeSet::new(),
         tally: Box::default(),
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_api::{Key, Name, NodeState, Service, Span};
+use shardwright_api::{Key, Loss, Name, NodeState, Service, Span};
 use shardwright_core::model::ids::PackId;
 use shardwright_core::model::seal::Sealed;
 use shardwright_erasure::CodeRow;
@@ -104,6 +104,51 @@ fn the_holder_of_a_miscoded_share_is_not_up_until_it_is_replaced_even_after_a_re
         cluster.ids().for_each(|id| cluster.start(id));
         until(&cluster, is_up).await;
         assert!(fragments(&cluster, pack) == right, "it is up too soon");
+    });
+}
+
+/// Fails to read the value through one server, and waits for another to report that.
+async fn is_reported(cluster: &Arc<Cluster>, reader: usize, witness: usize) {
+    let node = |id| cluster.process(id).expect("it runs").1;
+    let key = Key { bucket: PERMANENT_BUCKET.into(), key: VALUE.seed.to_string() };
+    let get = Request::Get(Name::Key(key), None);
+    let answer = Client::new(cluster).ask(reader, get, Duration::from_secs(10)).await;
+    assert!(!answer.is_definite(), "the value was read");
+    until(cluster, || node(witness).status().spare_failures < 0).await;
+    assert!(!node(witness).status().settled);
+    let lost = node(witness).lost(None).await.unwrap().values;
+    assert!(lost.iter().any(|it| it.size == VALUE.size && it.state == Loss::Unreachable));
+}
+
+#[test]
+fn a_value_that_miscoded_shares_keep_from_being_read_is_reported_and_listed() {
+    run_on_sizes(&[(25, 1)], settings(), |cluster| async move {
+        let (pack, holders) = write(&cluster).await;
+        holders[..24].iter().step_by(2).for_each(|&id| miscode(&cluster, id, pack, 0, 0));
+        is_reported(&cluster, holders[1], holders[3]).await;
+    });
+}
+
+#[test]
+fn the_report_of_a_miscoded_value_ends_once_it_can_be_read() {
+    run_on_sizes(&[(5, 5)], settings(), |cluster| async move {
+        let (pack, holders) = write(&cluster).await;
+        let right = fragments(&cluster, pack);
+        miscode(&cluster, holders[0], pack, 0, 0);
+        for &id in &holders[3..] {
+            cluster.stop(id, End::Kill);
+            cluster.server(id).holds += 1;
+        }
+        is_reported(&cluster, holders[1], holders[2]).await;
+
+        for &id in &holders[3..] {
+            cluster.server(id).holds -= 1;
+            cluster.start(id);
+        }
+        are_replaced(&cluster, pack, &right).await;
+        check::recovers(&cluster).await;
+        let node = cluster.process(holders[2]).expect("it runs").1;
+        assert_eq!(node.lost(None).await.unwrap(), Default::default());
     });
 }
 

@@ -142,6 +142,8 @@ pub struct Report {
     pub has_refused: bool,
     /// Its compactor has had work for long, and has moved nothing.
     pub is_compactor_stalled: bool,
+    /// The live packs among its [undecodable](crate::context::Context::undecodable) ones.
+    pub undecodable: Vec<PackId>,
     /// A voter's free space for its Raft log and its index.
     pub index: IndexRoom,
     /// The limits on history and idempotency keys that it enforces, if it is the leader.

@@ -1,7 +1,10 @@
 //! The state of a set's servers, and what follows from it for the set.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use shardwright_api::{NodeState, NodeStatus, Tally};
+use shardwright_core::model::ids::PackId;
 use shardwright_core::model::retained::Caps;
 use shardwright_core::model::set::SetView;
 use shardwright_erasure::Shape;
@@ -17,6 +20,8 @@ pub struct SetReport {
     pub caps: Option<Caps>,
     /// How many are asking to rejoin, because they have no usable disk.
     pub diskless: usize,
+    /// The packs that a live server has found [undecodable](crate::context::Context::undecodable).
+    pub undecodable: BTreeSet<PackId>,
     /// The requests that the live servers have answered in the last 10 s.
     pub tally: Box<Tally>,
 }
@@ -40,8 +45,13 @@ impl SetReport {
         self.running().map(|node| node.lost_packs).max().unwrap_or(0)
     }
 
-    /// At least this many packs cannot be rebuilt without servers that do not answer.
+    /// At least this many packs cannot be rebuilt at present, but may not be lost.
     pub fn unreachable_packs(&self) -> u64 {
+        self.packs_of_the_absent().max(self.undecodable.len() as u64)
+    }
+
+    /// At least this many packs cannot be rebuilt without servers that do not answer.
+    pub fn packs_of_the_absent(&self) -> u64 {
         self.running().map(|node| node.unreachable_packs).max().unwrap_or(0)
     }
 
