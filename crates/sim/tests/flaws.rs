@@ -150,7 +150,8 @@ fn keeping_pages_that_missed_changes_is_caught() {
 
 #[test]
 fn dropping_the_pack_of_a_session_not_yet_heard_of_is_caught() {
-    is_caught_among(2, Flaw::DropUnheardOf, "not durable");
+    let options = Options { schedule: Some(Schedule::UnheardOfSession), ..sets_of_three(1) };
+    is_caught_within(20_000, options, Flaw::DropUnheardOf, "not durable");
 }
 
 #[test]
@@ -170,7 +171,7 @@ fn freeing_a_share_that_cannot_be_read_is_caught() {
 
 #[test]
 fn trusting_the_blocks_of_a_range_is_caught() {
-    is_caught(Flaw::TrustBlocksOfRanges, "altered");
+    is_caught_by(Schedule::MiscodedRange, Flaw::TrustBlocksOfRanges, "altered");
 }
 
 #[test]

@@ -1,5 +1,4 @@
-//! Targeted schedules in which servers lose their shares of a pack that others have missed, and so
-//! leave it with too few holders.
+//! Targeted schedules that strike the holders of a pack which other servers have missed.
 
 use std::time::Duration;
 
@@ -34,7 +33,10 @@ struct Roles {
 impl Stage<'_> {
     pub(super) async fn stuck_repairs(&mut self) {
         let cluster = self.cluster;
-        let Some(roles) = self.withhold_shares(&[Lane::Write, Lane::Background]) else { return };
+        let set = self.rng.pick(&cluster.sets());
+        let Some(roles) = self.withhold_shares(set, &[Lane::Write, Lane::Background]) else {
+            return;
+        };
         self.write(roles.gateway).await;
         self.lose_newest_shares(&roles);
         let deadline = cluster.world.now() + REPAIR_LIMIT;
@@ -50,7 +52,8 @@ impl Stage<'_> {
 
     pub(super) async fn stalled_upload(&mut self) {
         let cluster = self.cluster;
-        let Some(roles) = self.withhold_shares(&[Lane::Write]) else { return };
+        let set = self.rng.pick(&cluster.sets());
+        let Some(roles) = self.withhold_shares(set, &[Lane::Write]) else { return };
         let put = check::put_of(cluster, 2 * cluster.settings.pack_bytes);
         let mut client = Client::hesitant(cluster, UPLOAD_PAUSE);
         let repairs = self.links_to(&Vec::from_iter(cluster.ids()), &[Lane::Background]);
@@ -66,19 +69,35 @@ impl Stage<'_> {
         self.all_are_up().await;
     }
 
-    /// Gives out the roles in one set, and cuts these lanes to the servers that are to get no shares.
-    fn withhold_shares(&mut self, lanes: &[Lane]) -> Option<Roles> {
+    pub(super) async fn unheard_of_session(&mut self) {
+        let cluster = self.cluster;
+        // A voter drops nothing until it has a checkpoint.
+        cluster.sleep(Duration::from_secs(6)).await;
+        let Some(roles) = self.withhold_shares(0, &[Lane::Write]) else { return };
+        cluster.stop(roles.gateway, End::Kill);
+        cluster.start(roles.gateway);
+        self.write(roles.gateway).await;
+        cluster.members(0).for_each(|id| cluster.stop(id, End::PowerCut));
+        cluster.network.heal(&roles.cut);
+        roles.victims.iter().for_each(|&(id, _)| cluster.start(id));
+        // Even a share of a batch that cannot commit is kept for a second.
+        cluster.sleep(Duration::from_secs(2) + AUDIT_WAIT).await;
+        cluster.members(0).for_each(|id| cluster.start(id));
+        self.all_are_up().await;
+    }
+
+    /// Gives out the roles in a set, and cuts these lanes to the servers that are to get no shares.
+    fn withhold_shares(&mut self, set: usize, lanes: &[Lane]) -> Option<Roles> {
         let cluster = self.cluster;
         let faults = usize::from(cluster.shape.faults());
         if faults == 0 {
             return None;
         }
-        let set = self.rng.pick(&cluster.sets());
         let mut members = self.shuffled(set);
         let gateway = members.pop()?;
         let deprived = members.split_off(members.len() - 1 - self.rng.below(faults));
         members.truncate(1 + self.rng.below(faults));
-        say(format_args!("{deprived:?} get no shares, and {members:?} will lose their newest"));
+        say(format_args!("{deprived:?} get no shares, and {members:?} are the victims"));
         let cut = self.links_to(&deprived, lanes);
         cluster.network.cut(&cut);
         let victims = members.into_iter().map(|id| (id, copy_shares(cluster, id))).collect();

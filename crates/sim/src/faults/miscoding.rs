@@ -1,13 +1,18 @@
 //! Shares that pass their checksums but are wrong, as if a faulty server had coded them.
 
+use shardwright_api::{Command, Name, Span};
 use shardwright_core::model::ids::PackId;
 use shardwright_core::model::seal::{Label, Sealed};
 use shardwright_erasure::Level;
 
 use super::Injector;
+use super::drives::live_packs;
 use super::files::is_own_share_file;
-use crate::check::open_shares;
+use super::targeted::Stage;
+use crate::check::{self, open_shares};
+use crate::client::Client;
 use crate::cluster::{Cluster, owner};
+use crate::history::Request;
 use crate::trace::{count, say};
 
 /// Flips a bit of one stored layer, at `offset` modulo its length, and mends its block's checksum.
@@ -31,6 +36,28 @@ pub fn miscode(cluster: &Cluster, id: usize, pack: PackId, layer: Level, offset:
         for (at, (right, wrong)) in (start as u64..).zip(right.iter().zip(&wrong)) {
             let bits = (0..8).filter(|bit| (right ^ wrong) >> bit & 1 == 1);
             bits.for_each(|bit| disk.flip_bit(&path, at, bit));
+        }
+    }
+}
+
+impl Stage<'_> {
+    pub(super) async fn miscoded_range(&mut self) {
+        let cluster = self.cluster;
+        if cluster.has_drives() || cluster.shape.faults() == 0 {
+            return;
+        }
+        let set = self.rng.pick(&cluster.sets());
+        let members = self.shuffled(set);
+        let put = check::put(cluster);
+        let Request::Write(Command::Put { key, .. }) = put.clone() else { unreachable!() };
+        Client::new(cluster).retry(members[0], || put.clone()).await;
+        self.wait(5000).await;
+        let victim = self.rng.pick(&members);
+        live_packs(cluster).into_iter().for_each(|pack| miscode(cluster, victim, pack, 0, 0));
+        let span = Span::From { first: 0, last: Some(60) };
+        for &id in members.iter().rev().take(5) {
+            let get = || Request::Get(Name::Key(key.clone()), Some(span));
+            Client::new(cluster).retry(id, get).await;
         }
     }
 }

@@ -60,6 +60,11 @@ pub enum Schedule {
     StuckRepairs,
     /// Servers lose their shares of an upload that stalls before its end, and are up again by then.
     StalledUpload,
+    /// The voters lose power just after a write of a new session. Up to F start alone, from checkpoints
+    /// that may be older than that session.
+    UnheardOfSession,
+    /// One server's shares are miscoded, and a range of a value is then read through every server.
+    MiscodedRange,
 }
 
 impl Schedule {
@@ -76,6 +81,8 @@ impl Schedule {
             (Some(Schedule::ResumedServers), 4),
             (Some(Schedule::StuckRepairs), 1),
             (Some(Schedule::StalledUpload), 1),
+            (Some(Schedule::MiscodedRange), 1),
+            (Some(Schedule::UnheardOfSession), 1),
             (Some(Schedule::StaleSubscribers), if sets > 1 { 3 } else { 0 }),
         ])
     }
@@ -97,6 +104,8 @@ impl Schedule {
                 Schedule::ResumedServers => stage.resumed_servers().await,
                 Schedule::StuckRepairs => stage.stuck_repairs().await,
                 Schedule::StalledUpload => stage.stalled_upload().await,
+                Schedule::UnheardOfSession => stage.unheard_of_session().await,
+                Schedule::MiscodedRange => stage.miscoded_range().await,
                 Schedule::StaleSubscribers => stage.stale_subscribers().await,
             }
         };

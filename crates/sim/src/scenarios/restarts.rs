@@ -58,8 +58,8 @@ fn a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader() {
         let from_candidate = links_between(&[forgetful], &[candidate]);
         cluster.network.cut(&from_candidate);
 
-        // The late one follows the old leader again, and so starts no inquiry that would end its
-        // term. Then the voter comes back without its vote, and follows too.
+        // The others follow the old leader again, or they would begin an inquiry that
+        // ends its term. Then the voter comes back without its vote, and follows too.
         cluster.stop(forgetful, End::Kill);
         replace_disk(&cluster, forgetful, &image);
         let from_holders = links_between(&[leader, loyal], &[candidate]);
@@ -67,7 +67,8 @@ fn a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader() {
         cluster.network.heal(&from_rest);
         cluster.world.resume(process(leader).0);
         let follows = |id| process(id).1.status().leader == Some(leader as u16);
-        until(&cluster, || follows(late)).await;
+        Client::new(&cluster).retry(leader, || Request::Buckets).await;
+        until(&cluster, || follows(loyal) && follows(late)).await;
         cluster.start(forgetful);
         until(&cluster, || follows(forgetful)).await;
         assert_eq!(term(leader), old_term, "the scenario does not go as scripted");
