@@ -7,20 +7,20 @@ mod common;
 use shardwright_erasure::Shape;
 use shardwright_sim::{Flaw, Options, Schedule, run, run_seeds};
 
-use crate::common::{passes, threads};
+use crate::common::{passes_and_reaches, threads};
 
 #[test]
 fn seeds_pass_when_every_deleted_value_is_left_to_part_gc() {
-    let totals = passes(0..150, Options { defer_frees: true, ..Options::default() });
-    assert!(totals.contains_key("check: values moved while they waited for part GC"));
+    let moved = "check: values moved while they waited for part GC";
+    passes_and_reaches(150, Options { defer_frees: true, ..Options::default() }, &[moved]);
 }
 
 /// A run ends only when its drains have, and its sparse packs are compacted.
 #[test]
 fn seeds_pass_when_tables_of_contents_are_wrong() {
-    let totals = passes(0..150, Options { spoil_tables: true, ..Options::default() });
+    let options = Options { spoil_tables: true, ..Options::default() };
     let search = "server: searching the index for values that their packs do not list";
-    assert!(totals.contains_key(search) && totals.contains_key("stop: removed"));
+    passes_and_reaches(150, options, &[search, "stop: removed"]);
 }
 
 /// Some seed must fail in the way that the flaw threatens; a mere stall does not count. The same

@@ -5,11 +5,10 @@ mod common;
 use shardwright_erasure::Shape;
 use shardwright_sim::{Options, run, run_seeds};
 
-use crate::common::{passes, threads};
+use crate::common::{passes, passes_and_reaches, threads};
 
 #[test]
 fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
-    let totals = passes(0..500, Options::default());
     let expected = [
         "answer: read",
         "answer: unknown",
@@ -56,7 +55,11 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "schedule: ForgetfulMajority",
         "schedule: FoundDisk",
         "schedule: LateVolumes",
+        "schedule: MiscodedRange",
         "schedule: StaleSubscribers",
+        "schedule: StalledUpload",
+        "schedule: StuckRepairs",
+        "schedule: UnheardOfSession",
         "fault: clock jump",
         "fault: crash between two disk operations",
         "fault: another server's shares",
@@ -141,15 +144,12 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "stop: removed",
         "stop: to rejoin",
     ];
-    for what in expected {
-        assert!(totals.contains_key(what), "no run reached `{what}`");
-    }
+    let totals = passes_and_reaches(500, Options::default(), &expected);
     assert!(!totals.contains_key("server: a snapshot was refused"), "no peer lies in these runs");
 }
 
 #[test]
 fn servers_with_drives_pass_and_meet_every_fault_of_drives() {
-    let totals = passes(0..200, Options { drives: true, ..Options::default() });
     let expected = [
         "fault: a drive FailsASync",
         "fault: a drive Fills",
@@ -166,9 +166,7 @@ fn servers_with_drives_pass_and_meet_every_fault_of_drives() {
         "server: a write waits, since the servers' flash is nearly full",
         "server: moved a share to another of this server's disks",
     ];
-    for what in expected {
-        assert!(totals.contains_key(what), "no run reached `{what}`");
-    }
+    passes_and_reaches(200, Options { drives: true, ..Options::default() }, &expected);
 }
 
 #[test]

@@ -11,13 +11,27 @@ pub fn threads() -> usize {
 pub fn passes(seeds: Range<u64>, options: Options) -> Counts {
     let (mut totals, mut failures) = (Counts::new(), Vec::new());
     run_seeds(seeds, options, threads(), |report| {
-        report
-            .counts
-            .into_iter()
-            .for_each(|(what, count)| *totals.entry(what).or_default() += count);
+        add(&mut totals, report.counts);
         failures.extend(report.failure.map(|failure| (report.seed, failure)));
         failures.is_empty()
     });
     assert!(failures.is_empty(), "{options:?}: {failures:#?}");
     totals
+}
+
+/// Sees that the first `seeds` pass, and that they reach all that is `expected`. Some things happen
+/// in only a few seeds of hundreds, and any change to the servers shifts those. So while something
+/// is missing more seeds are run, up to ten times as many, and they must pass too.
+pub fn passes_and_reaches(seeds: u64, options: Options, expected: &[&str]) -> Counts {
+    let (mut totals, mut next) = (passes(0..seeds, options), seeds);
+    while let Some(what) = expected.iter().find(|&&what| !totals.contains_key(what)) {
+        assert!(next < 10 * seeds, "no run reached `{what}`");
+        add(&mut totals, passes(next..next + 50, options));
+        next += 50;
+    }
+    totals
+}
+
+fn add(totals: &mut Counts, counts: Counts) {
+    counts.into_iter().for_each(|(what, count)| *totals.entry(what).or_default() += count);
 }
