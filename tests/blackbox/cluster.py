@@ -83,8 +83,8 @@ class Cluster:
     def replace(self, server):
         """Gives its place to a new address and an empty directory. Returns the old process, and its directories."""
         node, host = self.nodes[server], self._hosts(1)[0]
-        old = self.processes.pop(server), _directories(node)
         self.pids.pop(server, None)
+        old = self.processes.pop(server), _directories(node)
         base = self.directory / f"machine-{self.next_port}"
         self.command("cluster", "replace", server, "--host", host, "--dir", self.directory, "--data-dir", base)
         node.update(endpoint=host, data_dir=str(base / f"node-{server}"))
@@ -184,7 +184,11 @@ class Cluster:
             child.wait()
 
     def running(self, server):
-        return server in self.pids and _state(self.pids[server]) != "Z"
+        return self._has_pid(server) and _state(self.pids[server]) != "Z"
+
+    def _has_pid(self, server):
+        """Once a process has been reaped, its number may be a stranger's."""
+        return server in self.pids and self.processes[server].returncode is None
 
     def _signal(self, servers, number, awaited_states):
         pids = [self.pids[server] for server in servers if self.running(server)]
@@ -197,10 +201,10 @@ class Cluster:
     def kill(self, servers):
         self._signal(servers, signal.SIGKILL, "Z")
         for server in servers:
-            pid = self.pids.pop(server, None)
             # Its files and ports are free only once the last thread has gone.
-            while pid and _thread_count(pid) > 1:
+            while self._has_pid(server) and _thread_count(self.pids[server]) > 1:
                 time.sleep(0.01)
+            self.pids.pop(server, None)
 
     def pause(self, servers):
         self._signal(servers, signal.SIGSTOP, "TZ")
@@ -224,7 +228,7 @@ class Cluster:
         return re.search(r'peer_listen = ".*:(\d+)"', Path(self.nodes[server]["config"]).read_text())[1]
 
     def is_stopped(self, server):
-        return server not in self.pids or _state(self.pids[server]) in "TZ"
+        return not self._has_pid(server) or _state(self.pids[server]) in "TZ"
 
     def _ailment(self, server, name):
         return self.directory / f"ailment-{server}-{name}"

@@ -1,6 +1,8 @@
-"""A stranger on one of the ports must not spoil a run."""
+"""A stranger on one of the ports must not spoil a run, and a run must not harm a stranger."""
 
+import os
 import socket
+import subprocess
 import tempfile
 import unittest
 
@@ -24,3 +26,13 @@ class Ports(unittest.TestCase):
         self.cluster.nodes[0] = {}
         [host] = self.cluster._hosts(1)
         self.assertGreater(int(host.rpartition(":")[2]), self.port)
+
+
+class Processes(unittest.TestCase):
+    def test_a_stranger_with_the_number_of_a_server_that_has_ended_is_not_taken_for_it(self):
+        ended = subprocess.Popen(["true"])
+        ended.wait()
+        with tempfile.TemporaryDirectory() as directory:
+            cluster = Cluster("false", directory, directory, 1, 3, 1, [])
+            cluster.processes[0], cluster.pids[0] = ended, os.getpid()
+            self.assertFalse(cluster.running(0))
