@@ -5,6 +5,7 @@ use std::io::Read;
 use std::process::{Command, ExitStatus, Stdio};
 
 use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
+use shardwright_client::{NodeState, NodeStatus};
 
 use super::{command, two_sets};
 use crate::harness::{BUCKET, Cluster, KIB, MIB, Process, Value, Values, shardwright};
@@ -61,6 +62,11 @@ async fn a_wait_says_what_it_is_waiting_for() {
     let mut cluster = Cluster::formatted(3).await;
     cluster.start(&[0, 1]);
     cluster.serving().await;
+    // The command may ask either, and a server serves before it counts as up.
+    for id in [0, 1] {
+        let is_up = |node: &NodeStatus| node.state == NodeState::Up;
+        cluster.until(id, "both to be up", |status| status.nodes[..2].iter().all(is_up)).await;
+    }
     let (status, screen) = on_screen(command(&cluster, "status --wait-up --timeout 1")).await;
     assert!(!status.success(), "{screen:?}");
     assert!(screen.contains("] 2 of 3 up; server 2 is down"), "{screen:?}");
