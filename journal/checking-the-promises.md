@@ -2,8 +2,8 @@
 
 Three checks in a row passed while data could be lost, because they lacked the right request or fault. So [the promises](../tests/blackbox/PROMISES.md) were listed afresh and frozen, and the black-box
 checker gained conditional reads and 27 [drills](../tests/blackbox/PROMISES.md#drills), by someone who wrote none of the server. Another 16 drills came later. This entry has what it found, with every server as its own process.
-All runs were on four to eight cores of a very busy machine, so the load was light. `678a4b7`, `ef2b930` and `286cfd6` were release builds, and those between had assertions on.
-[The latest check](#the-check-of-286cfd6) comes last.
+All runs were on four to eight cores of a very busy machine, so the load was light. `678a4b7`, `ef2b930`, `286cfd6` and `a704e79` were release builds, and those between had assertions on.
+[The latest check](#the-check-of-a704e79) comes last.
 
 ## Random faults
 
@@ -221,3 +221,69 @@ for them the evidence is each fix's own test.
 
 [The leader's extra round trip](bug-resumed-leader-killed-at-once.md) broke no promise on time. The list has none on latency, and its limits held: after a restart beside 12 slow disks, the slowest of the four timed, a write took 11.6 s of the 20 allowed.
 The README's figures for latency were not measured again.
+
+## The check of `a704e79`
+
+Every seed but 3011 was new, and each run was made once, on up to seven cores of a machine whose load average reached 470. No run lost data. There was one new finding:
+**[a value that miscoded shares kept from being read was in no report](bug-undecodable-value-unreported.md).**
+
+| checker | seed | servers | faults | requests | violations |
+|---|---|---|---|---|---|
+| `run` | 6301 | 25, with drives and 12 down | those of seed 4102, by the same command; it settled at 2.011 times its 3.0 GB | 162,250 | none |
+| `run` | 3011 | 5, behind paced links | the 16 aimed faults, by [the recorded command](bug-recovering-server-got-a-tenth.md); the slowest recovery took 28 s of the 60 allowed | 356,463 | none |
+| `run` | 3011 | the same | the same with 64 clients instead of 16, since the first runs' load is not known; 36 s | 501,098 | none |
+| `run` | 6306 | 2 sets of 5, with drives and no caches | drives unmounted, swapped and retired; a set without a majority; a set added and drained; a rolling restart; old and empty disks; all killed | 145,570 | none |
+| `run` | 6308 | 5, each with other extreme `[tuning]` from its first restart | kills, pauses, old and empty disks, a rolling restart | 136,010 | none |
+| `record` | 6307 | 5 | a rotation of the CA, and a renewal; the only 503s were for 14 copies whose source had changed | 29,543 | none |
+| the second recorder | 6303, 6304 | 3 in each of 3 sets, with sets added and drained | wrong clocks, kills, pauses, old and empty disks, rot, one-way and lossy links, over F down | 55,212 | none |
+| the 43 drills | 6302 | 3 or 5 in a set | | 285,373 | O12, [as known](bug-recovery-reuses-positions.md) |
+| by hand | | 25, with no caches | 6 to 12 shares of one value miscoded in the same bit, with none or six down | under 100 | D5 T1 T2 T4 T5 T6 |
+
+### Installing, and the printed commands
+
+These began from a fresh clone, with the release build put in its place. The commands were taken from the documents' text.
+
+| promise | what was done | what was not |
+|---|---|---|
+| I1, I2 | The whole tour, with Ctrl-C and a second `cluster up`. That failed on a port in use when it followed `kill $!` at once, so the tour now waits for that server. | `cargo run` did not build the program. |
+| I3 | **Broken:** `scripts/test` had passed once on this commit and [failed once](bug-test-assumed-every-voter-halts.md). In a minimal Debian with only Rust and gcc, `cargo check --workspace --all-targets` passed. | The suite was not run again, nor in that Debian. |
+| I4 | The package ran under systemd, in four containers. Installing it started nothing, installing it again restarted nothing, and purging left data and keys. Three containers of the image served, and one came back after `kill -9`. | The machine refused Podman's default limits on files and processes, so they were 4,096. There was no Docker daemon, and `format` too ran with `--network host`. |
+| I5 | The 56 tests of `tests/interop` passed, which run every listed client and example. The move from MinIO was made from a real one, of February 2026. These runbooks were followed: deploying, a rolling restart, an upgrade from `678a4b7`, rotating, renewing, a leaked CA for HTTPS, a lost disk, a dead machine, and a lost first set on separate hosts. The guide gave the versions as 8, and now says 9. | A lost zone, a diverged history and a leaked server's key. `ssh` was a stand-in that entered a container. |
+
+### Which known issue breaks which promise
+
+The last check counted 17 promises as broken without having seen it. This time each open bug was made to show, with real servers unless the table says otherwise.
+
+| bug | what was seen | it breaks | it does not break |
+|---|---|---|---|
+| [A server that goes back for a moment](bug-brief-resumption-forks.md) | In the simulator, with one faulty server of three, two deletes were acknowledged at position 7 in all 8 seeds. In 7 a GET then returned the value that the first had deleted. The voters halted. | B3 O1 O2 M1 by that position; B2 C1 B10 by that read; B1 B7 D4, since one of the two writes must be given up; A3 by the halt. O2 and this cause of A3 had not been counted. | Nothing that was counted. B7 is broken by its check, though no leader was elected. Listings and conditions would go wrong likewise, but were not tried. |
+| [Many miscoded shares](bug-many-miscoded-shares-of-one-pack.md) | With 11 miscoded and none down, every read got 503 for a minute, while `status` spared 12 failures and said `settled`, `--wait-up` succeeded and `lost` listed nothing. With six and six down, one read of five succeeded. Up to ten were read around, and replaced. | D5, and B1 in that the value cannot be read. T1 T2 T4 T5 T6 had not been counted. | A3: the same servers read another value throughout. No bytes were wrong. |
+| [A recovery reuses positions](bug-recovery-reuses-positions.md) | One position named two writes, and its reader got 200 and not 410. | O12 | B3, since it is beyond the bound. |
+| [Another store's very late write](bug-mirror-complete-before-late-write.md) | A copy that was called complete had a key that had been deleted. | R1 R2 | |
+| [A balancer drops pipelined writes](bug-balancer-drops-pipelined-writes.md) | 2 of 20 writes reached a server, behind each program. | S14, if a body that the balancer has counts as arrived. | S14 at a server itself, or B1: none of them was acknowledged. |
+| [Long keys with four down](bug-long-keys-with-four-down.md) | With keys of 500 bytes, shares and index took 2.75 times the data. | B5 K2. The [known limits](../README.md#known-limits) on small values and on five or more down would break B5 by themselves. | |
+
+D10 had been counted for [voters in old data directories](bug-old-voters-trust-their-labels.md), and A3 for [a dead pack](bug-dead-pack-holds-the-window.md) and [bulk uploads](bug-bulk-uploads-refuse-each-other.md). The tests of all three pass on this build.
+
+### Each promise
+
+| verdict | count | promises |
+|---|---|---|
+| held | 99 | all others; P12 only for unknown versions, since no two releases have the same numbers |
+| **broken,** as seen above | 24 | B1 B2 B3 B5 B7 B10 D4 D5 C1 O1 O2 O12 A3 K2 M1 S14 R1 R2 T1 T2 T4 T5 T6 I3 |
+| **broken,** as found by others | 9 | D10 O6 S3 S13 X1 X10 X15 P8 R4 |
+| not checked | 1 | P7: no run forced a fork on real servers |
+
+The nine were found in the same build by reading it, and were not repeated here. **These runs met none of them,** although several need no fault at all, so *held* says only that the checker's requests found nothing.
+
+| bug | promises |
+|---|---|
+| [Old voters that did not hear each other](bug-old-voters-unheard.md), and [pruning for hidden shares](bug-pruned-for-hidden-shares.md) | D10 |
+| [A failed read of the log looked whole](bug-cut-log-looks-whole.md) | O6 |
+| [A second condition on a source was dropped](bug-second-source-condition-dropped.md) | S3 |
+| [An abort without its key deleted the bucket](bug-abort-without-key-deletes-bucket.md) | S13 |
+| [A private bucket was read as open](bug-private-bucket-read-as-open.md) | X1 X10 |
+| [Steady uploads were cut for strangers](bug-steady-uploads-were-cut.md) | X15 |
+| [A mount between drives](bug-bind-mount-between-drives.md), and [a drive that was refilled as it retired](bug-refilled-while-marked-retired.md) | P8 |
+| [The mirror followed a resumed source](bug-mirror-resumed-source.md) | R4 |
+| [A copy onto itself undid a write](bug-copy-onto-itself-undoes-write.md) | B1, again |
