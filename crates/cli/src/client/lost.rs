@@ -38,7 +38,10 @@ impl Lost {
             eprintln!("Gone: {gone}. Too few of their shares are left, unless files are put back.");
         }
         if unreachable > 0 {
-            eprintln!("Unreachable: {unreachable}. They need servers that do not answer just now.");
+            eprintln!(
+                "Unreachable: {unreachable}. They need servers that do not answer just now, or \
+                 have many miscoded shares: `shardwright status` says which."
+            );
         }
         if gone + unreachable == 0 {
             eprintln!("Every value can be rebuilt.");
