@@ -204,6 +204,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A voter whose history was given up halts the kept side, if it returns before that has a leader](bug-given-up-voter-returns-early.md) (open)
 - [A server that had rejoined in a history that was given up never recovered](bug-given-up-incarnation.md)
 - [Two copies of the directory gave two sets one id](bug-two-sets-with-one-id.md)
+- [Two sets with one id were both admitted if they first started together](bug-two-newcomers-at-once.md)
 - [One voter's index from before a recovery halted the whole cluster](bug-old-index-after-recovery.md)
 
 **Wrong answers**

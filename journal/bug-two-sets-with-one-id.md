@@ -9,6 +9,6 @@ If both were then deployed, the second took the place of the first with empty di
 A server that has been formatted and has never run cannot have moved. If the catalog has its id at another address, it exits before it takes any share, and says what to do (`node/src/startup/newcomer.rs`).
 
 **The cost.** `add-set` needs an admin key and a leader that commits. There is a new kind of record and a new row of the index, and one more note until a server's first start.
-Two sets that have one id without a reservation, and first start within a moment of each other, both pass the second check. They are then [clones](bug-resumed-server-trusted.md) of each other.
+Two sets that first started within a moment of each other [both passed the second check](bug-two-newcomers-at-once.md).
 
 **The tests.** `two_copies_of_the_directory_do_not_give_two_sets_one_id` and `a_second_set_with_the_same_id_is_refused_and_the_first_keeps_its_values`.

@@ -23,7 +23,9 @@ Things that were once seen, or found by reading, and what became of each.
 | `cluster up` deletes a directory that has `unborn`. | [A bug](bug-cluster-up-deleted-used-directories.md), fixed. |
 | Nobody fences a set's dead gateways if its first server reaches no voter. | [A bug](bug-repair-waits-for-idle-server.md), fixed. |
 | A huge `cache_bytes` aborts a server. | [A bug](bug-tuning-repeated-appends.md), fixed. |
-| Two copies of `prod/` give two sets one id. | [A bug](bug-two-sets-with-one-id.md), fixed. |
+| Such voters destroy that set's shares. | They did not, whether the set started with them, later, or after their history had overtaken the real one. They halted each time, and all values were there once the real disks were back. A server drops no share by a history that does not continue its note `followed`, and `format` refuses a directory or a drive that has shares. Until they halt they do answer 404 and take writes. Nothing can prevent that, since they are in the very state of a cluster that is being founded. |
+| Two copies of `prod/` give two sets one id. | [A bug](bug-two-sets-with-one-id.md), fixed. So was [their first starting at the same moment](bug-two-newcomers-at-once.md). |
+| A voter whose history was given up halts the kept side before that has a leader. | [A bug](bug-given-up-voter-returns-early.md), open. |
 | A server that rejoined on the side of a fork that is given up never recovers. | [A bug](bug-given-up-incarnation.md), fixed. |
 
 ## The S3 front end, and clients that harm others
@@ -59,6 +61,7 @@ Things that were once seen, or found by reading, and what became of each.
 | A set with a full server never settles. | The same: that server's shares are left to repair. |
 | That server stays `recovering` after a restart. | [A bug](bug-full-server-never-up.md), fixed. |
 | A server with too little room for one share counts as present, and keeps others `recovering`. | The others [no longer wait for it](bug-repair-waits-for-idle-server.md). It stayed `recovering` itself, which is [fixed](bug-full-server-never-up.md). |
+| A full server is forgiven a share on another's false claim. | One false claim does no harm: its maker owes that share, and counts as a failure. Two full servers that excuse each other were [a bug](bug-forgiven-on-a-withdrawn-claim.md), fixed. |
 | A full voter never comes back. | Not once it has the room that it asks for. Random runs used to make its disk boundless, and now add just that, once. Few get that far (none of 100 with `--fill`), but `a_voter_with_no_room_for_a_snapshot_keeps_its_index_and_says_how_much_it_needs` always does. It asks for an eighth more than the copy, which covers the rounding to blocks. Deletes alone cannot do if two indexes do not fit, since it would have to destroy its own before it had the other. |
 | On disks with no free byte, elections or reclaiming wait for room. | They do once the ballast is spent, or if blocks that are reserved for root swallow what it frees. Neither a vote nor a copy can be made durable without a block. `status` names the wait. We built no further schedule. |
 | `a_full_cluster_recovers_though_its_sparse_packs_are_volumes` fails now and then. | It has not failed again, in 142 runs on starved cores and 19 more since. A [bug that would explain it](bugs.md) was fixed before those. |
@@ -83,6 +86,7 @@ Things that were once seen, or found by reading, and what became of each.
 | An unreadable `identity` stops the server. | It does, with the disk's error, and nothing is changed. That is one faulty server. The error may pass, and the file says whose the directory is and of which generation, so a rejoin must not replace it unread. By reading. |
 | After a restart, a forgotten copy on flash displaces the moved one unverified. | [A bug](bug-rotten-drive-displaces-repair.md), fixed: whichever copy stays is read first. |
 | The runbook for a miscoded share keeps the drives, and so the share. | That step is gone, since [the share is replaced by itself](bug-miscoded-share.md) on every disk. |
+| Voters on old directories take shares while they do not hear each other. | [A bug](bug-old-voters-unheard.md), fixed. So was [pruning on their word](bug-pruned-for-hidden-shares.md). |
 | Retiring all drives fills the flash. | [A bug](bug-retiring-fills-flash.md), fixed. The free bytes in `disk_full` are those of all the server's disks together. |
 | A bad sector in the index, or in 16 files of shares, stops a server for good. | Bugs in [the index and the log](bug-unreadable-index-stops-server.md) and in [the shares](bug-bad-sectors-stop-server.md), fixed. |
 | The scrub does not find a miscoded share. | True, and left so. No wrong byte reaches a client, and the holder counts as faulty whether or not that is noticed, as with rot. The promise to find damage is about stored bytes that change or cannot be read, and these never have: a server computed them wrongly. Unlike rot, though, such a share can stay for as long as nothing uses it. Finding it would take sending every share over the network in each round of the scrub. |

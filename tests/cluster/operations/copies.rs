@@ -3,8 +3,9 @@
 use std::fs;
 use std::io::ErrorKind;
 use std::net::TcpListener;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use rustix::process::Signal;
@@ -67,14 +68,13 @@ async fn two_copies_of_the_directory_do_not_give_two_sets_one_id() {
     assert!(other.join("node-2.toml").exists());
 }
 
-#[tokio::test]
-async fn a_second_set_with_the_same_id_is_refused_and_the_first_keeps_its_values() {
-    let (mut cluster, mut values) = two_sets_with_values_in_the_second(3).await;
-    // Its files are as another copy of the directory would have written them, without a reservation.
+/// Formats a second copy of set 1, as another copy of the directory would have configured it without a
+/// reservation. Returns each server's id and configuration.
+async fn format_second_set(cluster: &Cluster) -> Vec<(usize, PathBuf)> {
     let first = cluster.set(1);
     let port = cluster.site.more_ports(2 * SERVERS, SERVERS);
     let address = |at: usize| format!("127.0.0.1:{}", port + at as u16);
-    let start = async |(at, &id): (usize, &usize)| {
+    let format = async |(at, &id): (usize, &usize)| {
         let mut config: toml::Table =
             fs::read_to_string(cluster.config(id)).unwrap().parse().unwrap();
         config["data_dir"] = format!("second-{id}").into();
@@ -84,6 +84,15 @@ async fn a_second_set_with_the_same_id_is_refused_and_the_first_keeps_its_values
         let path = cluster.site.path(&format!("second-{id}.toml"));
         fs::write(&path, config.to_string()).unwrap();
         succeeds(shardwright("format --config").arg(&path)).await;
+        (id, path)
+    };
+    join_all(first.iter().enumerate().map(format)).await
+}
+
+#[tokio::test]
+async fn a_second_set_with_the_same_id_is_refused_and_the_first_keeps_its_values() {
+    let (mut cluster, mut values) = two_sets_with_values_in_the_second(3).await;
+    let start = async |(id, path): (usize, PathBuf)| {
         for _ in 0..2 {
             let log = path.with_extension("log");
             let mut server = Process::logged(shardwright("node --config").arg(&path), &log);
@@ -92,8 +101,33 @@ async fn a_second_set_with_the_same_id_is_refused_and_the_first_keeps_its_values
             assert!(log.contains(&format!("already has a server {id}")), "{log}");
         }
     };
-    join_all(first.iter().enumerate().map(start)).await;
+    join_all(format_second_set(&cluster).await.into_iter().map(start)).await;
     cluster.recovered().await;
     values.write_more(&cluster.client(), [200 * KIB; 3]).await;
     values.check(&cluster.client()).await;
+}
+
+#[tokio::test]
+async fn of_two_new_machines_with_one_id_at_most_one_is_admitted() {
+    let mut cluster = Cluster::formatted_sets(2, 3).await;
+    let second = format_second_set(&cluster).await;
+    cluster.start(&cluster.set(0));
+    cluster.leader().await;
+    let start = |config: &Path| {
+        Process::logged(shardwright("node --config").arg(config), &config.with_extension("log"))
+    };
+    let mut pairs =
+        Vec::from_iter(second.iter().map(|(id, path)| [cluster.config(*id), path].map(start)));
+    // One machine may keep the other's connections for long, which then neither starts nor stops.
+    let deadline = Instant::now() + Duration::from_secs(10);
+    while pairs.iter_mut().any(|pair| pair.iter_mut().all(|it| it.ended().is_none()))
+        && Instant::now() < deadline
+    {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    for (id, path) in &second {
+        let dirs = [cluster.data_dir(*id).to_owned(), path.with_extension("")];
+        let is_kept_out = dirs.iter().any(|dir| dir.join("newcomer").exists());
+        assert!(is_kept_out, "two machines have been admitted as server {id}");
+    }
 }

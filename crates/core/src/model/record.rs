@@ -87,6 +87,9 @@ pub enum Record {
     Locate(ServerId, Incarnation, String, u64),
     /// The number that a server has given the [label](crate::model::labels) of its `shares/`.
     Label(ServerId, Incarnation, u64),
+    /// Like `Locate`, but only for a server that has no address yet. So of two machines that have one
+    /// id, the first keeps it.
+    Claim(ServerId, Incarnation, String, u64),
 }
 
 /// The writes that reached one gateway together.

@@ -104,6 +104,12 @@ fn labels_only_rise_and_are_encoded_as_they_always_were() {
 }
 
 #[test]
+fn a_claim_is_encoded_as_it_always_was() {
+    let claim = Record::Claim(ServerId(3), Incarnation(1), "a".into(), 2);
+    assert_eq!(claim.encode(), [6, 19, 3, 1, 1, b'a', 2]);
+}
+
+#[test]
 fn configuration_is_encoded_as_it_always_was() {
     let origins = vec!["*".into()];
     let max_age_s = Some(5);

@@ -179,3 +179,15 @@ fn a_voter_that_has_stayed_confirms_the_subscribers_but_none_of_a_copy_does() {
     // Voter 2 has never run in the original.
     assert!(!is_silent_subscriber_confirmed(&[(2, "C"), (0, "A"), (2, "C"), (1, "B"), (2, "C")]));
 }
+
+#[test]
+fn the_first_machine_to_claim_an_id_keeps_it() {
+    let mut story = Story::new();
+    story.apply(Record::AddSet(SetId(1)));
+    let server = SetId(1).servers(story.state.meta.shape).next().unwrap();
+    for at in ["first", "second"] {
+        story.apply(Record::Claim(server, Incarnation(1), at.into(), 0));
+        let address = &story.state.meta.catalog.addresses[&server];
+        assert_eq!((&*address.at, address.standing), ("first", Standing::Original));
+    }
+}

@@ -53,9 +53,13 @@ pub(crate) async fn launch(
             let (subscriber, feed) = Subscriber::connect(context, holder.clone()).await?;
             let order = Order::Subscriber(subscriber.clone());
             if is_newcomer {
-                newcomer::admit(context, &order.set_view().catalog).await?;
+                // Once it has started, it might find itself superseded, and rejoin in the other's place.
+                newcomer::check(context, &order.set_view().catalog).await?;
             }
             subscriber.start(incarnation, feed);
+            if is_newcomer {
+                newcomer::admit(context, &order, incarnation).await?;
+            }
             order
         }
     };

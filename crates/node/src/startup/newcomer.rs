@@ -6,8 +6,13 @@
 //! catalog has its id at another address, then that is another machine, which holds the shares.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use shardwright_consensus::order::Order;
 use shardwright_core::model::catalog::Catalog;
+use shardwright_core::model::ids::Incarnation;
+use shardwright_core::model::record::Record;
+use shardwright_core::model::set::SetView;
 use shardwright_env::Disk;
 use shardwright_runtime::context::{Context, on_disk};
 use shardwright_runtime::identity::Identity;
@@ -18,6 +23,8 @@ use shardwright_store::note;
 use super::directory::remove;
 
 const NOTE: &str = "newcomer";
+/// A claim is proposed again after this long, in case it was lost.
+const CLAIM_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The address of the machine that has this server's id, once one has been found.
 type Rival = Option<String>;
@@ -36,8 +43,25 @@ pub(super) fn recall(context: &Context) -> Result<bool, Stop> {
     }
 }
 
-/// Comes before a newcomer takes any share, or proposes anything in its own name.
-pub(super) async fn admit(context: &Arc<Context>, catalog: &Catalog) -> Result<(), Stop> {
+/// Comes before a newcomer takes any share, or proposes anything else in its own name. Another machine
+/// may be starting at this very moment, so the log decides which has the id.
+pub(super) async fn admit(
+    context: &Arc<Context>,
+    order: &Order,
+    incarnation: Incarnation,
+) -> Result<(), Stop> {
+    let (me, cert_version) = (context.identity.me, context.network.cert_version());
+    let is_taken = |set_view: &SetView| set_view.catalog.addresses.contains_key(&me);
+    while !is_taken(&order.set_view()) {
+        order.propose_once(Record::Claim(me, incarnation, context.address.clone(), cert_version));
+        context.env.timeout(CLAIM_INTERVAL, order.wait(is_taken)).await;
+    }
+    check(context, &order.set_view().catalog).await?;
+    on_disk(context, |context| remove(&*context.disk, NOTE)).await
+}
+
+/// Stops a newcomer whose id another machine has.
+pub(super) async fn check(context: &Arc<Context>, catalog: &Catalog) -> Result<(), Stop> {
     match catalog.addresses.get(&context.identity.me) {
         Some(known)
             if known.at != context.address
@@ -46,7 +70,7 @@ pub(super) async fn admit(context: &Arc<Context>, catalog: &Catalog) -> Result<(
             notes::save_note(context, NOTE, Rival::Some(known.at.clone())).await?;
             Err(refusal(context, &known.at))
         }
-        _ => on_disk(context, |context| remove(&*context.disk, NOTE)).await,
+        _ => Ok(()),
     }
 }
 

@@ -185,6 +185,10 @@ impl Machine {
             Record::Locate(server, incarnation, at, cert_version) => {
                 self.locate(server, incarnation, at, cert_version)
             }
+            Record::Claim(server, ..) if self.meta.catalog.addresses.contains_key(&server) => {}
+            Record::Claim(server, incarnation, at, cert_version) => {
+                self.locate(server, incarnation, at, cert_version)
+            }
             Record::Expire(expiry) => self.expire(expiry)?,
             Record::Lead(_) => {}
             Record::Unschedule(record) => self.unschedule(record)?,
