@@ -240,7 +240,7 @@ pub struct DriveStatus {
     pub capacity_bytes: u64,
     /// The free part of that, including the reserve.
     pub free_bytes: u64,
-    /// Why it has failed, or why it cannot finish retiring.
+    /// Why it has failed, cannot finish retiring, or has none of its space freed.
     pub problem: Option<String>,
 }
 

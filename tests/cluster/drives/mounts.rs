@@ -2,12 +2,15 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::ensure;
 use shardwright_client::DriveState::{Failed, Up};
+use tokio::time::timeout;
 
+use super::still::Still;
 use super::{DRIVES, SERVERS, Scene, VICTIM, formatted, mount, states_of, unmount};
-use crate::harness::{KIB, eventually, files};
+use crate::harness::{KIB, Values, eventually, files};
 
 fn swap(one: &Path, other: &Path) {
     let [one_away, other_away] = [one, other].map(unmount);
@@ -145,4 +148,43 @@ async fn a_drive_that_returns_damaged_does_not_displace_the_shares_that_replaced
     scene.load.advance(200).await;
     scene.archive.check(&scene.cluster.client()).await;
     assert_written_correctly(scene, &[0]).await;
+}
+
+/// The data directory is moved to a new disk, which is later not mounted over the original.
+#[tokio::test]
+async fn a_cluster_that_starts_on_old_data_directories_frees_nothing_on_its_drives() {
+    let mut still = Still::empty(1).await;
+    let (real, away) = (still.cluster.data_dir(0).to_owned(), still.cluster.site.path("away"));
+    still.cluster.kill(&[0]);
+    still.cluster.back_up(0);
+    still.cluster.start(&[0]);
+    still.cluster.recovered().await;
+    still.fill().await;
+    still.cluster.kill(&[0]);
+    fs::rename(&real, &away).unwrap();
+    fs::rename(still.cluster.backup_dir(0), &real).unwrap();
+    still.cluster.start(&[0]);
+    still.cluster.serving().await;
+    // A session's id is an index. So the old history takes the real one's shares for orphans, and
+    // settles, only once it has gone beyond their sessions, and has closed its own with those ids.
+    let mut patience = Duration::from_secs(10);
+    let problem = loop {
+        for _ in 0..64 {
+            Values::write(&still.cluster.client(), [KIB]).await;
+        }
+        still.cluster.kill(&[0]);
+        still.cluster.start(&[0]);
+        still.cluster.serving().await;
+        match timeout(patience, still.cluster.settled()).await {
+            Ok(status) => break status.nodes[0].drives[0].problem.clone(),
+            Err(_) => patience *= 2,
+        }
+    };
+
+    still.cluster.kill(&[0]);
+    files::remove(real.clone());
+    fs::rename(away, real).unwrap();
+    still.cluster.start(&[0]);
+    still.check_after_restart().await;
+    assert!(problem.is_some_and(|it| it.contains("data directories are probably old")));
 }

@@ -248,8 +248,9 @@ impl Overview<'_> {
     fn write_drives(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let nodes = self.status.nodes.iter();
         let drives = nodes.flat_map(|node| node.drives.iter().map(|drive| (node.id, drive)));
-        let listed: Vec<_> =
-            drives.filter(|(_, drive)| self.all || drive.state != DriveState::Up).collect();
+        let listed: Vec<_> = drives
+            .filter(|(_, it)| self.all || it.state != DriveState::Up || it.problem.is_some())
+            .collect();
         if listed.is_empty() {
             return Ok(());
         }

@@ -15,6 +15,7 @@ use shardwright_runtime::watch::Watch;
 use shardwright_store::ShareStore;
 use tokio::sync::Semaphore;
 
+use super::history::Doubt;
 use super::queue::Queue;
 
 /// The age of a call is counted in ticks of the watchdog, and not read from the clock. So a pause of
@@ -51,7 +52,8 @@ pub(super) struct Drive {
     pub(super) is_vacated: AtomicBool,
     /// It is no longer in the configuration, so the next start would not find a share put there.
     pub(super) is_unlisted: AtomicBool,
-    /// Why it cannot finish retiring.
+    pub(super) doubt: Doubt,
+    /// Why it cannot finish retiring, or is not pruned.
     pub(super) obstacle: Mutex<Option<String>>,
     /// Its standing in [`shardwright_core::policy::drives::choose`].
     pub(super) credit: Mutex<f64>,
@@ -81,7 +83,7 @@ struct Calls {
 }
 
 impl Drive {
-    pub(super) fn new(env: &Env, path: &str, id: u64, opened: Opened) -> Arc<Drive> {
+    pub(super) fn new(env: &Env, path: &str, id: u64, opened: Opened, doubt: Doubt) -> Arc<Drive> {
         Arc::new(Drive {
             path: path.into(),
             id,
@@ -89,6 +91,7 @@ impl Drive {
             is_retiring: AtomicBool::new(false),
             is_vacated: AtomicBool::new(false),
             is_unlisted: AtomicBool::new(false),
+            doubt,
             obstacle: Mutex::default(),
             credit: Mutex::default(),
             env: env.clone(),

@@ -28,7 +28,7 @@ use tokio::sync::Semaphore;
 use super::drive::{Call, Drive};
 use super::opening::{Bay, hung_limit, measure_drive, read_label};
 use super::stores::Store;
-use super::{Holder, migrate, prune, scrub};
+use super::{Holder, history, migrate, prune, scrub};
 
 /// How often the list of drives is read again, and each drive's label.
 const POLL: Duration = Duration::from_secs(1);
@@ -50,6 +50,8 @@ pub(super) struct Mounts {
     states: Mutex<BTreeMap<String, State>>,
     /// The ids of the drives that are being opened, or are in use.
     labels: Mutex<BTreeSet<u64>>,
+    /// The ids of the drives whose [`history`] this run has found to be the cluster's.
+    pub(super) trusted: Mutex<BTreeSet<u64>>,
     pub(super) upkeep: Semaphore,
 }
 
@@ -68,6 +70,7 @@ impl Default for Mounts {
         Mounts {
             states: Mutex::default(),
             labels: Mutex::default(),
+            trusted: Mutex::default(),
             upkeep: Semaphore::new(UPKEEP_DRIVES),
         }
     }
@@ -270,6 +273,10 @@ async fn open_and_run(bay: &Bay<'_>, disk: Arc<dyn Disk>, label: Label) -> Resul
         // Until there is a pack table, every share would seem to be an orphan.
         holder.await_table(1).await;
         holder.walk(&drive, |packs| holder.review(packs)).await;
+        if history::judge(holder, &drive).await {
+            // The planner may have passed over some shares meanwhile.
+            holder.walk(&drive, |packs| holder.review(packs)).await;
+        }
         migrate::retire(holder, &drive).await.map_err(explain)
     };
     let outcome = tokio::select! {
@@ -309,6 +316,7 @@ async fn watch_label(bay: &Bay<'_>, drive: &Arc<Drive>) -> String {
 
 /// The drive's writer. All the shares that are waiting are written with one sync.
 async fn write(holder: &Holder, drive: &Arc<Drive>) -> StoreError {
+    let mut noter = history::Noter::default();
     loop {
         drive.queue.arrived.notified().await;
         if drive.is_vacated.load(Ordering::Relaxed) {
@@ -318,7 +326,9 @@ async fn write(holder: &Holder, drive: &Arc<Drive>) -> StoreError {
         let (deliveries, senders) = drive.queue.take();
         let packs: Vec<_> = deliveries.iter().map(|delivery| delivery.pack).collect();
         let context = holder.context.clone();
+        let save_note = noter.prepare(holder, drive);
         let append = move |drive: &Drive| {
+            save_note()?;
             drive.shares().append(&deliveries)?;
             measure_drive(&context, drive)
         };

@@ -13,13 +13,15 @@
 //! - [`inventory`] and [`lost`] find the packs and the values that cannot be rebuilt.
 //! - [`stores`] makes flash and drives look like one store. [`drives`] keeps the drives in use,
 //!   [`migrate`] moves shares between them, and [`copies`] drops the copies that this leaves.
-//! - [`label`] keeps a set from writing beneath the mount points of disks that are late.
+//! - [`label`] keeps a set from writing beneath the mount points of disks that are late, and
+//!   [`history`] keeps old data directories from emptying the drives.
 //! - [`sparse`] tells the compactor which packs to rewrite.
 
 mod announce;
 mod copies;
 mod drive;
 mod drives;
+mod history;
 mod intake;
 mod inventory;
 pub(crate) mod label;
@@ -37,8 +39,8 @@ mod sparse;
 mod stores;
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -47,6 +49,7 @@ use shardwright_consensus::order::Order;
 use shardwright_consensus::pack_table::PackTableObserver;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::model::ids::{Incarnation, PackId};
+use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::rows::PackPage;
 use shardwright_core::model::seal::{BLOCK_BYTES, checksum};
 use shardwright_core::model::set::SetView;
@@ -90,6 +93,8 @@ pub(crate) struct Holder {
     read_threads: Arc<Semaphore>,
     /// Whether the planner has been current at least once since the start.
     caught_up: AtomicBool,
+    /// The history at that time. Only a voter knows more of it than its last epoch.
+    first_current: OnceLock<Lineage>,
     /// How many of this run's doubts about its memory the planner has been told of.
     doubts: AtomicU64,
     label: Label,
@@ -131,6 +136,7 @@ impl Holder {
             reads: Arc::new(Semaphore::new(READS_IN_FLIGHT)),
             read_threads: Arc::new(Semaphore::new(READ_THREADS)),
             caught_up: AtomicBool::new(false),
+            first_current: OnceLock::new(),
             doubts: AtomicU64::new(context.peers.doubts()),
             label,
             last_write: Mutex::new(context.env.now()),
@@ -160,11 +166,12 @@ impl Holder {
         let (holder, order) = (self.clone(), order.clone());
         context.env.spawn(async move {
             // New values may be waiting for this check, and the pack table may be slow to load.
-            let current = order.current().await;
+            let (current, lineage) = history::current(&order).await;
             holder.label.check(current.labels.of(holder.context.identity.me));
             // An old checkpoint lists packs that have since died and floors that have since
             // fallen. Repairing by it would be safe, but wasted.
             holder.await_table(current.applied).await;
+            holder.first_current.get_or_init(|| lineage);
             holder.planner.lock().caught_up();
             holder.caught_up.store(true, Ordering::Relaxed);
             let (repairer, its_order) = (holder.clone(), order.clone());

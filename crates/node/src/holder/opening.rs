@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 
 use super::Holder;
 use super::drive::{Drive, Opened};
+use super::history::Doubt;
 use super::intake::measure;
 
 const TICK: Duration = Duration::from_millis(250);
@@ -74,7 +75,8 @@ impl<'a> Bay<'a> {
                 ShareOptions { open_files: OPEN_FILES, drive_id: Some(label.id), ..sizes };
             let run = context.env.random();
             let shares = ShareStore::open_in_steps(disk.clone(), owner, run, options, step)?;
-            let drive = Drive::new(&context.env, &path, label.id, Opened { disk, shares });
+            let doubt = Doubt::recall(&*disk, owner);
+            let drive = Drive::new(&context.env, &path, label.id, Opened { disk, shares }, doubt);
             drive.is_retiring.store(label.is_retiring, Ordering::Relaxed);
             measure_drive(&context, &drive)?;
             Ok(drive)

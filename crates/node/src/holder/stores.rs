@@ -70,6 +70,11 @@ impl Store {
         matches!(self, Store::Drive(drive) if drive.is_retiring())
     }
 
+    /// Whether its shares may be those of [another history](super::history) than the planner's.
+    fn is_in_doubt(&self) -> bool {
+        matches!(self, Store::Drive(drive) if !drive.doubt.is_settled())
+    }
+
     /// Of two copies of a share with the same level, the one with the higher preference is kept.
     fn preference(&self, pack: PackId) -> (bool, bool, bool) {
         let is_own = self.shares().origin(pack) == Origin::Own;
@@ -199,7 +204,9 @@ impl LocalShares for Stores {
     }
 
     fn prune_to(&self, pack: PackId, level: Option<Level>) {
-        self.all.read().iter().for_each(|store| store.shares().prune_to(pack, level));
+        for store in self.all.read().iter().filter(|store| !store.is_in_doubt()) {
+            store.shares().prune_to(pack, level);
+        }
         self.note_copies(pack);
     }
 }

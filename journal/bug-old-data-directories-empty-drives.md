@@ -1,0 +1,19 @@
+# A cluster that started on old data directories deleted the newer shares on its drives
+
+**How it showed.** The voters' data directories were copied to new disks, which were mounted over the originals. At a later start those mounts were missing, but the drives were there.
+Within seconds the servers had deleted every volume that was written since the copy. When the right directories were mounted again, those values were gone. Restoring every `data_dir` from a backup does the same.
+
+**Cause.** That is more than F old disks, so the history forks, and nothing in the directories shows it. To the old state every newer volume was an orphan. A server of another set
+[notes which history it has followed](divergence.md#what-else-could-mix-the-histories), but it does so in its data directory, and a drive noted nothing.
+
+**Fix.** A drive has a note, `history`, which is written before shares are, whenever the leader has changed or 5 s have passed. Nothing on the drive is pruned until the server has a current state that continues the note.
+If that state does not, the drive is still used, but stays unpruned, and `status` says why. A history that an operator has given up, by a recovery or by choosing a side, does not count.
+
+We did not halt the voters. A wrong verdict now costs only space.
+
+**What is left.** This only limits the harm of more than F failures. The old history still serves, and what it acknowledges is lost when the right directories return.
+A `shares/` that is a disk of its own has no such note. Outside the first set a server knows only the last epoch, so it can miss the fork if it restarts after the old history has overtaken the note.
+
+**Cost.** A new note on each drive; a drive that has none is trusted. Two syncs every 5 s on a drive that is being written to. After a start, a drive is pruned only once its server has caught up, and its index is walked twice.
+
+**Tests.** `a_cluster_that_starts_on_old_data_directories_frees_nothing_on_its_drives` and `a_note_is_lacked_by_every_other_history_until_it_is_given_up`.
