@@ -90,7 +90,7 @@ impl Caller {
                 if token.terms.expires_ms.is_some_and(|expires_ms| expires_ms <= now.earliest_ms) {
                     return Err(s3_error!(AccessDenied, "the token has expired"));
                 }
-                !keyring.revoked_tokens.contains(token.serial)
+                token.stands_in(keyring)
             }
         };
         stands.then_some(()).ok_or_else(unknown)

@@ -1,9 +1,13 @@
 //! Tokens and anonymous clients at the edges of what they may do.
 
 use std::net::Shutdown;
+use std::sync::Arc;
 use std::time::Duration;
 
+use hmac::{Hmac, KeyInit, Mac};
 use serde_json::json;
+use sha2::Sha256;
+use shardwright_api::{Grant, Right, Secret, Terms, token_id};
 use socket2::SockRef;
 
 use crate::client::{Request, Server, request};
@@ -340,5 +344,37 @@ fn no_part_of_a_listings_condition_is_ignored() {
     server.refuses(listing_policy(on_objects), 501, "NotImplemented");
     for resource in ["arn:aws:s3:::pail/*", "arn:aws:s3:::pail2", "arn:aws:s3:::tub"] {
         server.refuses(listing_policy(json!({ "Resource": resource })), 400, "MalformedPolicy");
+    }
+}
+
+/// Whoever has the signing key can make a token with a serial number that was never issued, and
+/// that therefore cannot be revoked.
+#[test]
+fn a_forged_token_loses_its_open_requests_when_the_signing_key_is_discarded() {
+    let terms = Terms { grant: Grant::everywhere(Right::Read), class: None, expires_ms: None };
+    let hex = |bytes: &[u8]| hex_simd::encode_to_string(bytes, hex_simd::AsciiCase::Lower);
+    let terms = hex(&postcard::to_extend(&terms, Vec::new()).unwrap());
+    let signed = format!("swt_{}_{terms}", token_id(1_000_000));
+    let mac = Hmac::<Sha256>::new_from_slice(b"leaked").unwrap().chain_update(&signed);
+    let bearer = format!("Bearer {signed}_{}", hex(&mac.finalize().into_bytes()[..20]));
+    let forged = |line| request(line).header("authorization", &bearer).anonymous();
+
+    for successor in [None, Some("new")] {
+        let server = Server::start();
+        let set_key = |key: Option<&str>| {
+            let mut state = server.memory.state.lock();
+            Arc::make_mut(&mut state.keyring).token_key = key.map(|key| Secret(key.into()));
+        };
+        set_key(Some("leaked"));
+        let (mut follower, mut reader) = (server.connect(), server.connect());
+        let follow = forged("GET /shardwright/log?follow=true&from=2&limit=1");
+        follower.write(&follow.header("connection", "close").bytes());
+        follower.answer(true).expect(200);
+        reader.write(&forged("GET /pail/a").header("prefer", "wait=300").bytes());
+
+        set_key(successor);
+        server.send(request("PUT /pail/a").body("secret")).expect(200);
+        assert_eq!(String::from_utf8_lossy(&follower.rest()), "");
+        reader.answer(false).expect(403);
     }
 }
