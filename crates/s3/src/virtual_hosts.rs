@@ -69,6 +69,8 @@ fn is_inert(kind: &[u8]) -> bool {
 /// What precedes the longest domain that the host is in.
 fn bucket_in<'a>(host: &'a str, domains: &[String]) -> Option<&'a str> {
     let host = host.rsplit_once(':').map_or(host, |(name, _port)| name);
+    // A fully qualified name. Otherwise the start of its keys would be taken for a bucket.
+    let host = host.strip_suffix('.').unwrap_or(host);
     let before = |domain: &String| {
         let (before, end) = host.split_at_checked(host.len().checked_sub(domain.len())?)?;
         let is_whole_labels = before.is_empty() || before.ends_with('.');

@@ -77,6 +77,17 @@ fn a_request_about_an_object_that_lacks_its_key_leaves_the_bucket_alone() {
 }
 
 #[test]
+fn a_virtual_host_that_ends_with_a_dot_still_names_its_bucket() {
+    let server = Server::start();
+    server.send(request("PUT /tub")).expect(200);
+    let in_pail = |line| request(line).header("host", "pail.localhost.:9000");
+    server.send(in_pail("PUT /tub/a").body("frames")).expect(200);
+    assert_eq!(server.send(request("GET /pail/tub/a")).expect(200).text(), "frames");
+    server.send(in_pail("DELETE /tub")).expect(204);
+    server.send(request("HEAD /tub").header("host", "localhost.")).expect(200);
+}
+
+#[test]
 fn headers_that_mean_nothing_to_s3_are_ignored() {
     let server = open_bucket();
     let (read, write) = (request("GET /pail/a"), request("PUT /pail/b"));
