@@ -5,8 +5,8 @@ use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use hyper::Method;
-use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
-use hyper::{StatusCode, Uri};
+use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, TRANSFER_ENCODING};
+use hyper::{HeaderMap, StatusCode, Uri};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 use shardwright_api::{Credential, Links, Service};
@@ -84,7 +84,8 @@ impl Dispatcher {
             _ => None,
         };
         memory.iter().for_each(Reservation::await_client);
-        let document = document(&operation, payload, memory.as_ref()).await?;
+        let document =
+            document(&operation, &request.head.headers, payload, memory.as_ref()).await?;
         if let Some(memory) = &memory {
             Box::pin(memory.grow(work_bytes + documents::parsed_bytes(&document)?)).await?;
             memory.await_server();
@@ -193,11 +194,18 @@ impl Dispatcher {
 /// Reads and checks the whole body, unless it is a value, which its operation streams.
 async fn document(
     operation: &Operation,
+    headers: &HeaderMap,
     payload: &mut Payload<'_>,
     memory: Option<&Reservation>,
 ) -> S3Result<Bytes> {
     match operation {
-        Operation::Put(_) | Operation::PutPart(_) | Operation::Append => return Ok(Bytes::new()),
+        Operation::Put(_) | Operation::PutPart(_) | Operation::Append => {
+            // To HTTP such a request has no body, so whatever follows it would be stored as nothing.
+            if !headers.contains_key(CONTENT_LENGTH) && !headers.contains_key(TRANSFER_ENCODING) {
+                return Err(s3_error!(MissingContentLength, "a value needs Content-Length"));
+            }
+            return Ok(Bytes::new());
+        }
         Operation::Multipart(Verb::Complete, _) => payload.checksums.forget_stated(),
         _ => {}
     }

@@ -28,11 +28,6 @@ pub async fn put(
     request: &HeaderMap,
     payload: &mut Payload<'_>,
 ) -> S3Result<Reply> {
-    if !request.contains_key(header::CONTENT_LENGTH)
-        && !request.contains_key(header::TRANSFER_ENCODING)
-    {
-        return Err(s3_error!(MissingContentLength, "a PUT needs Content-Length"));
-    }
     let condition = conditions::of_write(request)?;
     let headers = stored::encode(request)?;
     let (upload, verified) = payload.upload(service).await?;

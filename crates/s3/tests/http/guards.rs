@@ -178,6 +178,15 @@ fn declared_lengths_are_enforced() {
 }
 
 #[test]
+fn a_part_or_an_append_that_states_no_length_is_not_stored_as_empty() {
+    let server = Server::start();
+    for line in ["POST /shardwright/log", "PUT /pail/a?partNumber=1&uploadId=0000000000000001"] {
+        let unsized_write = request(line).body("").without("content-length");
+        server.refuses(unsized_write, 411, "MissingContentLength");
+    }
+}
+
+#[test]
 fn a_body_of_unknown_length_is_limited_as_it_arrives() {
     let server = Server::within(Limits { value_bytes: 9, ..Limits::default() });
     for header in ["x-amz-content-sha256", "none"] {
