@@ -148,6 +148,9 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A put whose `If-None-Match` did not parse overwrote the object](bug-unparsed-if-none-match.md)
 - [A copy onto itself undid a write that had been acknowledged meanwhile](bug-copy-onto-itself-undoes-write.md)
 - [An abort that lacked its key deleted the bucket and all its uploads](bug-abort-without-key-deletes-bucket.md)
+- [`rm` with an empty key deleted the bucket](bug-rm-of-empty-key-deletes-bucket.md)
+- [A virtual host with a final dot wrote to another bucket, or deleted one](bug-host-with-final-dot.md)
+- [An append or a part that stated no length was stored as empty](bug-unsized-append-is-empty.md)
 - [A bulk delete, a part or an append ignored its lease](bug-lease-ignored.md)
 - [In HTTP/1.0, a read of the log that had failed looked whole](bug-cut-log-looks-whole.md)
 - [A copy dropped all but the first line of a condition on its source](bug-second-source-condition-dropped.md)
@@ -258,6 +261,8 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A follower of the log outlived its presigned URL](bug-follow-outlives-url.md)
 - [A waiting read returned what was put after its token was revoked](bug-waiting-read-outlasts-revocation.md)
 - [Anyone could read a private bucket that had the name of a deleted open one](bug-private-bucket-read-as-open.md)
+- [A forged token went on reading after the leaked signing key was discarded](bug-forged-token-outlives-its-key.md)
+- [`bucket open --prefix` left all of a public bucket open](bug-open-prefix-leaves-acl.md)
 - [One token made a server stop accepting connections](bug-woken-reads-stop-accepting.md)
 - [Each open download kept hundreds of KiB that no budget counted](bug-download-memory.md)
 - [Listings queued without bound, in front of the Raft log's writes](bug-abandoned-listings-stall-voters.md)

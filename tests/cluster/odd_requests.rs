@@ -128,3 +128,26 @@ async fn a_get_through_a_link_replaces_its_target_only_if_it_succeeds() {
     let printed = succeeds(&mut client(&cluster, &format!("get {BUCKET}/key /dev/stdout"))).await;
     assert_eq!(printed, "new");
 }
+
+#[tokio::test]
+async fn rm_of_an_empty_key_leaves_the_bucket_alone() {
+    let cluster = Cluster::new(1).await;
+    assert!(fails(&mut client(&cluster, &format!("rm {BUCKET}/"))).await.contains("no key"));
+    succeeds(&mut client(&cluster, &format!("rm -r {BUCKET}/"))).await;
+    succeeds(&mut client(&cluster, &format!("rm {BUCKET}"))).await;
+    assert!(!cluster.client().has_bucket(BUCKET).await.unwrap());
+}
+
+#[tokio::test]
+async fn opening_a_prefix_of_a_public_bucket_closes_the_rest() {
+    let cluster = Cluster::new(1).await;
+    let publish = request(&cluster, "PUT", "?acl").header("x-amz-acl: public-read");
+    assert_eq!(publish.signed(&cluster.credentials()).send().await.0, 200);
+    for key in ["live/a", "secret"] {
+        cluster.client().put(BUCKET, key, "frames").await.unwrap();
+    }
+    succeeds(&mut client(&cluster, &format!("bucket open {BUCKET} --prefix live/"))).await;
+    for (rest, status) in [("/live/a", 200), ("/secret", 403), ("", 403)] {
+        assert_eq!(request(&cluster, "GET", rest).send().await.0, status, "{rest}");
+    }
+}

@@ -16,7 +16,8 @@ pub struct Expiry {
 }
 
 impl<R: Route> Client<R> {
-    /// Replaces a bucket's policy with one that lets anyone read the keys under these prefixes.
+    /// Lets anyone read the keys under these prefixes, and nothing else. That replaces the bucket's
+    /// policy, and makes its ACL private.
     pub async fn open_bucket(&self, bucket: &str, prefixes: &[String]) -> Result<()> {
         let resources = prefixes.iter().map(|prefix| format!("arn:aws:s3:::{bucket}/{prefix}*"));
         let statement = json!({
@@ -27,12 +28,17 @@ impl<R: Route> Client<R> {
         });
         let policy = json!({ "Version": "2012-10-17", "Statement": [statement] });
         self.configure(about(Method::PUT, bucket, "policy")?.payload(policy.to_string().into()))
-            .await
+            .await?;
+        self.make_acl_private(bucket).await
     }
 
     /// Undoes both ways of opening a bucket: its policy, and its ACL.
     pub async fn close_bucket(&self, bucket: &str) -> Result<()> {
         self.configure(about(Method::DELETE, bucket, "policy")?).await?;
+        self.make_acl_private(bucket).await
+    }
+
+    async fn make_acl_private(&self, bucket: &str) -> Result<()> {
         let private = about(Method::PUT, bucket, "acl")?.header_if("x-amz-acl", Some("private"));
         self.configure(private).await
     }

@@ -18,7 +18,7 @@ pub enum Action {
         /// The bucket's name.
         bucket: String,
     },
-    /// Let anyone read its objects, but not list them. This replaces its policy.
+    /// Let anyone read its objects, but not list them. This replaces its policy and its ACL.
     Open {
         /// The bucket's name.
         bucket: String,

@@ -135,7 +135,7 @@ impl Ls {
     pub async fn run(self) -> Result<()> {
         let client = self.connect.client()?;
         let mut out = io::stdout();
-        let Some(Name { bucket, key: prefix }) = self.name else {
+        let Some(Name { bucket, key: prefix, .. }) = self.name else {
             return Ok(client
                 .buckets()
                 .await?
@@ -164,12 +164,15 @@ impl Ls {
 
 impl Rm {
     pub async fn run(self) -> Result<()> {
-        let (client, Name { bucket, key }) = (self.connect.client()?, &self.name);
+        let (client, Name { bucket, key, has_slash }) = (self.connect.client()?, &self.name);
         if self.recursive {
             let count = delete_all(&client, bucket, key).await?;
             return Ok(writeln!(io::stdout(), "deleted {count} objects from {}", self.name)?);
         }
         let deleted = match key.is_empty() {
+            true if *has_slash => {
+                bail!("{}/ has no key; to delete the bucket, leave out the slash", self.name)
+            }
             true => client.delete_bucket(bucket).await,
             false => client.delete(bucket, key).await,
         };
@@ -206,6 +209,8 @@ fn at(position: Option<Position>) -> String {
 struct Name {
     bucket: String,
     key: String,
+    /// Whether a key was meant to follow, as in `bucket/$unset`.
+    has_slash: bool,
 }
 
 impl Name {
@@ -224,7 +229,9 @@ impl FromStr for Name {
         let text = text.strip_prefix("s3://").unwrap_or(text);
         match text.split_once('/').unwrap_or((text, "")) {
             ("", _) => Err("the bucket's name is missing"),
-            (bucket, key) => Ok(Name { bucket: bucket.into(), key: key.into() }),
+            (bucket, key) => {
+                Ok(Name { bucket: bucket.into(), key: key.into(), has_slash: text.contains('/') })
+            }
         }
     }
 }
