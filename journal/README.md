@@ -245,6 +245,8 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [At its limit of connections, a server could take more than 1 GiB](bug-memory-at-the-connection-limit.md)
 - [Four kinds of connection still kept memory that no budget counted](bug-connections-kept-uncounted-buffers.md)
 - [Steady uploads were cut for newer ones, and for strangers](bug-steady-uploads-were-cut.md)
+- [A crowd of honest requests was cut at 512, while the places for uploads were empty](bug-honest-crowd-was-cut.md)
+- [Tokens that could not write took every upload's place](bug-readers-took-upload-places.md)
 - [A URL that was signed for the SHA of an empty body took any body](bug-url-for-empty-body-took-any.md)
 - [While no relay answered, a subscriber kept the lookups of clients that had hung up](bug-abandoned-lookups-pile-up.md)
 - [Each DeleteBucket scanned all of the bucket's deleted uploads on the applier](bug-delete-bucket-rescans-uploads.md)

@@ -10,3 +10,5 @@ the acknowledged parts of every pending upload. `?versionId=null` did the same, 
 **Cost.** None.
 
 **Test.** `a_request_about_an_object_that_lacks_its_key_leaves_the_bucket_alone`.
+
+**Tried against it.** Without a key, an empty `uploadId`, the start and the completion of an upload, the deletion of tags and a copy got 501, and a put of some bytes got 400. The listings of uploads and of versions still work.

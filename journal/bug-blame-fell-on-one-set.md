@@ -9,3 +9,5 @@
 **Cost.** Up to twice the work, only while servers of several sets have broken links.
 
 **Test.** `the_blame_for_links_between_sets_is_spread_over_them`.
+
+**Tried against it.** By reading: whichever group wins a tie, all its servers are well and reach each other, and a stop is charged every server of a set that is not in it. So a tie can cause only a needless no.

@@ -18,3 +18,6 @@ clients copy again. No write is undone in any of the three cases now.
 **Cost.** Records have a new condition, `Unchanged`, which earlier releases cannot read. A write has only one condition, so a copy onto itself with a lease gets 501.
 
 **Test.** `a_copy_onto_itself_undoes_no_write_that_is_ordered_just_before_it`, `a_copy_onto_itself_keeps_to_its_own_condition` and `a_value_that_was_written_again_has_changed_even_if_its_tag_has_not`.
+
+**Tried against it.** 996 such copies, of values up to 2 MiB and of one made in parts, all succeeded while their packs were being merged. Six clients copied one key while each server was paused in turn:
+the 649 that got 200 had one line each in the log, and those that got 503 had none. No other request reads an object and writes it back: tagging gets 501, and an object's ACL is not stored.

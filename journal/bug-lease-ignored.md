@@ -10,3 +10,5 @@ A client that had ended its lease would believe that none of those could land an
 **Cost.** None.
 
 **Test.** `a_write_that_cannot_keep_to_a_lease_is_refused`.
+
+**Tried against it.** The start of an upload with a lease gets 501 too. The mirror, which also restores, sends a lease only with a put, a delete or a completion, and its tests pass.

@@ -10,7 +10,7 @@ in addition to the buffers that have budgets. [Sizing](../docs/sizing.md) gives 
 - `hyper` has a connection only from a request's first byte until its answer has been made. It is dropped when the connection falls idle, as it already was for [waiting reads](waiting-reads.md).
   Of a download it formats only the head, and `s3/src/download.rs` sends the rest.
 - Copies have a budget, of a quarter of `read_memory_bytes`. While that is spent they have 4 KiB, and a download takes its next only when the kernel has the last.
-- At most 512 connections may wait for their clients inside `hyper`: in a head, in a body, or with another kind of answer unread. Beyond that the client with the most loses its most silent one.
+- Only [so many](bug-honest-crowd-was-cut.md) connections may wait for their clients inside `hyper`: in a head, in a body, or with another kind of answer unread. Beyond that the client with the most loses its most silent one.
   Uploads have [a limit of their own](bug-steady-uploads-were-cut.md).
 
 We did not lower the limit on connections, or evict downloads, since a crowd of slow viewers is the job.

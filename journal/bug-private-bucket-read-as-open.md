@@ -12,3 +12,6 @@ A missing key is not checked again, so for those seconds it gets 404 and not 403
 refusal such as 416, on any server.
 
 **Test.** `a_server_that_still_takes_a_bucket_for_open_shows_nothing_that_was_put_since`.
+
+**Tried against it.** A paused server was asked for what had been put after its bucket was closed: by ranges, parts, conditions, waiting reads, an empty object, a listing with a delimiter, and HeadBucket. All 30 got 403.
+A missing key did get 404, so for those seconds a stranger who guesses a name can tell whether it exists.

@@ -7,7 +7,7 @@ At `678a4b7` all were stored, both times.
 Strangers counted as one credential, and so could bring any key down to half of the 2,048.
 
 **Fix.** An upload takes one of 3,072 places once it is authorised, and keeps it until its body has ended. Nothing evicts it from there. A principal may take four fifths of the places that the others have left.
-One that finds none gets `SlowDown` at once, before its body is asked for. Heads, other bodies and unread answers keep the old rule, with a limit of 512.
+One that finds none gets `SlowDown` at once, before its body is asked for. Heads, other bodies and unread answers keep the old rule, with a limit of 512, which [was too low](bug-honest-crowd-was-cut.md).
 
 With the fix, both cases above store every upload. Of 3,500, 2,458 are stored and the others get 503.
 
@@ -18,3 +18,6 @@ This does not change the [memory that slow uploads may keep](../docs/guarantees.
 Refusing those at their start would mean reserving 64 KiB for every upload, slow or not.
 
 **Tests.** `strangers_that_stall_get_no_upload_cut` and `an_upload_beyond_the_limit_is_refused_at_its_start_and_none_is_cut_for_it`.
+
+**Tried against it.** 4,000 small uploads in one burst were all stored, and so were 20 slow ones while strangers stalled at 5,000 addresses. 2,000 waiting reads, 1,500 followers and 800 slow readers of listings kept their connections.
+Without a majority, 4,000 uploads each got 503, as at `678a4b7`. [Other kinds of request were cut](bug-honest-crowd-was-cut.md), and [tokens that could not write took the places](bug-readers-took-upload-places.md).

@@ -9,7 +9,8 @@ pub struct Limits {
     pub connections: usize,
     /// The most of them whose uploads may be arriving. Beyond it, a new upload is refused.
     pub arriving_uploads: usize,
-    /// The most that may wait for their clients in the middle of a request, uploads and downloads aside.
+    /// The most that may wait for their clients in the middle of a request, uploads and downloads aside,
+    /// when all the places for uploads are taken. Until then they may have those too.
     pub stalled_connections: usize,
     /// The wait for a request's headers, from their first byte. A connection may be idle for as long,
     /// and a TLS handshake may take as long.

@@ -146,7 +146,10 @@ impl RawBody {
         let frame = poll_fn(|cx| {
             let polled = Pin::new(&mut self.body).poll_frame(cx);
             if polled.is_pending() && self.place.is_none() {
-                self.stall.get_or_insert_with(|| self.budgets.stalls.count(&self.connection));
+                self.stall.get_or_insert_with(|| match self.was_awaited {
+                    true => self.budgets.stalls.count_unverified(&self.connection),
+                    false => self.budgets.stalls.count(&self.connection),
+                });
             }
             polled
         });

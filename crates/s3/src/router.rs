@@ -15,7 +15,7 @@ use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method};
 use s3s::{S3Result, s3_error};
 use serde_json::json;
-use shardwright_api::{ClusterIdentity, Service};
+use shardwright_api::{ClusterIdentity, Right, Service};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -125,10 +125,15 @@ impl Router {
     ) -> Reply {
         let answer = async |request| self.answer(connection, request).await.reply().await;
         // Strangers must not be able to evict a real encoder's write, so that waits as an upload.
+        // A token that cannot write must not take the places of those that can.
         let count_wait = |headers: &HeaderMap| {
             let (stalls, keyring) = (&self.budgets.stalls, self.service.keyring().keyring);
             let token = token::presented(headers).and_then(|text| token::verify(&text, &keyring));
-            let client = token.map(|token| connection.client().with(Some(&token.id), None));
+            let writer = token.map(|token| Caller::Token(Arc::new(token))).filter(|caller| {
+                caller.grant().is_some_and(|grant| grant.right >= Right::Write)
+                    && caller.check_in(&keyring, self.service.time()).is_ok()
+            });
+            let client = writer.map(|writer| connection.client().with(writer.id(), None));
             let place = client.and_then(|client| stalls.admit_upload(client).ok());
             place.ok_or_else(|| stalls.count(connection))
         };

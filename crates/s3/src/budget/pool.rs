@@ -77,7 +77,11 @@ impl Pool {
 
     /// An empty reservation, for the request that a connection is carrying.
     pub fn open(self: &Arc<Self>, connection: &Arc<Connection>) -> Reservation {
-        let client = connection.client();
+        self.open_as(connection.client(), connection)
+    }
+
+    /// The same, but it counts against `client`.
+    pub fn open_as(self: &Arc<Self>, client: Client, connection: &Arc<Connection>) -> Reservation {
         let permit = self.semaphore.permit(client);
         let entry = Entry { client, connection: connection.clone(), permit, slow_at: None };
         let mut state = self.state.lock();
@@ -89,6 +93,11 @@ impl Pool {
 
     /// Closes the connections of slow reservations, until the rest take half of the pool at most.
     pub fn evict(&self) {
+        self.evict_beyond(self.capacity_bytes / 2);
+    }
+
+    /// The same, until the rest take `kept_bytes` at most.
+    pub fn evict_beyond(&self, kept_bytes: usize) {
         let now = Instant::now();
         let mut state = self.state.lock();
         if state.evicted_at.is_some_and(|at| now < at + EVICTION_PERIOD) {
@@ -102,13 +111,13 @@ impl Pool {
         drop(state);
 
         let mut slow_bytes: usize = slow.iter().map(|candidate| candidate.amount).sum();
-        if slow_bytes <= self.capacity_bytes / 2 {
+        if slow_bytes <= kept_bytes {
             return;
         }
         for Candidate { amount, item: connection, .. } in eviction_order(slow) {
             connection.evict();
             slow_bytes -= amount;
-            if slow_bytes <= self.capacity_bytes / 2 {
+            if slow_bytes <= kept_bytes {
                 return;
             }
         }

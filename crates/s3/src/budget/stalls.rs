@@ -5,7 +5,8 @@
 //! or is refused then, and nobody can take that place from it.
 //!
 //! Anyone can also stop in the middle of a head or of another kind of body, or leave an answer unread.
-//! Only so many connections may do that, and beyond them the client with the most loses its most silent.
+//! Those connections have a few places of their own, and borrow the ones that no upload has. Beyond them,
+//! the client with the most loses its most silent.
 
 use std::sync::Arc;
 
@@ -22,30 +23,53 @@ use crate::reply::error::from_service;
 pub struct Stalls {
     uploads: Arc<Semaphore>,
     others: Arc<Pool>,
+    /// For both kinds together.
+    places: usize,
 }
 
 impl Stalls {
     pub fn new(limits: Limits) -> Stalls {
+        let places = limits.arriving_uploads + limits.stalled_connections;
         Stalls {
             // A principal may take four fifths of the places that the others have left.
             uploads: Semaphore::new(limits.arriving_uploads as u64, Sharing::Threshold(4.0)),
-            // A pool lets those that are slow keep half of it.
-            others: Pool::new(2 * limits.stalled_connections),
+            others: Pool::new(places),
+            places,
         }
     }
 
     /// A place for an authorised upload, or `SlowDown`.
     pub fn admit_upload(&self, client: Client) -> S3Result<Permit> {
         let mut place = self.uploads.permit(client);
-        place.try_grow(1).then_some(place).ok_or_else(|| from_service(Error::Overloaded))
+        if !place.try_grow(1) {
+            return Err(from_service(Error::Overloaded));
+        }
+        self.make_room();
+        Ok(place)
     }
 
     /// Counts a connection that has no such place, for as long as the result is kept.
     pub fn count(&self, connection: &Arc<Connection>) -> Reservation {
-        let reservation = self.others.open(connection);
+        self.count_as(connection.client(), connection)
+    }
+
+    /// The same, for a body that must arrive before its signature can be checked. It names a key that
+    /// exists, so all such bodies count as one credential, apart from the strangers who know none.
+    pub fn count_unverified(&self, connection: &Arc<Connection>) -> Reservation {
+        let client = connection.client();
+        let client = if client.is_anonymous() { client.with(Some(""), None) } else { client };
+        self.count_as(client, connection)
+    }
+
+    fn count_as(&self, client: Client, connection: &Arc<Connection>) -> Reservation {
+        let reservation = self.others.open_as(client, connection);
         reservation.resize(1);
         reservation.mark_slow();
-        self.others.evict();
+        self.make_room();
         reservation
+    }
+
+    fn make_room(&self) {
+        self.others.evict_beyond(self.places - self.uploads.used_bytes() as usize);
     }
 }

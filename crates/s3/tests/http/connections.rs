@@ -5,10 +5,11 @@ use std::net::TcpStream;
 use std::thread::sleep;
 use std::time::Duration;
 
+use serde_json::json;
 use shardwright_api::Error;
 use shardwright_s3::Limits;
 
-use crate::client::{Connection, Server, request};
+use crate::client::{Connection, Request, Server, request};
 
 const MOMENT: Duration = Duration::from_millis(500);
 
@@ -128,6 +129,11 @@ fn patient() -> Limits {
     Limits { header_timeout: hour, stall_timeout: hour, drain_timeout: hour, ..Limits::default() }
 }
 
+/// A server that has four more places for other connections that stall.
+fn with_places_for_uploads(arriving_uploads: usize) -> Server {
+    Server::within(Limits { arriving_uploads, stalled_connections: 4, ..patient() })
+}
+
 /// Opens connections that send only `part` of a request, until the first has been closed.
 fn stall_until_one_is_cut(server: &Server, part: &str) {
     let mut first = server.connect();
@@ -144,7 +150,7 @@ fn stall_until_one_is_cut(server: &Server, part: &str) {
 
 #[test]
 fn only_so_many_connections_may_stall_within_a_request_and_a_key_keeps_its_own() {
-    let server = Server::within(Limits { stalled_connections: 4, ..patient() });
+    let server = with_places_for_uploads(1);
     let mut honest = server.connect();
     let delete =
         request("POST /pail?delete").body("<Delete><Object><Key>a</Key></Object></Delete>");
@@ -161,9 +167,17 @@ fn only_so_many_connections_may_stall_within_a_request_and_a_key_keeps_its_own()
 
 /// Begins an upload, and returns once the server has asked for its body, "value".
 fn begin_upload(server: &Server) -> Connection {
+    begin(server, request("PUT /pail/a").body("value"))
+}
+
+/// The same, but its signature cannot be checked until its body has arrived.
+fn begin_unverified_upload(server: &Server) -> Connection {
+    begin(server, request("PUT /pail/a").body("value").without("x-amz-content-sha256"))
+}
+
+fn begin(server: &Server, put: Request) -> Connection {
     let mut connection = server.connect();
-    let put = request("PUT /pail/a").body("value").header("expect", "100-continue");
-    connection.write(&put.head_bytes());
+    connection.write(&put.header("expect", "100-continue").head_bytes());
     connection.answer(false).expect(100);
     connection
 }
@@ -175,15 +189,59 @@ fn end_upload(mut connection: Connection) {
 
 #[test]
 fn strangers_that_stall_get_no_upload_cut() {
-    let server = Server::within(Limits { stalled_connections: 4, ..patient() });
+    let server = with_places_for_uploads(10);
     let uploads: Vec<_> = (0..8).map(|_| begin_upload(&server)).collect();
     stall_until_one_is_cut(&server, "GET /pail/a HTTP/1.1\r\nhost");
     uploads.into_iter().for_each(end_upload);
 }
 
 #[test]
+fn strangers_who_know_no_key_get_no_upload_cut_whose_signature_needs_its_body() {
+    let server = with_places_for_uploads(1);
+    let upload = begin_unverified_upload(&server);
+    stall_until_one_is_cut(&server, "GET /pail/a HTTP/1.1\r\nhost");
+    end_upload(upload);
+}
+
+#[test]
+fn other_connections_that_stall_borrow_the_places_that_no_upload_has() {
+    let server = with_places_for_uploads(10);
+    let begin_many = |count, begin: fn(&Server) -> Connection| {
+        // The server looks for connections to close only so often.
+        Vec::from_iter((0..count).inspect(|_| sleep(MOMENT / 8)).map(|_| begin(&server)))
+    };
+    begin_many(10, begin_unverified_upload).into_iter().for_each(end_upload);
+
+    let mut borrowers = begin_many(10, begin_unverified_upload);
+    let uploads = begin_many(8, begin_upload);
+    assert_eq!(borrowers[0].rest(), b"");
+    uploads.into_iter().for_each(end_upload);
+}
+
+#[test]
+fn writes_that_queue_under_a_token_that_cannot_write_take_no_uploads_place() {
+    for (right, is_revoked) in [("read", false), ("write", true)] {
+        let server = with_places_for_uploads(1);
+        let grant = json!({ "right": right, "buckets": ["pail"], "prefix": "" });
+        let wanted = json!({ "kind": "token", "grant": grant }).to_string();
+        let made = server.send(request("POST /shardwright/keys").body(wanted)).expect(200).json();
+        let [id, token] = ["id", "secret"].map(|field| made[field].as_str().unwrap());
+        if is_revoked {
+            server.send(request(&format!("DELETE /shardwright/keys/{id}"))).expect(204);
+        }
+        let put = format!(
+            "PUT /pail/a HTTP/1.1\r\nauthorization: Bearer {token}\r\ncontent-length: 1\r\n\r\n"
+        );
+        let mut queued = [server.connect(), server.connect()];
+        queued.iter_mut().for_each(|connection| connection.write(put.as_bytes()));
+        sleep(MOMENT);
+        end_upload(begin_upload(&server));
+    }
+}
+
+#[test]
 fn a_read_that_waits_with_a_long_head_counts_as_stalled() {
-    let server = Server::within(Limits { stalled_connections: 4, ..patient() });
+    let server = with_places_for_uploads(1);
     let read = request("GET /pail/a").header("prefer", "wait=60");
     let read = read.header("cookie", "c".repeat(9000)).bytes();
     stall_until_one_is_cut(&server, &String::from_utf8(read).unwrap());
@@ -192,7 +250,7 @@ fn a_read_that_waits_with_a_long_head_counts_as_stalled() {
 /// Only the first waits for its body. Each of the others waits for those before it.
 #[test]
 fn writes_that_queue_under_a_false_token_count_as_stalled() {
-    let server = Server::within(Limits { stalled_connections: 4, ..patient() });
+    let server = with_places_for_uploads(1);
     let put = "PUT /pail/a HTTP/1.1\r\nauthorization: Bearer false\r\ncontent-length: 1\r\n\r\n";
     stall_until_one_is_cut(&server, put);
 }

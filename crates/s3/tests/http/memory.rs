@@ -333,6 +333,10 @@ impl Service for Memory {
             Change::Revoke { id, founder } => {
                 Arc::make_mut(&mut state.keyring).revoke(&id, &founder)
             }
+            Change::RevokeToken(serial) => {
+                Arc::make_mut(&mut state.keyring).revoked_tokens.insert(serial..serial + 1);
+                Ok(())
+            }
             Change::Configure { bucket, setting } => {
                 Arc::make_mut(state.configs.entry(bucket).or_default()).set(setting);
                 Ok(())
