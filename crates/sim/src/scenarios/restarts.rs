@@ -27,7 +27,8 @@ pub(super) fn links_between(some: &[usize], others: &[usize]) -> Vec<Link> {
 /// quorum is not complete when the old disk restarts, so the old leader can still confirm that it leads.
 #[test]
 fn a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader() {
-    run(5, Settings::default(), |cluster| async move {
+    // With rarer pings, even an election of two rounds is too short a silence for anyone to notice.
+    run(5, Settings { ping_ms: 500, ..Settings::default() }, |cluster| async move {
         end_disk_stalls(&cluster);
         cluster.sleep(Duration::from_secs(3)).await;
         let leader = cluster.leader().expect("a leader");
