@@ -145,7 +145,54 @@ effects, so it is no second opinion on what a condition means or on which reques
 had the exact check ignore real time for reads, in a copy of `86df860`. With `SkipReadIndex` planted, `porcupine-rs` then
 rejected 141 of seeds 0 to 299. Without the flaw it passed all 300.
 
-## The last sweep
+## The last sweep of 100,000
 
 After those four seeds of the 100,000 from 70,000,000 had been dealt with, the 100,000 from 80,000,000 all passed at `86df860`.
 So did the 100,002 from 90,000,000 at `60e3458`, after lending and the shelf had been added.
+
+## After voting had changed
+
+Since then the rules of voting and recovery have changed, and 100,000 seeds have not been run again. A sweep of 7,000 found three stalls, which were fixed.
+A second, of 11,582 seeds from 1,000,000 upwards, found nothing:
+
+| build | seeds |
+|---|--:|
+| `a704e792` | 5,028 |
+| three builds between that and `d1d4a182`, each with work in progress on the schedules below | 4,134 |
+| `d1d4a182` | 710 |
+| `6aab8cbd` | 1,506 |
+| `dcdae208` | 204 |
+
+5,340 chose their own shapes. One set had 3 servers in 1,800, 5 in 1,800, 9 in 360 and 25 in 72. 1,020 ran with `--drives`, 510 with `--fill`, and 680 with
+`--defer-frees --spoil-tables`. Each of the four new schedules also passed 200 seeds that all began with it.
+
+One stall had been left untraced: seed 1 with `--drives`, at `a9eb62ac`. Two clients' uploads had each other refused in turn, which is [a bug that was fixed](bug-bulk-uploads-refuse-each-other.md)
+in `5e17623b`. With only that commit's changes to the server, the run is the same up to the first such refusal, and then passes.
+
+## Tests that rested on luck
+
+Any change to the servers changes what every seed does. So a test that needs a rare event among its seeds fails now and then, for whoever happens to make a change.
+
+**Planted flaws.** These are the seeds of three servers that caught each of the rarest, at `a704e792` and with a schedule that every run begins with. The tests now ask for those schedules, of which the first four are new.
+
+| flaw | at random | schedule | with it |
+|---|--:|---|--:|
+| `RejoinWithOneFragment` | one of thousands | `StuckRepairs` | 10 of 12 |
+| `CountLostDisk`, `SkipRetraction` | 0 of 400 each | `StalledUpload` | 10 of 14, 10 of 11 |
+| `TrustBlocksOfRanges` | 0 of 400 | `MiscodedRange` | 10 of 15 |
+| `DropUnheardOf` | 1 of 400 | `UnheardOfSession` | 1 of 30 |
+| `TrustCache` | 0 of 400 | `FailedSyncs` | 3 of 60 |
+| `TrustOldShares` | 1 of 400 | `StaleSubscribers` | 3 of 60 |
+| `TrustCopiedLog` | 10 of 374 | `CopiedLogs` | 10 of 12 |
+| `IgnoreFullerLog` | 10 of 263 | `ForgetfulMajority` | 2 of 40 |
+
+`TrustOldEchoes` (1 of 251), `ForgetOpenBatches` (3 of 400; its test now has drives in every run) and `FollowPartOfTable` (4 of 400) are the rarest without a schedule. Each has 20,000 seeds to show in.
+`LateRecords` was meant for the two flaws of retraction, and with one set of three it catches neither in 60 seeds.
+
+**The list of faults that 500 seeds must reach** had three that happened only two or three times, so that about one change in five would have missed one. The test now goes on to
+further seeds while any is missing, up to 5,000, and those must pass too.
+
+**The scenario of a forgotten vote** failed to set itself up in about one run of 300, and plays ten. The restarted voter could be drawn into an inquiry that ended the old leader's term, or an election of two rounds
+could keep that leader paused for long enough to count as a break. Each step now waits for what the next needs, and pings are rarer. It then passed 1,200 seeds, and still fails with `CountForgottenVote`.
+
+**Replay is exact under load.** Sixty seeds gave the same fingerprints and counts in three processes, on one thread, on four, and on two that shared a core, while the machine's load was over 250.
