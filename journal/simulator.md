@@ -153,7 +153,7 @@ So did the 100,002 from 90,000,000 at `60e3458`, after lending and the shelf had
 ## After voting had changed
 
 Since then the rules of voting and recovery have changed, and 100,000 seeds have not been run again. A sweep of 7,000 found three stalls, which were fixed.
-A second, of 11,582 seeds from 1,000,000 upwards, found nothing:
+A second, of 12,582 seeds from 1,000,000 upwards, found one stall, and no loss or wrong answer:
 
 | build | seeds |
 |---|--:|
@@ -161,12 +161,16 @@ A second, of 11,582 seeds from 1,000,000 upwards, found nothing:
 | three builds between that and `d1d4a182`, each with work in progress on the schedules below | 4,134 |
 | `d1d4a182` | 710 |
 | `6aab8cbd` | 1,506 |
-| `dcdae208` | 204 |
+| `dcdae208` | 1,204 |
 
-5,340 chose their own shapes. One set had 3 servers in 1,800, 5 in 1,800, 9 in 360 and 25 in 72. 1,020 ran with `--drives`, 510 with `--fill`, and 680 with
+6,340 chose their own shapes. One set had 3 servers in 1,800, 5 in 1,800, 9 in 360 and 25 in 72. 1,020 ran with `--drives`, 510 with `--fill`, and 680 with
 `--defer-frees --spoil-tables`. Each of the four new schedules also passed 200 seeds that all began with it.
 
-One stall had been left untraced: seed 1 with `--drives`, at `a9eb62ac`. Two clients' uploads had each other refused in turn, which is [a bug that was fixed](bug-bulk-uploads-refuse-each-other.md)
+That stall is not fixed, and its cause is not confirmed. It is seed 1903158 at `dcdae208`: three sets of 25 restart, each with 12 servers that have gray faults. The election takes 10 s.
+For the next 10 s, nearly every put through a voter fails with `too few servers answered in time`. That run has a request timeout of 1 s, a window of one pack and packs of 64 bytes,
+so a gateway's three puts make six packs in a row. We suspect that each waits half a timeout for servers that ping but are slow, while the budget for hedging is still empty.
+
+An older stall had been left untraced: seed 1 with `--drives`, at `a9eb62ac`. Two clients' uploads had each other refused in turn, which is [a bug that was fixed](bug-bulk-uploads-refuse-each-other.md)
 in `5e17623b`. With only that commit's changes to the server, the run is the same up to the first such refusal, and then passes.
 
 ## Tests that rested on luck
