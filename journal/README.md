@@ -145,6 +145,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [`lost` called values `gone` that an absent server might rebuild](bug-gone-while-a-server-is-silent.md)
 - [`lost` called values `gone` that could be read](bug-readable-values-listed-as-gone.md)
 - [A failed `get` truncated the target of a link](bug-get-through-link.md)
+- [A `get` into a named pipe succeeded although its reader had died](bug-get-into-closed-pipe.md)
 - [A put whose `If-None-Match` did not parse overwrote the object](bug-unparsed-if-none-match.md)
 - [A copy onto itself undid a write that had been acknowledged meanwhile](bug-copy-onto-itself-undoes-write.md)
 - [An abort that lacked its key deleted the bucket and all its uploads](bug-abort-without-key-deletes-bucket.md)

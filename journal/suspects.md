@@ -122,3 +122,25 @@ No server was killed. No answer differed, and deleting everything left no live b
 | The read cache or a slow download mixes versions. | Both name bytes by pack, offset, length and checksum, and a download follows a move only within the same write. By reading. |
 | A follower with `op=append` skips an append. | It skips only to a position that was applied before a linearizable read that came back short. By reading. |
 | A form that is posted is taken for something else. | It gets 501, and with `?delete` its body is read as XML. By reading. |
+
+## Expiry, caches, followers, credentials and the commands, under faults
+
+A second reader went through routing, authorisation, expiry, the read caches, waiting reads, the client library's retries and the client commands. That found bugs in
+[forged tokens](bug-forged-token-outlives-its-key.md), [`bucket open`](bug-open-prefix-leaves-acl.md), [virtual hosts](bug-host-with-final-dot.md), [values without a length](bug-unsized-append-is-empty.md),
+[`rm`](bug-rm-of-empty-key-deletes-bucket.md) and [`get`](bug-get-into-closed-pipe.md), all fixed.
+
+We also ran two sets of five servers for 120 s, and two of three for 150 s, with 78 kills and 55 pauses, at most one at a time in each set. Values were merged after a second or two, and the first set's drain was begun and called off at random.
+Every answer was checked against the log, and none was wrong. No link was cut, and the log was not trimmed.
+
+| suspect | verdict |
+|---|---|
+| An expiry deletes a newer version, comes early or never, or follows the removal of its rule. | Not in 867 expiries among overwrites, nor with 102 rules that were removed just as their objects fell due. |
+| A completion succeeds beside an abort or a new part, or a refused write takes effect. | Not in 1,734 completions, of which 532 lost such a race. |
+| A cache or a cache owner gives old or wrong bytes. | Not in 16,730 reads of keys that were being overwritten. |
+| A follower skips or repeats a line. | Four followers and `log tail` had exactly the log's lines in each run. |
+| A waiting read misses its put. | None of 1,393 did. |
+| `put` fails without saying that it may have happened, or `get` leaves a wrong file. | Not in 514 puts and 1,524 gets. No get failed. |
+| A trim makes a follower skip. | The bound is checked in the same state that a page is read from. By reading. |
+| Keys, tokens or a bucket's settings are changed from a stale copy. | The state machine decides each, and checks its author again. No command reads a setting in order to write it back. By reading. |
+| An unknown sub-resource, a `versionId` or an odd path reaches a more destructive operation. | No further one was found, by reading. A parameter that S3 does not know is still ignored if it has a value, so `DELETE /bucket/key?uploadid=1` deletes the object. |
+| `log trim` says more than it did. | Given a position beyond the log's end, it prints that position, though it trims only to the end. The log's line has the true one. |

@@ -129,6 +129,19 @@ async fn a_get_through_a_link_replaces_its_target_only_if_it_succeeds() {
     assert_eq!(printed, "new");
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_get_into_a_named_pipe_fails_if_its_reader_goes_away() {
+    let cluster = Cluster::new(1).await;
+    // More than a pipe holds.
+    cluster.client().put(BUCKET, "key", vec![7; 2 << 20]).await.unwrap();
+    let pipe = cluster.site.path("pipe");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
+    std::thread::spawn(move || drop(fs::File::open(pipe)));
+    let complaint = fails(&mut client(&cluster, &format!("get {BUCKET}/key pipe"))).await;
+    assert!(complaint.contains("did not get it all"), "{complaint}");
+}
+
 #[tokio::test]
 async fn rm_of_an_empty_key_leaves_the_bucket_alone() {
     let cluster = Cluster::new(1).await;

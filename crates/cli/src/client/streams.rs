@@ -5,7 +5,7 @@ use std::io::{self, IsTerminal, Read, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use indicatif::ProgressBar;
 use shardwright_client::{Payload, Reader};
 
@@ -53,7 +53,9 @@ pub async fn save(reader: Reader, bytes: u64, path: Option<&Path>) -> Result<()>
     let existing = fs::symlink_metadata(path).ok();
     if existing.as_ref().is_some_and(|existing| !existing.is_file()) {
         // A device, a pipe or an open descriptor must be written through, not replaced.
-        return copy(reader, bar.wrap_write(File::create(path).with_context(cannot)?)).await;
+        let copied = copy(reader, bar.wrap_write(File::create(path).with_context(cannot)?)).await;
+        // This is only text, since a closed pipe would otherwise be excused as standard output's.
+        return copied.map_err(|why| anyhow!("{} did not get it all: {why:#}", path.display()));
     }
     let permissions = existing.map_or(fs::Permissions::from_mode(0o666), |file| file.permissions());
     let dir = path.parent().unwrap_or(Path::new("."));
