@@ -174,6 +174,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [The mirror did not know which stores it joined](bug-mirror-other-stores.md)
 - [The mirror followed old copies of the disks once their log had been trimmed](bug-mirror-trimmed-old-disks.md)
 - [The mirror followed a source whose voters had all been resumed from snapshots](bug-mirror-resumed-source.md)
+- [A key that could only read could stop another's mirror](bug-reader-stops-mirror.md)
 - [A restore did not notice that a store went back while it ran](bug-restore-while-a-store-goes-back.md)
 - [A mirror that was given other buckets refused the next gap in the log](bug-mirror-forgets-its-mark.md)
 - [A running mirror stopped when its idle source had had 512 leaders](bug-mirror-idle-source-forgets-mark.md)

@@ -8,4 +8,5 @@
 
 **Cost.** That of the pins.
 
-**Test.** `a_pinned_mark_outlasts_any_number_of_leaders_but_not_of_readers`.
+**Test.** `a_pinned_mark_outlasts_any_number_of_leaders_but_not_of_readers`. The test that it replaced also showed that a write renews the mark and a new leader does not,
+which `a_pinned_mark_is_renewed_by_a_write_and_by_nothing_else` now does.

@@ -10,6 +10,9 @@ has read the pack or the pack is dead. Meanwhile `status` has a `PROBLEM` and no
 
 The mark is in memory, since the next read sets it again. `lost` lists all the values of such a pack, of which some may be readable.
 
+**Review.** The first case was run again, and is reported. So is a value that is read only through another set. The report ended when the value was overwritten, and when two paused servers of five went on.
+`lost` never calls such a value `gone`, so nothing says to delete it. Both tests fail if no pack is marked.
+
 **Cost.** A byte in each ping, and a few more for each such pack.
 
 **Tests.** `a_value_that_miscoded_shares_keep_from_being_read_is_reported_and_listed` and `the_report_of_a_miscoded_value_ends_once_it_can_be_read`.

@@ -21,7 +21,7 @@ pub struct Mark {
     pub index: u64,
     /// A hash that covers that entry's leader, and every leader before it.
     pub epoch: u64,
-    /// If it is pinned, a random number that it shares with the marks that it follows from.
+    /// If it is pinned, a number that it shares with the marks that it follows from.
     pub reader: Option<u64>,
 }
 

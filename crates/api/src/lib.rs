@@ -180,7 +180,7 @@ pub trait Service: Send + Sync + 'static {
 
     /// The same with a pinned mark, unless the history is not known to continue from `from`. That
     /// may be the answer itself, if there has been no write since.
-    async fn pin_history(&self, from: Option<Mark>) -> Result<History> {
+    async fn pin_history(&self, _author: Author, from: Option<Mark>) -> Result<History> {
         self.history(from).await
     }
 

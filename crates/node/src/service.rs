@@ -15,6 +15,7 @@ use shardwright_api::{
 };
 use shardwright_consensus::unavailable;
 use shardwright_core::model::record::Action;
+use shardwright_core::model::rows::new_reader;
 use shardwright_core::state::query::{HistoryFrom, TokensAfter};
 use shardwright_runtime::context::Context;
 use shardwright_runtime::errors;
@@ -201,7 +202,7 @@ impl Service for Node {
         self.serve(async |server| server.order.ask(HistoryFrom(from)).await).await
     }
 
-    async fn pin_history(&self, from: Option<Mark>) -> Result<History> {
+    async fn pin_history(&self, author: Author, from: Option<Mark>) -> Result<History> {
         // The mark is taken first, so every history that has the pin has all that the mark covers.
         let History { mark, continues } = self.history(from).await?;
         let (reader, pinned) = match from {
@@ -210,7 +211,7 @@ impl Service for Node {
                 return Ok(History { mark: from, continues });
             }
             Some(Mark { reader: Some(reader), index, .. }) => (reader, index),
-            _ => (self.context.env.random(), 0),
+            _ => (new_reader(author.id(), self.context.env.random()), 0),
         };
         let pin = Action::Pin { reader, from: pinned, to: mark.index };
         match self.serve(async |server| server.gateway.administer(pin).await).await {

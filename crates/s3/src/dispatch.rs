@@ -165,7 +165,7 @@ impl Dispatcher {
                 Ok(reply::json(&history.map_err(from_service)?))
             }
             Operation::PinHistory => {
-                let history = service.pin_history(query.parsed("from")?).await;
+                let history = service.pin_history(caller.author()?, query.parsed("from")?).await;
                 Ok(reply::json(&history.map_err(from_service)?))
             }
             Operation::Status if let Some(name) = query.get("links") => {

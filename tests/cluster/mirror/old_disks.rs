@@ -86,6 +86,21 @@ async fn a_mirror_stops_for_a_source_that_has_gone_back_and_kept_its_leader() {
     assert_holds(&source, "fresh=new overwritten=new later=new").await;
 }
 
+#[tokio::test]
+async fn a_pinned_mark_is_renewed_by_a_write_and_by_nothing_else() {
+    let mut source = Cluster::new(1).await;
+    let first = source.client().pin_history(None).await.unwrap().mark;
+    source.kill(&[0]);
+    restart(&mut source).await;
+    let idle = source.client().pin_history(Some(first)).await.unwrap();
+    assert_eq!((idle.mark, idle.continues), (first, Some(true)));
+
+    let position = source.client().append("").await.unwrap();
+    let later = source.client().pin_history(Some(first)).await.unwrap().mark;
+    assert!(later.position >= position && later.index > first.index);
+    assert_eq!(later.reader, first.reader);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_key_that_is_on_its_way_when_the_disks_go_back_does_not_go_back_in_the_copy() {
     let (mut source, copy) = source_with_an_old_disk().await;

@@ -38,6 +38,7 @@ use shardwright_erasure::{Level, Shape};
 
 use crate::model::ids::{PackId, Serial, ServerId, SetId};
 use crate::model::index::{IndexError, Result};
+use crate::model::seal::checksum;
 
 /// The key of the cluster metadata. It sorts after every other.
 pub const META: &[u8] = b"z";
@@ -50,6 +51,13 @@ pub const MAX_VOLUME_BYTES: u32 = 72 << 20;
 
 /// How many readers' pins are kept.
 pub const MOST_PINS: usize = 2048;
+/// This many bits of a reader's id are random. The higher ones are a hash of its access key's id.
+pub(crate) const READER_BITS: u32 = 40;
+
+/// The id of a new reader that signs with this access key.
+pub fn new_reader(key_id: &str, random: u64) -> u64 {
+    u64::from(checksum(key_id.as_bytes())) << READER_BITS | random >> (u64::BITS - READER_BITS)
+}
 
 /// An object, an appended value or a part.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -312,6 +320,10 @@ pub(crate) fn fallback_in(key: &[u8]) -> Result<u64> {
 
 pub(crate) fn pin(reader: u64) -> Vec<u8> {
     [b"n", &reader.to_be_bytes()[..]].concat()
+}
+
+pub(crate) fn pin_in(key: &[u8]) -> Result<u64> {
+    Ok(u64::from_be_bytes(tail(key)?))
 }
 
 pub(crate) fn reserved_set(set: SetId) -> Vec<u8> {

@@ -3,7 +3,7 @@
 
 use shardwright_api::{Mark, Refusal};
 use shardwright_core::model::record::{Action, Record};
-use shardwright_core::model::rows::MOST_PINS;
+use shardwright_core::model::rows::{MOST_PINS, new_reader};
 
 use crate::sets::act;
 use crate::story::{Story, put};
@@ -49,4 +49,15 @@ fn a_pinned_mark_outlasts_any_number_of_leaders_but_not_of_readers() {
     assert_eq!(story.rows_in(b"n"), MOST_PINS);
     let marks = [first, second, Mark { reader: None, ..second }];
     assert_eq!(marks.map(|mark| story.continues(mark)), [None, Some(true), None]);
+}
+
+#[test]
+fn no_access_key_drives_out_the_pin_of_another() {
+    let mut story = Story::new();
+    let mirror = story.pin(new_reader("mirror", 0), None).unwrap();
+    let mut flood = |number: usize| story.pin(new_reader("other", (number as u64) << 32), None);
+    let marks: Vec<_> = (0..MOST_PINS + 2).map(|number| flood(number).unwrap()).collect();
+    assert_eq!(story.rows_in(b"n"), MOST_PINS);
+    let marks = [mirror, marks[2], marks[3]];
+    assert_eq!(marks.map(|mark| story.continues(mark)), [Some(true), None, Some(true)]);
 }

@@ -5,12 +5,14 @@
 //! [lineage](crate::model::lineage). But a pin moves only from where its reader left it. So a history
 //! that has gone back to before a pin never gets it again, however long it grows.
 
+use std::cmp::Reverse;
+
 use shardwright_api::Refusal;
 
 use super::Machine;
 use super::writes::Verdict;
 use crate::model::index::{Result, Row};
-use crate::model::rows::{self, MOST_PINS};
+use crate::model::rows::{self, MOST_PINS, READER_BITS};
 
 impl Machine {
     pub(super) fn pin(&mut self, reader: u64, from: u64, to: u64) -> Result<Verdict> {
@@ -25,13 +27,17 @@ impl Machine {
         Ok(Verdict::Done(self.meta.position))
     }
 
-    /// Forgets the reader that is furthest behind, if there are too many.
+    /// If there are too many readers, forgets one of the key that has the most: that which is furthest
+    /// behind. So no key can drive out the readers of others.
     fn make_room_for_pin(&mut self) -> Result<()> {
-        let decode = |(key, row): Row| Ok((rows::decode::<u64>(&row)?, key));
+        let decode = |(key, row): Row| Ok((rows::decode::<u64>(&row)?, rows::pin_in(&key)?));
         let view = self.view();
         let pins = view.scan(b"n", b"o").map(|row| decode(row?)).collect::<Result<Vec<_>>>()?;
-        if let Some((_, key)) = pins.iter().min().filter(|_| pins.len() >= MOST_PINS) {
-            self.buffer.remove(key.to_vec());
+        let of_keys = pins.chunk_by(|a, b| a.1 >> READER_BITS == b.1 >> READER_BITS);
+        let first =
+            of_keys.filter_map(|pins| Some((Reverse(pins.len()), pins.iter().min()?))).min();
+        if let Some((_, &(_, reader))) = first.filter(|_| pins.len() >= MOST_PINS) {
+            self.buffer.remove(rows::pin(reader));
         }
         Ok(())
     }
