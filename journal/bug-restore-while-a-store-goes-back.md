@@ -6,8 +6,9 @@ If the cluster went back instead, the restore exited with 0 although what it had
 **Cause.** It asked about both histories only when it began. Its requests are repeated across a restart, and old disks have the same id.
 
 **Fix.** It asks a copy that is a cluster between reading each value and writing it, and before it deletes or succeeds. It [pins a mark](bug-mirror-resumed-source.md) of the cluster when it begins, and asks for that at the end.
-Disks of the cluster that were copied during the restore itself are still not noticed.
+A review showed that this missed disks that were copied during the restore itself. So after each page of writes it pins again, and then sees that none of those keys has what it had before.
 
-**Cost.** One more request to such a copy for each object that is restored.
+**Cost.** One more request to the cluster, and one to such a copy, for each object that is restored.
 
-**Test.** `a_restore_fails_if_the_copy_goes_back_meanwhile_and_takes_no_old_value_from_it` and `a_restore_fails_if_the_cluster_goes_back_meanwhile`.
+**Test.** `a_restore_fails_if_the_copy_goes_back_meanwhile_and_takes_no_old_value_from_it`, `a_restore_fails_if_the_cluster_goes_back_meanwhile`
+and `a_restore_does_not_succeed_without_a_value_though_the_old_disks_are_from_its_own_time`.

@@ -215,6 +215,27 @@ async fn a_restore_fails_if_the_cluster_goes_back_meanwhile() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_does_not_succeed_without_a_value_though_the_old_disks_are_from_its_own_time() {
+    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&copy, "key", "precious").await;
+    let (proxy, mut withheld) = withholding(&source, format!("PUT /{BUCKET}/key"), |it| it).await;
+    let mut command = command(&source, &copy, &format!("--endpoints {proxy} --restore"));
+    let mut restore = start(&source, &mut command);
+    let write = withheld.recv().await.unwrap();
+
+    restore.signal(Signal::STOP);
+    source.kill(&[0]);
+    keep_disk(&source, 0);
+    restart(&mut source).await;
+    let answer = write.request.send(source.endpoint(0)).await;
+    go_back(&mut source).await;
+    _ = write.answer.send(answer);
+    restore.signal(Signal::CONT);
+    // On a slow machine it has given that write up, and makes it again.
+    assert!(!restore.exit().await.success() || value(&source, "key").await.is_some());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn nothing_is_written_to_the_copy_until_the_note_of_it_is_on_disk() {
     let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
     let shim = Shim::new(&source).await;

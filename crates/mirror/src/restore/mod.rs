@@ -8,7 +8,8 @@ mod evidence;
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
+use shardwright_client::{Client, Mark, Position};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 use tracing::warn;
@@ -26,10 +27,16 @@ struct Restore<'a> {
     /// Their source is the copy, and their destination the cluster.
     copiers: Vec<Copier>,
     evidence: Evidence,
+    cluster: Client,
+    /// It covers the writes to the cluster that have been confirmed.
+    mark: Mark,
     /// The cluster's keys that it deleted in writes that it has lost.
-    deleted: Vec<Key>,
+    deleted: Vec<(Key, Held)>,
     unsure_keys: u64,
 }
+
+/// The position of the value that the cluster had for a key when that was judged.
+type Held = Option<Position>;
 
 pub async fn run(mirror: &Mirror) -> Result<()> {
     let (options, stores) = (&mirror.options, Stores::identify(&mirror.options).await?);
@@ -65,15 +72,16 @@ pub async fn run(mirror: &Mirror) -> Result<()> {
         buckets = names.into_iter().map(|name| (name.clone(), name)).collect();
     }
     let cluster = stores.source.client()?;
-    let beginning = history::confirm(&cluster, None).await?;
+    let mark = history::confirm(&cluster, None).await?;
     let evidence = Evidence::gather(&stores, &known, &progress, &mirror.shared.trail).await?;
-    let mut restore = Restore { mirror, copiers, evidence, deleted: Vec::new(), unsure_keys: 0 };
+    let mut restore =
+        Restore { mirror, copiers, evidence, cluster, mark, deleted: Vec::new(), unsure_keys: 0 };
     let outcome = restore.all(&buckets).await;
     let _ = timeout(STOP_TIMEOUT, restore.copiers[0].destination.tidy_up()).await;
     let again = "it has gone back during the restore, so run that again";
     outcome.map_err(|error| advise(error, again))?;
     // The guide's next command deletes whatever the cluster lacks from the copy.
-    let ending = history::confirm(&cluster, Some(beginning)).await;
+    let ending = history::confirm(&restore.cluster, Some(restore.mark)).await;
     ending.map(drop).map_err(|error| advise(error, again))
 }
 
@@ -123,26 +131,46 @@ impl Restore<'_> {
                 let key = Key { bucket: bucket.into(), key: pair.key.clone() };
                 let is_alike = pair.original == pair.copy;
                 if is_alike && !self.evidence.may_replace(&key) {
-                    return (Ok(Verdict::Keep), key);
+                    return (Ok((Verdict::Keep, None)), key);
                 }
                 (self.key(copier, &key, name, &prepared).await, key)
             };
             let keys = stream::iter(comparison.keys.into_iter().zip(self.copiers.iter().cycle()));
             let outcomes: Vec<_> =
                 keys.map(restore).buffer_unordered(self.copiers.len()).collect().await;
+            let mut restored = Vec::new();
             for (outcome, key) in outcomes {
                 match outcome {
-                    Ok(Verdict::Keep | Verdict::Restore) => {}
-                    Ok(Verdict::Delete) => self.deleted.push(key),
-                    Ok(Verdict::Unsure) => {
+                    Ok((Verdict::Keep, _)) => {}
+                    Ok((Verdict::Restore, held)) => restored.push((key, held)),
+                    Ok((Verdict::Delete, held)) => self.deleted.push((key, held)),
+                    Ok((Verdict::Unsure, _)) => {
                         warn!("{:?} of bucket {bucket} differs, and either may be newer", key.key);
                         self.unsure_keys += 1;
                     }
                     Err(error) => self.fail(&key, error)?,
                 }
             }
+            self.confirm(restored).await?;
         }
         Ok(())
+    }
+
+    /// Pins a mark that covers the writes to these keys. The cluster may have gone back between a
+    /// write and the pin, so each key is then looked at again.
+    async fn confirm(&mut self, written: Vec<(Key, Held)>) -> Result<()> {
+        if written.is_empty() {
+            return Ok(());
+        }
+        self.mark = history::confirm(&self.cluster, Some(self.mark)).await?;
+        let check = async |((key, earlier), copier): ((Key, Held), &Copier)| {
+            let held = copier.head_copy(&key, &key.bucket).await?;
+            let lost = || Doubt(format!("the cluster has lost the write to {:?}", key.key));
+            ensure!(held.and_then(|(it, _)| it.position) != earlier, lost());
+            Ok(())
+        };
+        let keys = stream::iter(written.into_iter().zip(self.copiers.iter().cycle()));
+        keys.map(check).buffer_unordered(self.copiers.len()).try_collect().await
     }
 
     /// Judges one key, and copies it back from the bucket `name` if that is the verdict.
@@ -152,7 +180,7 @@ impl Restore<'_> {
         key: &Key,
         name: &str,
         prepared: &OnceCell<()>,
-    ) -> Result<Verdict> {
+    ) -> Result<(Verdict, Held)> {
         let in_copy = Key { bucket: name.into(), key: key.key.clone() };
         let copied = copier.head_original(&in_copy).await?;
         let held = copier.head_copy(key, &key.bucket).await?;
@@ -168,35 +196,42 @@ impl Restore<'_> {
                 copier.copy(&in_copy, &key.bucket).await?.context("it has left the copy")?;
             self.mirror.totals.lock().count(&Copied::Object { bytes });
         }
-        Ok(verdict)
+        Ok((verdict, held.and_then(|(it, _)| it.position)))
     }
 
     async fn delete(&mut self) -> Result<()> {
         let keys = std::mem::take(&mut self.deleted);
         if !self.mirror.options.delete_extra {
-            for Key { bucket, key } in &keys {
+            for (Key { bucket, key }, _) in &keys {
                 warn!("{key:?} of bucket {bucket} is not in the copy, and may have been deleted");
             }
             return Ok(());
         }
-        if let Some(Key { bucket, key }) = keys.iter().find(|key| !self.evidence.was_deleted(key)) {
+        let unnoted = keys.iter().find(|(key, _)| !self.evidence.was_deleted(key));
+        if let Some((Key { bucket, key }, _)) = unnoted {
             bail!(
                 "the copy lacks {key:?} of bucket {bucket}, but the mirror has no note of deleting \
                  it. So the copy may be damaged, and nothing is deleted. Without --delete-extra, \
                  the restore names such keys and keeps them"
             );
         }
-        let delete =
-            async |(key, copier): (Key, &Copier)| (copier.delete(&key, &key.bucket).await, key);
+        let delete = async |((key, held), copier): ((Key, Held), &Copier)| {
+            (copier.delete(&key, &key.bucket).await, key, held)
+        };
         let keys = stream::iter(keys.into_iter().zip(self.copiers.iter().cycle()));
         let mut outcomes = keys.map(delete).buffer_unordered(self.copiers.len());
-        while let Some((outcome, key)) = outcomes.next().await {
+        let mut deleted = Vec::new();
+        while let Some((outcome, key, held)) = outcomes.next().await {
             match outcome {
-                Ok(copied) => self.mirror.totals.lock().count(&copied),
+                Ok(copied) => {
+                    self.mirror.totals.lock().count(&copied);
+                    deleted.push((key, held));
+                }
                 Err(error) => self.fail(&key, error)?,
             }
         }
-        Ok(())
+        drop(outcomes);
+        self.confirm(deleted).await
     }
 
     /// Reports a key's failure. Only another store, or another history, ends the restore.
