@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use futures::future::join_all;
-use shardwright_client::Client;
+use shardwright_client::{Client, NodeState, NodeStatus, Status};
 
 use crate::harness::monitoring::total;
-use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, Values, eventually};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, PATIENCE, Value, Values, eventually};
 
 const VALUE_BYTES: usize = 64 * KIB;
 /// The values that reach one server together share a pack, and sparse packs are rewritten at once.
@@ -132,4 +132,50 @@ async fn merging_does_not_swell_the_packs_of_a_set_with_a_full_server() {
     assert!(merged_bytes <= later.live_bytes() * 2, "{merged_bytes} bytes have been merged");
     values.merge(later);
     values.check(&client).await;
+}
+
+/// A cluster in which one server of three is full, and another has just been killed.
+async fn one_full_and_one_dead(request_timeout_ms: usize) -> Cluster {
+    let mut cluster = Cluster::formatted(3).await;
+    cluster.tune(&[0], &[("request_timeout_ms", request_timeout_ms)]);
+    cluster.open().await;
+    Values::write(&cluster.client(), [MIB; 4]).await;
+    cluster.settled().await;
+    cluster.kill(&[2]);
+    cluster.tune(&[2], &[("capacity_bytes", MIB)]);
+    cluster.start(&[2]);
+    let is_up = |node: &NodeStatus| node.state == NodeState::Up;
+    let is_ready = |status: &Status| status.nodes[2].full && status.nodes.iter().all(is_up);
+    cluster.until(0, "a full server", is_ready).await;
+    cluster.kill(&[1]);
+    cluster.until(0, "a dead server", |status| status.nodes[1].state == NodeState::Down).await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_brief_absence_beside_a_full_minority_is_not_called_a_full_cluster() {
+    let mut cluster = one_full_and_one_dead(10 * PATIENCE.as_millis() as usize).await;
+    cluster.serving().await;
+    let client = cluster.client_of(&[0]);
+    let come_back = async {
+        // Any time will do, but in too short a one the write would not meet the absence.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        cluster.start(&[1]);
+    };
+    let write = eventually("the write", async || match client.put(BUCKET, "key", "value").await {
+        Err(error) if error.status() == Some(507) => panic!("{error}"),
+        outcome => Ok(outcome?),
+    });
+    tokio::join!(write, come_back);
+}
+
+#[tokio::test]
+async fn a_lasting_absence_beside_a_full_minority_is() {
+    let cluster = one_full_and_one_dead(2000).await;
+    eventually("507", async || {
+        let error = cluster.client_of(&[0]).put(BUCKET, "key", "value").await.unwrap_err();
+        ensure!(error.status() == Some(507), "{error}");
+        Ok(())
+    })
+    .await;
 }

@@ -79,6 +79,8 @@ pub(super) struct LastPing {
     at: Option<Moment>,
     /// Since when the peer has been alive without a break.
     since: Moment,
+    /// The last ping by which it could take shares.
+    served_at: Option<Moment>,
     /// When this changes, the peer is pinged back at once.
     phase: Phase,
     stage: Stage,
@@ -164,6 +166,14 @@ impl Peers {
     pub fn set_health(&self) -> SetHealth {
         let servers = self.identity.set().servers(self.identity.shape);
         SetHealth::new(self.identity.shape, servers.map(|server| self.health(server)).collect())
+    }
+
+    /// Whether a peer is not serving now, but was within this time.
+    pub fn has_just_lost_one(&self, within: Duration) -> bool {
+        self.heard.lock().values().any(|heard| {
+            !(self.is_alive(heard) && heard.phase.serving)
+                && heard.served_at.is_some_and(|at| self.env.since(at) < within)
+        })
     }
 
     /// Whether it is worth asking a server of this set, perhaps this one, to do this kind of work.
@@ -289,7 +299,10 @@ impl Peers {
         let mut all = self.heard.lock();
         let since = all.get(&from).filter(|it| self.is_alive(it)).map_or(now, |it| it.since);
         let sent_us = clock.sent_us;
-        let heard = LastPing { at: Some(now), since, phase, stage, sent_us, round_trip, report };
+        let serves = phase.serving && phase.hears_us;
+        let served_at = serves.then_some(now).or(all.get(&from).and_then(|it| it.served_at));
+        let at = Some(now);
+        let heard = LastPing { at, since, served_at, phase, stage, sent_us, round_trip, report };
         let before = all.insert(from, heard);
         drop(all);
         if before.is_none_or(|before| before.phase != phase) && !to_ping.contains(&from) {
