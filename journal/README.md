@@ -318,6 +318,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [With the least memory for writes, every large upload was refused](bug-least-write-memory.md)
 - [Many miscoded shares of one pack can keep it from being read](bug-many-miscoded-shares-of-one-pack.md) (open)
 - [With 4 of 25 down, overhead took the disk over 2.5 times](bug-overhead-with-four-down.md)
+- [With 4 of 25 down, a few overwrites took the disk over 2.5 times](bug-dead-bytes-with-four-down.md)
 - [With 4 of 25 down and long keys or headers, disk settles over 2.5 times](bug-long-keys-with-four-down.md) (open)
 
 **Tests that failed by chance**

@@ -11,7 +11,7 @@ Each of the 21 voters also keeps the key, the headers and about 60 bytes. With H
 
 That passes 2.5 at H = 460, with no byte of checksum, framing or log.
 
-**What has been taken out.** [Nearly all else](bug-overhead-with-four-down.md). At H = 400 the formula gives 2.481, and shares and index take 2.497. The Raft log's last file, the ballast and the history come on top of that, and matter less as the data grows.
+**What has been taken out.** [Nearly all else](bug-overhead-with-four-down.md). At H = 400 the formula gives 2.481, and shares and index take 2.497. The Raft log's last file, the ballast and the history come on top of that, and matter less as the data grows. After overwrites, [dead bytes](bug-dead-bytes-with-four-down.md) add up to 0.012 times, which brings the limit down to about 350.
 
 **What is left.** Headers could be erasure-coded with their value, so that every HEAD reads shares. Keys cannot be, since any 13 voters must order them, and any one of those may be the only one that is current.
 An entropy code in the index would save a quarter of keys in Base64, and nothing of random ones.

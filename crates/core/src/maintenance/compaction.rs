@@ -20,7 +20,7 @@ const DISK_PER_MILLE: u64 = 2360;
 const MOST_DEAD_PER_MILLE: u64 = 150;
 /// The lowest usual allowance, 2%. At that point compaction copies 50 bytes to free one.
 const LEAST_DEAD_PER_MILLE: u64 = 20;
-/// The allowance in a set that is so full that it refuses writes, 0.5%.
+/// The allowance in a set that is so full that it refuses writes, or whose bound [`is_tight`], 0.5%.
 pub const REFUSING_DEAD_PER_MILLE: u64 = 5;
 
 /// A live pack with dead bytes in it.
@@ -87,12 +87,14 @@ pub fn is_tight(shape: Shape, absent: Level) -> bool {
 }
 
 /// The dead bytes to tolerate, in thousandths of the live ones, while `absent` servers are down or
-/// full. If space `is_tight`, the allowance is the lowest, so that space is freed before writes are
-/// refused.
-pub fn allowance_per_mille(shape: Shape, absent: Level, is_tight: bool) -> u64 {
+/// full. If space `is_scarce`, the allowance is low, so that space is freed before writes are refused.
+pub fn allowance_per_mille(shape: Shape, absent: Level, is_scarce: bool) -> u64 {
     let holders = (shape.servers() as u64).saturating_sub(absent.into());
     let needed = holders.saturating_sub(shape.faults().into());
-    if is_tight {
+    if is_tight(shape, absent) {
+        return REFUSING_DEAD_PER_MILLE;
+    }
+    if is_scarce {
         return LEAST_DEAD_PER_MILLE;
     }
     if breaks_promise(shape, absent) {
@@ -198,7 +200,7 @@ mod tests {
         let shape = Shape::new(25).unwrap();
         let allowances =
             [0, 1, 2, 3, 4, 5, 12, 24].map(|absent| allowance_per_mille(shape, absent, false));
-        assert_eq!(allowances, [150, 150, 128, 72, 20, 150, 150, 150]);
+        assert_eq!(allowances, [150, 150, 128, 72, 5, 150, 150, 150]);
         assert_eq!(allowance_per_mille(shape, 0, true), 20);
     }
 
