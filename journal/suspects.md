@@ -65,6 +65,7 @@ Things that were once seen, or found by reading, and what became of each.
 | A full voter never comes back. | Not once it has the room that it asks for. Random runs used to make its disk boundless, and now add just that, once. Few get that far (none of 100 with `--fill`), but `a_voter_with_no_room_for_a_snapshot_keeps_its_index_and_says_how_much_it_needs` always does. It asks for an eighth more than the copy, which covers the rounding to blocks. Deletes alone cannot do if two indexes do not fit, since it would have to destroy its own before it had the other. |
 | On disks with no free byte, elections or reclaiming wait for room. | They do once the ballast is spent, or if blocks that are reserved for root swallow what it frees. Neither a vote nor a copy can be made durable without a block. `status` names the wait. We built no further schedule. |
 | `a_full_cluster_recovers_though_its_sparse_packs_are_volumes` fails now and then. | It has not failed again, in 142 runs on starved cores and 19 more since. A [bug that would explain it](bugs.md) was fixed before those. |
+| Merging or compaction stands still on nearly full disks whose syncs are slow: two tests once ran out of time so. | They were slow, not stuck. With little room a volume is 0.4 MB, so `merging_does_not_fill_disks_that_were_a_third_empty` needs over 200, and with syncs of up to a second they were still being written steadily when its time ran out. In the other, room was being freed every few seconds, and 98% of the goal was reached. |
 | Uploads starve each other in little memory, which the simulator's check of progress hid. | The check has overlapping clients again. The starvation did not show in 600 seeds of its old form, nor in `uploads_that_begin_together_in_little_memory_do_not_starve_each_other`. Two other bugs did, and are fixed: in [fan-out](bug-fan-out-over-broken-link.md), and with [the least memory](bug-least-write-memory.md). |
 | Six miscoded shares and six servers down make a pack unreadable. | [A bug](bug-many-miscoded-shares-of-one-pack.md), open. |
 | A subscriber's feed waits behind repair. | [A bug](bug-subscriber-behind-upkeep.md), fixed. It showed behind merging. |
