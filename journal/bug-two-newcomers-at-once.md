@@ -10,3 +10,5 @@ In one run an acknowledged value then could not be read, since the machines of i
 **Cost.** A new kind of record. The first start of a server outside the first set waits for one more commit.
 
 **Tests.** `of_two_new_machines_with_one_id_at_most_one_is_admitted` and `the_first_machine_to_claim_an_id_keeps_it`.
+
+**Tried against it.** Servers first started after an upgrade, at another address, or in place of one that had never run, and all were admitted. So were wiped ones. With [full voters](bug-newcomer-and-full-voters.md) none was.

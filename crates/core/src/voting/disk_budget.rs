@@ -282,6 +282,14 @@ pub fn majority_room(shape: Shape, mut voters: Vec<IndexRoom>) -> Room {
 /// started cannot serve without these kinds. It repeats them until it has applied them, so one
 /// that has already taken effect is refused, or the copies would use up the room for elections.
 pub fn may_use_last_room(record: &Record, meta: &ClusterMeta) -> bool {
-    matches!(record, Record::OpenSession { .. } | Record::Retract { .. } | Record::Label(..))
-        && record.effect(meta).is_none()
+    match record {
+        Record::OpenSession { .. } | Record::Retract { .. } | Record::Label(..) => {
+            record.effect(meta).is_none()
+        }
+        Record::Claim(server, incarnation, ..) => {
+            meta.member(*server).is_some_and(|member| member.incarnation == *incarnation)
+                && !meta.catalog.addresses.contains_key(server)
+        }
+        _ => false,
+    }
 }

@@ -6,6 +6,7 @@ use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{Incarnation, ServerId, SessionId, SetId};
 use shardwright_core::model::record::{Action, Record};
 use shardwright_core::model::session::Outcome;
+use shardwright_core::voting::disk_budget::may_use_last_room;
 
 use crate::story::{Story, delete, put};
 
@@ -178,6 +179,18 @@ fn a_voter_that_has_stayed_confirms_the_subscribers_but_none_of_a_copy_does() {
     assert!(!is_silent_subscriber_confirmed(&[(0, "A"), (1, "B"), (0, "A"), (1, "B")]));
     // Voter 2 has never run in the original.
     assert!(!is_silent_subscriber_confirmed(&[(2, "C"), (0, "A"), (2, "C"), (1, "B"), (2, "C")]));
+}
+
+#[test]
+fn a_new_server_can_claim_its_id_while_the_voters_are_full() {
+    let mut story = Story::new();
+    story.apply(Record::AddSet(SetId(1)));
+    let server = SetId(1).servers(story.state.meta.shape).next().unwrap();
+    let claim = |incarnation| Record::Claim(server, Incarnation(incarnation), "here".into(), 0);
+    assert!(may_use_last_room(&claim(1), &story.state.meta));
+    assert!(!may_use_last_room(&claim(0), &story.state.meta), "it would change nothing");
+    story.apply(claim(1));
+    assert!(!may_use_last_room(&claim(1), &story.state.meta), "it has taken effect");
 }
 
 #[test]
