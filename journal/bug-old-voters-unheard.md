@@ -7,9 +7,11 @@ A value was acknowledged with a share on each of the three, and the mounts hid t
 
 **Fix.** The gateway counts the unchecked ones too. It sends shares only to servers that it hears, so it sends none of a pack to more than F whose labels are in doubt.
 
-**What is left.** The count is from pings, and is made for each attempt. A server would have to restart on an old directory within one attempt, or the attempts at one pack would have to reach different servers with such directories,
-whose shares are then counted together when the cover is renewed. Neither has been seen.
+**What is left.** The count is from pings, and is made for each attempt. A server would have to restart on an old directory within one attempt. That has not been seen.
 
 **Cost.** After more than F voters have restarted together, the first values may wait for one more ping.
 
 **Tests.** `voters_on_old_directories_lose_no_values_although_they_do_not_hear_each_other` and `no_pack_is_sent_to_more_servers_with_doubtful_labels_than_may_fail`.
+
+**Tried against it.** Two sets of five, in each of which two servers had never started, took values at once. After each of four restarts of all the others they did so in about 6 s, of which 5 are the voters' usual wait for the rest.
+So did sets of three that were upgraded with one down. [Renewing a cover](bug-renewed-cover-without-labels.md) got past the count.

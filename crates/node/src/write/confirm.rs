@@ -89,8 +89,10 @@ impl Gateway {
         let mut holdings = vec![vec![Holding::Unknown; set_view.shape.servers()]; old.len()];
         let mut replies = self.context.peers.ask_own_set(|| Request::Levels(ids.clone()));
         loop {
-            let renew =
-                |((_, cover), of_pack): (&(_, Cover), &Vec<_>)| set_view.renew(cover, of_pack);
+            let set_health = self.context.peers.set_health();
+            let renew = |((_, cover), of_pack): (&(_, Cover), &Vec<_>)| {
+                set_view.renew(cover, of_pack).filter(|renewed| !set_health.is_doubtful(renewed))
+            };
             let covers: Vec<_> = old.iter().zip(&holdings).map(renew).collect();
             if covers.iter().all(Option::is_some) {
                 return covers;

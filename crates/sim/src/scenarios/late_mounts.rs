@@ -123,3 +123,64 @@ fn voters_that_restart_together_take_values_before_they_have_loaded_their_pack_t
         check::writes_within(&cluster, &[0], check::MAJORITY_LIMIT).await;
     });
 }
+
+/// Each of three without labels takes a share while one of the others is cut off. Then one restarts, so
+/// the gateway asks all what they hold.
+#[test]
+fn no_renewed_cover_counts_more_servers_without_labels_than_may_fail() {
+    let settings = Settings {
+        slack: 0,
+        pack_bytes: 4096,
+        straggler_wait_ms: 300,
+        request_timeout_ms: 60_000,
+        ..Settings::default()
+    };
+    run_on_sizes(&[(5, 20)], settings, |cluster| async move {
+        let pause = |ms| cluster.sleep(Duration::from_millis(ms));
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        let Some(leader) = cluster.leader() else { return };
+        let [gateway, first, steady, last] = [1, 2, 3, 4].map(|step| (leader + step) % 5);
+        let late = [first, steady, last];
+        late.iter().for_each(|&id| assert!(cluster.disk(id).move_entry("shares", "late")));
+        for id in late {
+            pause(3000).await;
+            cluster.stop(id, End::Kill);
+            cluster.start(id);
+        }
+        pause(3000).await;
+        let [around_first, around_last] = [first, last]
+            .map(|id| both_ways(&[id], &Vec::from_iter(cluster.ids().filter(|&it| it != id))));
+        cluster.network.cut(&around_last);
+        write(&cluster, gateway, "opening").await;
+
+        let to_leader = &both_ways(&[gateway], &[leader]);
+        cluster.network.cut(to_leader);
+        let faults = async {
+            pause(100).await;
+            cluster.network.cut(&around_first);
+            cluster.network.heal(&around_last);
+            pause(3000).await;
+            cluster.network.heal(&around_first);
+            cluster.stop(steady, End::Kill);
+            cluster.start(steady);
+            pause(1000).await;
+            cluster.network.heal(to_leader);
+        };
+        let value = Value { seed: 1, size: 8192 };
+        let (attributes, condition) = (value.attributes(), Condition::Always);
+        let put = Request::Write(Command::Put { key: key("taken"), attributes, condition });
+        let mut client = Client::prompt(&cluster);
+        let (answer, ()) =
+            futures::join!(client.ask(gateway, put, Duration::from_secs(10)), faults);
+        cluster.stop(leader, End::Kill);
+        pause(20_000).await;
+
+        cluster.ids().filter(|&id| id != leader).for_each(|id| cluster.stop(id, End::Kill));
+        late.iter().for_each(|&id| assert!(cluster.disk(id).move_entry("late", "shares")));
+        cluster.ids().for_each(|id| cluster.start(id));
+        if matches!(answer, Answer::Written(_)) {
+            assert_reads(&cluster, "taken", value).await;
+        }
+    });
+}

@@ -14,6 +14,7 @@ use shardwright_erasure::{Level, Shape};
 
 use crate::maintenance::compaction::{self, SparsePack};
 use crate::model::ids::Place;
+use crate::model::record::Cover;
 use crate::model::set::Set;
 use crate::policy::dispersal::Dispersal;
 use crate::policy::drives;
@@ -182,6 +183,16 @@ impl SetHealth {
     /// Whether the set may turn out to be closed, once every server has checked its label.
     pub fn may_be_closed(&self) -> bool {
         self.count(|server| server.is_serving && !server.has_checked_label()) > self.shape.faults()
+    }
+
+    /// Whether a cover counts more than F servers whose labels were in doubt when they were last
+    /// heard. They may have taken their shares one after another, so that the set was never closed.
+    pub fn is_doubtful(&self, cover: &Cover) -> bool {
+        let is_doubtful = |(place, server): &(Place, &PeerHealth)| {
+            !server.has_checked_label() && !cover.absent.contains(place)
+        };
+        let doubtful = Place::all(self.shape).zip(&self.servers).filter(is_doubtful);
+        doubtful.count() > self.shape.faults().into()
     }
 
     /// Whether more than F servers are up that are known not to have lost their shares.

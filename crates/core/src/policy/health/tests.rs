@@ -119,3 +119,12 @@ fn no_pack_is_sent_to_more_servers_with_doubtful_labels_than_may_fail() {
         assert_eq!(of_move.is_hopeless(), is_refused);
     }
 }
+
+#[test]
+fn a_cover_is_doubtful_if_it_counts_more_servers_without_labels_than_may_fail() {
+    let mut set_health = with_free([64_000; 5]);
+    set_health.servers[..3].iter_mut().for_each(|server| server.has_lost_shares = true);
+    set_health.servers[0].is_serving = false;
+    let without = |place| Cover { level: 1, absent: vec![Place(place)], as_of: 0 };
+    assert!(set_health.is_doubtful(&without(4)) && !set_health.is_doubtful(&without(0)));
+}
