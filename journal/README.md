@@ -105,6 +105,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [Voters took values in old data directories until they had caught up](bug-old-voters-trust-their-labels.md)
 - [Voters on old data directories took values if they did not hear each other](bug-old-voters-unheard.md)
 - [Servers pruned on the word of more than F whose disks were late](bug-pruned-for-hidden-shares.md)
+- [A renewed cover rested on more than F servers whose disks were late](bug-renewed-cover-without-labels.md)
 - [`cluster up` deleted the data of a cluster whose creation had been interrupted](bug-cluster-up-deleted-used-directories.md)
 - [A copy of a cluster, configured with other addresses, joined the original](bug-a-copy-joined-the-original.md)
 - [A failed drive that returned made its server delete the good shares that had replaced its own](bug-rotten-drive-displaces-repair.md)
@@ -124,6 +125,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A replaced file that could not be copied at once was closed](bug-failed-rescue-closes-file.md)
 - [A file that was replaced on a full disk was lost with the process](bug-no-room-to-rescue.md)
 - [A server ended its own process while that had the only copy of a file](bug-ended-with-unsaved-file.md)
+- [A drive that was taken out of use dropped a file that waited for room](bug-failed-drive-drops-unsaved-file.md)
 - [Writes were acknowledged into a Raft log that had been overwritten with an older copy](bug-log-overwritten-in-place.md)
 - [A store deleted its own file because of one that was copied to it](bug-own-file-dropped-for-copy.md)
 - [A drive was `retired` while the only copies lay in the wrong directory on it](bug-retired-with-misplaced-files.md)
@@ -313,6 +315,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A full server could be `up` without a share that the others counted on](bug-forgiven-share-was-announced.md)
 - [Two full servers could each be forgiven on the other's claim](bug-forgiven-on-a-withdrawn-claim.md)
 - [After a restart of the voters, new values waited for the whole pack table](bug-values-wait-for-pack-table.md)
+- [A new server did not start while the voters were full](bug-newcomer-and-full-voters.md)
 - [Beside one broken link, every write waited for its fan-out to fail](bug-fan-out-over-broken-link.md)
 - [A subscriber's requests waited behind its relay's merging](bug-subscriber-behind-upkeep.md)
 - [With the least memory for writes, every large upload was refused](bug-least-write-memory.md)

@@ -16,3 +16,5 @@ Before Linux 5.8, only a directory that is mounted from another file system is r
 
 **Tests.** `nothing_is_written_through_a_link_to_any_other_place_on_a_retired_drive`, `a_drive_can_be_destroyed_once_it_is_retired_although_the_data_directory_reaches_into_it`, `a_mount_point_counts_as_a_link` and
 `a_file_that_two_stores_list_under_one_name_is_not_taken_for_two_copies`. Real mounts need privileges, so those were tried by hand, on stopped and running servers, retiring either drive.
+
+**Tried against it.** Nothing is refused if a whole drive is a bind mount, an overlay or behind a link, or if the data directory or its `shares/` is a mount. Those drives were filled and retired without loss. Kernels before 5.8, btrfs and systemd's sandbox were not tried.

@@ -10,3 +10,5 @@ Room was made a moment later. A server that was told to stop likewise dropped a 
 **Cost.** In that state a server is down until its disk has room, and only SIGKILL ends it. systemd sends that 30 s into a stop.
 
 **Tests.** `a_server_does_not_restart_itself_while_a_replaced_file_waits_for_room` and `a_server_that_is_told_to_stop_waits_for_room_for_a_replaced_file`.
+
+**Tried against it.** A segment on a full drive was saved once room was made, and the process then ended. It [was not](bug-failed-drive-drops-unsaved-file.md) if the drive had failed meanwhile.

@@ -17,3 +17,6 @@ A `shares/` that is a disk of its own has no such note. Outside the first set a 
 **Cost.** A new note on each drive; a drive that has none is trusted. Two syncs every 5 s on a drive that is being written to. After a start, a drive is pruned only once its server has caught up, and its index is walked twice.
 
 **Tests.** `a_cluster_that_starts_on_old_data_directories_frees_nothing_on_its_drives` and `a_note_is_lacked_by_every_other_history_until_it_is_given_up`.
+
+**Tried against it.** No drive in two sets was wrongly doubted after a restart of all servers, the loss of a data directory, a remount, or `cluster recover`.
+By reading, retiring a drive that is in doubt moves its shares to a disk that is not, where they are pruned.

@@ -45,6 +45,9 @@ pub trait Disk: Send + Sync + 'static {
     /// Saves the bytes of open files that somebody has replaced or removed, which would be lost with
     /// the process. Call it often, and before the process ends.
     fn guard_names(&self) {}
+    /// Guards the names until no such file waits for room, however long that takes. Call it before
+    /// the disk is dropped.
+    fn save_unsaved_files(&self) {}
     /// Whether such a file is being saved, or waits for room. This does no I/O.
     fn has_unsaved_files(&self) -> bool {
         false

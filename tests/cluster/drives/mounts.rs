@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use super::still::Still;
 use super::{DRIVES, SERVERS, Scene, VICTIM, formatted, mount, states_of, unmount};
-use crate::harness::{KIB, Values, eventually, files};
+use crate::harness::{KIB, MIB, Shim, Values, eventually, files};
 
 fn swap(one: &Path, other: &Path) {
     let [one_away, other_away] = [one, other].map(unmount);
@@ -187,4 +187,33 @@ async fn a_cluster_that_starts_on_old_data_directories_frees_nothing_on_its_driv
     still.cluster.start(&[0]);
     still.check_after_restart().await;
     assert!(problem.is_some_and(|it| it.contains("data directories are probably old")));
+}
+
+/// Only the server's descriptor has the segment's last half, and the drive has no room for it.
+#[tokio::test]
+async fn a_drive_that_is_taken_out_of_use_still_saves_a_file_that_waits_for_room() {
+    let mut still = Still::empty(1).await;
+    let (drive, shim) = (still.cluster.drive(0, 0), Shim::new(&still.cluster).await);
+    still.cluster.kill(&[0]);
+    still.cluster.tune(&[0], &[("segment_bytes", 32 * MIB)]);
+    shim.start_server(&mut still.cluster, 0);
+    still.up_with(0, &[Up]).await;
+    still.fill().await;
+
+    shim.fill(0, drive.to_str().unwrap());
+    still.cluster.pause(&[0]);
+    let segments = files::segments(&drive).into_iter().map(|it| (fs::read(&it).unwrap(), it));
+    let (bytes, largest) = segments.max_by_key(|(bytes, _)| bytes.len()).unwrap();
+    files::replace(&largest, &bytes[..bytes.len() / 2]);
+    let [label, away] = [drive.join("drive"), still.cluster.site.path("label")];
+    fs::rename(&label, &away).unwrap();
+    still.cluster.resume(&[0]);
+    still.with_drives(0, &[Failed]).await;
+    // A server that gives the file up does so within this time.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+
+    shim.make_room(0);
+    fs::rename(away, label).unwrap();
+    still.with_drives(0, &[Up]).await;
+    still.check_after_restart().await;
 }

@@ -18,7 +18,6 @@ use super::drives::{self, MountCheck};
 pub(super) const UNBORN: &str = "unborn";
 /// How long a server that is ending waits for its disks, which may hang.
 const LAST_GUARD_TIMEOUT: Duration = Duration::from_secs(3);
-const GUARD_PAUSE: Duration = Duration::from_millis(250);
 
 /// The options of `format`.
 #[derive(clap::Args)]
@@ -96,11 +95,7 @@ impl OpenDisks {
         for disk in &disks {
             let (disk, working) = (disk.clone(), working.clone());
             _ = thread::Builder::new().spawn(move || {
-                disk.guard_names();
-                while disk.has_unsaved_files() {
-                    thread::sleep(GUARD_PAUSE);
-                    disk.guard_names();
-                }
+                disk.save_unsaved_files();
                 drop(working);
             });
         }

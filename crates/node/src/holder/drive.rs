@@ -223,6 +223,11 @@ impl Drop for Drive {
     /// Closing a file may wait for the drive too, so no task may do it.
     fn drop(&mut self) {
         let opened = self.opened.take();
-        self.env.spawn_blocking(Box::new(move || drop(opened)));
+        self.env.spawn_blocking(Box::new(move || {
+            if let Some(Opened { disk, shares }) = opened {
+                drop(shares);
+                disk.save_unsaved_files();
+            }
+        }));
     }
 }

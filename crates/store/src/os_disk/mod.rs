@@ -12,6 +12,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::buffer::spare_capacity;
@@ -22,6 +23,7 @@ use self::open_files::{FileId, OpenFile, OpenFiles, id_of};
 
 /// The most parts that one `pwritev` takes.
 const MAX_PARTS: usize = 1024;
+const SAVE_PAUSE: Duration = Duration::from_millis(250);
 
 /// A data directory, locked against other processes for as long as this lives.
 pub struct OsDisk {
@@ -52,9 +54,13 @@ impl OsDisk {
     }
 
     fn lock(dir: &Path, is_pinned: bool) -> io::Result<OsDisk> {
-        // A drive that was given up stays locked until the last call to it has returned.
+        // A drive that was given up stays locked until the last call to it has returned, and its
+        // last file has been saved.
         let rival = match is_pinned {
-            true => "a call of this server's that hangs, by another path, or by another server",
+            true => {
+                "a call of this server's that hangs or waits for room, by another path, or by \
+                     another server"
+            }
             false => "another server",
         };
         OsDisk::new(dir, lock(&std::path::absolute(dir)?, rival)?, is_pinned)
@@ -201,6 +207,15 @@ impl Disk for OsDisk {
 
     fn guard_names(&self) {
         self.files.guard();
+    }
+
+    #[allow(clippy::disallowed_methods, reason = "no simulation uses a real disk")]
+    fn save_unsaved_files(&self) {
+        self.files.guard();
+        while self.files.has_stranded() {
+            std::thread::sleep(SAVE_PAUSE);
+            self.files.guard();
+        }
     }
 
     fn has_unsaved_files(&self) -> bool {
