@@ -19,4 +19,4 @@ A `shares/` that is a disk of its own has no such note. Outside the first set a 
 **Tests.** `a_cluster_that_starts_on_old_data_directories_frees_nothing_on_its_drives` and `a_note_is_lacked_by_every_other_history_until_it_is_given_up`.
 
 **Tried against it.** No drive in two sets was wrongly doubted after a restart of all servers, the loss of a data directory, a remount, or `cluster recover`.
-By reading, retiring a drive that is in doubt moves its shares to a disk that is not, where they are pruned.
+Retiring a drive that was in doubt moved its shares to a disk that was not, where they were pruned. It now waits until the doubt has ended, which the first test checks too.

@@ -5,12 +5,12 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::ensure;
-use shardwright_client::DriveState::{Failed, Up};
+use shardwright_client::DriveState::{Failed, Retired, Up};
 use tokio::time::timeout;
 
 use super::still::Still;
 use super::{DRIVES, SERVERS, Scene, VICTIM, formatted, mount, states_of, unmount};
-use crate::harness::{KIB, MIB, Shim, Values, eventually, files};
+use crate::harness::{KIB, MIB, Shim, Values, eventually, files, succeeds};
 
 fn swap(one: &Path, other: &Path) {
     let [one_away, other_away] = [one, other].map(unmount);
@@ -180,6 +180,9 @@ async fn a_cluster_that_starts_on_old_data_directories_frees_nothing_on_its_driv
             Err(_) => patience *= 2,
         }
     };
+    // Retiring the drive must not move them to where they would be freed.
+    succeeds(still.cluster.command("drive retire", 0).arg(still.cluster.drive(0, 0))).await;
+    _ = timeout(Duration::from_secs(4), still.with_drives(0, &[Retired])).await;
 
     still.cluster.kill(&[0]);
     files::remove(real.clone());

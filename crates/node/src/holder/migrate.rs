@@ -30,7 +30,8 @@ pub(super) async fn retire(holder: &Holder, drive: &Arc<Drive>) -> Result<(), St
     let mut from = PackId::FIRST;
     loop {
         holder.env().tick(INTERVAL).await;
-        if !drive.is_retiring() || drive.is_writing() {
+        // The shares of another history would be pruned wherever they were moved to.
+        if !drive.is_retiring() || drive.is_writing() || !drive.doubt.is_settled() {
             continue;
         }
         shares.expect_no_files();
