@@ -244,6 +244,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A graceful stop cut a few requests](bug-requests-cut-by-a-stop.md)
 - [Just after a bucket was opened, another server could call its objects private](bug-open-object-called-private.md)
 - [A value that miscoded shares kept from being read was in no report](bug-undecodable-value-unreported.md)
+- [`log trim` said more than it did](bug-trim-overstates.md)
 
 **Security, and clients that harm others**
 

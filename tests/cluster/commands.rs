@@ -113,6 +113,9 @@ async fn the_log_is_appended_to_read_tailed_and_trimmed() {
     run("log trim --before 3").await;
     assert!(run("log read --json").await.starts_with(r#"{"position":3,"op":"append""#));
     assert!(fails(&mut client(&cluster, "log read --from 2")).await.contains("410"));
+    let end = cluster.client().log_end().await.unwrap();
+    let said = run("log trim --before 1000").await;
+    assert_eq!(said.trim(), format!("trimmed the log before position {}", end + 1));
 }
 
 #[tokio::test]

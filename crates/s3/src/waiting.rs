@@ -62,7 +62,7 @@ pub async fn keyring_after(
     outcome: &S3Result<Reply>,
 ) -> S3Result<Option<Arc<Keyring>>> {
     let keyring = match Finding::of(outcome) {
-        Finding::Nothing => return Ok(None),
+        Finding::Nothing | Finding::Absence => return Ok(None),
         Finding::Version(position) => service.keyring_at(position).await,
         Finding::Other => service.current_keyring().await,
     };

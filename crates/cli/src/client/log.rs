@@ -94,6 +94,7 @@ impl Log {
             Action::Get { position } => out.write_all(&client.value_at(position).await?)?,
             Action::Tail { from, view } => tail(&client, from, &view).await?,
             Action::Trim { before } => {
+                let before = before.min(client.log_end().await? + 1);
                 client.trim(before).await.map_err(write_failed)?;
                 writeln!(out, "trimmed the log before position {before}")?;
             }

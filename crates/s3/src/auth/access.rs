@@ -171,7 +171,7 @@ pub async fn confirm_open(
     match Finding::of(outcome) {
         Finding::Nothing => return Ok(()),
         Finding::Version(position) => service.keyring_at(position).await.map(drop),
-        Finding::Other => service.current_bucket(request.bucket).await.map(drop),
+        Finding::Absence | Finding::Other => service.current_bucket(request.bucket).await.map(drop),
     }
     .map_err(from_service)?;
     Need::of(request).is_public(service, &request.query).then_some(()).ok_or_else(|| denied(caller))

@@ -23,8 +23,10 @@ pub const POSITION: HeaderName = HeaderName::from_static("x-shardwright-position
 
 /// What the outcome of a read shows of the store.
 pub enum Finding {
-    /// The key is missing, or the server has failed.
+    /// The server has failed.
     Nothing,
+    /// The key is missing.
+    Absence,
     /// The write at this position.
     Version(Position),
     /// Something whose position is not known, such as a listing, or the size in a 416.
@@ -36,7 +38,7 @@ impl Finding {
         let position = |reply: &Reply| reply.headers().get(POSITION)?.to_str().ok()?.parse().ok();
         match outcome.as_ref().map(position) {
             Ok(Some(position)) => Finding::Version(position),
-            Err(error) if *error.code() == S3ErrorCode::NoSuchKey => Finding::Nothing,
+            Err(error) if *error.code() == S3ErrorCode::NoSuchKey => Finding::Absence,
             Err(error) if error.status_code().is_none_or(|status| status.is_server_error()) => {
                 Finding::Nothing
             }

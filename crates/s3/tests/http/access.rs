@@ -246,6 +246,7 @@ fn a_server_that_still_takes_a_bucket_for_open_shows_nothing_that_was_put_since(
     for read in [
         anonymous("GET /pail/secret"),
         anonymous("HEAD /pail/secret"),
+        anonymous("GET /pail/missing"),
         anonymous("GET /pail/secret?partNumber=1"),
         anonymous("GET /pail/secret").header("if-none-match", "*"),
         anonymous("GET /pail/secret").header("range", "bytes=99-"),
