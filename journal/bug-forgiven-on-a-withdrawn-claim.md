@@ -12,3 +12,5 @@ from before its restart which arrives very late. No floor falls meanwhile, so [t
 **Cost.** A full server that has been forgiven is `recovering` while another repairs a pack that both lack, or while another full server's watermarks understate what it holds of one.
 
 **Test.** `a_forgiven_share_is_owed_again_if_another_server_withdraws_its_claim`.
+
+**Tried against it.** Only by reading. A server without a label that [withdraws its claims](bug-pruned-for-hidden-shares.md) makes a full one owe again too, but that takes more than F failures, and ends when the claims return.

@@ -12,3 +12,5 @@ and their old copies were dropped. Then the drive was taken out of use, and the 
 **Cost.** None.
 
 **Test.** `a_drive_that_is_slow_to_be_marked_retired_takes_no_shares_meanwhile`.
+
+**Tried against it.** Three servers retired their only drives at once, and had every value after a restart. A reading of the writer and the check found no further way in.
