@@ -7,6 +7,8 @@
 //                     Before fsync of a directory named D, it waits for ${SHIM_GATE}D-names.
 //   $SHIM_SLOW_SYNCS  every sync takes 1.5 to 2.5 s longer.
 //
+// With $SHIM_ABORT_AT_EXIT, the process aborts if it runs the destructors of its libraries.
+//
 // Errors need $SHIM_ERRORS to be set. The shim then traps reads and writes, which slows them down.
 // Each fault is armed by a symbolic link, which can be made and read in one step. It applies to the
 // files whose paths start with the link's target.
@@ -291,6 +293,10 @@ static void obey_permissions(void) {
     if (syscall(SYS_capget, &header, sets) != 0) return;
     sets[0].effective &= ~(1u << CAP_DAC_OVERRIDE);
     syscall(SYS_capset, &header, sets);
+}
+
+__attribute__((destructor)) static void uninstall(void) {
+    if (getenv("SHIM_ABORT_AT_EXIT")) abort();
 }
 
 __attribute__((constructor)) static void install(void) {

@@ -81,6 +81,11 @@ impl Shim {
         cluster.start_with(id, self.command(cluster, id).env("SHIM_NO_LOCKS", "1"));
     }
 
+    /// Starts a dead server that aborts if it runs the destructors of C libraries.
+    pub fn start_aborting_at_exit(&self, cluster: &mut Cluster, id: usize) {
+        cluster.start_with(id, self.command(cluster, id).env("SHIM_ABORT_AT_EXIT", "1"));
+    }
+
     /// Starts dead servers whose every sync takes 1.5 to 2.5 s.
     pub fn start_slow(&self, cluster: &mut Cluster, ids: &[usize]) {
         for &id in ids {

@@ -16,7 +16,7 @@ use crate::harness::Cluster;
 
 /// A write of one byte that takes this long to sync is a stall. A server's write syncs several times.
 const STALL: Duration = Duration::from_secs(2);
-/// No test is forgiven more rounds than this, however often the disk stalls.
+/// No attack is forgiven more rounds than this, however often the disk stalls.
 const MOST_REPEATS: usize = 3;
 
 /// Does `honest` until it has succeeded `rounds` times, with a pause after each.

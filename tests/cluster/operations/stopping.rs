@@ -160,3 +160,14 @@ async fn all_servers_can_stop_at_once() {
     succeeds(&mut command(&cluster, "status --wait-up")).await;
     values.check(&cluster.client()).await;
 }
+
+/// Its threads are still running then, and the TLS library aborts if one uses it after its destructor.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_server_exits_without_running_the_destructors_of_c_libraries() {
+    let mut cluster = Cluster::formatted(1).await;
+    crate::harness::Shim::new(&cluster).await.start_aborting_at_exit(&mut cluster, 0);
+    cluster.open().await;
+    let status = terminate(&mut cluster, 0).exit().await;
+    assert!(status.success(), "{status}");
+}

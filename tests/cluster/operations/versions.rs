@@ -64,6 +64,32 @@ async fn each_kind_of_file_is_refused_if_its_frames_are_newer() {
 }
 
 #[tokio::test]
+async fn a_subscribers_note_of_its_history_is_refused_if_newer_and_written_again_if_rotten() {
+    let mut cluster = super::two_sets(1).await;
+    let path = cluster.data_dir(1).join("followed");
+    eventually("the history to be noted", async || Ok(fs::metadata(&path)?)).await;
+    cluster.kill(&[1]);
+    let old = fs::read(&path).unwrap();
+    let mut new = old.clone();
+    renew(&mut new);
+    fs::write(&path, &new).unwrap();
+    let complaint = fails(&mut cluster.command("node", 1)).await;
+    assert!(complaint.contains("does not know: a frame of version 2"), "{complaint}");
+    assert!(fs::read(&path).unwrap() == new, "it was changed");
+
+    fs::write(&path, old).unwrap();
+    files::flip(&path, [HEADER_BYTES as u64]);
+    let rotten = fs::read(&path).unwrap();
+    cluster.start(&[1]);
+    assert_eq!(cluster.settled().await.nodes[1].incarnation, 1);
+    eventually("the note to be written again", async || {
+        ensure!(fs::read(&path)? != rotten);
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_directory_of_another_version_is_left_alone_even_if_one_note_is_lost() {
     let (cluster, values) = used_cluster().await;
     let dir = cluster.data_dir(0);

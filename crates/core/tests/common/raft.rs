@@ -20,8 +20,9 @@ pub struct PlainRaft {
     pub is_leader: bool,
     /// The term of each entry, from index 1.
     pub log: Vec<u64>,
-    /// The commit index. All that is committed is also applied.
     pub committed: u64,
+    /// How many of the committed entries are not yet applied.
+    pub unapplied: u64,
     pub membership: Membership,
     pub replicas: Vec<Replica>,
 }
@@ -38,6 +39,7 @@ impl PlainRaft {
             is_leader: false,
             log: Vec::new(),
             committed: 0,
+            unapplied: 0,
             replicas: voters.iter().map(replica).collect(),
             membership: Membership { voters, ..Membership::default() },
         }
@@ -83,7 +85,7 @@ impl RaftView for PlainRaft {
     }
 
     fn applied(&self) -> u64 {
-        self.committed
+        self.committed - self.unapplied
     }
 
     fn has_committed_in_term(&self) -> bool {

@@ -174,6 +174,15 @@ fn a_follower_drops_entries_only_if_a_checkpoint_would_help_and_never_those_of_a
     assert_eq!(refuses(&backpressure, &raft), [false; 4]);
 }
 
+/// Raft counts an entry as applied only once it is in the log on disk.
+#[test]
+fn a_follower_whose_log_hangs_drops_entries_although_its_checkpoints_keep_up() {
+    let raft = PlainRaft { is_leader: false, unapplied: 4000, ..leader(3, 4097) };
+    let mut backpressure = Backpressure::new(LOG_BYTES, 0);
+    backpressure.note_checkpoint(raft.committed);
+    assert!(backpressure.refuses_entries(&raft, &all(Room::Plenty)));
+}
+
 #[test]
 fn a_leader_whose_disk_is_stuck_or_full_resigns_unless_no_other_could_do_better() {
     let resigns_at = |room, is_writer_idle, is_majority_full| {

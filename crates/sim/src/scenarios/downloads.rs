@@ -1,22 +1,27 @@
 //! Scenarios of clients that read slowly, as a video player does.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
+use futures::future::{Either, select};
 use futures::stream::BoxStream;
 use shardwright_api::{
     Attributes, Command, Condition, Key, Layout, Name, Position, Service, Step,
     UNCOUNTED_PIECE_BYTES,
 };
+use shardwright_env::Lane;
 use shardwright_node::{Node, Settings};
 
-use super::lasting::run;
+use super::lasting::{end_disk_stalls, follower, run};
+use super::until;
 use crate::check;
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::Cluster;
 use crate::history::{Request, Value};
+use crate::network::Link;
 
 const PACK_BYTES: u64 = 1024;
 
@@ -208,5 +213,51 @@ fn a_download_that_pauses_for_under_a_minute_outlives_its_value() {
         cluster.sleep(Duration::from_secs(55)).await;
         receive(&mut body, &mut received, FILM.size as usize).await;
         assert_eq!(received, FILM.bytes());
+    });
+}
+
+fn read_memory_bytes(node: &Node) -> u64 {
+    let families = node.metrics();
+    let uses = families.iter().filter(|family| family.name().ends_with("_memory_bytes"));
+    let reads = uses
+        .flat_map(|family| family.get_metric())
+        .find(|metric| metric.get_label().iter().any(|label| label.value() == "reads"));
+    reads.expect("there is such a gauge").get_gauge().get_value() as u64
+}
+
+/// A voter begins to fetch the value that it knows while it asks whether that is the current one.
+#[test]
+fn an_early_fetch_of_a_replaced_value_gives_up_its_memory_before_the_right_one_is_fetched() {
+    const SIZE: u64 = 100_000;
+    run(3, Settings { cache_bytes: 0, ..Settings::default() }, |cluster| async move {
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        put(&cluster, Value { seed: 1, size: SIZE }).await;
+        cluster.sleep(Duration::from_secs(3)).await;
+        let (leader, stale) = (cluster.leader().expect("a leader"), follower(&cluster));
+        let [writer, reader] = [leader, stale].map(|id| cluster.process(id).expect("it runs").1);
+        let link = |from| Link { from, to: stale, lane: Lane::Order };
+        cluster.network.stall(&Vec::from_iter(cluster.ids().map(link)));
+
+        let new = Value { seed: 2, size: SIZE };
+        let (attributes, condition) = (new.attributes(), Condition::Always);
+        let mut upload = writer.upload(Default::default(), Some(SIZE)).await.unwrap();
+        upload.push(new.bytes()).await.unwrap();
+        upload.finish(Command::Put { key: key(), attributes, condition }).await.unwrap();
+        let watch = async {
+            until(&cluster, || read_memory_bytes(&reader) >= SIZE).await;
+            cluster.network.stall(&[]);
+            loop {
+                let held_bytes = read_memory_bytes(&reader);
+                assert!(held_bytes < 2 * SIZE, "it holds {held_bytes} bytes");
+                cluster.sleep(Duration::from_micros(100)).await;
+            }
+        };
+        let (mut body, mut received) = match select(pin!(open(&reader)), pin!(watch)).await {
+            Either::Left((body, _)) => (body, Vec::new()),
+            Either::Right(((), _)) => unreachable!("the watch never ends"),
+        };
+        receive(&mut body, &mut received, SIZE as usize).await;
+        assert!(received == new.bytes());
     });
 }

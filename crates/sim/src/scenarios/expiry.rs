@@ -8,6 +8,7 @@ use shardwright_api::{
 };
 use shardwright_node::Settings;
 
+use super::full_voters::{fill_into_the_reserve, index_bytes, long_key, short_log};
 use super::lasting::run_on_sets;
 use super::{run, until};
 use crate::client::{Client, PERMANENT_BUCKET};
@@ -255,5 +256,25 @@ fn a_cluster_stays_settled_while_keys_from_a_fast_clock_wait_to_expire() {
         for name in (0..KEYS).map(|number| Name::Key(key(&format!("{PREFIX}/{number}")))) {
             assert!(node.head(&name).await.is_ok(), "{name:?} did not wait");
         }
+    });
+}
+
+/// With the usual runs, the schedule would be larger than the keys themselves.
+#[test]
+fn a_new_rule_takes_little_of_the_reserve_of_full_voters() {
+    run_on_sets(1, 3, Settings { expiry_run_keys: 1, ..short_log() }, |cluster| async move {
+        for _ in 0..50 {
+            let name = format!("{PREFIX}/{}", &long_key(&cluster)[..500]);
+            Client::new(&cluster).retry(0, || put(&cluster, &name)).await;
+        }
+        cluster.sleep(Duration::from_secs(7)).await;
+        fill_into_the_reserve(&cluster, &[0, 1, 2], 8 << 20).await;
+        let before_bytes = index_bytes(&cluster, 0);
+        make_rule_for(cluster.clone(), Duration::from_secs(30)).await;
+        cluster.sleep(Duration::from_secs(10)).await;
+        assert!(counted(READINGS) > 0, "the keys have not been read");
+        let grown_bytes = index_bytes(&cluster, 0).saturating_sub(before_bytes);
+        assert!(grown_bytes < before_bytes / 2, "{before_bytes} bytes grew by {grown_bytes}");
+        until(&cluster, || cluster.oracle.lock().contents.live().next().is_none()).await;
     });
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use shardwright_api::{Command, Condition, Key, NodeState, RoomFor, Service};
+use shardwright_api::{Command, Condition, Error, Key, NodeState, RoomFor, Service};
 use shardwright_env::Disk;
 use shardwright_node::Settings;
 
@@ -17,12 +17,12 @@ use crate::cluster::{Cluster, End};
 use crate::history::{Request, Value};
 
 /// Nothing is kept for a voter that is away, and deletes reach the disk at once.
-fn short_log() -> Settings {
+pub(super) fn short_log() -> Settings {
     Settings { log_keep_ms: 0, checkpoint_bytes: 100, history_bytes: 300, ..Settings::default() }
 }
 
 /// A key that does not compress.
-fn long_key(cluster: &Cluster) -> String {
+pub(super) fn long_key(cluster: &Cluster) -> String {
     let letter = |_| cluster.world.with_rng(|rng| char::from(b'a' + rng.below(26) as u8));
     (0..1000).map(letter).collect()
 }
@@ -38,7 +38,7 @@ async fn put_keys(cluster: &Arc<Cluster>, gateway: usize, count: usize) -> Vec<S
     keys
 }
 
-fn index_bytes(cluster: &Cluster, id: usize) -> u64 {
+pub(super) fn index_bytes(cluster: &Cluster, id: usize) -> u64 {
     cluster.own_status(id).and_then(|own| own.index).expect("the voter runs").bytes
 }
 
@@ -55,6 +55,19 @@ async fn strand(cluster: &Arc<Cluster>) -> (usize, Vec<String>) {
     let wait = || cluster.own_status(late).and_then(|own| own.waits_for_room);
     until(cluster, || wait() == Some(RoomFor::Snapshot)).await;
     (late, keys)
+}
+
+/// Leaves these voters a little less of their reserve than keys may, and waits until they refuse those.
+pub(super) async fn fill_into_the_reserve(cluster: &Cluster, ids: &[usize], reserve_bytes: u64) {
+    let (capacity_bytes, free_bytes) = (8 * reserve_bytes, reserve_bytes * 7 / 10);
+    for &id in ids {
+        cluster.limit_disk(id, capacity_bytes);
+        let disk = cluster.disk(id);
+        disk.set_other_bytes(capacity_bytes - disk.used_bytes() - free_bytes);
+    }
+    let refusing = |id| cluster.process(id).expect("it runs").1.status().refusing;
+    until(cluster, || ids.iter().all(|&id| refusing(id) == Some(Error::IndexFull.to_string())))
+        .await;
 }
 
 /// The incarnation with which a server comes up.
@@ -120,6 +133,23 @@ fn a_voter_with_no_room_for_a_snapshot_catches_up_once_deletes_have_shrunk_the_i
         let (late, keys) = strand(&cluster).await;
         delete_all(&cluster, keys).await;
         assert_eq!(comes_up(&cluster, late).await, 1);
+    });
+}
+
+#[test]
+fn deletes_alone_let_writes_resume_beside_a_voter_that_has_no_room_to_catch_up() {
+    lasting::run(3, short_log(), |cluster| async move {
+        let (late, mut keys) = strand(&cluster).await;
+        cluster.limit_disk(late, 0);
+        let others = Vec::from_iter(cluster.ids().filter(|&id| id != late));
+        keys.extend(put_keys(&cluster, others[0], 240).await);
+        fill_into_the_reserve(&cluster, &others, 512 << 10).await;
+        // All at once, they would make a record that is a quarter of this tiny reserve.
+        for few in keys.chunks(3) {
+            delete_all(&cluster, few.to_vec()).await;
+        }
+        check::serves(&cluster, &others).await;
+        assert!(cluster.own_status(late).expect("it runs").waits_for_room.is_some());
     });
 }
 

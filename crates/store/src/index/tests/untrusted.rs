@@ -62,6 +62,19 @@ fn an_index_whose_files_vanish_and_return_is_as_it_was() {
     assert!(open(&blank).is_err() && blank.list("").unwrap().is_empty());
 }
 
+/// A server rejoins if its index stays unreadable, but a file that cannot be opened must only stop it.
+#[test]
+fn a_file_that_fails_to_open_is_neither_damaged_nor_unreadable() {
+    for chance in [0.05, 0.2, 1.0] {
+        let (disk, ..) = sample();
+        disk.set_read_fault(Some(ReadFault { under: "", open_chance: chance, read_chance: 0.0 }));
+        let scrub = |_| open(&disk).and_then(|index| index.scrub(u64::MAX)).err();
+        let errors = Vec::from_iter((0..100).filter_map(scrub));
+        assert!(!errors.is_empty());
+        assert!(errors.iter().all(|error| matches!(error, IndexError::Failed(_))), "{errors:?}");
+    }
+}
+
 #[test]
 fn a_read_that_fails_is_not_damage_and_loses_nothing() {
     let (disk, _, mut durable) = sample();
