@@ -61,9 +61,11 @@ describes the code of its time, so the mechanism that it names may have been rep
   servers their votes at once. It is now read every five seconds. Test:
   `rot_in_the_identity_is_found_while_running`.
 - **A follower whose Raft log hung, but whose index did not, took entries without bound** (review).
-  The limit waited only for checkpoints, which can now be ahead of the log. No test shows this.
+  The limit waited only for checkpoints, which can now be ahead of the log. Test:
+  `a_follower_whose_log_hangs_drops_entries_although_its_checkpoints_keep_up`.
 - **An early fetch of the wrong version was left suspended** (review), holding its memory and its
-  place in the cache until the right version had been fetched. No test shows this.
+  place in the cache until the right version had been fetched. Test:
+  `an_early_fetch_of_a_replaced_value_gives_up_its_memory_before_the_right_one_is_fetched`.
 - **A server that stayed strained was never repaired** (review). One that is always slow or far away
   kept the cluster from settling, and after losing its disk counted as a failure for good. It now puts
   off repairs only while clients write and it owes nothing. Tests:
@@ -541,7 +543,7 @@ follower's answers came to it by one. It now drops those. Test: `a_leader_does_n
 
 **A late refusal of entries was taken for an old disk, and cost a snapshot** (seed 1073439 at e21e5b2, on full voters, one of which had no room for it). The leader forgot how
 far that follower had got, and so stopped waiting for it. Our first fix only probed at a later entry, and another seed failed in the same way. The leader now forgets only when a probe at the
-last acknowledged entry is refused too. The cause was read from the traces, and the bug has no test of its own.
+last acknowledged entry is refused too. The cause was read from the traces. Test: `a_leader_forgets_acknowledgements_only_after_a_probe_at_the_last_one_is_refused`.
 
 **A voter that had waited for room copied its snapshot twice.** It said that it was waiting until its first table was stored, so the log that it would need was not kept
 meanwhile. The wait now ends when the room is there. Test: `a_receiver_whose_disk_fills_waits_and_says_why`.
@@ -592,7 +594,7 @@ Tests: `writes_go_on_while_every_disk_is_slow_to_free_blocks` and `under_load_ap
 **A server could die of SIGABRT as it exited.** Its threads were still running when `exit` ran the destructors of AWS-LC, and a TLS handshake that then
 needed random bytes aborted the process. No data was at risk, but a replaced or stopped server must exit with 0. A replaced machine that was started again and
 again aborted once in 385 starts, and 20 times in 57 when a preloaded destructor made the exit last 0.3 s. A server now ends with `_exit`, which runs no
-destructor, and aborted in none of 166 such starts. The audit's `replacement` check found it. No test reproduces it reliably.
+destructor, and aborted in none of 166 such starts. The audit's `replacement` check found it. Test: `a_server_exits_without_running_the_destructors_of_c_libraries`.
 
 ## Found with players, SDKs and MinIO's tools
 

@@ -30,7 +30,7 @@ Whatever the schedule says, each deletion is judged as before.
 - **An idle rule** would have made a record for each lifetime, or two a second once its date had passed. So keys that make a single run have no rows, and
   a new leader reads those again.
 - **A rule that is changed or removed** leaves its rows behind. The leader removes them from the front, 1,024 runs to a record.
-- **Full voters** need rules to free room, but a new rule on 10^11 keys would add gigabytes to a reserve of one. So runs are then 256 times longer. No test covers this.
+- **Full voters** need rules to free room, but a new rule on 10^11 keys would add gigabytes to a reserve of one. So runs are then 256 times longer. Test: `a_new_rule_takes_little_of_the_reserve_of_full_voters`.
 - **The search no longer overlaps its last record,** since each step reads the schedule that the one before it wrote.
 
 ## Measured

@@ -757,3 +757,41 @@ and `bd80ce7` took the same. So a paced link allows 50 MB/s beside a light load,
 
 **That guess was wrong.** Seed 3011 was repeated once, at `d3e62b1a` on a nearly idle machine, and violated the same two checks, with 3.8 GB live. In its 920,125 requests there was again no lost write and no wrong answer.
 The limit stood, and the bug has since been [fixed](bug-recovering-server-got-a-tenth.md).
+
+## Checks that had been loosened, by a second reader
+
+Each was read against its promise by someone who wrote none of them.
+
+| check | verdict |
+|---|---|
+| HAProxy and an encoder that hangs up at once | Strict. Each of 200 such writes must be sent exactly twice. |
+| Honest requests during an attack | Strict about `SlowDown`, which is never forgiven. **Up to three timeouts in an attack are,** if the test's own sync took 2 s meanwhile. A server cannot claim that excuse. It could cause it by flooding the disk, but not for a fourth round. Without it the tests fail whenever the machine's disk stalls. |
+| A restart beside faulty minorities | Strict: 20 s from when the disks are loaded. It times one write through any sound server, and the simulator times each of up to five. |
+| The simulator's fault budget | As strict as the bound, and it goes beyond it for 4.5 s. Random runs still never have an old disk beside F voters that are silent for longer. That is F+1 faults. |
+| Progress in the simulator | Strict. Three clients of each gateway write at once, and each must succeed. |
+| `--fill` grows the disk of a voter that was left behind | The promise is that writes resume once there is room, not that deletes bring back every voter. But the disk was grown before writes were checked. `deletes_alone_let_writes_resume_beside_a_voter_that_has_no_room_to_catch_up` now grows none. |
+| Drives that are swapped or return | Strict. They must take new volumes, which are read after a restart with F others down. |
+| The audit's `recovers` | Strict. A harm that the audit did excuses one orderly exit, and nothing excuses a panic. |
+| The audit's `lost_shares`, `survives` and `slow_downloads` | Strict. An upload that is sent again must succeed, a probe may be refused only for 20 s, and a cut needs a recorded fault. Shed load is not judged there. |
+| Expiry in the simulator | Strict. Deletes are judged by the true time while at most F clocks have been wrong, and two planted flaws are caught. |
+| Miscoded shares | Random runs and a schedule now have them, except on drives, and a planted flaw is caught. |
+| The index's test of failed reads accepts `Unreadable` | Right for a read, but it also let a failed open count as damage. `a_file_that_fails_to_open_is_neither_damaged_nor_unreadable` forbids that again. |
+
+Six fixes had no test. The late refusal has gained one since. The others now have one each, which fails with its fix undone: the follower whose log hangs, the early fetch,
+the abort at exit, expiry on full voters, and the note `followed`. A failed sync of that note is still not tested.
+
+With a reserve of 512 KiB, 120 deletes of long keys at once left the voters full for good: one record's history was larger than the room that was left to compact it in.
+A record has at most 256 writes, so by arithmetic that cannot happen with a reserve of more than a few MiB. It was not tried on real servers.
+
+### Tests that changed since `a704e79`
+
+| change | verdict |
+|---|---|
+| Slow links have a timeout of 2 s, not 1 | As strict. The shares are doubled too, so each still takes as many timeouts to cross. |
+| A history is given up once a majority has halted, not all | The test was wrong: a voter that has committed nothing does not halt. All must still report the fork, and what follows is unchanged. |
+| The forgotten vote waits for each step, on disks that never stall, with rarer pings | As strict. Its assertions stand, and its planted flaw must still be caught. |
+| Planted flaws are sought with an aimed schedule | They must fail in the same way, most within fewer seeds. It is no longer shown that the usual mix of faults finds them, though each schedule is part of it. |
+| More seeds are run while a rare fault has not been reached | The same seeds must pass, and the further ones too. A fault may now become ten times rarer unnoticed. |
+| A source that is slow once must be kept until the copy ends | Stricter. |
+| Connections are counted from five readings, and a test waits for two servers to be up | As strict. Both remove a race of the test's own. |
+| Stalled connections are tested with few places for uploads | As strict, since they may now borrow those. The first must be cut sooner, and a key keeps an upload as well as a delete. |
