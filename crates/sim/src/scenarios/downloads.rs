@@ -16,7 +16,6 @@ use shardwright_env::Lane;
 use shardwright_node::{Node, Settings};
 
 use super::lasting::{end_disk_stalls, follower, run};
-use super::until;
 use crate::check;
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::Cluster;
@@ -245,7 +244,8 @@ fn an_early_fetch_of_a_replaced_value_gives_up_its_memory_before_the_right_one_i
         upload.push(new.bytes()).await.unwrap();
         upload.finish(Command::Put { key: key(), attributes, condition }).await.unwrap();
         let watch = async {
-            until(&cluster, || read_memory_bytes(&reader) >= SIZE).await;
+            // By then it has the old value, unless it would have needed its disk to look that up.
+            cluster.sleep(Duration::from_millis(50)).await;
             cluster.network.stall(&[]);
             loop {
                 let held_bytes = read_memory_bytes(&reader);

@@ -60,14 +60,22 @@ async fn strand(cluster: &Arc<Cluster>) -> (usize, Vec<String>) {
 /// Leaves these voters a little less of their reserve than keys may, and waits until they refuse those.
 pub(super) async fn fill_into_the_reserve(cluster: &Cluster, ids: &[usize], reserve_bytes: u64) {
     let (capacity_bytes, free_bytes) = (8 * reserve_bytes, reserve_bytes * 7 / 10);
-    for &id in ids {
-        cluster.limit_disk(id, capacity_bytes);
+    ids.iter().for_each(|&id| cluster.limit_disk(id, capacity_bytes));
+    // A voter that runs short frees what it can, so that is taken too.
+    let fill = |&id: &usize| {
         let disk = cluster.disk(id);
-        disk.set_other_bytes(capacity_bytes - disk.used_bytes() - free_bytes);
-    }
-    let refusing = |id| cluster.process(id).expect("it runs").1.status().refusing;
-    until(cluster, || ids.iter().all(|&id| refusing(id) == Some(Error::IndexFull.to_string())))
-        .await;
+        let now_free_bytes = disk.space().expect("it works").free_bytes;
+        disk.set_other_bytes(disk.other_bytes() + now_free_bytes.saturating_sub(free_bytes));
+    };
+    let refuses = |&id: &usize| {
+        let refusing = cluster.process(id).expect("it runs").1.status().refusing;
+        refusing == Some(Error::IndexFull.to_string())
+    };
+    until(cluster, || {
+        ids.iter().for_each(fill);
+        ids.iter().all(refuses)
+    })
+    .await;
 }
 
 /// The incarnation with which a server comes up.
@@ -139,11 +147,14 @@ fn a_voter_with_no_room_for_a_snapshot_catches_up_once_deletes_have_shrunk_the_i
 #[test]
 fn deletes_alone_let_writes_resume_beside_a_voter_that_has_no_room_to_catch_up() {
     lasting::run(3, short_log(), |cluster| async move {
+        const RESERVE_BYTES: u64 = 512 << 10;
+        // The size of the index's tables depends on that of the disk when they are written.
+        cluster.ids().for_each(|id| cluster.limit_disk(id, 8 * RESERVE_BYTES));
         let (late, mut keys) = strand(&cluster).await;
         cluster.limit_disk(late, 0);
         let others = Vec::from_iter(cluster.ids().filter(|&id| id != late));
         keys.extend(put_keys(&cluster, others[0], 240).await);
-        fill_into_the_reserve(&cluster, &others, 512 << 10).await;
+        fill_into_the_reserve(&cluster, &others, RESERVE_BYTES).await;
         // All at once, they would make a record that is a quarter of this tiny reserve.
         for few in keys.chunks(3) {
             delete_all(&cluster, few.to_vec()).await;
