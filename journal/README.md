@@ -318,6 +318,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [After a restart of the voters, new values waited for the whole pack table](bug-values-wait-for-pack-table.md)
 - [A new server did not start while the voters were full](bug-newcomer-and-full-voters.md)
 - [Beside one broken link, every write waited for its fan-out to fail](bug-fan-out-over-broken-link.md)
+- [With a short request timeout, one slow disk could make every write late](bug-straggler-wait-outlasts-attempt.md)
 - [A subscriber's requests waited behind its relay's merging](bug-subscriber-behind-upkeep.md)
 - [With the least memory for writes, every large upload was refused](bug-least-write-memory.md)
 - [Many miscoded shares of one pack can keep it from being read](bug-many-miscoded-shares-of-one-pack.md) (open)

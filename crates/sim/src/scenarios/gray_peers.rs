@@ -11,7 +11,7 @@ use super::admission::put;
 use super::lasting::{end_disk_stalls, run, run_on_sizes};
 use crate::check::{self, MAJORITY_LIMIT};
 use crate::client::{Client, PERMANENT_BUCKET};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, End};
 use crate::faults::{ActiveGrayFaults, GrayFault, Symptom};
 use crate::history::{Answer, Request, Value};
 use crate::network::{both_ways, one_way};
@@ -61,6 +61,34 @@ fn a_fan_out_leaves_out_a_source_that_is_known_to_have_a_broken_link() {
         let took = cluster.world.now() - began;
         assert!(took < Duration::from_millis(500), "a write takes {took:?}");
     });
+}
+
+/// Each write has two packs, which go one at a time, and each of them must do without the slow disks.
+#[test]
+fn the_wait_for_slow_disks_leaves_time_for_a_write_with_a_short_timeout() {
+    let settings = Settings {
+        request_timeout_ms: 1000,
+        straggler_wait_ms: 30,
+        pack_bytes: 64,
+        dispersal_bytes: 1,
+        ..Settings::default()
+    };
+    for down in [11, 0] {
+        run_on_sizes(&[(25, 1)], settings.clone(), move |cluster| async move {
+            end_disk_stalls(&cluster);
+            let servers = by_role(&cluster).await;
+            let (sound, faulty) = servers.split_at(cluster.shape.threshold());
+            let mut symptoms = vec![Symptom::Down(End::Kill); down];
+            symptoms.resize(faulty.len(), Symptom::SlowDisk(Duration::from_secs(6)));
+            let cases = faulty.iter().copied().zip(symptoms.into_iter().map(GrayFault::lasting));
+            let _ailing = ActiveGrayFaults::new(&cluster, cases);
+            cluster.sleep(Duration::from_secs(2)).await;
+            for seed in 0..3 {
+                let written = put(&cluster, sound[1], Value { seed, size: 100 }, false).await;
+                assert!(written.is_ok(), "with {down} down, a write got {written:?}");
+            }
+        });
+    }
 }
 
 #[test]
