@@ -795,3 +795,5 @@ A record has at most 256 writes, so by arithmetic that cannot happen with a rese
 | A source that is slow once must be kept until the copy ends | Stricter. |
 | Connections are counted from five readings, and a test waits for two servers to be up | As strict. Both remove a race of the test's own. |
 | Stalled connections are tested with few places for uploads | As strict, since they may now borrow those. The first must be cut sooner, and a key keeps an upload as well as a delete. |
+| A receiver may give up a snapshot's source that took over 3 s to restart | **Weaker in such runs,** but the test was wrong: a receiver waits only 5 s, which a busy machine can exceed. It must still install one snapshot and have every value. The simulator restarts a source with no such excuse. |
+| The allowance for dead bytes with four down is 5 in 1,000, not 20 | It follows the server, and is the tighter figure. |
