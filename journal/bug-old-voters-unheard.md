@@ -15,3 +15,6 @@ A value was acknowledged with a share on each of the three, and the mounts hid t
 
 **Tried against it.** Two sets of five, in each of which two servers had never started, took values at once. After each of four restarts of all the others they did so in about 6 s, of which 5 are the voters' usual wait for the rest.
 So did sets of three that were upgraded with one down. [Renewing a cover](bug-renewed-cover-without-labels.md) got past the count.
+
+**It also made the first volume after such a restart too small,** since that was sized as if F servers were away. On a busy machine `a_cold_read_asks_at_most_two_servers_through_any_set` then failed 6 times of 28.
+Merging now waits for the labels too, and the test passed 70 times of 70.

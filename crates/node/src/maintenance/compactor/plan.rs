@@ -138,6 +138,10 @@ impl Compactor {
         if !set_health.are_roomy() {
             return None;
         }
+        // Just after a restart of all, volumes would be sized as if no server could take a share.
+        if set_health.may_be_closed() {
+            return None;
+        }
         let mut workers = set_health.workers();
         let recipients = set_health.recipients();
         let affordable_bytes = set_health.affordable_bytes(&recipients, workers.len());
