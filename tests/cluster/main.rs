@@ -43,6 +43,7 @@ mod monitoring;
 mod multipart;
 mod objects;
 mod odd_requests;
+mod old_directories;
 mod operations;
 mod order;
 mod outages;
