@@ -166,9 +166,12 @@ A second, of 12,582 seeds from 1,000,000 upwards, found one stall, and no loss o
 6,340 chose their own shapes. One set had 3 servers in 1,800, 5 in 1,800, 9 in 360 and 25 in 72. 1,020 ran with `--drives`, 510 with `--fill`, and 680 with
 `--defer-frees --spoil-tables`. Each of the four new schedules also passed 200 seeds that all began with it.
 
-That stall is not fixed, and its cause is not confirmed. It is seed 1903158 at `dcdae208`: three sets of 25 restart, each with 12 servers that have gray faults. The election takes 10 s.
-For the next 10 s, nearly every put through a voter fails with `too few servers answered in time`. That run has a request timeout of 1 s, a window of one pack and packs of 64 bytes,
-so a gateway's three puts make six packs in a row. We suspect that each waits half a timeout for servers that ping but are slow, while the budget for hedging is still empty.
+That stall was seed 1903158 at `dcdae208`, and [is fixed](bug-straggler-wait-outlasts-attempt.md). With only that fix, switched on for the final restart, the run is the same
+until the first pack after the election is covered. The gateway that had stalled then takes its writes within 11 s of the restart.
+
+A third sweep, of 7,884 seeds from 3,000,000 upwards, ran 5,516 at `7cc69b98` and 2,368 at `6c34f04f`, and found no loss or wrong answer. 3,720 chose their own shapes. One set had 3 servers in 1,400,
+5 in 1,100, 9 in 200 and 25 in 44. 720 ran with `--drives`, 300 with `--fill`, and 400 with `--defer-frees --spoil-tables`. One stalled, and has not been traced: in seed 3501401 with `--fill` at `6c34f04f`,
+the simulator gave up waiting for a server to recover.
 
 An older stall had been left untraced: seed 1 with `--drives`, at `a9eb62ac`. Two clients' uploads had each other refused in turn, which is [a bug that was fixed](bug-bulk-uploads-refuse-each-other.md)
 in `5e17623b`. With only that commit's changes to the server, the run is the same up to the first such refusal, and then passes.
