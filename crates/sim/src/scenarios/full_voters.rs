@@ -10,7 +10,7 @@ use shardwright_node::Settings;
 
 use super::lasting::{self, follower};
 use super::snapshots::put;
-use super::until;
+use super::{expect_failure, until};
 use crate::check;
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
@@ -144,23 +144,33 @@ fn a_voter_with_no_room_for_a_snapshot_catches_up_once_deletes_have_shrunk_the_i
     });
 }
 
+/// Fills voters with a tiny reserve, and deletes all the keys, so many at once.
+async fn writes_resume_after_deletes(cluster: Arc<Cluster>, at_once: usize) {
+    const RESERVE_BYTES: u64 = 512 << 10;
+    // The size of the index's tables depends on that of the disk when they are written.
+    cluster.ids().for_each(|id| cluster.limit_disk(id, 8 * RESERVE_BYTES));
+    let (late, mut keys) = strand(&cluster).await;
+    cluster.limit_disk(late, 0);
+    let others = Vec::from_iter(cluster.ids().filter(|&id| id != late));
+    keys.extend(put_keys(&cluster, others[0], 240).await);
+    fill_into_the_reserve(&cluster, &others, RESERVE_BYTES).await;
+    for few in keys.chunks(at_once) {
+        delete_all(&cluster, few.to_vec()).await;
+    }
+    check::serves(&cluster, &others).await;
+    assert!(cluster.own_status(late).expect("it runs").waits_for_room.is_some());
+}
+
 #[test]
 fn deletes_alone_let_writes_resume_beside_a_voter_that_has_no_room_to_catch_up() {
-    lasting::run(3, short_log(), |cluster| async move {
-        const RESERVE_BYTES: u64 = 512 << 10;
-        // The size of the index's tables depends on that of the disk when they are written.
-        cluster.ids().for_each(|id| cluster.limit_disk(id, 8 * RESERVE_BYTES));
-        let (late, mut keys) = strand(&cluster).await;
-        cluster.limit_disk(late, 0);
-        let others = Vec::from_iter(cluster.ids().filter(|&id| id != late));
-        keys.extend(put_keys(&cluster, others[0], 240).await);
-        fill_into_the_reserve(&cluster, &others, RESERVE_BYTES).await;
-        // All at once, they would make a record that is a quarter of this tiny reserve.
-        for few in keys.chunks(3) {
-            delete_all(&cluster, few.to_vec()).await;
-        }
-        check::serves(&cluster, &others).await;
-        assert!(cluster.own_status(late).expect("it runs").waits_for_room.is_some());
+    lasting::run(3, short_log(), |cluster| writes_resume_after_deletes(cluster, 3));
+}
+
+/// They make a record that is a quarter of the reserve.
+#[test]
+fn writes_resume_after_many_deletes_at_once_however_small_the_reserve() {
+    expect_failure("deletes-outgrow-tiny-reserve", "waits for room for a checkpoint", || {
+        lasting::run_on_sizes(&[(3, 1)], short_log(), |it| writes_resume_after_deletes(it, 120))
     });
 }
 
