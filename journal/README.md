@@ -95,8 +95,8 @@ In this order, they explain why the system is as it is.
 Each file says how a bug showed, what caused it, how it was fixed, what that cost, and which test shows it. Those that are still open are in
 the README's [known issues](../README.md#known-issues).
 
-Together, the fixes since `678a4b7` cost little on a fast network. On one machine with 25 servers at 450 MB/s, the medians of three runs of each were 43.8 rather than 42.6 CPU-seconds per GB, with the same memory.
-The median put took 74 rather than 67 ms, and p99 went from 215 to 227 ms for puts and from 87 to 77 ms for gets. One run of each missed the limits while the host was noisy.
+Together, the fixes since `678a4b7` cost little on a fast network. On one machine with 25 servers at 450 MB/s, the medians of three runs of each were 42.9 rather than 41.7 CPU-seconds per GB, with the same memory.
+The median put took 70 rather than 67 ms, and p99 went from 232 to 206 ms for puts and from 82 to 67 ms for gets, which is within the noise. That was at `8427ad84`.
 Every write now takes one more round trip, in which the leader confirms its lead. That costs more where servers are far apart. The highest rate was not measured again.
 
 **Lost or altered data**
