@@ -170,8 +170,9 @@ That stall was seed 1903158 at `dcdae208`, and [is fixed](bug-straggler-wait-out
 until the first pack after the election is covered. The gateway that had stalled then takes its writes within 11 s of the restart.
 
 A third sweep, of 7,884 seeds from 3,000,000 upwards, ran 5,516 at `7cc69b98` and 2,368 at `6c34f04f`, and found no loss or wrong answer. 3,720 chose their own shapes. One set had 3 servers in 1,400,
-5 in 1,100, 9 in 200 and 25 in 44. 720 ran with `--drives`, 300 with `--fill`, and 400 with `--defer-frees --spoil-tables`. One stalled, and has not been traced: in seed 3501401 with `--fill` at `6c34f04f`,
-the simulator gave up waiting for a server to recover.
+5 in 1,100, 9 in 200 and 25 in 44. 720 ran with `--drives`, 300 with `--fill`, and 400 with `--defer-frees --spoil-tables`. One stalled: in seed 3501401 with `--fill` at `6c34f04f`,
+a voter that was wiped while all were full had no room to repair its last share, and said so. Its index was 9% larger than the others', which [the runbook](../docs/operations.md#the-voters-are-full) allows for and the schedule does not.
+It had written a whole inventory of its tables, where they had kept old and smaller ones. With that much more room the seed passes. The schedule has not been corrected.
 
 An older stall had been left untraced: seed 1 with `--drives`, at `a9eb62ac`. Two clients' uploads had each other refused in turn, which is [a bug that was fixed](bug-bulk-uploads-refuse-each-other.md)
 in `5e17623b`. With only that commit's changes to the server, the run is the same up to the first such refusal, and then passes.
