@@ -2,8 +2,8 @@
 
 Three checks in a row passed while data could be lost, because they lacked the right request or fault. So [the promises](../tests/blackbox/PROMISES.md) were listed afresh and frozen, and the black-box
 checker gained conditional reads and 27 [drills](../tests/blackbox/PROMISES.md#drills), by someone who wrote none of the server. Another 16 drills came later. This entry has what it found, with every server as its own process.
-All runs were on four to eight cores of a very busy machine, so the load was light. `678a4b7`, `ef2b930`, `286cfd6` and `a704e79` were release builds, and those between had assertions on.
-[The latest check](#the-check-of-a704e79) comes last.
+All runs were on four to eight cores of a very busy machine, so the load was light. `678a4b7`, `ef2b930`, `286cfd6`, `a704e79` and `1255b2b` were release builds, and those between had assertions on.
+[The latest check](#the-check-of-1255b2b) comes last.
 
 ## Random faults
 
@@ -287,3 +287,44 @@ The nine were found in the same build by reading it, and were not repeated here.
 | [A mount between drives](bug-bind-mount-between-drives.md), and [a drive that was refilled as it retired](bug-refilled-while-marked-retired.md) | P8 |
 | [The mirror followed a resumed source](bug-mirror-resumed-source.md) | R4 |
 | [A copy onto itself undid a write](bug-copy-onto-itself-undoes-write.md) | B1, again |
+
+## The check of `1255b2b`
+
+Every seed was new, and each run was made once, on eight cores of a busy machine. No run lost data, and none found a new bug.
+
+| checker | seed | servers | faults | requests | violations |
+|---|---|---|---|---|---|
+| `run` | 7401 | 25, with drives and 12 down | those of seed 4102, by the same command; it settled at 1.984 times its 2.8 GB | 129,850 | none |
+| the second recorder | 7403 | 3 in each of 3 sets, with sets added and drained | wrong clocks, kills, pauses, old and empty disks, rot, one-way and lossy links, over F down | 41,520 | none |
+| the 43 drills | 7402 | 3 or 5 in a set | | 218,207 | O12, [as known](bug-recovery-reuses-positions.md) |
+| by hand | | 3 | a fork, twice, from an old disk image while another voter was down | 1,274 | none |
+| by hand | | 25, with no caches | 11 shares of one value miscoded in the same bit | under 100 | B1 D5, [as known](bug-many-miscoded-shares-of-one-pack.md) |
+
+When the two sides of a fork met, all three voters halted and said `diverged`. They served nothing, before or after a restart. The runbook kept the lone voter's side once and the other side once, and each time all 50 of its values were read back.
+The miscoded value still gets 503, but `status` now has a `PROBLEM` and is not `settled`, `lost` lists the key, and `--wait-up` fails.
+
+The same 254 core tests of ceph/s3-tests pass as before. Of the 74 cases that first showed the bugs, 73 passed. In the other, a server ran beside its clone, one of them stopped, and `--wait-up` never succeeded.
+That is [the case that passes only if the clone stops](#the-check-of-286cfd6). It does not say which did, so its schedule was run again with a look inside. The clone survived, and the servers' states were the same, because no voter could dial it.
+A second after the known address was forwarded to it, `--wait-up` succeeded, and the loss of another disk then lost none of 1,503 objects.
+
+A promise that a known issue breaks counts as broken. These runs broke only B1, D5 and O12.
+
+| verdict | count | promises |
+|---|---|---|
+| held | 106 | all others; P12 only for unknown versions |
+| **broken** | 20 | B1 B2 B3 B5 B7 B10 D4 D5 D10 C1 O1 O2 O12 A3 A8 K2 M1 S14 R1 R2 |
+| not checked | 7 | D13 P11 I1 I2 I3 I4 I5; their runs were not repeated |
+
+| bug | promises |
+|---|---|
+| [A server that goes back for a moment](bug-brief-resumption-forks.md) | B1 B2 B3 B7 B10 D4 C1 O1 O2 A3 M1 |
+| [Many miscoded shares](bug-many-miscoded-shares-of-one-pack.md) | B1 D5 |
+| [A cluster that is restored around its shares](bug-restored-around-shares.md) | D10 |
+| [A given-up voter returns early](bug-given-up-voter-returns-early.md) | A3 |
+| [Many deletes with a tiny reserve](bug-deletes-outgrow-tiny-reserve.md) | A8 |
+| [A recovery reuses positions](bug-recovery-reuses-positions.md) | O12 |
+| [Another store's very late write](bug-mirror-complete-before-late-write.md) | R1 R2 |
+| [A balancer drops pipelined writes](bug-balancer-drops-pipelined-writes.md) | S14 |
+| [Long keys with four down](bug-long-keys-with-four-down.md) | B5 K2 |
+
+O6, S3, S13, X1, X10, X15, P8 and R4 hold again, but these runs never met the bugs that broke them. For those bugs, as for the others that were fixed since `a704e79`, the evidence is each fix's own test.
