@@ -55,6 +55,11 @@ async fn check_old_data(client: &Client) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_directories_of_the_previous_release_are_adopted_with_all_that_they_hold() {
+    directories_are_adopted(9).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_directories_of_the_first_release_with_labels_are_adopted_with_all_that_they_hold() {
     directories_are_adopted(8).await;
 }
 
@@ -79,7 +84,7 @@ async fn directories_are_adopted(version: u8) {
     cluster.settled().await;
     cluster.kill(&cluster.all());
     let disk = OsDisk::open(cluster.data_dir(1)).unwrap();
-    assert_eq!(note::load(&disk, cluster.owner(1), "version"), Ok(Some(9u8)));
+    assert_eq!(note::load(&disk, cluster.owner(1), "version"), Ok(Some(10u8)));
     drop(disk);
     cluster.wipe(&[0, 3]);
     cluster.start(&cluster.all());

@@ -29,7 +29,7 @@ use crate::holder::label::Unlabelled;
 
 pub(super) const IDENTITY: &str = "identity";
 /// The directory's format version. It is raised whenever any stored format or rule changes.
-const VERSION: u8 = 9;
+const VERSION: u8 = 10;
 /// A directory of this version or a later one is read too, and is marked as [`VERSION`] at its first
 /// start. Only this one has no label on its shares.
 const OLDEST_VERSION: u8 = 7;
