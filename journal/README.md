@@ -156,6 +156,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [`rm` with an empty key deleted the bucket](bug-rm-of-empty-key-deletes-bucket.md)
 - [A virtual host with a final dot wrote to another bucket, or deleted one](bug-host-with-final-dot.md)
 - [An append or a part that stated no length was stored as empty](bug-unsized-append-is-empty.md)
+- [Behind HAProxy, an upload that was cut short was stored as if whole](bug-haproxy-completes-cut-upload.md)
 - [A bulk delete, a part or an append ignored its lease](bug-lease-ignored.md)
 - [In HTTP/1.0, a read of the log that had failed looked whole](bug-cut-log-looks-whole.md)
 - [A copy dropped all but the first line of a condition on its source](bug-second-source-condition-dropped.md)
@@ -240,6 +241,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [After a pause, an encoder's older playlist replaced a newer one](bug-encoder-writes-reordered.md)
 - [An encoder's pipelined writes were dropped when it hung up](bug-pipelined-writes-dropped.md)
 - [HAProxy made no second attempt for an encoder that hung up at once](bug-haproxy-skips-retry.md)
+- [Behind HAProxy, an object with many headers could not be read](bug-haproxy-refuses-many-headers.md)
 - [A balancer drops an encoder's pipelined writes when it hangs up](bug-balancer-drops-pipelined-writes.md) (open)
 - [After nginx's clock was set back, it got writes on reused connections refused](bug-nginx-clock-set-back.md)
 - [A graceful stop cut a few requests](bug-requests-cut-by-a-stop.md)

@@ -12,3 +12,5 @@ A delay before forwarding, and leaving out `abortonclose`, had made little diffe
 An abstract socket would be simpler, but with one HAProxy 2.6.12 crashed when it was reloaded with `-sf`.
 
 **Test.** `only_reads_and_encoders_writes_are_sent_twice` again demands the second attempt, now for each of 200 such writes.
+
+**A bug that the fix caused.** [An upload that was cut short was stored](bug-haproxy-completes-cut-upload.md).

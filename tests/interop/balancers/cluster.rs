@@ -224,6 +224,12 @@ async fn signed_requests_pass_unchanged_over_https(program: Program) {
         put.signed(&up.founding_key()).trusting(up.file.ca.as_deref()).send().await;
     assert_eq!(status, 200, "{body}");
 
+    let plain = Request::new("PUT", &format!("https://{}/{BUCKET}/tagged", balancer.address));
+    let tagged = (0..200).fold(plain, |put, number| put.header(&format!("x-amz-meta-{number}: x")));
+    let tagged = tagged.chunked("x").signed(&up.founding_key()).trusting(up.file.ca.as_deref());
+    assert_eq!(tagged.send().await.0, 200);
+    assert_eq!(client.get(BUCKET, "tagged").await.unwrap().unwrap().bytes, "x");
+
     // A follower of the log gets each line at once, not when a buffer is full.
     let position = client.append("first").await.unwrap();
     let mut tail = client.tail(position, false);

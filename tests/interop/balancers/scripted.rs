@@ -22,6 +22,7 @@ const SIGNATURE: &str = "Authorization: AWS4-HMAC-SHA256 Credential=key";
 with_each_program!(
     a_key_has_one_server_and_a_crowd_is_spread,
     only_reads_and_encoders_writes_are_sent_twice,
+    a_write_that_is_cut_short_reaches_no_server_as_a_whole_one,
     a_write_that_no_server_has_received_goes_to_another,
     a_server_that_cannot_serve_is_left_out,
     pipelined_writes_are_passed_on_though_their_encoder_has_hung_up,
@@ -263,6 +264,23 @@ async fn pipelined_writes_are_passed_on_though_their_encoder_has_hung_up(program
     eventually("the first write", async || have_arrived(1).await).await;
     let verdict = within(Duration::from_secs(3), async || have_arrived(WRITES).await).await;
     expect_failure("balancer-drops-pipelined-writes", verdict);
+}
+
+async fn a_write_that_is_cut_short_reaches_no_server_as_a_whole_one(program: Program) {
+    let stage = Stage::new(program, &[]).await;
+    let head = format!("PUT /b/cut HTTP/1.1\r\nhost: h\r\ntransfer-encoding: chunked\r\n{TOKEN}");
+    // The larger does not fit in HAProxy's buffer, so it is passed on before it has ended.
+    for bytes in [KIB, 3000 * KIB].repeat(10) {
+        let mut encoder = TcpStream::connect(&stage.balancer.address).await.unwrap();
+        let start = format!("{head}\r\n\r\n{bytes:x}\r\n{}\r\n", "x".repeat(bytes));
+        encoder.write_all(start.as_bytes()).await.unwrap();
+        sleep(Duration::from_millis(50)).await;
+        encoder.shutdown().await.unwrap();
+        _ = encoder.read_to_end(&mut Vec::new()).await;
+    }
+    let whole = stage.request("PUT", "/b/whole").header(TOKEN).chunked(vec![b'x'; 3000 * KIB]);
+    assert_eq!(whole.send().await.0, 200);
+    assert_eq!(stage.servers_of("/b/cut"), [0; 0]);
 }
 
 async fn a_write_that_no_server_has_received_goes_to_another(program: Program) {
