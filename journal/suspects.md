@@ -143,4 +143,4 @@ Every answer was checked against the log, and none was wrong. No link was cut, a
 | `put` fails without saying that it may have happened, or `get` leaves a wrong file. | Not in 514 puts and 1,524 gets. No get failed. |
 | A trim makes a follower skip. | The bound is checked in the same state that a page is read from. By reading. |
 | Keys, tokens or a bucket's settings are changed from a stale copy. | The state machine decides each, and checks its author again. No command reads a setting in order to write it back. By reading. |
-| An unknown sub-resource, a `versionId` or an odd path reaches a more destructive operation. | No further one was found, by reading. A parameter that S3 does not know is still ignored if it has a value, so `DELETE /bucket/key?uploadid=1` deletes the object. |
+| An unknown sub-resource, a `versionId` or an odd path reaches a more destructive operation. | No further one was found, by reading. A later search found [misspelt parameters](bug-misspelt-parameter-widens-write.md). |

@@ -7,6 +7,7 @@
 use std::borrow::Cow;
 use std::str::FromStr;
 
+use hyper::Method;
 use hyper::http::request::Parts;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str};
 use s3s::{S3Result, s3_error};
@@ -103,6 +104,9 @@ const LISTING: &[&str] = &[
     "version-id-marker",
 ];
 
+/// These are headers. A write that had one in its query would lose its condition.
+const CONDITIONS: &[&str] = &["if-match", "if-none-match"];
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Role {
     /// The parameter changes what the request means, so an operation that does not know it is
@@ -115,7 +119,8 @@ enum Role {
 }
 
 impl Role {
-    fn of(name: &str, value: &str, (bucket, key): (&str, &str), reads: bool) -> Role {
+    fn of(name: &str, value: &str, (bucket, key): (&str, &str), head: &Parts) -> Role {
+        let reads = head::reads(head);
         let (subresources, arguments) = match key {
             "" => (BUCKET_SUBRESOURCES, LISTING),
             _ => (OBJECT_SUBRESOURCES, PART_LISTING),
@@ -130,14 +135,28 @@ impl Role {
             _ if subresources.contains(&name) => Role::Selector,
             // Without its key, the abort of an upload would otherwise delete the bucket.
             _ if OBJECT_SUBRESOURCES.contains(&name) => Role::Selector,
+            // `DELETE /bucket?prefix=live/` does not mean the bucket itself.
+            _ if head.method == Method::DELETE && LISTING.contains(&name) => Role::Selector,
             _ if arguments.contains(&name) => Role::Argument,
             _ if reads && !key.is_empty() && name.starts_with("response-") => Role::Selector,
             // S3 names each new operation by a parameter without a value. If that were ignored,
             // `DELETE /bucket?newSetting` would delete the bucket.
             _ if !reads && value.is_empty() => Role::Selector,
+            // With `uploadid` ignored, an abort would delete the object, and a part would replace it.
+            _ if !reads && resembles(name, &[subresources, OBJECT_SUBRESOURCES, CONDITIONS]) => {
+                Role::Selector
+            }
             _ => Role::Foreign,
         }
     }
+}
+
+/// Whether a name differs from one in these lists only in case and punctuation.
+fn resembles(name: &str, lists: &[&[&str]]) -> bool {
+    fn letters(name: &str) -> impl Iterator<Item = u8> {
+        name.bytes().filter(u8::is_ascii_alphanumeric).map(|byte| byte.to_ascii_lowercase())
+    }
+    lists.iter().copied().flatten().any(|known| letters(known).eq(letters(name)))
 }
 
 struct Parameter<'a> {
@@ -157,7 +176,7 @@ impl<'a> Query<'a> {
             let Some((name, value)) = form_urlencoded::parse(raw.as_bytes()).next() else {
                 continue;
             };
-            let role = Role::of(&name, &value, target, head::reads(head));
+            let role = Role::of(&name, &value, target, head);
             if role != Role::Foreign || is_header(&name) {
                 decode(raw)?;
             }

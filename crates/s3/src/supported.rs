@@ -17,7 +17,7 @@ use crate::head::RESERVED;
 use crate::multipart::Verb;
 use crate::query::Query;
 use crate::reply::error::custom;
-use crate::request::{Request, copy_source};
+use crate::request::{COPY_SOURCE, Request, copy_source};
 use crate::version::check_version;
 
 /// The prefixes of the headers that request an S3 feature. A request with one is refused unless its
@@ -92,6 +92,7 @@ impl Operation {
         if let Some(name) = query.beyond(parameters) {
             return Err(s3_error!(NotImplemented, "the parameter {name:?} is not supported here"));
         }
+        check_named_operation(request)?;
         check_version(query.get("versionId"))?;
         if !request.reads() && !operation.takes_lease() && headers.contains_key(LEASE_HEADER) {
             return Err(s3_error!(NotImplemented, "this write cannot have a lease"));
@@ -162,6 +163,29 @@ impl Operation {
             _ => !FEATURE_HEADERS.iter().any(|prefix| header.starts_with(prefix)),
         }
     }
+}
+
+/// Some SDKs name the operation in `x-id`, and send it even if its caller has left out an argument. It
+/// would then be routed to another: an abort with no `uploadId` would delete the object.
+fn check_named_operation(Request { head, key, query, .. }: &Request) -> S3Result<()> {
+    let Some((_, name)) = query.as_sent().find(|(name, _)| *name == "x-id") else { return Ok(()) };
+    let (needs_upload, needs_source) = match name {
+        "GetObject" | "PutObject" | "DeleteObject" => (false, false),
+        "UploadPart" | "ListParts" | "AbortMultipartUpload" => (true, false),
+        "CopyObject" => (false, true),
+        "UploadPartCopy" => (true, true),
+        _ => return Ok(()),
+    };
+    let missing = if key.is_empty() {
+        "a key"
+    } else if needs_upload && !query.has("uploadId") {
+        "an uploadId"
+    } else if needs_source && !head.headers.contains_key(COPY_SOURCE) {
+        COPY_SOURCE
+    } else {
+        return Ok(());
+    };
+    Err(s3_error!(InvalidRequest, "{name} needs {missing}"))
 }
 
 /// An operation and the subresources that it understands.

@@ -77,6 +77,48 @@ fn a_request_about_an_object_that_lacks_its_key_leaves_the_bucket_alone() {
 }
 
 #[test]
+fn a_write_whose_parameter_is_misspelt_changes_nothing() {
+    let server = open_bucket();
+    server.send(request("PUT /tub")).expect(200);
+    for line in [
+        "DELETE /pail/a?uploadid=0000000000000001",
+        "DELETE /pail/a?VersionId=3",
+        "DELETE /pail/a?If-Match=0123",
+        "PUT /pail/a?part_number=1&upload_id=0000000000000001",
+        "PUT /pail/a?ACL=private",
+        "PUT /pail/a?if-none-match=%2A",
+        "DELETE /tub?Lifecycle=1",
+        "DELETE /tub?prefix=live%2F",
+    ] {
+        server.refuses(request(line), 501, "NotImplemented");
+    }
+    assert_eq!(server.send(request("GET /pail/a?uploadid=1")).expect(200).text(), "value");
+}
+
+/// The JavaScript SDK sends these if an argument is `undefined` or empty.
+#[test]
+fn an_operation_that_lacks_an_argument_is_not_taken_for_another() {
+    let server = open_bucket();
+    server.send(request("PUT /tub")).expect(200);
+    for line in [
+        "DELETE /pail/a?x-id=AbortMultipartUpload",
+        "PUT /pail/a?x-id=UploadPart",
+        "PUT /pail/a?x-id=CopyObject",
+        "PUT /pail/a?partNumber=1&uploadId=0000000000000001&x-id=UploadPartCopy",
+        "GET /pail/a?x-id=ListParts",
+        "GET /pail/?x-id=GetObject",
+        "DELETE /tub/?x-id=DeleteObject",
+    ] {
+        server.refuses(request(line), 400, "InvalidRequest");
+    }
+    let copy = |line| request(line).header("x-amz-copy-source", "pail/a");
+    server.refuses(copy("PUT /pail/b?x-id=UploadPartCopy"), 400, "InvalidRequest");
+    server.send(copy("PUT /pail/b?x-id=CopyObject")).expect(200);
+    assert_eq!(server.send(request("GET /pail/b?x-id=GetObject")).expect(200).text(), "value");
+    server.send(request("DELETE /pail/b?x-id=DeleteObject")).expect(204);
+}
+
+#[test]
 fn a_virtual_host_that_ends_with_a_dot_still_names_its_bucket() {
     let server = Server::start();
     server.send(request("PUT /tub")).expect(200);
