@@ -157,6 +157,9 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A virtual host with a final dot wrote to another bucket, or deleted one](bug-host-with-final-dot.md)
 - [An append or a part that stated no length was stored as empty](bug-unsized-append-is-empty.md)
 - [Behind HAProxy, an upload that was cut short was stored as if whole](bug-haproxy-completes-cut-upload.md)
+- [An abort without its upload's id deleted the object, and a copy without its source emptied it](bug-missing-argument-changes-operation.md)
+- [A misspelt parameter made an abort a delete, and a part an overwrite](bug-misspelt-parameter-widens-write.md)
+- [The library stored a pipe or a device as an empty value](bug-library-sends-unsized-file-as-empty.md)
 - [A bulk delete, a part or an append ignored its lease](bug-lease-ignored.md)
 - [In HTTP/1.0, a read of the log that had failed looked whole](bug-cut-log-looks-whole.md)
 - [A copy dropped all but the first line of a condition on its source](bug-second-source-condition-dropped.md)

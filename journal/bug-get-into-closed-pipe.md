@@ -4,8 +4,8 @@
 
 **Cause.** A closed pipe was never an error, for the sake of `shardwright ls | head`.
 
-**Fix.** It is an error if the pipe was named as the file to write. A closed standard output is still none: its reader is in the pipeline, and has a status of its own.
+**Fix.** It is an error if a value did not all get through. At first that excused standard output, which hid the same failure in `get video/a > >(gzip > a.gz)`. It now goes for `log get` too, and for the secret of a new key or token. Listings are still excused.
 
-**Cost.** None.
+**Cost.** `shardwright get video/a | head` exits with 1, as curl does.
 
-**Test.** `a_get_into_a_named_pipe_fails_if_its_reader_goes_away`.
+**Tests.** `a_get_into_a_named_pipe_fails_if_its_reader_goes_away` and `a_value_or_a_secret_that_nobody_reads_is_a_failure_but_a_listing_is_none`.

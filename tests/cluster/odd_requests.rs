@@ -1,13 +1,16 @@
 //! Unusual keys, conditions and files get the right answer, or a refusal that changes nothing.
 
 use std::fs;
+use std::net::Shutdown;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::symlink;
+use std::os::unix::net::UnixStream;
 use std::process::Command;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 
-use crate::harness::{BUCKET, Cluster, Request, fails, shardwright, succeeds};
+use crate::harness::{BUCKET, Cluster, Process, Request, fails, shardwright, succeeds};
 
 fn request(cluster: &Cluster, method: &str, rest: &str) -> Request {
     Request::new(method, &format!("http://{}/{BUCKET}{rest}", cluster.endpoint(0)))
@@ -140,6 +143,25 @@ async fn a_get_into_a_named_pipe_fails_if_its_reader_goes_away() {
     std::thread::spawn(move || drop(fs::File::open(pipe)));
     let complaint = fails(&mut client(&cluster, &format!("get {BUCKET}/key pipe"))).await;
     assert!(complaint.contains("did not get it all"), "{complaint}");
+}
+
+#[tokio::test]
+async fn a_value_or_a_secret_that_nobody_reads_is_a_failure_but_a_listing_is_none() {
+    let cluster = Cluster::new(1).await;
+    let written = cluster.client().put(BUCKET, "key", "frames").await.unwrap();
+    for (arguments, code) in [
+        (format!("get {BUCKET}/key"), 1),
+        (format!("log get {}", written.position.unwrap()), 1),
+        ("key create --right read".into(), 1),
+        (format!("ls {BUCKET}"), 0),
+    ] {
+        // Unlike a pipe, this is closed even if another test's child has inherited its other end.
+        let (output, _other_end) = UnixStream::pair().unwrap();
+        output.shutdown(Shutdown::Write).unwrap();
+        let mut command = client(&cluster, &arguments);
+        let status = Process::spawn(command.stdout(OwnedFd::from(output))).exit().await;
+        assert_eq!(status.code(), Some(code), "{arguments}");
+    }
 }
 
 #[tokio::test]

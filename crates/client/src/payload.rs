@@ -63,6 +63,9 @@ impl Payload {
         size: u64,
         on_sent: OnSent,
     ) -> io::Result<Payload> {
+        if size == 0 && file.read_at(&mut [0], start)? > 0 {
+            return Err(io::Error::other("it has no size but is not empty, so read it first"));
+        }
         let mut hasher = Sha256::new();
         for offset in (0..size).step_by(CHUNK_BYTES as usize) {
             hasher.update(read_chunk(&file, start + offset, start + size)?);

@@ -168,6 +168,20 @@ async fn no_write_is_spent_on_a_paused_server() {
 }
 
 #[tokio::test]
+async fn a_file_whose_size_says_nothing_is_not_sent_as_empty() {
+    let servers = Servers::start([answer(200, "")]).await;
+    let client = servers.client();
+    let put = async |file| client.put_file("b", "k", file, Default::default(), drop).await;
+    let endless = || std::fs::File::open("/dev/zero").unwrap();
+    let (pipe, _writer) = std::io::pipe().unwrap();
+    for file in [endless(), std::os::fd::OwnedFd::from(pipe).into()] {
+        assert!(matches!(put(file).await, Err(Error::Invalid(_))));
+    }
+    assert!(Payload::file(endless()).is_err());
+    put(tempfile::tempfile().unwrap()).await.unwrap();
+}
+
+#[tokio::test]
 async fn an_append_is_repeated_elsewhere_with_the_same_key_and_the_whole_file() {
     let contents: Vec<u8> = (0..700_000u32).map(|index| (index % 251) as u8).collect();
     let mut file = tempfile::tempfile().unwrap();

@@ -4,7 +4,7 @@
 use std::io::{self, IsTerminal, Write};
 use std::time::UNIX_EPOCH;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{Args, Subcommand, ValueEnum};
 use shardwright_client::{
     CredentialKind, Grant, IssuedCredential, ListedCredential, NewCredential, Right, Secret,
@@ -12,7 +12,7 @@ use shardwright_client::{
 };
 
 use super::connect::{Connect, Connected, write_failed};
-use super::units;
+use super::{streams, units};
 use crate::terminal::{printable, printable_lines};
 
 pub type Key = Connected<KeyAction>;
@@ -186,12 +186,14 @@ impl<New: Args + Into<NewCredential>> Action<New> {
             Action::Create(new) => {
                 let made = client.create_credential(&new.into()).await.map_err(write_failed)?;
                 let (id, secret) = (made.id, made.secret.0);
-                match kind {
+                let text = match kind {
                     CredentialKind::Key => {
-                        writeln!(out, "AWS_ACCESS_KEY_ID={id}\nAWS_SECRET_ACCESS_KEY={secret}")?
+                        format!("AWS_ACCESS_KEY_ID={id}\nAWS_SECRET_ACCESS_KEY={secret}\n")
                     }
-                    CredentialKind::Token => writeln!(out, "{secret}")?,
-                }
+                    CredentialKind::Token => secret + "\n",
+                };
+                streams::print_whole(text.as_bytes())
+                    .with_context(|| format!("{id} was created, but its secret is lost"))?;
                 eprintln!("Its id is {id}. The secret will not be shown again.");
             }
             Action::List { json } => {

@@ -91,7 +91,7 @@ impl Log {
                 writeln!(out, "{}", appended.map_err(write_failed)?)?;
             }
             Action::Read { from, limit, view } => read(&client, from, limit, &view).await?,
-            Action::Get { position } => out.write_all(&client.value_at(position).await?)?,
+            Action::Get { position } => streams::print_whole(&client.value_at(position).await?)?,
             Action::Tail { from, view } => tail(&client, from, &view).await?,
             Action::Trim { before } => {
                 let before = before.min(client.log_end().await? + 1);

@@ -1,11 +1,12 @@
 //! Where values come from and go to: files, or standard input and output (written `-`).
 
+use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, IsTerminal, Read, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Error, Result, anyhow};
 use indicatif::ProgressBar;
 use shardwright_client::{Payload, Reader};
 
@@ -13,6 +14,7 @@ use crate::progress::byte_bar;
 
 /// As many as Linux follows.
 const MAX_LINKS: usize = 40;
+const STDOUT: &str = "standard output";
 
 /// The contents of a file or of standard input, however large.
 pub fn payload(path: Option<&Path>) -> Result<Payload> {
@@ -47,15 +49,16 @@ fn spool(mut pipe: impl Read) -> io::Result<File> {
 pub async fn save(reader: Reader, bytes: u64, path: Option<&Path>) -> Result<()> {
     let is_on_screen = named(path).is_none() && io::stdout().is_terminal();
     let bar = if is_on_screen { ProgressBar::hidden() } else { byte_bar("Fetching", bytes) };
-    let Some(path) = named(path) else { return copy(reader, bar.wrap_write(io::stdout())).await };
+    let Some(path) = named(path) else {
+        return copy(reader, bar.wrap_write(io::stdout())).await.map_err(incomplete(STDOUT));
+    };
     let cannot = || format!("cannot write {}", path.display());
     let path = &behind_links(path);
     let existing = fs::symlink_metadata(path).ok();
     if existing.as_ref().is_some_and(|existing| !existing.is_file()) {
         // A device, a pipe or an open descriptor must be written through, not replaced.
         let copied = copy(reader, bar.wrap_write(File::create(path).with_context(cannot)?)).await;
-        // This is only text, since a closed pipe would otherwise be excused as standard output's.
-        return copied.map_err(|why| anyhow!("{} did not get it all: {why:#}", path.display()));
+        return copied.map_err(incomplete(path.display()));
     }
     let permissions = existing.map_or(fs::Permissions::from_mode(0o666), |file| file.permissions());
     let dir = path.parent().unwrap_or(Path::new("."));
@@ -64,6 +67,17 @@ pub async fn save(reader: Reader, bytes: u64, path: Option<&Path>) -> Result<()>
     copy(reader, bar.wrap_write(&mut partial)).await?;
     partial.persist(path).with_context(cannot)?;
     Ok(())
+}
+
+/// Prints something that is of no use in part, or that cannot be had again.
+pub fn print_whole(bytes: &[u8]) -> Result<()> {
+    let printed = io::stdout().write_all(bytes).and_then(|()| io::stdout().flush());
+    printed.map_err(|why| incomplete(STDOUT)(why.into()))
+}
+
+/// This keeps only an error's text, since a closed pipe would otherwise be excused, as for a listing.
+fn incomplete(output: impl Display) -> impl FnOnce(Error) -> Error {
+    move |why| anyhow!("{output} did not get it all: {why:#}")
 }
 
 /// The name that a chain of symbolic links leads to, whether or not it exists. A link in `/proc`,
