@@ -193,6 +193,12 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [The restore did nothing for a cluster whose disks were old copies](bug-restore-after-old-disks.md)
 - [The restore trusted the lines that a recovery had been in doubt about](bug-restore-trusts-doubtful-lines.md)
 - [The restore guessed from the copy what the mirror had done](bug-restore-guesses-from-copy.md)
+- [After a recovery from another history, the restore put older values over newer ones](bug-restore-after-a-better-disk.md)
+- [The restore can miss that two histories parted before the recovery](bug-restore-misses-an-early-parting.md) (open)
+- [The restore took a lost write for an old one, if old disks had once had its value](bug-restore-repeated-value-on-old-disks.md)
+- [The restore passed over lost writes if its state had gone back too](bug-restore-trusts-old-state.md)
+- [Starting over for one bucket gave up the copies of the others](bug-mirror-starts-over-for-one-bucket.md)
+- [A bucket that was given two copies got one](bug-mirror-drops-a-second-name.md)
 - [The restore brought back a key whose delete had been trimmed from the log](bug-restore-revives-deleted.md)
 - [Objects with `café` in a header, or with 100 headers, were never backed up](bug-mirror-odd-headers.md)
 - [A key that could not be copied kept others out of the backup](bug-mirror-bad-key-holds-others.md)
@@ -281,6 +287,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [Each open download kept hundreds of KiB that no budget counted](bug-download-memory.md)
 - [Listings queued without bound, in front of the Raft log's writes](bug-abandoned-listings-stall-voters.md)
 - [The runbooks sent private keys to the wrong machines](bug-runbooks-sent-keys-to-wrong-machines.md)
+- [A rolling restart that stopped half way exited with 0](bug-rolling-restart-exits-0.md)
 - [One key's downloads took all the memory for reads](bug-read-memory-taken-by-one-key.md)
 - [One key's unread downloads got another key's reads shed](bug-reads-shed-for-another-key.md)
 

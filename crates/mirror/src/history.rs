@@ -110,7 +110,8 @@ fn answered(history: Result<History, Error>) -> Result<History> {
     }
 }
 
-async fn has_line(source: &Client, line: &LogLine) -> Result<bool> {
+/// Whether the source is known to have this line. It fails with a [`Doubt`] if it has another.
+pub async fn has_line(source: &Client, line: &LogLine) -> Result<bool> {
     let query = LogQuery { from: line.position, limit: Some(1), appends_only: false };
     match source.read_log(query).await {
         Err(Error::Refused(Refusal { oldest: Some(_), .. })) => {}

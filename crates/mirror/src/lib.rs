@@ -287,10 +287,13 @@ impl Mirror {
             let mark = stores.check_source(mark, &known, &progress).await?;
             match progress.followed {
                 Some(_) => stores.check_destination(&known)?,
-                None => stores.check_beginning(options).await?,
+                None => stores.check_beginning(options, &[]).await?,
             }
             if has_same_buckets {
                 sample::check_every_bucket(self, &self.copier(&stores)?, false).await?;
+            } else {
+                let begun = known.buckets.keys().filter_map(|bucket| known.target.copy_of(bucket));
+                stores.check_beginning(options, &Vec::from_iter(begun.map(String::as_str))).await?;
             }
             anyhow::Ok(mark)
         };

@@ -87,16 +87,17 @@ impl Stores {
         .into())
     }
 
-    /// For a mirror without progress. It fails with a [`Doubt`] if the source has been recovered
-    /// and the destination has objects, since those may be from before that.
-    pub async fn check_beginning(&self, options: &Options) -> Result<()> {
+    /// For the copies that the mirror has not `begun`. It fails with a [`Doubt`] if the source has
+    /// been recovered and one of them has objects, since those may be from before that.
+    pub async fn check_beginning(&self, options: &Options, begun: &[&str]) -> Result<()> {
         if self.source_cluster().generation == 0 {
             return Ok(());
         }
         let buckets =
             self.source.client()?.buckets().await.context("listing the source's buckets")?;
         let destination = self.destination.client()?;
-        for name in buckets.iter().filter_map(|bucket| options.copy_of(bucket)) {
+        let names = buckets.iter().filter_map(|bucket| options.copy_of(bucket));
+        for name in names.filter(|name| !begun.contains(name)) {
             if !Page::read(&destination, name, "").await.context("listing the copy")?.is_empty() {
                 return Err(Doubt(format!(
                     "{RECOVERED}, and {name} is not empty in the destination"

@@ -64,6 +64,10 @@ struct Writer {
 /// What the trail says.
 #[derive(Default)]
 pub struct Recalled {
+    /// There is a trail. The first version kept none.
+    pub is_kept: bool,
+    /// None of it has been dropped yet.
+    pub is_whole: bool,
     /// It has every value from after this position. It is 0 if there is no trail.
     pub begins_after: Position,
     /// The last write to each key: the position and ETag of its value, or none for a delete.
@@ -168,11 +172,17 @@ impl Trail {
 
     /// The last mark of earlier runs. There is none if they were of a version that took none.
     pub fn last_mark(&self) -> Result<Option<Mark>> {
+        self.last_mark_before(Position::MAX)
+    }
+
+    pub fn last_mark_before(&self, position: Position) -> Result<Option<Mark>> {
         for name in [NEWER, OLDER] {
             let bytes = if_found(fs::read(self.dir.join(name)));
             let bytes = bytes.with_context(|| self.cannot("read"))?.unwrap_or_default();
             for line in bytes.rsplit(|&byte| byte == b'\n') {
-                if let Ok(Line::Mark(mark)) = serde_json::from_slice(line) {
+                if let Ok(Line::Mark(mark)) = serde_json::from_slice(line)
+                    && mark.position < position
+                {
                     return Ok(Some(mark));
                 }
             }
@@ -200,7 +210,9 @@ impl Trail {
                     }
                 }
             }
-            io::Result::Ok(Recalled { begins_after: begins_after.unwrap_or(0), last_writes })
+            let (is_kept, begins_after) = (begins_after.is_some(), begins_after.unwrap_or(0));
+            let is_whole = is_kept && !self.dir.join(OLDER).try_exists()?;
+            io::Result::Ok(Recalled { is_kept, is_whole, begins_after, last_writes })
         };
         recall().with_context(|| self.cannot("read"))
     }

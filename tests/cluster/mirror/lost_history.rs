@@ -19,7 +19,7 @@ pub(super) fn keep_disk(cluster: &Cluster, id: usize) {
     files::copy(cluster.data_dir(id), &cluster.site.path("old-disk"));
 }
 
-fn put_disk_back(cluster: &mut Cluster, id: usize) {
+pub(super) fn put_disk_back(cluster: &mut Cluster, id: usize) {
     cluster.kill(&cluster.running());
     files::remove(cluster.data_dir(id).into());
     fs::rename(cluster.site.path("old-disk"), cluster.data_dir(id)).unwrap();

@@ -4,6 +4,7 @@ mod bad_keys;
 mod late_writes;
 mod lost_history;
 mod old_disks;
+mod other_histories;
 mod proxy;
 mod restore;
 mod stores;

@@ -252,6 +252,8 @@ async fn a_mistaken_command_does_not_harm_the_copy() {
     let complaint = fails(&mut command(&source, &copy, "mistyped")).await;
     assert!(complaint.contains("no bucket mistyped"), "{complaint}");
     assert!(fails(&mut command(&source, &source, "")).await.contains("the source itself"));
+    let twice = format!("{BUCKET}=one {BUCKET}=two --once");
+    assert!(fails(&mut command(&source, &copy, &twice)).await.contains("two copies"));
 
     let renamed = format!("{BUCKET}=backup");
     // The source is idle during this run, so the mirror has no new line by which to remember it.

@@ -168,6 +168,10 @@ async fn the_runbooks_restart_and_inspect_the_machines_that_the_cluster_has_now(
         Vec::from_iter((0..6).map(|id| format!("restart {}", machines.host(id))))
     );
 
+    // A host cannot be reached by `ssh`, although its server runs.
+    let ssh = format!("ssh() {{ [ $1 != {} ]; }}\n", machines.host(2));
+    fails(&mut machines.shell(&(ssh + printed("## Restarting and upgrading")))).await;
+
     machines.servers.clear();
     fs::remove_file(machines.site.path("systemctl")).unwrap();
     [0, 2].iter().for_each(|&id| fs::remove_dir_all(machines.machine(id)).unwrap());

@@ -1,5 +1,6 @@
 //! `mirror`: keeping buckets copied in another S3 store.
 
+use std::collections::BTreeMap;
 use std::env;
 use std::io::{self, IsTerminal, Write};
 use std::num::NonZero;
@@ -111,14 +112,17 @@ impl Mirror {
 
     fn options(&self) -> Result<Options> {
         let (endpoints, config) = self.connect.resolve()?;
-        let names = |word: &String| {
+        let mut buckets = BTreeMap::new();
+        for word in &self.buckets {
             let (bucket, copy) = word.split_once('=').unwrap_or((word, word));
-            (bucket.to_owned(), copy.to_owned())
-        };
+            if buckets.insert(bucket.to_owned(), copy.to_owned()).is_some_and(|it| it != copy) {
+                bail!("the bucket {bucket} is given two copies; each needs a mirror of its own");
+            }
+        }
         Ok(Options {
             source: Store { endpoints, config },
             destination: self.destination()?,
-            buckets: self.buckets.iter().map(names).collect(),
+            buckets,
             state_dir: self.state.clone(),
             workers: self.parallel.get().into(),
             once: self.once,

@@ -8,19 +8,23 @@
 //! Two things make the log less than it seems. A recovery undoes those of its last lines whose bytes
 //! are gone, and they may never have been committed, so that the mirror read others in their place.
 //! And a cluster whose disks are old copies has lost writes with no line to say so.
+//!
+//! Nor is the state directory taken on trust. It may be an old copy, or be of a history that parted
+//! from the cluster's before L. Where it cannot account for what the stores hold, nothing is decided.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result};
 use futures::TryStreamExt;
 use shardwright_client::{
-    Client, Error, Info, LogLine, LogQuery, Loss, LostValue, Metadata, Position, Refusal, ValueName,
+    Client, Error, Info, LogLine, LogQuery, Loss, LostValue, Mark, Metadata, Position, Refusal,
+    ValueName,
 };
 
 use crate::copier::is_same;
-use crate::history::Proof;
+use crate::history::{Proof, has_line};
 use crate::schedule::Key;
-use crate::state::{Known, Progress, generation_of};
+use crate::state::{Bucket, Known, Progress, generation_of};
 use crate::stores::{Doubt, Stores};
 use crate::trail::{Recalled, Trail};
 
@@ -49,6 +53,10 @@ pub struct Evidence {
     is_copy_older: bool,
     /// L, if the log has it.
     lost_from: Option<Position>,
+    /// The first position at which the recovered history may differ from the lost one.
+    doubtful_from: Option<Position>,
+    /// The mirror has begun to follow the cluster as it is now, so it has copied no lost write.
+    is_followed: bool,
     /// The log has every line since P.
     has_every_line: bool,
     trail: Recalled,
@@ -56,8 +64,7 @@ pub struct Evidence {
     changed: HashMap<Key, Changes>,
     /// The cluster's objects whose bytes it cannot read.
     unreadable: HashMap<Key, (Position, Loss)>,
-    /// The buckets whose copies may hold objects from before the mirror's time.
-    with_extra: BTreeSet<String>,
+    buckets: BTreeMap<String, Bucket>,
 }
 
 #[derive(Default)]
@@ -91,32 +98,36 @@ impl Evidence {
         let end = client.log_end().await.context("asking for the cluster's position")?;
         // Nothing tells the writes since then from earlier ones, so P is of no use.
         let has_gone_back = generation_of(seen) >= generation && (!is_proven || end < seen);
-        let complete = progress.complete.filter(|&complete| match known.source_cluster {
+        let mut complete = progress.complete.filter(|&complete| match known.source_cluster {
             Some(_) => !is_another && !has_gone_back,
             // Progress that names no cluster is trusted only after a recovery, which a new one lacks.
             None => generation_of(complete) < generation,
         });
-        let extra = known.buckets.iter().filter(|(_, bucket)| bucket.keeps_extra);
-        let mut evidence = Evidence {
-            complete: complete.unwrap_or(0),
-            new_generation: match complete {
+        let mut evidence = Evidence::default();
+        loop {
+            evidence.complete = complete.unwrap_or(0);
+            evidence.new_generation = match complete {
                 Some(complete) => generation_of(complete) + 1,
                 None if is_another => 0,
                 None if has_gone_back => generation + 1,
                 // A cluster that was never recovered may be a new one, or old copies of the disks.
                 None => generation.max(1),
-            },
-            is_recovered: complete.is_some_and(|complete| generation_of(complete) < generation),
-            with_extra: extra.map(|(name, _)| name.clone()).collect(),
-            trail: trail.recall()?,
-            ..Evidence::default()
-        };
-        evidence.read_changes(&client).await?;
+            };
+            evidence.read_changes(&client).await?;
+            if complete.is_none() || !evidence.has_parted_earlier(&client, trail, furthest).await? {
+                break;
+            }
+            (evidence, complete) = (Evidence::default(), None);
+        }
+        evidence.buckets = known.buckets.clone();
+        evidence.trail = trail.recall()?;
+        evidence.is_recovered = complete.is_some_and(|at| generation_of(at) < generation);
+        evidence.is_followed = known.source_cluster == Some(cluster) && !has_gone_back;
         let is_before_loss = !lacks_line
             && known.reach.is_some()
             && evidence.lost_from.is_some_and(|from| seen < from);
         evidence.is_copy_older = complete.is_some() && (is_before_loss || !evidence.is_recovered);
-        if evidence.is_recovered && evidence.has_every_line && !evidence.changed.is_empty() {
+        if complete.is_some() && evidence.has_every_line && !evidence.changed.is_empty() {
             evidence.read_first_states(&client).await?;
         }
         let note = |LostValue { state, name, .. }| {
@@ -135,6 +146,7 @@ impl Evidence {
         let has_every_line = read_log(client, self.complete + 1, Position::MAX, |line| {
             let is_new = generation_of(line.position) >= self.new_generation;
             self.lost_from = self.lost_from.or(line.lost_from);
+            self.doubtful_from = self.doubtful_from.or(line.doubtful_from).or(line.lost_from);
             let Some(key) = key_of(&line) else { return };
             let changes = self.changed.entry(key).or_default();
             match is_new {
@@ -144,6 +156,31 @@ impl Evidence {
         });
         self.has_every_line = has_every_line.await?;
         Ok(())
+    }
+
+    /// Whether the history that was recovered is not the one that the mirror followed, even before L.
+    /// It may be from a disk that missed an earlier recovery, or from the other side of a fork.
+    async fn has_parted_earlier(
+        &self,
+        client: &Client,
+        trail: &Trail,
+        read: Option<&LogLine>,
+    ) -> Result<bool> {
+        let Some(from) = self.doubtful_from else { return Ok(false) };
+        // The same history has every mark from before its last write, though perhaps not its pin.
+        if let Some(mark) = trail.last_mark_before(from.saturating_sub(1))? {
+            let history = client.history(Some(Mark { reader: None, ..mark })).await;
+            if history.context("asking for the cluster's history")?.continues == Some(false) {
+                return Ok(true);
+            }
+        }
+        match read.filter(|line| line.position < from) {
+            Some(line) => match has_line(client, line).await {
+                Err(error) if error.is::<Doubt>() => Ok(true),
+                found => found.map(|_| false),
+            },
+            None => Ok(generation_of(from) < generation_of(self.complete)),
+        }
     }
 
     async fn read_first_states(&mut self, client: &Client) -> Result<()> {
@@ -179,6 +216,29 @@ impl Evidence {
             Some(_) => Some(false),
             None => (self.trail.begins_after < lost_from).then_some(false),
         }
+    }
+
+    /// Whether the mirror would have copied a write at this position, had it been in the history that
+    /// it followed, and has not.
+    fn has_missed(&self, key: &Key, at: Position) -> bool {
+        let is_before = match self.trail.last_writes.get(key) {
+            Some(noted) => noted.as_ref().is_some_and(|(position, _)| *position < at),
+            None => self.trail.is_kept && self.trail.begins_after < at,
+        };
+        is_before && self.doubtful_from.is_some_and(|from| at < from)
+    }
+
+    /// Whether the copy's value of a key is neither what it had at P, nor from a write since then.
+    fn is_unaccounted(&self, key: &Key, etag: &str) -> bool {
+        let was_empty = self.buckets.get(&key.bucket).is_some_and(|bucket| bucket.was_empty);
+        let noted = match self.trail.last_writes.get(key) {
+            Some(noted) => Some(noted.as_ref().map(|(_, etag)| etag.as_str())),
+            None => (was_empty && self.trail.is_whole).then_some(None),
+        };
+        let changes = self.changed.get(key);
+        let first = changes.and_then(|changes| changes.first.as_ref()).map(Option::as_deref);
+        let writes = changes.iter().flat_map(|it| &it.writes).map(|(_, etag)| etag.as_deref());
+        noted.or(first).is_some() && !writes.chain(noted).chain(first).any(|it| it == Some(etag))
     }
 
     pub fn judge(
@@ -222,15 +282,22 @@ impl Evidence {
             Some(at) => at <= self.complete,
             None => standing.is_empty() && self.has_every_line,
         };
-        if self.is_copy_older && undone.is_empty() {
-            let is_extra =
-                held.is_none() && changes.is_none() && self.with_extra.contains(&key.bucket);
-            // A write up to P may have been undone too.
-            let is_undone = self.is_recovered && is_unchanged && copied.is_some();
-            return if is_extra || is_undone { Verdict::Restore } else { Verdict::Keep };
+        if position.is_some_and(|at| is_unchanged && self.has_missed(key, at)) {
+            return if copied.is_some() { Verdict::Unsure } else { Verdict::Keep };
         }
         let [held, copied] = [held, copied].map(|it| it.map(|(info, _)| info.etag.clone()));
         let first = changes.and_then(|changes| changes.first.as_ref());
+        if self.is_copy_older && undone.is_empty() {
+            let keeps_extra = self.buckets.get(&key.bucket).is_some_and(|it| it.keeps_extra);
+            let is_extra = held.is_none() && changes.is_none() && keeps_extra;
+            // A write up to P may have been undone too.
+            let is_undone = self.is_recovered && is_unchanged && copied.is_some();
+            return match copied {
+                _ if is_extra || is_undone => Verdict::Restore,
+                Some(etag) if is_unchanged || self.is_unaccounted(key, &etag) => Verdict::Unsure,
+                _ => Verdict::Keep,
+            };
+        }
         let superseded = standing.iter().rev().skip(1).map(|(_, etag)| etag);
         let is_copy_newer = match &copied {
             _ if is_unchanged => Some(true),
@@ -239,6 +306,11 @@ impl Evidence {
             _ if copied == held => None,
             // A lost write may have given the key a value that it had had before.
             Some(etag) if self.is_recovered => self.is_from_lost_write(key, etag),
+            Some(etag) if !self.is_followed => {
+                let noted = self.trail.last_writes.get(key).cloned().flatten();
+                let write = noted.filter(|it| it.1 == *etag).map(|(at, etag)| (at, Some(etag)));
+                write.is_some_and(|write| standing.contains(&write)).then_some(false)
+            }
             _ => Some(false),
         };
         match (is_copy_newer, copied) {

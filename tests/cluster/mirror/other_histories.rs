@@ -1,0 +1,149 @@
+//! The restore, where the mirror's state is not simply of the cluster's past. A wrong guess either puts
+//! an older value over a newer one, or lets the guide's second command do that to the copy.
+
+use std::fs;
+
+use anyhow::anyhow;
+
+use super::lost_history::{go_back, keep_disk, put_disk_back};
+use super::restore::assert_holds;
+use super::{command, put, value};
+use crate::harness::drill::restore_as_documented;
+use crate::harness::{BUCKET, Cluster, expect_failure, fails, files, shardwright, succeeds};
+
+async fn back_up_disk(source: &mut Cluster) {
+    source.kill(&[0]);
+    keep_disk(source, 0);
+    source.start(&[0]);
+    source.serving().await;
+}
+
+async fn recover(source: &mut Cluster) {
+    source.kill(&source.running());
+    succeeds(shardwright("cluster recover --from 0 --yes --dir").arg(source.site.dir())).await;
+    source.start(&[0]);
+    source.serving().await;
+}
+
+async fn assert_cannot_tell(source: &Cluster, copy: &Cluster, keys: &str) {
+    let complaint = fails(&mut command(source, copy, "--restore --delete-extra")).await;
+    let named = complaint.lines().filter(|line| line.contains("either may be newer"));
+    let mut named = Vec::from_iter(named.filter_map(|line| line.split('"').nth(1)));
+    named.sort();
+    assert_eq!(named.join(" "), keys, "{complaint}");
+}
+
+#[tokio::test]
+async fn a_restore_keeps_the_newer_writes_of_a_better_disk_that_was_found_after_a_recovery() {
+    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "key", "old").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    back_up_disk(&mut source).await;
+    put(&source, "key", "newer").await;
+    source.kill(&[0]);
+    let better = source.site.path("better-disk");
+    files::copy(source.data_dir(0), &better);
+    put_disk_back(&mut source, 0);
+    recover(&mut source).await;
+    restore_as_documented(&source, (copy.endpoint(0), &copy.credentials())).await;
+    put(&source, "meanwhile", "new").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+
+    fs::rename(better, source.site.path("old-disk")).unwrap();
+    put_disk_back(&mut source, 0);
+    recover(&mut source).await;
+    assert_cannot_tell(&source, &copy, "key").await;
+    assert_holds(&source, "key=newer meanwhile=new").await;
+}
+
+/// The mirror copies each group of `followed` keys. The source goes back to before them, gives `key` a
+/// newer value, and is then recovered.
+async fn recovered_from_another_history(followed: &[&str]) -> (Cluster, Cluster) {
+    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "key", "old").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    back_up_disk(&mut source).await;
+    for keys in followed {
+        put(&source, keys, "value").await;
+        succeeds(&mut command(&source, &copy, "--once")).await;
+    }
+    go_back(&mut source).await;
+    put(&source, "key more more more", "newer").await;
+    recover(&mut source).await;
+    (source, copy)
+}
+
+#[tokio::test]
+async fn a_restore_keeps_the_writes_of_a_recovered_history_that_the_mirror_never_followed() {
+    // The first shows by a mark that the cluster lacks, and the second by a key that was not copied.
+    for followed in [&["other", "key key key key"][..], &["other other other other other"]] {
+        let (source, copy) = recovered_from_another_history(followed).await;
+        assert_cannot_tell(&source, &copy, "key").await;
+        assert_holds(&source, "key=newer other=value").await;
+    }
+}
+
+#[tokio::test]
+async fn a_restore_keeps_such_a_write_although_the_mirror_noted_nothing_where_the_histories_differ()
+{
+    let (source, copy) = recovered_from_another_history(&["key key key key key"]).await;
+    command(&source, &copy, "--restore").output().unwrap();
+    let held = value(&source, "key").await.unwrap();
+    let verdict = if held == "newer" { Ok(()) } else { Err(anyhow!("the key has {held:?}")) };
+    expect_failure("restore-misses-an-early-parting", verdict);
+}
+
+#[tokio::test]
+async fn a_restore_does_not_take_a_lost_write_for_an_old_one_because_old_disks_once_had_its_value()
+{
+    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "deleted switch", "on").await;
+    source.client().delete(BUCKET, "deleted").await.unwrap();
+    put(&source, "switch", "off").await;
+    back_up_disk(&mut source).await;
+    put(&source, "deleted switch", "on").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    go_back(&mut source).await;
+    assert_cannot_tell(&source, &copy, "deleted switch").await;
+    fs::remove_dir_all(source.site.path("mirror")).unwrap();
+    assert_cannot_tell(&source, &copy, "deleted switch").await;
+}
+
+#[tokio::test]
+async fn a_restore_does_not_pass_over_lost_writes_because_its_state_has_gone_back_with_the_disks() {
+    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "before after kept", "old").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    put(&source, "after kept", "later").await;
+    let (state, old_state) = (source.site.path("mirror"), source.site.path("old-state"));
+    files::copy(&state, &old_state);
+    back_up_disk(&mut source).await;
+    put(&source, "before after fresh", "lost").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+
+    go_back(&mut source).await;
+    fs::remove_dir_all(&state).unwrap();
+    fs::rename(old_state, state).unwrap();
+    assert_cannot_tell(&source, &copy, "after before fresh").await;
+    source.client().trim(u64::MAX).await.unwrap();
+    assert_cannot_tell(&source, &copy, "after before fresh").await;
+}
+
+#[tokio::test]
+async fn starting_over_for_one_bucket_after_a_recovery_does_not_give_up_the_copy_of_another() {
+    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    source.client().create_bucket("first").await.unwrap();
+    back_up_disk(&mut source).await;
+    put(&source, "lost", "value").await;
+    let both = format!("first {BUCKET} --once --delete-extra");
+    succeeds(&mut command(&source, &copy, &both)).await;
+    put_disk_back(&mut source, 0);
+    recover(&mut source).await;
+    succeeds(&mut command(&source, &copy, "first --restore")).await;
+    succeeds(&mut command(&source, &copy, "first --once --start-over")).await;
+
+    let outcome = command(&source, &copy, &both).output().unwrap();
+    assert_holds(&copy, "lost=value").await;
+    assert!(!outcome.status.success());
+    succeeds(&mut command(&source, &copy, &format!("{both} --start-over"))).await;
+}
