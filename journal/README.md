@@ -318,6 +318,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [Behind a slow link that was not paced, repair stood still](bug-repair-stalls-on-an-unpaced-link.md)
 - [A server that counted as a failure got only a tenth of a busy link](bug-recovering-server-got-a-tenth.md)
 - [A link of under 21 Mbit/s was sent more than its rate](bug-slow-links-were-not-paced.md)
+- [A clone that nobody could dial outlived the original](bug-unreachable-clone-survives.md)
 - [A disk that was mounted late went unnoticed, and its set stayed closed](bug-late-label-is-not-noticed.md)
 - [A late disk went unnoticed if it hid a copy that had a label](bug-late-label-over-a-copy.md)
 - [A voter went on copying its snapshot from a sick one](bug-snapshot-sticks-to-slow-source.md)

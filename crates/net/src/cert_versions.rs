@@ -32,7 +32,7 @@ pub(crate) struct CertVersions {
 /// The certificate of the machine at the other end of a connection.
 pub(crate) struct PeerCert {
     pub server: ServerId,
-    number: u64,
+    pub number: u64,
     latest: Arc<AtomicU64>,
     all: Arc<CertVersions>,
 }

@@ -19,11 +19,13 @@ mod link;
 mod links;
 mod mesh;
 mod tls;
+mod twins;
 
 pub use authority::{Authority, Credentials};
 pub use expiry::Expiry;
 pub use https_authority::HttpsAuthority;
 pub use mesh::{Limits, Mesh, Options};
+pub use twins::Namesake;
 
 /// Why certificates could not be made or a mesh could not be bound.
 #[derive(Debug, thiserror::Error)]

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prometheus::proto::MetricFamily;
+use shardwright_api::NodeState;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::recovery::continuity::Verdict;
@@ -59,6 +60,14 @@ impl Node {
     /// Returns when the server cannot go on. The process must then end.
     pub async fn stopped(&self) -> Stop {
         startup::note_stop(&self.context, self.context.stopped().await).await
+    }
+
+    /// Whether all the other servers of its set seem to be `up`, so that they could do without it.
+    pub fn can_be_spared(&self) -> bool {
+        self.context.identity.peers().all(|peer| {
+            let (report, is_alive) = self.context.peers.report_of(peer);
+            is_alive && report.status.state == NodeState::Up
+        })
     }
 
     /// This server's metrics, read from memory without contacting any peer.

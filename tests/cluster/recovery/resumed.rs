@@ -123,3 +123,21 @@ async fn of_two_machines_with_one_id_one_stops() {
     values.write_more(&cluster.client(), [KIB]).await;
     values.check(&cluster.client()).await;
 }
+
+/// Nobody can dial the clone, so it would count as a failure for good.
+#[tokio::test]
+async fn of_two_machines_with_one_id_the_one_at_its_address_goes_on() {
+    let mut cluster = Cluster::uncached(3).await;
+    let (mut clone, endpoint) = start_clone(&mut cluster, 1, &[0, 1, 2]).await;
+    let through_clone = Client::new(&[&endpoint], &cluster.credentials()).unwrap();
+    let values = Values::write(&through_clone, SIZES).await;
+    eventually("the clone to call its address", async || {
+        let log = fs::read_to_string(cluster.site.path("clone.log"))?;
+        log.contains("does not reach itself").then_some(()).context("it has not")
+    })
+    .await;
+    cluster.resume(&[1]);
+    assert!(clone.exit().await.success());
+    cluster.settled().await;
+    values.check(&cluster.client_of(&[1])).await;
+}

@@ -14,4 +14,5 @@ mod port;
 #[cfg(test)]
 mod reference;
 mod tuning;
+mod twins;
 mod used_drives;

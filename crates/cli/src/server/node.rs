@@ -24,7 +24,7 @@ use super::configured_drives::ConfiguredDrives;
 use super::data_dir::{DataDir, OpenDisks, UNBORN};
 use super::descriptors::Descriptors;
 use super::port::ReservedPort;
-use super::{logging, metrics};
+use super::{logging, metrics, twins};
 use crate::{files, process};
 
 /// How long to retry taking the ports and the directory. A server that has just been killed holds
@@ -159,7 +159,11 @@ async fn serve(
     info!(id = %config.id, s3 = config.s3_listen, peers = config.peer_listen, "listening");
 
     tokio::select! {
-        stop = node.stopped() => return Ok(Some(stop)),
+        stop = node.stopped() => {
+            s3.abort();
+            return Ok(Some(twins::reconsider(stop, &mesh).await));
+        }
+        () = twins::yield_address(&node, &mesh, config.address()?) => return Ok(Some(Stop::Twin)),
         ended = &mut s3 => return ended?.context("cannot serve S3").map(|()| None),
         peer = mesh.replaced() => {
             info!(%peer, "a peer has refused this machine's certificate");

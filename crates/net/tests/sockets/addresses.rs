@@ -1,7 +1,10 @@
 //! Servers that are unknown at first, or that move.
 
+use std::time::Duration;
+
 use shardwright_core::model::ids::ServerId;
 use shardwright_env::{Lane, Network};
+use shardwright_net::Namesake;
 use tokio::net::TcpListener;
 
 use crate::harness::*;
@@ -107,4 +110,23 @@ async fn a_stale_address_does_not_lock_out_the_configured_one() {
     assert_heard((A, &a), (B, &mut b)).await;
     assert_heard((A, &a), (FAR, &mut far)).await;
     assert!(a.has_heard_nothing());
+}
+
+#[tokio::test]
+async fn a_call_to_its_own_address_tells_a_server_from_its_twin() {
+    let cluster = Cluster::new();
+    let (a, b) = (cluster.start(A).await, cluster.start(B).await);
+    let by_name = |server: &Server| format!("localhost:{}", server.mesh.local_addr().port());
+    let answer = async |caller: &Server| loop {
+        if let Some(answer) = caller.mesh.call_own(&by_name(&a)).await {
+            return answer;
+        }
+    };
+    assert_eq!(soon(answer(&a)).await, Namesake::Itself);
+    assert_eq!(a.mesh.call_own(&by_name(&b)).await, None);
+    assert!(!a.mesh.is_called_by_twin(Duration::from_millis(100)).await);
+
+    let twin = Server::start(cluster.newcomer(A)).await;
+    assert_eq!(soon(answer(&twin)).await, Namesake::Twin);
+    assert!(a.mesh.is_called_by_twin(Duration::from_secs(60)).await);
 }
