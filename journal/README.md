@@ -122,6 +122,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A segment that was put back over an older copy of itself was deleted unread](bug-restored-file-deleted.md)
 - [A drive was `retired` while unread files on it held the only copies](bug-retired-with-unread-files.md)
 - [`drive remove` accepted a drive that was in use](bug-working-drive-removed.md)
+- [`drive remove` accepted an empty drive that then took shares](bug-removed-drive-took-shares.md)
 - [A file that was being put back was taken for an older copy, and destroyed](bug-slow-restore-undone.md)
 - [A replaced file that could not be copied at once was closed](bug-failed-rescue-closes-file.md)
 - [A file that was replaced on a full disk was lost with the process](bug-no-room-to-rescue.md)
@@ -174,6 +175,8 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [Old readings that had never been outvoted outvoted the right clock](bug-unchecked-clock-reading-votes.md)
 - [`status --wait-up` vouched for the machine that was being replaced](bug-wait-up-vouches-for-the-old-machine.md)
 - [A set that started before its disks were mounted acknowledged writes that the mounts then hid](bug-late-mount-hides-writes.md)
+- [Writes were acknowledged beneath the mount points just after the disks were unmounted](bug-writes-after-unmount.md)
+- [A drive was retired into the mount point of a disk that was late](bug-retired-into-mount-point.md)
 - [A label that was left beneath a mount point vouched for a late disk](bug-stale-label.md)
 - [One miscoded share gave wrong bytes, and a copy made them permanent](bug-miscoded-share.md)
 

@@ -11,7 +11,7 @@ Dropping a layer changes only the index. Its bytes go when its segment does.
 |---|---|---|
 | Layers above a floor are dropped | `core/src/prune/planner` | A committed state, in which the watermarks show a cover. |
 | A dead or unclaimed pack's share is dropped | the same | A committed state in which the pack is absent and its batch decided. The grace period only delays this. On a drive, both need a state that [continues the history that wrote to it](bug-old-data-directories-empty-drives.md). |
-| A copy on another disk is dropped | `node/src/holder/copies.rs` | The copy that stays is the server's own, lies [on its own disk](bug-bind-mount-between-drives.md), and has just been read from its device. It [was the index](bug-rotten-drive-displaces-repair.md). |
+| A copy on another disk is dropped | `node/src/holder/copies.rs` | The copy that stays is the server's own, lies [on its own disk](bug-bind-mount-between-drives.md) and [not beneath a mount point](bug-retired-into-mount-point.md), and has just been read from its device. It [was the index](bug-rotten-drive-displaces-repair.md). |
 | A quarantined copy is released | `store/src/shares/quarantine.rs` | The same layers have just been written or read, and not in a file of the same name or [from elsewhere](bug-own-file-dropped-for-copy.md). It [was the index](bug-copied-files-deleted.md). |
 | Layers are moved out of a segment | `shares/reclaim.rs` | They were verified, and their copies have been synced under a name that leads to them. |
 | A damaged segment is unpinned | `shares/recheck.rs` | All of it was read, its intact layers are held, the server lacks nothing, and nobody may be copying it there. |
@@ -21,6 +21,7 @@ Dropping a layer changes only the index. Its bytes go when its segment does.
 | An open segment is truncated | `shares/writer.rs` | It is cut through the writer's descriptor, after the last batch that was synced. |
 | A footer is added at a start | `shares/recover.rs` | The scan reached the end, the file is unchanged and was not copied there, and [no other store has the directory](bug-one-directory-two-stores.md). |
 | A drive is called `retired` | `node/src/holder/migrate.rs` | Every file on it has been read, and every share moved by the rule for copies. It [was the index](bug-retired-with-unread-files.md). |
+| `drive remove` lets a drive go | `cli/src/server/drives.rs` | It is retired or does not work, or it has no segment [once its server has closed it](bug-removed-drive-took-shares.md). |
 | Hints, markers and test files are removed or cut | `shares/hints.rs`, `scrub.rs`, `recover.rs`, `health.rs`, `store/src/drive.rs` | None is needed: they are never the only record. The count of appends is renamed only upwards. |
 | The label of `shares/` is renamed | `node/src/holder/label.rs` | It is the newest by a current state. Its new name is durable before the state [outdates the old one](bug-used-mount-points.md). |
 

@@ -4,12 +4,14 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::Path;
 
+use anyhow::Context;
+use futures::future::join;
 use shardwright_client::DriveState::{Failed, Retired, Retiring, Up};
 use shardwright_client::{DriveStatus, Status};
 
 use super::still::Still;
 use super::{DRIVES, Scene, VICTIM, add, mount, states_of, unmount};
-use crate::harness::{Cluster, DriveFault, Shim, fails, files, succeeds};
+use crate::harness::{Cluster, DriveFault, Shim, eventually, fails, files, succeeds};
 
 async fn run(scene: &Scene, verb: &str, number: usize) {
     succeeds(scene.cluster.command(verb, VICTIM).arg(scene.drive(number))).await;
@@ -121,6 +123,52 @@ async fn a_drive_that_works_and_has_shares_cannot_be_removed() {
     fails(still.cluster.command("drive remove", 0).arg(&drive)).await;
     unmount(&drive);
     succeeds(still.cluster.command("drive remove", 0).arg(&drive)).await;
+}
+
+#[tokio::test]
+async fn an_empty_drive_is_not_removed_if_a_share_reaches_it_before_its_server_notices() {
+    let mut still = Still::empty(1).await;
+    still.up_with(0, &[Up]).await;
+    let cluster = &mut still.cluster;
+    let (drive, config) = (cluster.drive(0, 0), cluster.config(0).to_owned());
+    let is_listed = || fs::read_to_string(&config).unwrap().contains(drive.to_str().unwrap());
+    cluster.pause(&[0]);
+    let name = format!("{:016x}-0-{:010}-{:016x}.segment", cluster.owner(0).cluster, 1, 0);
+    let late = drive.join("shares").join(name);
+    let arrive = async {
+        let is_unlisted = async || (!is_listed()).then_some(()).context("it is listed");
+        eventually("the list to change", is_unlisted).await;
+        fs::write(&late, "").unwrap();
+    };
+    let (refusal, ()) = join(fails(cluster.command("drive remove", 0).arg(&drive)), arrive).await;
+    assert!(refusal.contains("drive retire") && is_listed(), "{refusal}");
+
+    fs::remove_file(late).unwrap();
+    cluster.resume(&[0]);
+    succeeds(cluster.command("drive remove", 0).arg(&drive)).await;
+    still.with_drives(0, &[]).await;
+}
+
+#[tokio::test]
+async fn a_drive_is_not_retired_into_the_mount_point_of_a_disk_that_is_late() {
+    let mut still = Still::new(1).await;
+    let (drive, shares) = (still.cluster.drive(0, 0), still.cluster.data_dir(0).join("shares"));
+    still.cluster.kill(&[0]);
+    let disk = unmount(&shares);
+    still.cluster.start(&[0]);
+    succeeds(still.cluster.command("drive retire", 0).arg(&drive)).await;
+    let has_ended = |it: &DriveStatus| it.state == Retired || it.problem.is_some();
+    let has_ended = |status: &Status| status.nodes.iter().flat_map(|it| &it.drives).any(has_ended);
+    let status = still.cluster.until(0, "retiring to end or to wait", has_ended).await;
+    assert_eq!(states_of(&status, 0), [Retiring]);
+
+    still.cluster.kill(&[0]);
+    fs::remove_dir_all(&shares).unwrap();
+    fs::rename(disk, shares).unwrap();
+    still.cluster.start(&[0]);
+    still.up_with(0, &[Retired]).await;
+    fs::remove_dir_all(&drive).unwrap();
+    still.check_after_restart().await;
 }
 
 #[tokio::test]

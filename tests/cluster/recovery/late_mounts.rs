@@ -5,12 +5,13 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::Context;
 use futures::future::{join, join_all};
 use shardwright_client::Status;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{SIZES, two_sets_with_values_in_the_second, write_in_turn};
-use crate::harness::{BUCKET, Cluster, KIB, Values, files};
+use crate::harness::{BUCKET, Cluster, KIB, Values, eventually, files};
 
 /// A directory that is a disk of its own, and is not mounted.
 struct Unmounted {
@@ -262,4 +263,39 @@ async fn a_set_whose_shares_are_unmounted_while_it_runs_refuses_values_until_the
     mount(&mut cluster, 0, disks).await;
     values.write_more(&cluster.client(), SIZES).await;
     values.check(&cluster.client()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_value_is_lost_when_shares_are_unmounted_in_the_middle_of_writes() {
+    let mut cluster = Cluster::uncached(3).await;
+    cluster.settled().await;
+    let (client, has_closed) = (cluster.at(0), Cell::new(false));
+    let write = async |writer| {
+        let mut taken = Vec::new();
+        while !has_closed.get() {
+            let key = format!("{writer}-{}", taken.len());
+            let put = timeout(Duration::from_secs(1), client.put(BUCKET, &key, vec![7; 20 * KIB]));
+            taken.extend(put.await.is_ok_and(|answer| answer.is_ok()).then_some(key));
+            sleep(Duration::from_millis(5)).await;
+        }
+        taken
+    };
+    let unmount = async {
+        let is_taken = async || client.get(BUCKET, "0-3").await?.map(drop).context("it is missing");
+        eventually("writes to be taken", is_taken).await;
+        cluster.pause(&cluster.all());
+        let unmount = |id| Unmounted::new(&cluster, id, cluster.data_dir(id).join("shares"));
+        let disks = Vec::from_iter(cluster.all().into_iter().map(unmount));
+        cluster.resume(&cluster.all());
+        cluster.until(0, "the set to close", is_closed).await;
+        has_closed.set(true);
+        disks
+    };
+    let (taken, disks) = join(join_all((0..4).map(write)), unmount).await;
+
+    mount(&mut cluster, 0, disks).await;
+    for key in taken.concat() {
+        let read = cluster.client().get(BUCKET, &key).await;
+        assert!(read.is_ok_and(|found| found.is_some()), "{key} has been lost");
+    }
 }

@@ -6,10 +6,10 @@
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use shardwright_env::Disk;
 use shardwright_store::{OsDisk, ShareStore, StoreError, drive};
 
@@ -22,6 +22,10 @@ const LOCK_ATTEMPTS: u32 = 50;
 const LOCK_PAUSE: Duration = Duration::from_millis(20);
 /// A drive that takes longer than this to answer a look at it is taken to hang.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A running server notices within two seconds that a drive is off its list, unless it is stalled.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
+const HAS_SHARES: &str = "works and holds shares, which may be the only copies; run `drive retire` \
+                          and wait until it is retired, or unmount it first if it is failing";
 
 /// The subcommands of `drive`. They run on the server's machine, as the user that it runs as.
 #[derive(clap::Subcommand)]
@@ -128,12 +132,16 @@ pub fn run(command: Command) -> Result<()> {
             if place.is_some() || recorded.is_none() {
                 as_written.drives.remove(listed()?);
             }
-            ensure!(
-                !is_needed(&config, &path)?,
-                "{shown} works and holds shares, which may be the only copies; run `drive retire` \
-                 and wait until it is retired, or unmount it first if it is failing"
-            );
+            let found = examine(&config, &path)?;
+            ensure!(found != Found::Shares, "{shown} {HAS_SHARES}");
+            let before = Config::read(&target.config)?;
             save_list(&target.config, &as_written)?;
+            if found == Found::Empty
+                && let Err(error) = await_release(&config, &path)
+            {
+                save_list(&target.config, &before)?;
+                return Err(error);
+            }
             recorded.iter().try_for_each(|path| used.forget(path))?;
             println!("Removed {shown} from the configuration of server {id}.");
         }
@@ -141,8 +149,17 @@ pub fn run(command: Command) -> Result<()> {
     Ok(())
 }
 
-/// Whether a drive works, is this server's, has segments and has not been retired.
-fn is_needed(config: &Config, path: &Path) -> Result<bool> {
+/// What is at the path of a drive that is to be removed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Found {
+    /// It is dead, retired, or another server's.
+    Unused,
+    /// It works and has no segments, but its server may be about to write one.
+    Empty,
+    Shares,
+}
+
+fn examine(config: &Config, path: &Path) -> Result<Found> {
     let look = |path: &Path| -> io::Result<bool> {
         // Opening it for writing fails if the file system has turned read-only.
         let mut label = fs::File::options().read(true).write(true).open(path.join(drive::LABEL))?;
@@ -156,12 +173,36 @@ fn is_needed(config: &Config, path: &Path) -> Result<bool> {
         }
         Some(Ok(true)) => {
             let look = move |path: &Path| {
-                let found = OsDisk::peek(path).map(|disk| ShareStore::has_segments(&disk, owner));
-                !matches!(found, Ok(Ok(false) | Err(StoreError::Foreign { .. })))
+                let Ok(disk) = OsDisk::peek(path) else { return Found::Shares };
+                match ShareStore::has_segments(&disk, owner) {
+                    Ok(false) if drive::read_label(&disk, owner).is_ok() => Found::Empty,
+                    Ok(false) | Err(StoreError::Foreign { .. }) => Found::Unused,
+                    _ => Found::Shares,
+                }
             };
-            Ok(look_at(path, look).unwrap_or(false))
+            Ok(look_at(path, look).unwrap_or(Found::Unused))
         }
-        _ => Ok(false),
+        _ => Ok(Found::Unused),
+    }
+}
+
+/// Waits until the server has let go of an empty drive that has been taken off its list. It fails if
+/// a share has arrived before the server noticed.
+fn await_release(config: &Config, path: &Path) -> Result<()> {
+    let (began, shown) = (Instant::now(), path.display());
+    let is_busy = |error: io::Error| error.kind() == io::ErrorKind::ResourceBusy;
+    loop {
+        let is_held = look_at(path, move |path| OsDisk::open_drive(path).is_err_and(is_busy));
+        match examine(config, path)? {
+            Found::Shares => bail!("{shown} {HAS_SHARES}"),
+            Found::Empty if is_held != Some(false) => {}
+            Found::Empty | Found::Unused => return Ok(()),
+        }
+        ensure!(
+            began.elapsed() < RELEASE_TIMEOUT,
+            "the server has not let go of {shown}; try again"
+        );
+        thread::sleep(LOCK_PAUSE);
     }
 }
 
@@ -221,7 +262,7 @@ pub(super) fn label(config: &Config, path: &Path) -> Result<()> {
         }
         let is_leftover = |name: &str| name == "lost+found" || name == "drive.draft";
         if let Some(name) = names.iter().find(|name| !is_leftover(name)) {
-            anyhow::bail!("it already holds `{name}`, and only an empty drive can be labelled");
+            bail!("it already holds `{name}`, and only an empty drive can be labelled");
         }
         Ok(drive::write_label(&disk, owner, rand::random())?)
     };

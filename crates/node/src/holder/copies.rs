@@ -5,7 +5,8 @@
 //!
 //! - the one that is kept has just been read from its device and verified,
 //! - the server wrote that one itself, under a name that the other has not, and reaches it through
-//!   no link or mount, and
+//!   no link or mount,
+//! - it is not in a `shares/` without its [label](super::label), which a mount may yet hide, and
 //! - nobody else put the dropped one where it is, unless it is being moved away from there.
 //!
 //! Otherwise both stay, and `status` counts them. Whoever made the copy is about to remove one of the
@@ -111,7 +112,9 @@ impl Holder {
         }
         let is_apart = !others.iter().any(|it| it.shares().may_share_file(keeper.shares(), pack));
         let read = move |shares: &ShareStore| verified_level(shares, pack, is_own && is_apart);
-        if let Some(verified) = keeper.run_while_in_use(self.env(), read).await.flatten() {
+        if let Some(verified) = keeper.run_while_in_use(self.env(), read).await.flatten()
+            && (matches!(keeper, Store::Drive(_)) || self.label.is_trusted())
+        {
             self.shares.drop_in_favour_of(&keeper, verified, pack, &others);
         }
     }

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use shardwright_core::model::ids::PackId;
 use shardwright_core::policy::room::Limit;
 use shardwright_env::{Disk, Env, Moment};
 use shardwright_runtime::watch::Watch;
@@ -118,6 +119,12 @@ impl Drive {
 
     pub(super) fn takes_shares(&self) -> bool {
         !self.is_retiring() && !self.is_unlisted.load(Ordering::Relaxed)
+    }
+
+    /// Whether it has no share that the store knows of, not even a quarantined one.
+    pub(super) fn is_empty(&self) -> bool {
+        let shares = self.shares();
+        shares.packs_from(PackId::FIRST, 1).is_empty() && shares.packs_set_aside().is_empty()
     }
 
     /// Runs work that waits for this drive. It may never end.

@@ -44,6 +44,7 @@ const STEP_PAUSE: Duration = Duration::from_millis(1);
 const UPKEEP_DRIVES: usize = 8;
 const OMITTED: &str = "it was in use, but the configuration lacks it: run `shardwright drive add`, \
                        or `drive remove` if it is dead";
+const LET_GO: &str = "it is empty, and no longer in the configuration";
 
 /// The state of each configured path.
 pub(super) struct Mounts {
@@ -210,8 +211,8 @@ impl Holder {
 
 /// Keeps whichever of this server's drives is mounted at `path` in use.
 ///
-/// It ends when the path is no longer configured, but not while the drive is in use. A mistake in
-/// every server's configuration would otherwise take all their drives away at once.
+/// It ends when the path is no longer configured, but not while the drive is in use and has shares. A
+/// mistake in every server's configuration would otherwise take all their drives away at once.
 async fn supervise(holder: Arc<Holder>, drives: Arc<dyn Drives>, path: String) {
     let env = holder.env();
     // The id of the drive that failed last, and when it may be tried again.
@@ -228,6 +229,9 @@ async fn supervise(holder: Arc<Holder>, drives: Arc<dyn Drives>, path: String) {
                 } else if !is_resting {
                     let began = env.now();
                     let outcome = use_drive(&bay, disk, label).await;
+                    if outcome.as_ref().is_err_and(|problem| problem == LET_GO) {
+                        break;
+                    }
                     holder
                         .mounts
                         .set(&path, outcome.map_or_else(State::Failed, |()| State::Retired));
@@ -299,6 +303,10 @@ async fn watch_label(bay: &Bay<'_>, drive: &Arc<Drive>) -> String {
     loop {
         bay.holder.env().tick(POLL).await;
         drive.is_unlisted.store(!bay.is_listed(), Ordering::Relaxed);
+        // `drive remove` waits for this, and then looks whether a share has arrived meanwhile.
+        if !bay.is_listed() && drive.is_empty() && !drive.is_writing() {
+            return LET_GO.into();
+        }
         let context = bay.holder.context.clone();
         let check = move |drive: &Drive| {
             let label = read_label(&context, drive.disk())?;

@@ -115,14 +115,13 @@ impl Holder {
         purpose: Purpose,
         reply: impl FnOnce(Reply) + Send + 'static,
     ) {
-        let is_doubtful = self.label.is_unchecked() || !self.label.is_there();
-        let is_closed = is_doubtful && self.context.peers.set_health().may_be_closed();
+        let is_closed = !self.label.is_trusted() && self.context.peers.set_health().may_be_closed();
         let is_unwanted = {
             let planner = self.planner.lock();
             // An orphan could still commit, if its gateway follows another history.
             planner.is_orphan(delivery.pack) || is_closed && !planner.is_live(delivery.pack)
         };
-        if is_unwanted {
+        if is_unwanted || self.label.is_just_missed(&self.context) {
             return reply(Reply::Refused);
         }
         self.enqueue(delivery, purpose, Placement::BySize, reply);
@@ -305,7 +304,12 @@ impl Holder {
             Err(error) => return Err(Stop::Fatal(error.to_string())),
         };
         let packs: Vec<_> = deliveries.iter().map(|delivery| delivery.pack).collect();
-        self.acknowledge(&packs, senders, stored);
+        if deliveries.is_empty() || self.label.allows_acknowledging(&self.context) {
+            self.acknowledge(&packs, senders, stored);
+        } else {
+            senders.into_iter().for_each(|sender| sender.reply(Reply::Refused));
+            self.review(&packs);
+        }
         if !deliveries.is_empty() {
             *self.intake.refused_at.lock() = (!stored).then(|| self.env().now());
         }

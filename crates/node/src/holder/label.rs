@@ -16,15 +16,16 @@
 
 use std::io::ErrorKind;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::{COUNTER_LIMIT, Owner};
 use shardwright_core::model::record::Record;
 use shardwright_core::model::set::SetView;
-use shardwright_env::Disk;
+use shardwright_env::{Disk, Moment};
 use shardwright_runtime::context::{Context, on_disk};
 use shardwright_runtime::notes;
 use shardwright_runtime::stop::Stop;
@@ -34,7 +35,7 @@ use super::Holder;
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// Disks are unmounted on many servers at once. So one that misses its label while it runs gives the
-/// others this long to miss theirs and say so, before it counts their labels.
+/// others this long to miss theirs and say so, before it counts their labels or takes a share.
 const PEERS_NOTICE: Duration = Duration::from_secs(2);
 /// The note in the data directory that holds an [`Unlabelled`].
 const UNLABELLED: &str = "unlabelled";
@@ -62,7 +63,11 @@ impl Unlabelled {
 pub(crate) struct Label {
     /// The highest number that the data directory knew of at the start.
     first_number: u64,
+    /// The number that it had when this run found it or last wrote it.
+    number: AtomicU64,
     is_there: AtomicBool,
+    /// When it last went missing while the server ran.
+    missed_at: Mutex<Option<Moment>>,
     is_unchecked: AtomicBool,
     is_unrecorded: AtomicBool,
 }
@@ -70,7 +75,35 @@ pub(crate) struct Label {
 impl Label {
     /// Whether `shares/` has the newest label.
     pub(super) fn is_there(&self) -> bool {
-        self.is_there.load(Ordering::Relaxed)
+        self.is_there.load(Ordering::SeqCst)
+    }
+
+    /// Whether it is there, and is known not to be an old one.
+    pub(super) fn is_trusted(&self) -> bool {
+        !self.is_unchecked() && self.is_there()
+    }
+
+    /// Whether it has gone missing so lately that the rest of the set may not know of their own.
+    pub(super) fn is_just_missed(&self, context: &Context) -> bool {
+        self.missed_at.lock().is_some_and(|at| context.env.since(at) < PEERS_NOTICE)
+    }
+
+    /// Whether what has just been synced may be acknowledged. It may not if the disk was unmounted
+    /// meanwhile, since the set takes this server for one that has its label. It blocks on the disk.
+    pub(super) fn allows_acknowledging(&self, context: &Context) -> bool {
+        if self.is_there() {
+            let number = self.number.load(Ordering::Relaxed);
+            // It may just have been renamed.
+            if find(context, number) == Some(false) && highest_number(context) <= number {
+                self.miss(context);
+            }
+        }
+        !self.is_just_missed(context)
+    }
+
+    fn miss(&self, context: &Context) {
+        *self.missed_at.lock() = Some(context.env.now());
+        self.is_there.store(false, Ordering::SeqCst);
     }
 
     /// Whether the label has been compared only with a state that may be as old as itself.
@@ -154,7 +187,9 @@ pub(crate) fn examine(context: &Context) -> Result<Label, Stop> {
     }
     Ok(Label {
         first_number: number,
+        number: number.into(),
         is_there: is_there.into(),
+        missed_at: Mutex::default(),
         is_unchecked: context.identity.is_voter().into(),
         is_unrecorded: true.into(),
     })
@@ -223,10 +258,8 @@ impl Keeper {
                         self.renew(&set_view).await;
                     }
                 }
-                Some(false) if label.is_there() => {
-                    label.is_there.store(false, Ordering::Relaxed);
-                    context.env.sleep(PEERS_NOTICE).await;
-                }
+                Some(false) if label.is_there() => label.miss(context),
+                Some(false) if label.is_just_missed(context) => {}
                 Some(false) if has_caught_up && self.is_due(&set_view, is_upgraded) => {
                     self.renew(&set_view).await;
                 }
@@ -278,6 +311,7 @@ impl Keeper {
         };
         if on_disk(context, write).await {
             (self.number, self.has_had_label, self.missed_at) = (new, true, None);
+            label.number.store(new, Ordering::Relaxed);
             self.is_renewed = on_disk(context, move |context| confirm(context, new)).await.is_ok();
             label.is_unrecorded.store(true, Ordering::Relaxed);
             label.is_there.store(true, Ordering::Relaxed);

@@ -22,6 +22,8 @@ use super::stores::Store;
 const INTERVAL: Duration = Duration::from_millis(250);
 const NO_ROOM: &str = "no other drive takes shares, and the data directory has no room for these; \
                        add a drive";
+const NO_LABEL: &str = "no other drive takes shares, and the disk of shares/ may not be mounted; \
+                        mount it, or add a drive";
 
 /// Waits until an operator retires a drive, and returns once nothing on it can be needed.
 pub(super) async fn retire(holder: &Holder, drive: &Arc<Drive>) -> Result<(), StoreError> {
@@ -47,27 +49,32 @@ pub(super) async fn retire(holder: &Holder, drive: &Arc<Drive>) -> Result<(), St
             }
             *drive.obstacle.lock() = obstacle;
         } else {
-            let has_room = has_room_to_retire(holder);
-            *drive.obstacle.lock() = (!has_room).then(|| NO_ROOM.into());
-            if !has_room {
+            let obstacle = why_nowhere_to_go(holder);
+            *drive.obstacle.lock() = obstacle.map(Into::into);
+            if obstacle.is_some() {
                 continue;
             }
         }
         // The drive that takes them may be retired too meanwhile.
         let packs = next_page(holder, shares, &mut from);
-        for pack in packs.into_iter().take_while(|_| has_room_to_retire(holder)) {
+        for pack in packs.into_iter().take_while(|_| why_nowhere_to_go(holder).is_none()) {
             move_share(holder, &store, pack).await;
         }
     }
 }
 
-/// Whether the retiring drives have somewhere to go. If they cannot all be emptied onto flash, trying
-/// would only fill that, and stop the clients' writes.
-fn has_room_to_retire(holder: &Holder) -> bool {
+/// Why the retiring drives have nowhere to go, if that is so. If they cannot all be emptied onto flash,
+/// trying would only fill that, and stop the clients' writes.
+fn why_nowhere_to_go(holder: &Holder) -> Option<&'static str> {
     let drives = holder.shares.drives();
     let held_bytes = drives.iter().map(|drive| drive.shares().usage().held_bytes).sum();
-    drives.iter().any(|drive| drive.takes_shares())
-        || holder.fits(&holder.shares.on_flash(), Purpose::Write, held_bytes)
+    if drives.iter().any(|drive| drive.takes_shares()) {
+        None
+    } else if !holder.label.is_trusted() {
+        Some(NO_LABEL)
+    } else {
+        (!holder.fits(&holder.shares.on_flash(), Purpose::Write, held_bytes)).then_some(NO_ROOM)
+    }
 }
 
 /// Moves volumes from flash to the drives. A volume's share is on flash if it is small, or if the

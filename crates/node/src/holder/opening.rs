@@ -67,6 +67,7 @@ impl<'a> Bay<'a> {
         label: Label,
     ) -> Result<Arc<Drive>, String> {
         let (context, path) = (self.holder.context.clone(), self.path.to_owned());
+        let drives = self.drives.clone();
         let open = move |step: &dyn Fn()| {
             let owner = context.identity.owner();
             label::refuse_alias(&*disk, &*context.disk, context.env.random())?;
@@ -78,6 +79,9 @@ impl<'a> Bay<'a> {
             let doubt = Doubt::recall(&*disk, owner);
             let drive = Drive::new(&context.env, &path, label.id, Opened { disk, shares }, doubt);
             drive.is_retiring.store(label.is_retiring, Ordering::Relaxed);
+            // `drive remove` changes the list and then tries the lock, so this looks in the other order.
+            drives.reload();
+            drive.is_unlisted.store(!drives.paths().contains(&path), Ordering::Relaxed);
             measure_drive(&context, &drive)?;
             Ok(drive)
         };
