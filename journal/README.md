@@ -177,6 +177,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A set that started before its disks were mounted acknowledged writes that the mounts then hid](bug-late-mount-hides-writes.md)
 - [Writes were acknowledged beneath the mount points just after the disks were unmounted](bug-writes-after-unmount.md)
 - [A drive was retired into the mount point of a disk that was late](bug-retired-into-mount-point.md)
+- [Volumes were written to an old copy of a drive, beneath its mount point](bug-old-copy-of-drive-takes-volumes.md)
 - [A label that was left beneath a mount point vouched for a late disk](bug-stale-label.md)
 - [One miscoded share gave wrong bytes, and a copy made them permanent](bug-miscoded-share.md)
 

@@ -10,8 +10,8 @@ use shardwright_client::DriveState::{Failed, Retired, Retiring, Up};
 use shardwright_client::{DriveStatus, Status};
 
 use super::still::Still;
-use super::{DRIVES, Scene, VICTIM, add, mount, states_of, unmount};
-use crate::harness::{Cluster, DriveFault, Shim, eventually, fails, files, succeeds};
+use super::{DRIVES, SEGMENT_BYTES, Scene, VICTIM, add, mount, states_of, unmount};
+use crate::harness::{Cluster, DriveFault, Shim, Values, eventually, fails, files, succeeds};
 
 async fn run(scene: &Scene, verb: &str, number: usize) {
     succeeds(scene.cluster.command(verb, VICTIM).arg(scene.drive(number))).await;
@@ -168,6 +168,34 @@ async fn a_drive_is_not_retired_into_the_mount_point_of_a_disk_that_is_late() {
     still.cluster.start(&[0]);
     still.up_with(0, &[Retired]).await;
     fs::remove_dir_all(&drive).unwrap();
+    still.check_after_restart().await;
+}
+
+#[tokio::test]
+async fn an_old_copy_beneath_the_mount_point_of_a_drive_takes_no_shares_until_it_is_added() {
+    let mut still = Still::empty(1).await;
+    still.up_with(0, &[Up]).await;
+    let (drive, old) = (still.cluster.drive(0, 0), still.cluster.site.path("old"));
+    still.cluster.kill(&[0]);
+    files::copy(&drive, &old);
+    still.cluster.start(&[0]);
+    still.up_with(0, &[Up]).await;
+
+    still.cluster.kill(&[0]);
+    fs::rename(&drive, still.cluster.site.path("real")).unwrap();
+    fs::rename(&old, &drive).unwrap();
+    still.cluster.start(&[0]);
+    still.up_with(0, &[Up]).await;
+    for _ in 0..8 {
+        Values::write(&still.cluster.client(), [SEGMENT_BYTES]).await;
+    }
+    let is_merged = |status: &Status| status.sets.iter().any(|set| set.packs < 8);
+    let status = still.cluster.until(0, "a volume", is_merged).await;
+    assert!(files::segments(&drive).is_empty(), "the mount would hide a volume");
+    assert!(status.nodes[0].drives[0].problem.as_ref().unwrap().contains("drive add"));
+
+    add(&still.cluster, 0, 0).await;
+    still.fill().await;
     still.check_after_restart().await;
 }
 

@@ -111,4 +111,13 @@ impl Drives for ConfiguredDrives {
         }
         Ok(disk)
     }
+
+    fn renew(&self, disk: &dyn Disk, id: u64) -> bool {
+        let is_current = !self.used.is_outdated(disk, self.owner, id);
+        // Either disk may be full, which is no reason to do without the drive.
+        if is_current && let Err(error) = self.used.renew(disk, self.owner, id) {
+            tracing::debug!("a drive's number cannot be raised: {error:#}");
+        }
+        is_current
+    }
 }

@@ -104,7 +104,9 @@ pub fn run(command: Command) -> Result<()> {
         Command::Add { mounts, .. } => {
             mounts.check(&config, &path)?;
             check_separate(&config, &path)?;
-            label(&config, &path)?;
+            if !accept_outdated(&config, &path)? {
+                label(&config, &path)?;
+            }
             if place.is_none() {
                 as_written.drives.push(path.clone());
                 save_list(&target.config, &as_written)?;
@@ -243,6 +245,19 @@ fn real(path: &Path) -> PathBuf {
         path.ancestors().find_map(from)
     };
     look_at(path, resolve).flatten().unwrap_or_else(|| path.into())
+}
+
+/// Has an old copy of a drive take shares again, and returns whether it was one. Its server may have it
+/// open, but writes no number to it meanwhile.
+fn accept_outdated(config: &Config, path: &Path) -> Result<bool> {
+    let (owner, used) = (config.identity()?.owner(), UsedDrives::of(config));
+    let Ok(disk) = OsDisk::peek(path) else { return Ok(false) };
+    match drive::read_label(&disk, owner) {
+        Ok(Some(label)) if !label.is_retired && used.is_outdated(&disk, owner, label.id) => {
+            used.accept(&disk, owner, label.id).map(|()| true)
+        }
+        _ => Ok(false),
+    }
 }
 
 /// Makes an empty directory one of a server's drives. A directory that has just been labelled for

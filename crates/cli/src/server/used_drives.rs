@@ -6,16 +6,24 @@
 //!
 //! Each drive has a file, which is named after the id in its label and holds its path. So the server
 //! and `drive remove` need no lock, and a drive that is mounted elsewhere keeps its record.
+//!
+//! A copy of a drive has its label, and may lie beneath its mount point. So a drive also has a number,
+//! which is raised whenever it is opened: first on the drive, and then in a second file here.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use shardwright_core::model::ids::Owner;
+use shardwright_env::Disk;
+use shardwright_store::note;
 
 use super::config::Config;
 use crate::files;
 
 const PREFIX: &str = "used-drive-";
+/// The note on a drive that holds its number.
+const NUMBER: &str = "number";
 
 pub(super) struct UsedDrives {
     data_dir: PathBuf,
@@ -45,6 +53,29 @@ impl UsedDrives {
         records.try_for_each(|(file, _)| files::remove(&file))
     }
 
+    /// Whether a later state of this drive has been used.
+    pub fn is_outdated(&self, disk: &dyn Disk, owner: Owner, id: u64) -> bool {
+        let recorded = fs::read_to_string(self.number_file(id)).ok();
+        recorded.and_then(|text| text.parse().ok()) > Some(number_of(disk, owner))
+    }
+
+    /// Outdates every other copy of a drive.
+    pub fn renew(&self, disk: &dyn Disk, owner: Owner, id: u64) -> Result<()> {
+        let number = number_of(disk, owner).saturating_add(1);
+        note::save(disk, owner, NUMBER, &number)?;
+        files::write_private(&self.number_file(id), &number.to_string())
+    }
+
+    /// Makes an outdated copy the current one. Its number goes beyond all that the drive has had.
+    pub fn accept(&self, disk: &dyn Disk, owner: Owner, id: u64) -> Result<()> {
+        let recorded: u64 = files::read_text(&self.number_file(id))?.parse()?;
+        Ok(note::save(disk, owner, NUMBER, &recorded.saturating_add(1))?)
+    }
+
+    fn number_file(&self, id: u64) -> PathBuf {
+        self.data_dir.join(format!("number-of-drive-{id:016x}"))
+    }
+
     fn file(&self, id: u64) -> PathBuf {
         self.data_dir.join(format!("{PREFIX}{id:016x}"))
     }
@@ -57,4 +88,8 @@ impl UsedDrives {
             .filter_map(|it| Some((it.path(), fs::read_to_string(it.path()).ok()?.into())))
             .collect()
     }
+}
+
+fn number_of(disk: &dyn Disk, owner: Owner) -> u64 {
+    note::load(disk, owner, NUMBER).ok().flatten().unwrap_or(0)
 }

@@ -6,7 +6,8 @@
 //! - the one that is kept has just been read from its device and verified,
 //! - the server wrote that one itself, under a name that the other has not, and reaches it through
 //!   no link or mount,
-//! - it is not in a `shares/` without its [label](super::label), which a mount may yet hide, and
+//! - no mount may yet hide it, as one may an old copy of a drive, or a `shares/` without its
+//!   [label](super::label), and
 //! - nobody else put the dropped one where it is, unless it is being moved away from there.
 //!
 //! Otherwise both stay, and `status` counts them. Whoever made the copy is about to remove one of the
@@ -86,6 +87,14 @@ pub(super) async fn run(holder: Arc<Holder>) {
 }
 
 impl Holder {
+    /// Whether a store may be what lies beneath the mount point of a disk that is late.
+    fn may_be_hidden(&self, store: &Store) -> bool {
+        match store {
+            Store::Flash(_) => !self.label.is_trusted(),
+            Store::Drive(drive) => drive.is_outdated(),
+        }
+    }
+
     /// Drops those copies of a share that the rules above allow. `moved_from` is a store from which
     /// the share has just been copied.
     pub(super) async fn drop_copies(&self, pack: PackId, moved_from: Option<&Store>) {
@@ -113,7 +122,7 @@ impl Holder {
         let is_apart = !others.iter().any(|it| it.shares().may_share_file(keeper.shares(), pack));
         let read = move |shares: &ShareStore| verified_level(shares, pack, is_own && is_apart);
         if let Some(verified) = keeper.run_while_in_use(self.env(), read).await.flatten()
-            && (matches!(keeper, Store::Drive(_)) || self.label.is_trusted())
+            && !self.may_be_hidden(&keeper)
         {
             self.shares.drop_in_favour_of(&keeper, verified, pack, &others);
         }

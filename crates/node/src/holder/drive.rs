@@ -53,6 +53,8 @@ pub(super) struct Drive {
     pub(super) is_vacated: AtomicBool,
     /// It is no longer in the configuration, so the next start would not find a share put there.
     pub(super) is_unlisted: AtomicBool,
+    /// It is an old copy, which the real drive may yet be mounted over.
+    pub(super) is_outdated: AtomicBool,
     pub(super) doubt: Doubt,
     /// Why it cannot finish retiring, or is not pruned.
     pub(super) obstacle: Mutex<Option<String>>,
@@ -92,6 +94,7 @@ impl Drive {
             is_retiring: AtomicBool::new(false),
             is_vacated: AtomicBool::new(false),
             is_unlisted: AtomicBool::new(false),
+            is_outdated: AtomicBool::new(false),
             doubt,
             obstacle: Mutex::default(),
             credit: Mutex::default(),
@@ -118,7 +121,11 @@ impl Drive {
     }
 
     pub(super) fn takes_shares(&self) -> bool {
-        !self.is_retiring() && !self.is_unlisted.load(Ordering::Relaxed)
+        !self.is_retiring() && !self.is_unlisted.load(Ordering::Relaxed) && !self.is_outdated()
+    }
+
+    pub(super) fn is_outdated(&self) -> bool {
+        self.is_outdated.load(Ordering::Relaxed)
     }
 
     /// Whether it has no share that the store knows of, not even a quarantined one.

@@ -44,6 +44,8 @@ const STEP_PAUSE: Duration = Duration::from_millis(1);
 const UPKEEP_DRIVES: usize = 8;
 const OMITTED: &str = "it was in use, but the configuration lacks it: run `shardwright drive add`, \
                        or `drive remove` if it is dead";
+const OUTDATED: &str = "it is an old copy of a drive, so it takes no shares: mount the real one, or run \
+                        `shardwright drive add` to go on with this";
 const LET_GO: &str = "it is empty, and no longer in the configuration";
 
 /// The state of each configured path.
@@ -152,7 +154,8 @@ impl Holder {
                 status.disk_bytes = drive.shares().usage().disk_bytes;
                 status.capacity_bytes = limit.total_bytes;
                 status.free_bytes = limit.free_bytes();
-                status.problem = drive.obstacle.lock().clone();
+                let outdated = drive.is_outdated().then(|| OUTDATED.into());
+                status.problem = drive.obstacle.lock().clone().or(outdated);
                 status.state = if drive.is_retiring() {
                     DriveState::Retiring
                 } else if !limit.takes(Purpose::Upkeep, 0) {
@@ -307,13 +310,16 @@ async fn watch_label(bay: &Bay<'_>, drive: &Arc<Drive>) -> String {
         if !bay.is_listed() && drive.is_empty() && !drive.is_writing() {
             return LET_GO.into();
         }
-        let context = bay.holder.context.clone();
+        let (context, drives) = (bay.holder.context.clone(), bay.drives.clone());
         let check = move |drive: &Drive| {
             let label = read_label(&context, drive.disk())?;
             if label.id != drive.id {
                 return Err("another drive has taken its place".into());
             }
             drive.is_retiring.store(label.is_retiring, Ordering::Relaxed);
+            if drive.is_outdated() && drives.renew(drive.disk(), drive.id) {
+                drive.is_outdated.store(false, Ordering::Relaxed);
+            }
             measure_drive(&context, drive).map_err(explain)
         };
         if let Err(problem) = drive.call(Call::Read, check).await {

@@ -32,7 +32,7 @@ pub(super) fn hung_limit(context: &Context) -> Duration {
 pub(super) struct Bay<'a> {
     pub(super) holder: &'a Arc<Holder>,
     pub(super) path: &'a str,
-    drives: &'a Arc<dyn Drives>,
+    pub(super) drives: &'a Arc<dyn Drives>,
     threads: Arc<Semaphore>,
 }
 
@@ -82,6 +82,7 @@ impl<'a> Bay<'a> {
             // `drive remove` changes the list and then tries the lock, so this looks in the other order.
             drives.reload();
             drive.is_unlisted.store(!drives.paths().contains(&path), Ordering::Relaxed);
+            drive.is_outdated.store(!drives.renew(drive.disk(), label.id), Ordering::Relaxed);
             measure_drive(&context, &drive)?;
             Ok(drive)
         };

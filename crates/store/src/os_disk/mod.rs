@@ -48,7 +48,8 @@ impl OsDisk {
         OsDisk::lock(dir, true)
     }
 
-    /// Opens a directory that a server may be using, without locking it. Only list it.
+    /// Opens a directory that a server may be using, without locking it. Write nothing that the
+    /// server might.
     pub fn peek(dir: &Path) -> io::Result<OsDisk> {
         OsDisk::new(dir, fs::File::open(dir)?, false)
     }
