@@ -203,4 +203,7 @@ further seeds while any is missing, up to 5,000, and those must pass too.
 **The scenario of a forgotten vote** failed to set itself up in about one run of 300, and plays ten. The restarted voter could be drawn into an inquiry that ended the old leader's term, or an election of two rounds
 could keep that leader paused for long enough to count as a break. Each step now waits for what the next needs, and pings are rarer. It then passed 1,200 seeds, and still fails with `CountForgottenVote`.
 
+**The slow download from a drained set** could overwrite its own value. The client that wrote it sometimes stalls, and once did so for longer than it waits. It sent the put again, and the first one ended in the middle of the download.
+A drain moves no dead value, so the download was rightly cut short. That client now never stalls. The trace also shows that such a download waits up to 4 s for the departed set at each of its remaining packs, before it follows that one.
+
 **Replay is exact under load.** Sixty seeds gave the same fingerprints and counts in three processes, on one thread, on four, and on two that shared a core, while the machine's load was over 250.

@@ -33,7 +33,8 @@ async fn fill_second_set(cluster: &Arc<Cluster>) {
     check::recovers(cluster).await;
     let (attributes, condition) = (LARGE.attributes(), Condition::Always);
     let put = Request::Write(Command::Put { key: key(), attributes, condition });
-    Client::new(cluster).retry(3, || put.clone()).await;
+    // A put that stalls until it is given up may end later, and overwrite the value.
+    Client::prompt(cluster).retry(3, || put.clone()).await;
 }
 
 async fn drain(cluster: &Cluster) {
