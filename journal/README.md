@@ -327,6 +327,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A late disk went unnoticed if it hid a copy that had a label](bug-late-label-over-a-copy.md)
 - [A voter went on copying its snapshot from a sick one](bug-snapshot-sticks-to-slow-source.md)
 - [Two slow moments of its source, however far apart, restarted a snapshot](bug-two-slow-moments-restart-a-snapshot.md)
+- [A wiped voter copied a checkpoint from before it had rejoined](bug-snapshot-predates-rejoin.md)
 - [One byte written each second kept dead space for ever](bug-trickle-keeps-dead-space.md)
 - [`settled` was said while the index was still being flushed and compacted](bug-settled-before-the-index.md)
 - [A cluster said `settled` a moment before its archive was removed](bug-settled-before-the-archive-was-removed.md)

@@ -47,6 +47,12 @@ pub enum Step {
 }
 
 impl Membership {
+    /// The latest incarnation of a server that it names, in any role.
+    pub fn latest_of(&self, server: ServerId) -> Option<RaftId> {
+        let ids = self.voters.iter().chain(&self.outgoing).chain(&self.learners);
+        ids.copied().filter(|&id| server_of(id) == server).max()
+    }
+
     /// The next step towards making `newest` the voters. That list may be stale, so a step only
     /// ever replaces an incarnation with a later one.
     pub fn next_step(&self, newest: &[RaftId], caught_up: impl Fn(RaftId) -> bool) -> Option<Step> {

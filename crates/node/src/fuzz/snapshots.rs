@@ -102,7 +102,7 @@ impl Forgery {
         match request {
             SnapshotRequest::Tables { .. } => {
                 let summary = Summary::of(self.applied, &self.tables);
-                Reply::Tables { summary, tables: self.tables.clone() }
+                Reply::Tables { member: u64::MAX, summary, tables: self.tables.clone() }
             }
             SnapshotRequest::Chunk { table, offset, len } => {
                 let table = self.tables.iter().find(|listed| listed.id == table).unwrap();

@@ -197,6 +197,18 @@ fn a_copy_resumes_after_a_power_cut_of_its_receiver_and_of_its_source() {
     });
 }
 
+/// The offer comes a moment after the voter has joined, and so before the source's next checkpoint.
+#[test]
+fn a_wiped_voter_copies_no_checkpoint_from_before_it_rejoined() {
+    // The log that is kept reaches back to the last checkpoint, so its age alone does not rule that out.
+    let in_one_pass =
+        Settings { snapshot_pass_ms: 60_000, log_keep_bytes: 100_000, ..slow_copies() };
+    lasting::run_on_sizes(&[(5, 4)], in_one_pass, |cluster| async move {
+        copy(&cluster, Limit::Always(1.4), async |_| 0).await;
+        assert_eq!(counted("server: copied a checkpoint"), 1);
+    });
+}
+
 /// The snapshot names the leader that offered it, and a voter that has a leader asks nobody for help.
 #[test]
 fn a_receiver_that_doubts_itself_during_the_copy_recovers_afterwards() {

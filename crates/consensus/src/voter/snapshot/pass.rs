@@ -195,10 +195,14 @@ impl<'a> Pass<'a> {
         loop {
             let request = SnapshotRequest::Tables { from: listing.tables.len() as u32 };
             let page = self.ask(request, |reply| match reply {
-                Reply::Tables { summary, tables } => Some((summary, tables)),
+                Reply::Tables { member, summary, tables } => Some((member, summary, tables)),
                 _ => None,
             });
-            let (summary, tables) = page.await?;
+            let (member, summary, tables) = page.await?;
+            // Raft installs no state from before this incarnation joined.
+            if self.shared.unmet_offer().is_some_and(|offer| member < offer.to) {
+                return Err(Failure::Behind);
+            }
             match listing.extend(summary, tables) {
                 Ok(Some(applied)) => return Ok((applied, listing.tables)),
                 Ok(None) => {}

@@ -12,6 +12,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::index::{self, Exported, TableInfo};
+use shardwright_core::model::membership::RaftId;
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::rows;
 use shardwright_core::recovery::snapshot::{self, Summary};
@@ -43,6 +44,7 @@ pub(in crate::voter) struct SnapshotSource {
 struct Pin {
     pass: u64,
     summary: Summary,
+    member: RaftId,
     checkpoint: Arc<dyn Exported>,
     /// The place of each table in the checkpoint's list, by its id.
     places: Arc<BTreeMap<u64, usize>>,
@@ -52,13 +54,15 @@ struct Pin {
 
 impl Pin {
     /// Pins the last checkpoint, if there is one.
-    fn new(shared: &Shared, pass: u64) -> index::Result<Option<Pin>> {
+    fn new(shared: &Shared, asker: ServerId, pass: u64) -> index::Result<Option<Pin>> {
         let checkpoint = shared.index.export()?;
         let Some(meta) = checkpoint.view().get(rows::META)? else { return Ok(None) };
-        let summary = Summary::of(ClusterMeta::decode(&meta)?.applied, checkpoint.tables());
+        let meta = ClusterMeta::decode(&meta)?;
+        let summary = Summary::of(meta.applied, checkpoint.tables());
+        let member = meta.membership.latest_of(asker).unwrap_or(0);
         let places = Arc::new(checkpoint.tables().iter().map(|table| table.id).zip(0..).collect());
         let now = shared.context.env.now();
-        Ok(Some(Pin { pass, summary, checkpoint, places, began: now, used: now }))
+        Ok(Some(Pin { pass, summary, member, checkpoint, places, began: now, used: now }))
     }
 }
 
@@ -122,17 +126,17 @@ impl SnapshotSource {
     ) -> index::Result<Option<Reply>> {
         let pin = match self.find(asker, pass, self.shared.context.env.now()) {
             None if request == (SnapshotRequest::Tables { from: 0 }) => {
-                Pin::new(&self.shared, pass)?.inspect(|pin| self.begin(asker, pin.clone()))
+                Pin::new(&self.shared, asker, pass)?.inspect(|pin| self.begin(asker, pin.clone()))
             }
             found => found,
         };
-        let Some(Pin { summary, checkpoint, places, .. }) = pin else { return Ok(None) };
+        let Some(Pin { summary, member, checkpoint, places, .. }) = pin else { return Ok(None) };
         match request {
             SnapshotRequest::Tables { from } => {
                 let count = (self.shared.context.settings.snapshot_page_bytes as usize)
                     .div_ceil(size_of::<TableInfo>());
                 let tables = checkpoint.tables().iter().skip(from as usize).take(count);
-                Ok(Some(Reply::Tables { summary, tables: tables.copied().collect() }))
+                Ok(Some(Reply::Tables { member, summary, tables: tables.copied().collect() }))
             }
             SnapshotRequest::Chunk { table, offset, len } => {
                 let Some(&at) = places.get(&table) else { return Ok(None) };
@@ -177,7 +181,7 @@ impl SnapshotSource {
                 self.release(asker, pass);
             } else if replaced_bytes <= room_bytes && context.env.since(began) < longest {
                 room_bytes -= replaced_bytes;
-            } else if let Some(pin) = Pin::new(&self.shared, pass)? {
+            } else if let Some(pin) = Pin::new(&self.shared, asker, pass)? {
                 tracing::debug!(%asker, replaced_bytes, "let go of a snapshot's replaced tables");
                 self.renew(asker, pin);
             }

@@ -409,6 +409,8 @@ pub enum Reply {
     Rebuild(Vec<Sealed>),
     ReadIndex(Commit),
     Tables {
+        /// The Raft id of the asker's latest incarnation that the checkpoint knows.
+        member: u64,
         summary: Summary,
         tables: Vec<TableInfo>,
     },
