@@ -117,7 +117,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [Retiring a drive destroyed the shares that another disk reached through a mount](bug-bind-mount-between-drives.md)
 - [A drive took shares again while it was being marked `retired`](bug-refilled-while-marked-retired.md)
 - [A cluster that started on old data directories deleted the newer shares on its drives](bug-old-data-directories-empty-drives.md)
-- [A cluster that is restored around its `shares/` deletes the newer shares there](bug-restored-around-shares.md) (open)
+- [A cluster that was restored around its `shares/` deleted the newer shares there](bug-restored-around-shares.md)
 - [Writes were acknowledged into a file that had lost its name](bug-writes-into-nameless-file.md)
 - [A segment that was put back over an older copy of itself was deleted unread](bug-restored-file-deleted.md)
 - [A drive was `retired` while unread files on it held the only copies](bug-retired-with-unread-files.md)

@@ -12,7 +12,7 @@ If that state does not, the drive is still used, but stays unpruned, and `status
 We did not halt the voters. A wrong verdict now costs only space.
 
 **What is left.** This only limits the harm of more than F failures. The old history still serves, and what it acknowledges is lost when the right directories return.
-A `shares/` that is a disk of its own has no such note. Outside the first set a server knows only the last epoch, so it can miss the fork if it restarts after the old history has overtaken the note.
+`shares/` has [a note of its own](bug-restored-around-shares.md). Outside the first set a server knows only the last epoch, so it can miss the fork if it restarts after the old history has overtaken the note.
 
 **Cost.** A new note on each drive; a drive that has none is trusted. Two syncs every 5 s on a drive that is being written to. After a start, a drive is pruned only once its server has caught up, and its index is walked twice.
 

@@ -1,14 +1,20 @@
-# A cluster that is restored around its `shares/` deletes the newer shares there
+# A cluster that was restored around its `shares/` deleted the newer shares there
 
-**This is open.**
+**How it showed.** On three servers, everything but `shares/` was put back from a backup, as happens if that is a disk of its own. The cluster ran, and soon deleted every share that was written since the backup.
+When the right directories were put back, those values could not be read.
 
-**How it shows.** On three servers, everything but `shares/` is put back from a backup, as happens if that is a disk of its own. The cluster runs, and soon deletes the shares that were written since the backup.
-When the right directories are put back, those values cannot be read.
-
-**Cause.** As [on the drives](bug-old-data-directories-empty-drives.md): to the old state the newer shares are orphans. The label of `shares/` only shows if that is older than the state.
+**Cause.** As [on the drives](bug-old-data-directories-empty-drives.md): to the old state the newer shares were orphans. The label of `shares/` only shows if that is older than the state.
 Its number changes only at a start, so it could not show a backup of the same run either.
 
-**What was tried.** A note of the history in `shares/`, saved at most once a second by a task of its own, and no pruning until a committed state continues it. That keeps the values.
-But with it one seed each of `a_slow_download_outlasts_the_set_that_held_its_value` and `a_receiver_that_doubts_itself_during_the_copy_recovers_afterwards` fails, and those must be explained first.
+**Fix.** `shares/` has a note of the history too. A task of its own saves it after packs have been committed, at most once a second, so no write waits for it. After a start the server prunes none of its disks, and releases no quarantined file,
+until it has seen a committed state that continues the note. That state need not be current, and may be the one by which a full voter prunes ahead. So pruning needs no majority that it did not need before, unless the server has lost the end of its log.
 
-**Test.** `a_cluster_that_is_restored_around_its_shares_frees_none_of_them` is expected to fail.
+If a current state lacks the note, `status` reports a problem and nothing is freed, until the right directories are back or an operator removes the note. A history that was given up, by a recovery or by choosing a side, does not count.
+The verdict is saved in the data directory, since a server outside the first set could not reach it again once the old history has gone further.
+
+**What is left.** This only limits the harm of more than F failures. A backup that is newer than the note goes unnoticed, which puts the last second or so of writes at risk, or more if the disk had no room for the note.
+A note that is missing, damaged or unreadable is no evidence. Outside the first set a server misses the fork if the old history has overtaken the note, and has had an election beyond it, before the server first starts in it.
+
+**Cost.** Two new notes. Two syncs a second while packs are committed, and `settled` waits up to a second for them. A server that passed over shares while in doubt walks its index once more.
+
+**Tests.** `a_cluster_that_is_restored_around_its_shares_frees_none_of_them` and `shares_that_a_backup_lacks_are_freed_once_their_notes_are_removed`.

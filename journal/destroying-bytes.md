@@ -10,7 +10,7 @@ Dropping a layer changes only the index. Its bytes go when its segment does.
 | what | where | evidence |
 |---|---|---|
 | Layers above a floor are dropped | `core/src/prune/planner` | A committed state, in which the watermarks show a cover. |
-| A dead or unclaimed pack's share is dropped | the same | A committed state in which the pack is absent and its batch decided. The grace period only delays this. On a drive, both need a state that [continues the history that wrote to it](bug-old-data-directories-empty-drives.md). |
+| A dead or unclaimed pack's share is dropped | the same | A committed state in which the pack is absent and its batch decided. The grace period only delays this. Both need a state that continues the history that wrote to [`shares/`](bug-restored-around-shares.md), and to [the drive](bug-old-data-directories-empty-drives.md) if the share is on one. |
 | A copy on another disk is dropped | `node/src/holder/copies.rs` | The copy that stays is the server's own, lies [on its own disk](bug-bind-mount-between-drives.md) and [not beneath a mount point](bug-retired-into-mount-point.md), and has just been read from its device. It [was the index](bug-rotten-drive-displaces-repair.md). |
 | A quarantined copy is released | `store/src/shares/quarantine.rs` | The same layers have just been written or read, and not in a file of the same name or [from elsewhere](bug-own-file-dropped-for-copy.md). It [was the index](bug-copied-files-deleted.md). |
 | Layers are moved out of a segment | `shares/reclaim.rs` | They were verified, and their copies have been synced under a name that leads to them. |

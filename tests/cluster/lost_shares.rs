@@ -95,7 +95,7 @@ async fn inflict(cluster: &mut Cluster, id: usize, harm: Harm) {
             }
         }
         Harm::RemovedWhileRunning | Harm::Rotten => {
-            for file in files::under(&dir).into_iter().filter(|it| files::len(it) > 100 << 10) {
+            for file in files::segments(&dir).into_iter().filter(|it| files::len(it) > 100 << 10) {
                 match harm {
                     Harm::Rotten => files::flip(&file, [50 << 10]),
                     _ => fs::remove_file(file).unwrap(),

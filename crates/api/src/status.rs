@@ -222,6 +222,9 @@ pub struct NodeStatus {
     /// Whether it has found its `shares/` empty or replaced, and has yet to accept the present one.
     #[serde(default)]
     pub has_lost_shares: bool,
+    /// Whether it frees nothing, because its `shares/` is of a history that the cluster lacks.
+    #[serde(default)]
+    pub keeps_other_history: bool,
     /// Its drives for volumes, by path. Those in use count in its sizes above.
     #[serde(default)]
     pub drives: Vec<DriveStatus>,

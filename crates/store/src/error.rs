@@ -72,4 +72,9 @@ impl StoreError {
         }
         StoreError::Failed(format!("syncing {path}: {error}"))
     }
+
+    /// Whether it is from [`StoreError::sync`], and final.
+    pub fn is_failed_sync(&self) -> bool {
+        matches!(self, StoreError::Failed(why) if why.starts_with("syncing "))
+    }
 }

@@ -21,6 +21,7 @@ use shardwright_core::model::ids::PackId;
 use shardwright_core::policy::room::Purpose;
 use shardwright_env::Disk;
 use shardwright_runtime::surroundings::Drives;
+use shardwright_store::ShareStore;
 use shardwright_store::StoreError;
 use shardwright_store::drive::Label;
 use tokio::sync::Semaphore;
@@ -178,17 +179,17 @@ impl Holder {
         states.iter().chain(&omitted).map(status).collect()
     }
 
-    /// Passes all the packs that a drive has to `visit`, a bounded number at a time.
-    async fn walk(&self, drive: &Drive, visit: impl Fn(&[PackId])) {
+    /// Passes all the packs that a store has to `visit`, a bounded number at a time.
+    pub(super) async fn walk(&self, shares: &ShareStore, visit: impl Fn(&[PackId])) {
         let step = self.context.settings.upkeep_packs as usize;
         let mut next = Some(PackId::FIRST);
         while let Some(first) = next {
-            let mut packs = drive.shares().packs_from(first, step + 1);
+            let mut packs = shares.packs_from(first, step + 1);
             next = if packs.len() > step { packs.pop() } else { None };
             visit(&packs);
             self.env().sleep(STEP_PAUSE).await;
         }
-        for packs in drive.shares().packs_set_aside().chunks(step) {
+        for packs in shares.packs_set_aside().chunks(step) {
             visit(packs);
             self.env().sleep(STEP_PAUSE).await;
         }
@@ -206,7 +207,7 @@ impl Holder {
             self.planner.lock().lose(packs);
             packs.iter().for_each(|&pack| self.shares.note_copies(pack));
         };
-        self.walk(drive, lose).await;
+        self.walk(drive.shares(), lose).await;
         self.refuse_waiting(drive);
         self.planner.lock().end_loss();
     }
@@ -279,10 +280,10 @@ async fn open_and_run(bay: &Bay<'_>, disk: Arc<dyn Disk>, label: Label) -> Resul
     let adopt_and_retire = async {
         // Until there is a pack table, every share would seem to be an orphan.
         holder.await_table(1).await;
-        holder.walk(&drive, |packs| holder.review(packs)).await;
+        holder.walk(drive.shares(), |packs| holder.review(packs)).await;
         if history::judge(holder, &drive).await {
             // The planner may have passed over some shares meanwhile.
-            holder.walk(&drive, |packs| holder.review(packs)).await;
+            holder.walk(drive.shares(), |packs| holder.review(packs)).await;
         }
         migrate::retire(holder, &drive).await.map_err(explain)
     };

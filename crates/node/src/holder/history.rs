@@ -20,21 +20,30 @@ use shardwright_store::{StoreError, note};
 use super::Holder;
 use super::drive::Drive;
 
-const NOTE: &str = "history";
+pub(super) const NOTE: &str = "history";
 /// The note is written at most this often, unless the leader changes.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
-const POLL: Duration = Duration::from_millis(20);
+pub(super) const POLL: Duration = Duration::from_millis(20);
 const UNKNOWN: &str = "it has been used in a history that the cluster lacks, so nothing on it is \
     freed; the data directories are probably old ones, so stop all servers and put the right ones \
     back, or else remove the drive's file `history` and restart this server";
 
-/// What a drive's note says, for as long as the cluster's history is not known to continue that.
+/// What a note says, for as long as the cluster's history is not known to continue that.
 pub(super) struct Doubt(Mutex<Option<Lineage>>);
 
 impl Doubt {
-    /// Reads the note. A drive whose note is missing or damaged is in no doubt. It blocks on the disk.
-    pub(super) fn recall(disk: &dyn Disk, owner: Owner) -> Doubt {
-        Doubt(Mutex::new(note::load(disk, owner, NOTE).unwrap_or_default()))
+    /// Reads a note. A disk whose note is missing or damaged is in no doubt. It blocks on the disk.
+    pub(super) fn recall(disk: &dyn Disk, owner: Owner, name: &str) -> Doubt {
+        Doubt(Mutex::new(note::load(disk, owner, name).unwrap_or_default()))
+    }
+
+    pub(super) fn noted(&self) -> Option<Lineage> {
+        self.0.lock().clone()
+    }
+
+    /// Returns whether there was a doubt.
+    pub(super) fn settle(&self) -> bool {
+        self.0.lock().take().is_some()
     }
 
     pub(super) fn is_settled(&self) -> bool {
@@ -55,7 +64,7 @@ pub(super) async fn current(order: &Order) -> (SetView, Lineage) {
 /// Waits until the server has caught up, and then lets the drive be pruned or says why not. Returns
 /// whether a doubt has ended.
 pub(super) async fn judge(holder: &Holder, drive: &Drive) -> bool {
-    let noted = drive.doubt.0.lock().clone();
+    let noted = drive.doubt.noted();
     // Otherwise this run has written the note, after the state that it would be compared with.
     let is_new = !holder.mounts.trusted.lock().contains(&drive.id);
     if let Some(noted) = noted.filter(|_| is_new) {
@@ -70,17 +79,19 @@ pub(super) async fn judge(holder: &Holder, drive: &Drive) -> bool {
         }
     }
     holder.mounts.trusted.lock().insert(drive.id);
-    drive.doubt.0.lock().take().is_some()
+    drive.doubt.settle()
 }
 
 /// Whether a history that is current lacks entries of one that was noted earlier. Those that an operator
 /// has given up, by a recovery or by choosing a side of a fork, do not count.
-fn lacks(current: &Lineage, noted: &Lineage, generation: Generation) -> bool {
-    let is_given_up =
-        predates(noted.last_index(), generation) || current.kept_over(noted).is_some();
+pub(super) fn lacks(current: &Lineage, noted: &Lineage, generation: Generation) -> bool {
     let is_continued = noted.last_index() <= current.last_index()
         && !matches!(current.compare(noted), Relation::Diverged(_));
-    !is_continued && !is_given_up
+    !is_continued && !is_given_up(current, noted, generation)
+}
+
+pub(super) fn is_given_up(current: &Lineage, noted: &Lineage, generation: Generation) -> bool {
+    predates(noted.last_index(), generation) || current.kept_over(noted).is_some()
 }
 
 /// Keeps a drive's note up to date, as part of its writer.

@@ -14,13 +14,14 @@
 //! - [`stores`] makes flash and drives look like one store. [`drives`] keeps the drives in use,
 //!   [`migrate`] moves shares between them, and [`copies`] drops the copies that this leaves.
 //! - [`label`] keeps a set from writing beneath the mount points of disks that are late, and
-//!   [`history`] keeps old data directories from emptying the drives.
+//!   [`history`] and [`flash_history`] keep old data directories from emptying any disk.
 //! - [`sparse`] tells the compactor which packs to rewrite.
 
 mod announce;
 mod copies;
 mod drive;
 mod drives;
+mod flash_history;
 mod history;
 mod intake;
 mod inventory;
@@ -66,6 +67,7 @@ use shardwright_store::{ShareStore, StoreError};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::drives::Mounts;
+pub(crate) use self::flash_history::FlashHistory;
 use self::intake::Intake;
 use self::label::Label;
 pub(crate) use self::lost::LossSearch;
@@ -117,8 +119,9 @@ impl Holder {
         incarnation: Incarnation,
         shares: ShareStore,
         label: Label,
+        history: FlashHistory,
     ) -> Arc<Holder> {
-        let shares = Stores::new(shares);
+        let shares = Stores::new(shares, history);
         let step_packs = context.settings.upkeep_packs as usize;
         let mut planner = PrunePlanner::new(shares.clone(), context.identity.shape, step_packs);
         shares.flash.packs_set_aside().into_iter().for_each(|pack| planner.review(pack));
@@ -162,6 +165,7 @@ impl Holder {
             context.env.spawn(copies::run(self.clone()));
         }
         context.spawn_vital(announce::retract(self.clone(), order.clone()));
+        context.spawn_vital(flash_history::run(self.clone(), order.clone()));
         label::start(self, order);
         let (holder, order) = (self.clone(), order.clone());
         context.env.spawn(async move {
@@ -343,6 +347,7 @@ impl Holder {
             lost_packs: planner.count_postponed(Loss::Gone),
             unreachable_packs: planner.count_postponed(Loss::Unreachable),
             has_lost_shares,
+            keeps_other_history: self.shares.history.is_lacked(),
             drives,
             ..self.context.blank_status()
         };
@@ -367,7 +372,10 @@ impl Holder {
             && self.unannounced(&planner).is_none();
         let balanced_at = is_balanced.then(|| planner.set_view().changed_at);
         let settled_at = balanced_at.filter(|&at| {
-            !is_moving_shares && compaction.scanned_at == Some(at) && compaction.due_bytes == 0
+            !is_moving_shares
+                && self.shares.history.is_idle(planner.set_view().set.last_serial)
+                && compaction.scanned_at == Some(at)
+                && compaction.due_bytes == 0
         });
         let has_refused = self.has_refused_within(intake::REFUSAL_MEMORY);
         Report {

@@ -16,6 +16,7 @@ use shardwright_store::{Origin, ShareStore, Usage};
 
 use super::copies::Doubles;
 use super::drive::{Call, Drive};
+use super::flash_history::FlashHistory;
 use super::leases::Leases;
 
 /// One share store.
@@ -91,16 +92,21 @@ impl Store {
 #[derive(Clone)]
 pub(super) struct Stores {
     pub(super) flash: Arc<ShareStore>,
+    pub(super) history: Arc<FlashHistory>,
     pub(super) doubles: Arc<Doubles>,
     pub(super) leases: Arc<Mutex<Leases>>,
     all: Arc<RwLock<Vec<Store>>>,
 }
 
 impl Stores {
-    pub(super) fn new(flash: ShareStore) -> Stores {
-        let flash = Arc::new(flash);
+    pub(super) fn new(flash: ShareStore, history: FlashHistory) -> Stores {
+        let (flash, history) = (Arc::new(flash), Arc::new(history));
         let all = Arc::new(RwLock::new(vec![Store::Flash(flash.clone())]));
-        Stores { all, flash, doubles: Arc::default(), leases: Arc::default() }
+        Stores { all, flash, history, doubles: Arc::default(), leases: Arc::default() }
+    }
+
+    pub(super) fn all(&self) -> Vec<Store> {
+        self.all.read().clone()
     }
 
     pub(super) fn on_flash(&self) -> Store {
@@ -172,7 +178,11 @@ impl Stores {
     }
 
     pub(super) fn release_damaged(&self) {
-        self.all.read().iter().for_each(|store| store.shares().release_damaged());
+        if self.history.doubt.is_settled() {
+            for store in self.all.read().iter().filter(|store| !store.is_in_doubt()) {
+                store.shares().release_damaged();
+            }
+        }
     }
 
     pub(super) fn usage(&self) -> Usage {
@@ -204,8 +214,10 @@ impl LocalShares for Stores {
     }
 
     fn prune_to(&self, pack: PackId, level: Option<Level>) {
-        for store in self.all.read().iter().filter(|store| !store.is_in_doubt()) {
-            store.shares().prune_to(pack, level);
+        if self.history.lets_prune() {
+            for store in self.all.read().iter().filter(|store| !store.is_in_doubt()) {
+                store.shares().prune_to(pack, level);
+            }
         }
         self.note_copies(pack);
     }

@@ -166,12 +166,21 @@ fn all_problems(set_report: &SetReport, shape: Shape) -> Option<String> {
             packs(set_report.undecodable.len() as u64)
         )
     });
-    let is_stuck = |node: &&NodeStatus| node.state != NodeState::Down && node.cannot_drain;
-    let stuck = set_report.nodes.iter().filter(is_stuck).map(|node| node.id.to_string());
-    let drain = stuck.reduce(|a, b| format!("{a}, {b}")).map(|servers| {
+    let servers_that = |says: fn(&NodeStatus) -> bool| {
+        let nodes = set_report.nodes.iter().filter(|it| it.state != NodeState::Down && says(it));
+        nodes.map(|node| node.id.to_string()).reduce(|a, b| format!("{a}, {b}"))
+    };
+    let old = servers_that(|node| node.keeps_other_history).map(|servers| {
+        format!(
+            "these servers free nothing, since their shares have been used in a history that the \
+                 cluster lacks: {servers}; the data directories are probably old ones (see \"An \
+                 old disk was restored\" in docs/operations.md)"
+        )
+    });
+    let drain = servers_that(|node| node.cannot_drain).map(|servers| {
         format!("the drain is held up on these servers, which reach no set with room: {servers}")
     });
-    let problems = [of_servers, gone, unreachable, miscoded, drain];
+    let problems = [old, of_servers, gone, unreachable, miscoded, drain];
     problems.into_iter().flatten().reduce(|a, b| format!("{a}; {b}"))
 }
 

@@ -157,7 +157,7 @@ pub fn find_stray(disk: &dyn Disk, owner: Owner, path: &str) -> Option<String> {
         }
         let is_stray = match parse(numbered, &name) {
             Some((_, kind, _)) => kind == Kind::Segment && !is_listed,
-            None => !name.contains(".hints") && !name.contains(".label"),
+            None => ![".hints", ".label", ".history"].iter().any(|it| name.contains(it)),
         };
         is_stray.then_some(inner)
     })
