@@ -118,6 +118,8 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A drive took shares again while it was being marked `retired`](bug-refilled-while-marked-retired.md)
 - [A cluster that started on old data directories deleted the newer shares on its drives](bug-old-data-directories-empty-drives.md)
 - [A cluster that was restored around its `shares/` deleted the newer shares there](bug-restored-around-shares.md)
+- [A second set deleted the newer shares if the old history had overtaken its notes](bug-second-set-missed-old-history.md)
+- [A drive of another history gave up the shares that had been copied off it](bug-doubted-drive-loses-copied-shares.md)
 - [Writes were acknowledged into a file that had lost its name](bug-writes-into-nameless-file.md)
 - [A segment that was put back over an older copy of itself was deleted unread](bug-restored-file-deleted.md)
 - [A drive was `retired` while unread files on it held the only copies](bug-retired-with-unread-files.md)
@@ -328,6 +330,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A voter went on copying its snapshot from a sick one](bug-snapshot-sticks-to-slow-source.md)
 - [Two slow moments of its source, however far apart, restarted a snapshot](bug-two-slow-moments-restart-a-snapshot.md)
 - [A wiped voter copied a checkpoint from before it had rejoined](bug-snapshot-predates-rejoin.md)
+- [A restarted voter that was too full to catch up freed nothing on its drives](bug-full-voter-keeps-dead-volumes.md)
 - [One byte written each second kept dead space for ever](bug-trickle-keeps-dead-space.md)
 - [`settled` was said while the index was still being flushed and compacted](bug-settled-before-the-index.md)
 - [A cluster said `settled` a moment before its archive was removed](bug-settled-before-the-archive-was-removed.md)

@@ -6,15 +6,15 @@ Within seconds the servers had deleted every volume that was written since the c
 **Cause.** That is more than F old disks, so the history forks, and nothing in the directories shows it. To the old state every newer volume was an orphan. A server of another set
 [notes which history it has followed](divergence.md#what-else-could-mix-the-histories), but it does so in its data directory, and a drive noted nothing.
 
-**Fix.** A drive has a note, `history`, which is written before shares are, whenever the leader has changed or 5 s have passed. Nothing on the drive is pruned until the server has a current state that continues the note.
-If that state does not, the drive is still used, but stays unpruned, and `status` says why. A history that an operator has given up, by a recovery or by choosing a side, does not count.
+**Fix.** A drive has a note, `history`, which is written before shares are, whenever the leader has changed or a second has passed. Nothing on the drive is pruned until the server has seen a committed state that continues the note.
+If the current state does not, the drive is still used, but stays unpruned, and `status` says why. A history that an operator has given up, by a recovery or by choosing a side, does not count.
 
 We did not halt the voters. A wrong verdict now costs only space.
 
 **What is left.** This only limits the harm of more than F failures. The old history still serves, and what it acknowledges is lost when the right directories return.
-`shares/` has [a note of its own](bug-restored-around-shares.md). Outside the first set a server knows only the last epoch, so it can miss the fork if it restarts after the old history has overtaken the note.
+`shares/` has [a note of its own](bug-restored-around-shares.md). A backup that is newer than a drive's note goes unnoticed, which puts the last second of that drive's writes at risk.
 
-**Cost.** A new note on each drive; a drive that has none is trusted. Two syncs every 5 s on a drive that is being written to. After a start, a drive is pruned only once its server has caught up, and its index is walked twice.
+**Cost.** A new note on each drive; a drive that has none is trusted. Two syncs a second on a drive that is being written to. After a start, a drive is pruned only once its server has seen a state that continues the note, and its index is walked twice.
 
 **Tests.** `a_cluster_that_starts_on_old_data_directories_frees_nothing_on_its_drives` and `a_note_is_lacked_by_every_other_history_until_it_is_given_up`.
 

@@ -10,11 +10,13 @@ Its number changes only at a start, so it could not show a backup of the same ru
 until it has seen a committed state that continues the note. That state need not be current, and may be the one by which a full voter prunes ahead. So pruning needs no majority that it did not need before, unless the server has lost the end of its log.
 
 If a current state lacks the note, `status` reports a problem and nothing is freed, until the right directories are back or an operator removes the note. A history that was given up, by a recovery or by choosing a side, does not count.
-The verdict is saved in the data directory, since a server outside the first set could not reach it again once the old history has gone further.
+A server outside the first set knows only the last epoch, which proves nothing if it began after the note. It then asks the voters.
 
 **What is left.** This only limits the harm of more than F failures. A backup that is newer than the note goes unnoticed, which puts the last second or so of writes at risk, or more if the disk had no room for the note.
-A note that is missing, damaged or unreadable is no evidence. Outside the first set a server misses the fork if the old history has overtaken the note, and has had an election beyond it, before the server first starts in it.
+A note that is missing, as in a directory that only an earlier release has used, is no evidence. Nor is one that is damaged or has a bad sector, since that strikes one server, and must not stop its pruning for good.
+If no share can be read either, the server waits until they can. A voter that is too full to reach its note cannot ask, and believes a peer's later state unless that shows a conflict.
 
-**Cost.** Two new notes. Two syncs a second while packs are committed, and `settled` waits up to a second for them. A server that passed over shares while in doubt walks its index once more.
+**Cost.** A new note. Two syncs a second while packs are committed, and `settled` waits up to a second for them. A server that passed over shares while in doubt walks its index once more.
 
-**Tests.** `a_cluster_that_is_restored_around_its_shares_frees_none_of_them` and `shares_that_a_backup_lacks_are_freed_once_their_notes_are_removed`.
+**Tests.** `a_cluster_that_is_restored_around_its_shares_frees_none_of_them`, `shares_that_a_backup_lacks_are_freed_once_their_notes_are_removed`,
+`a_note_that_cannot_be_read_at_the_start_is_heeded_once_the_shares_can_be` and `a_bad_sector_in_the_note_alone_holds_up_no_pruning`.

@@ -4,10 +4,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use shardwright_client::Status;
+use shardwright_client::NodeState::Up;
+use shardwright_client::{NodeStatus, Status};
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, KIB, Values, files};
+use crate::harness::{BUCKET, Cluster, KIB, SHARES, Shim, Values, eventually, files};
 
 fn note(cluster: &Cluster, id: usize) -> Option<PathBuf> {
     let mut paths = files::under(&cluster.data_dir(id).join("shares")).into_iter();
@@ -54,7 +55,7 @@ async fn on_old_directories() -> (Cluster, Values) {
 
 #[tokio::test]
 async fn a_cluster_that_is_restored_around_its_shares_frees_none_of_them() {
-    let (mut cluster, values) = on_old_directories().await;
+    let (mut cluster, mut values) = on_old_directories().await;
     // A session's id is an index. So the old history takes the real one's shares for orphans only
     // once it has gone beyond their sessions, and has closed its own with those ids.
     for _ in 0..64 {
@@ -69,7 +70,42 @@ async fn a_cluster_that_is_restored_around_its_shares_frees_none_of_them() {
     restart(&mut cluster, swap_with_backup).await;
     values.check(&cluster.client()).await;
     assert!(tells(&status), "{status:#?}");
-    assert_eq!(cluster.settled().await.sets[0].problem, None);
+    // It may not settle, since the old history's shares stay until this one has passed their sessions.
+    values.delete_all(&cluster.client()).await;
+    let is_freed = |status: &Status| {
+        let has_pruned = |it: &NodeStatus| it.state == Up && it.disk_bytes < 300 * KIB as u64;
+        status.sets[0].problem.is_none() && status.nodes.iter().all(has_pruned)
+    };
+    cluster.until(0, "pruning to go on", is_freed).await;
+}
+
+#[tokio::test]
+async fn a_note_that_cannot_be_read_at_the_start_is_heeded_once_the_shares_can_be() {
+    let (mut cluster, _) = on_old_directories().await;
+    let (shim, all) = (Shim::new(&cluster).await, cluster.all());
+    cluster.kill(&all);
+    for &id in &all {
+        shim.fail_reads(id, SHARES);
+        shim.start_server(&mut cluster, id);
+    }
+    cluster.serving().await;
+    all.iter().for_each(|&id| shim.restore_reads(id));
+    cluster.until(0, "the problem", tells).await;
+}
+
+#[tokio::test]
+async fn a_bad_sector_in_the_note_alone_holds_up_no_pruning() {
+    let (mut cluster, shim) = Shim::cluster(1, &[("segment_bytes", 64 * KIB)]).await;
+    let mut values = Values::write(&cluster.client(), [100 * KIB; 8]).await;
+    cluster.settled().await;
+    cluster.kill(&[0]);
+    shim.fail_file(0, &note(&cluster, 0).unwrap());
+    shim.start_server(&mut cluster, 0);
+    cluster.serving().await;
+    values.delete_all(&cluster.client()).await;
+    let is_freed =
+        |status: &Status| status.settled && status.nodes[0].disk_bytes < 400 * KIB as u64;
+    cluster.until(0, "the shares to be freed", is_freed).await;
 }
 
 #[tokio::test]
@@ -83,4 +119,27 @@ async fn shares_that_a_backup_lacks_are_freed_once_their_notes_are_removed() {
     }
     restart(&mut cluster, |_, _| {}).await;
     assert_eq!(cluster.settled().await.sets[0].problem, None);
+}
+
+/// Its servers know only the last epoch, which has begun after the one in their notes.
+#[tokio::test]
+async fn a_second_set_frees_nothing_though_the_old_history_has_overtaken_its_notes() {
+    let mut cluster = Cluster::formatted_sets(2, 1).await;
+    cluster.open().await;
+    restart(&mut cluster, Cluster::back_up).await;
+    cluster.recovered().await;
+    Values::write(&cluster.client_of(&[1]), [100 * KIB; 8]).await;
+    cluster.settled().await;
+    cluster.kill(&[0, 1]);
+    [0, 1].into_iter().for_each(|id| swap_with_backup(&cluster, id));
+    cluster.start(&[0]);
+    for _ in 0..100 {
+        eventually("a delete", async || Ok(cluster.at(0).delete(BUCKET, "none").await?)).await;
+    }
+    cluster.kill(&[0]);
+    cluster.start(&[0, 1]);
+    cluster.serving().await;
+    cluster
+        .until(1, "the problem", |it| it.nodes.iter().any(|node| node.keeps_other_history))
+        .await;
 }

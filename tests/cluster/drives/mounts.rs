@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use shardwright_client::DriveState::{Failed, Retired, Up};
-use tokio::time::timeout;
+use shardwright_client::Status;
+use tokio::time::{sleep, timeout};
 
 use super::still::Still;
 use super::{DRIVES, SERVERS, Scene, VICTIM, formatted, mount, states_of, unmount};
@@ -190,6 +191,38 @@ async fn a_cluster_that_starts_on_old_data_directories_frees_nothing_on_its_driv
     still.cluster.start(&[0]);
     still.check_after_restart().await;
     assert!(problem.is_some_and(|it| it.contains("data directories are probably old")));
+}
+
+/// The copies would take the place of the drive's, and go with the old directory.
+#[tokio::test]
+async fn a_drive_of_another_history_keeps_the_shares_that_have_been_copied_off_it() {
+    let mut still = Still::empty(1).await;
+    let (real, away) = (still.cluster.data_dir(0).to_owned(), still.cluster.site.path("away"));
+    let drive = still.cluster.drive(0, 0);
+    still.cluster.kill(&[0]);
+    still.cluster.back_up(0);
+    still.cluster.start(&[0]);
+    still.cluster.recovered().await;
+    still.fill().await;
+    still.cluster.kill(&[0]);
+    fs::rename(&real, &away).unwrap();
+    fs::rename(still.cluster.backup_dir(0), &real).unwrap();
+    for file in files::segments(&drive) {
+        fs::copy(&file, real.join("shares").join(file.file_name().unwrap())).unwrap();
+    }
+    succeeds(still.cluster.command("drive retire", 0).arg(&drive)).await;
+    still.cluster.start(&[0]);
+    let is_doubted = |it: &Status| it.nodes[0].drives.iter().any(|drive| drive.problem.is_some());
+    still.cluster.serving().await;
+    still.cluster.until(0, "the verdict", is_doubted).await;
+    // Nothing shows that a copy has been spared. Its blocks would be freed within this time.
+    sleep(Duration::from_secs(4)).await;
+
+    still.cluster.kill(&[0]);
+    files::remove(real.clone());
+    fs::rename(away, real).unwrap();
+    still.cluster.start(&[0]);
+    still.check_after_restart().await;
 }
 
 /// Only the server's descriptor has the segment's last half, and the drive has no room for it.

@@ -115,7 +115,8 @@ impl Holder {
         others.retain(|it| must_go(it) || is_own && it.shares().origin(pack) != Origin::Copied);
         self.shares.doubles.set_kept(pack, others.len() < count);
         let level = keeper.shares().level(pack);
-        others.retain(|other| other.highest_stored(pack) <= level);
+        // The share of another history would be pruned from the disk that keeps it.
+        others.retain(|other| other.highest_stored(pack) <= level && !other.is_in_doubt());
         if others.is_empty() {
             return;
         }

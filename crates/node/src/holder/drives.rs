@@ -54,8 +54,6 @@ pub(super) struct Mounts {
     states: Mutex<BTreeMap<String, State>>,
     /// The ids of the drives that are being opened, or are in use.
     labels: Mutex<BTreeSet<u64>>,
-    /// The ids of the drives whose [`history`] this run has found to be the cluster's.
-    pub(super) trusted: Mutex<BTreeSet<u64>>,
     pub(super) upkeep: Semaphore,
 }
 
@@ -74,7 +72,6 @@ impl Default for Mounts {
         Mounts {
             states: Mutex::default(),
             labels: Mutex::default(),
-            trusted: Mutex::default(),
             upkeep: Semaphore::new(UPKEEP_DRIVES),
         }
     }

@@ -3,47 +3,70 @@
 //! If the voters all start on old data directories, nothing in those shows it. They go on from an
 //! earlier state, to which every newer volume is an orphan, although the right directories may yet be
 //! mounted. So a drive has a note of how far the history had got when it was written to. Nothing on it
-//! is pruned until a current state is known to continue that.
+//! is pruned until a committed state is known to continue that.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use shardwright_api::Mark;
 use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::{Generation, Owner};
-use shardwright_core::model::lineage::{Lineage, Relation};
-use shardwright_core::model::set::SetView;
+use shardwright_core::model::lineage::Lineage;
 use shardwright_core::recovery::disaster::predates;
+use shardwright_core::state::query::HistoryFrom;
 use shardwright_env::{Disk, Moment};
-use shardwright_store::{StoreError, note};
+use shardwright_store::{StoreError, Usage, note};
 
 use super::Holder;
 use super::drive::Drive;
 
 pub(super) const NOTE: &str = "history";
 /// The note is written at most this often, unless the leader changes.
-const SAVE_INTERVAL: Duration = Duration::from_secs(5);
-pub(super) const POLL: Duration = Duration::from_millis(20);
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+const POLL: Duration = Duration::from_millis(20);
 const UNKNOWN: &str = "it has been used in a history that the cluster lacks, so nothing on it is \
     freed; the data directories are probably old ones, so stop all servers and put the right ones \
     back, or else remove the drive's file `history` and restart this server";
 
 /// What a note says, for as long as the cluster's history is not known to continue that.
+#[derive(Default)]
 pub(super) struct Doubt(Mutex<Option<Lineage>>);
 
+/// Whether a store that has just been opened has files of shares, and can read none of them.
+pub(super) fn is_blind(usage: Usage) -> bool {
+    usage.unreadable_files > 0 && usage.held_bytes == 0
+}
+
+/// Reads a note. It blocks on the disk.
+///
+/// One that is damaged, or alone in being unreadable, counts as missing, or a bad sector would stop all
+/// pruning. But a fault that hides the shares too may have struck every server, and may pass.
+pub(super) fn recall(
+    disk: &dyn Disk,
+    owner: Owner,
+    name: &str,
+    is_blind: bool,
+) -> Result<Option<Lineage>, StoreError> {
+    match note::load(disk, owner, name) {
+        Err(error @ StoreError::Failed(_)) if is_blind => Err(error),
+        noted => Ok(noted.unwrap_or_default()),
+    }
+}
+
 impl Doubt {
-    /// Reads a note. A disk whose note is missing or damaged is in no doubt. It blocks on the disk.
-    pub(super) fn recall(disk: &dyn Disk, owner: Owner, name: &str) -> Doubt {
-        Doubt(Mutex::new(note::load(disk, owner, name).unwrap_or_default()))
+    /// A disk that has no note is in no doubt.
+    pub(super) fn begin(&self, noted: Option<Lineage>) {
+        *self.0.lock() = noted;
     }
 
     pub(super) fn noted(&self) -> Option<Lineage> {
         self.0.lock().clone()
     }
 
-    /// Returns whether there was a doubt.
-    pub(super) fn settle(&self) -> bool {
-        self.0.lock().take().is_some()
+    pub(super) fn settle(&self) {
+        *self.0.lock() = None;
     }
 
     pub(super) fn is_settled(&self) -> bool {
@@ -51,47 +74,61 @@ impl Doubt {
     }
 }
 
-/// Like [`Order::current`], with as much of that state's history as this server knows.
-pub(super) async fn current(order: &Order) -> (SetView, Lineage) {
-    let Some(voter) = order.voter() else {
-        let set_view = order.current().await;
-        return (set_view.clone(), set_view.lineage());
-    };
-    let state = voter.current().await;
-    (state.meta.voters_set_view(), state.meta.lineage.clone())
+/// Whether a committed history, of which this may be only the end, is known to allow pruning: it
+/// continues the note, or an operator has given that up, by a recovery or by choosing a side of a fork.
+pub(super) fn clears(history: &Lineage, noted: &Lineage, generation: Generation) -> bool {
+    history.has(noted.last_index(), noted.current().id()) == Some(true)
+        || predates(noted.last_index(), generation)
+        || history.next_era() > noted.next_era()
 }
 
-/// Waits until the server has caught up, and then lets the drive be pruned or says why not. Returns
-/// whether a doubt has ended.
-pub(super) async fn judge(holder: &Holder, drive: &Drive) -> bool {
-    let noted = drive.doubt.noted();
-    // Otherwise this run has written the note, after the state that it would be compared with.
-    let is_new = !holder.mounts.trusted.lock().contains(&drive.id);
-    if let Some(noted) = noted.filter(|_| is_new) {
-        while holder.first_current.get().is_none() {
-            holder.env().sleep(POLL).await;
+/// As much of its committed history as this server knows. Only a voter knows more than the last epoch.
+pub(super) fn own(order: &Order) -> Lineage {
+    order.voter().map_or_else(|| order.set_view().lineage(), |it| it.state().meta.lineage.clone())
+}
+
+/// Waits until a doubt has ended, or the cluster's history is found to lack the note, and returns
+/// whether it has ended. It asks the voters only if the server cannot tell.
+pub(super) async fn resolve(holder: &Holder, order: &Order, doubt: &Doubt) -> bool {
+    while let Some(noted) = doubt.noted() {
+        let is_cleared_by = |it: &Lineage| clears(it, &noted, holder.context.peers.generation());
+        if is_cleared_by(&own(order)) || holder.ahead.lock().as_ref().is_some_and(is_cleared_by) {
+            break;
         }
-        let generation = holder.context.peers.generation();
-        if holder.first_current.get().is_some_and(|current| lacks(current, &noted, generation)) {
-            tracing::error!(event = "drive_of_other_history", path = drive.path, "{UNKNOWN}");
-            *drive.obstacle.lock() = Some(UNKNOWN.into());
-            return false;
+        // No recovery has lost this position. Whether one has lost the note shows in its index.
+        let (position, index, epoch) = (u64::MAX, noted.last_index(), noted.current().id());
+        let question = HistoryFrom(Some(Mark { position, index, epoch, reader: None }));
+        if holder.caught_up.load(Ordering::Relaxed)
+            && let Ok(history) = order.ask(question).await
+        {
+            if history.continues == Some(false) && !is_cleared_by(&own(order)) {
+                return false;
+            }
+            break;
         }
+        holder.env().sleep(POLL).await;
     }
-    holder.mounts.trusted.lock().insert(drive.id);
-    drive.doubt.settle()
+    doubt.settle();
+    true
 }
 
-/// Whether a history that is current lacks entries of one that was noted earlier. Those that an operator
-/// has given up, by a recovery or by choosing a side of a fork, do not count.
-pub(super) fn lacks(current: &Lineage, noted: &Lineage, generation: Generation) -> bool {
-    let is_continued = noted.last_index() <= current.last_index()
-        && !matches!(current.compare(noted), Relation::Diverged(_));
-    !is_continued && !is_given_up(current, noted, generation)
-}
-
-pub(super) fn is_given_up(current: &Lineage, noted: &Lineage, generation: Generation) -> bool {
-    predates(noted.last_index(), generation) || current.kept_over(noted).is_some()
+/// Waits until the drive may be pruned, or says why it may not. Returns whether a doubt has ended.
+pub(super) async fn judge(holder: &Holder, drive: &Drive) -> bool {
+    if drive.doubt.is_settled() {
+        return false;
+    }
+    let order = loop {
+        match holder.order.get() {
+            Some(order) => break order,
+            None => holder.env().sleep(POLL).await,
+        }
+    };
+    let has_ended = resolve(holder, order, &drive.doubt).await;
+    if !has_ended {
+        tracing::error!(event = "drive_of_other_history", path = drive.path, "{UNKNOWN}");
+        *drive.obstacle.lock() = Some(UNKNOWN.into());
+    }
+    has_ended
 }
 
 /// Keeps a drive's note up to date, as part of its writer.
@@ -106,12 +143,17 @@ impl Noter {
         drive: &Arc<Drive>,
     ) -> impl FnOnce() -> Result<(), StoreError> + Send + use<> {
         let (env, owner, drive) = (holder.env(), holder.context.identity.owner(), drive.clone());
+        let is_current = holder.caught_up.load(Ordering::Relaxed);
         let latest = holder.planner.lock().set_view().lineage();
         let is_fresh = self.0.as_ref().is_some_and(|(saved, at)| {
             saved.current() == latest.current() && env.since(*at) < SAVE_INTERVAL
         });
-        // Until the server has caught up, its state may be older than the note.
-        let is_due = !is_fresh && drive.doubt.is_settled() && holder.first_current.get().is_some();
+        // Until the server has caught up, its state may be older than the note. And a note of a history
+        // that `shares/` shows to be an old one would put the drive in doubt once the right one is back.
+        let is_due = !is_fresh
+            && drive.doubt.is_settled()
+            && holder.shares.history.is_settled()
+            && is_current;
         if is_due {
             self.0 = Some((latest.clone(), env.now()));
         }
@@ -138,7 +180,7 @@ mod tests {
         let real = grown(&copied, 2, 2, 5);
         let noted = Lineage::ending(real.last_index(), real.current());
         let lacks_in =
-            |generation, current: &Lineage| lacks(current, &noted, Generation(generation));
+            |generation, current: &Lineage| !clears(current, &noted, Generation(generation));
         assert!(!lacks_in(0, &real) && !lacks_in(0, &grown(&real, 3, 3, 5)));
 
         let overtaken = grown(&grown(&copied, 2, 4, 9), 3, 5, 5);

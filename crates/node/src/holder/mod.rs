@@ -95,8 +95,10 @@ pub(crate) struct Holder {
     read_threads: Arc<Semaphore>,
     /// Whether the planner has been current at least once since the start.
     caught_up: AtomicBool,
-    /// The history at that time. Only a voter knows more of it than its last epoch.
-    first_current: OnceLock<Lineage>,
+    /// This is set at the start, which comes after the drives have been opened.
+    order: OnceLock<Order>,
+    /// The history of the last state by which this voter has [pruned ahead](prune_ahead).
+    ahead: Mutex<Option<Lineage>>,
     /// How many of this run's doubts about its memory the planner has been told of.
     doubts: AtomicU64,
     label: Label,
@@ -139,7 +141,8 @@ impl Holder {
             reads: Arc::new(Semaphore::new(READS_IN_FLIGHT)),
             read_threads: Arc::new(Semaphore::new(READ_THREADS)),
             caught_up: AtomicBool::new(false),
-            first_current: OnceLock::new(),
+            order: OnceLock::new(),
+            ahead: Mutex::default(),
             doubts: AtomicU64::new(context.peers.doubts()),
             label,
             last_write: Mutex::new(context.env.now()),
@@ -154,6 +157,7 @@ impl Holder {
 
     pub(crate) fn start(self: &Arc<Self>, order: &Order) {
         let context = &self.context;
+        self.order.get_or_init(|| order.clone());
         context.spawn_vital(intake::run(self.clone()));
         context.env.spawn(prune::run(self.clone(), order.clone()));
         context.spawn_vital(intake::run_volumes(self.clone()));
@@ -170,12 +174,11 @@ impl Holder {
         let (holder, order) = (self.clone(), order.clone());
         context.env.spawn(async move {
             // New values may be waiting for this check, and the pack table may be slow to load.
-            let (current, lineage) = history::current(&order).await;
+            let current = order.current().await;
             holder.label.check(current.labels.of(holder.context.identity.me));
             // An old checkpoint lists packs that have since died and floors that have since
             // fallen. Repairing by it would be safe, but wasted.
             holder.await_table(current.applied).await;
-            holder.first_current.get_or_init(|| lineage);
             holder.planner.lock().caught_up();
             holder.caught_up.store(true, Ordering::Relaxed);
             let (repairer, its_order) = (holder.clone(), order.clone());

@@ -56,7 +56,8 @@ async fn prune_page(holder: &Arc<Holder>, order: &Order, from: PackId) -> Option
         return Some(PackId::END);
     };
     let (later, page) = fetch_page(holder, order, from).await?;
-    flash_history::consider(holder, &later.lineage());
+    flash_history::consider_ahead(holder, order, &later.lineage());
+    *holder.ahead.lock() = Some(later.lineage());
     let shared = holder.clone();
     let prune = move || {
         loop {

@@ -72,7 +72,7 @@ impl Store {
     }
 
     /// Whether its shares may be those of [another history](super::history) than the planner's.
-    fn is_in_doubt(&self) -> bool {
+    pub(super) fn is_in_doubt(&self) -> bool {
         matches!(self, Store::Drive(drive) if !drive.doubt.is_settled())
     }
 
@@ -178,7 +178,7 @@ impl Stores {
     }
 
     pub(super) fn release_damaged(&self) {
-        if self.history.doubt.is_settled() {
+        if self.history.is_settled() {
             for store in self.all.read().iter().filter(|store| !store.is_in_doubt()) {
                 store.shares().release_damaged();
             }

@@ -38,7 +38,8 @@ pub(crate) async fn launch(
     let Loaded { contents, moves } = loaded;
     let Contents { incarnation, durable, shares, is_newcomer } = contents;
     let label = retry_while_full(context, label::examine).await?;
-    let history = on_disk(context, FlashHistory::recall).await;
+    let usage = shares.usage();
+    let history = on_disk(context, move |context| FlashHistory::recall(context, usage)).await;
     let holder = Holder::new(context, incarnation, shares, label, history);
     holder.recall_accusations().await?;
     holder.open_drives().await;

@@ -13,8 +13,9 @@ use super::snapshots::put;
 use super::{expect_failure, until};
 use crate::check;
 use crate::client::{Client, PERMANENT_BUCKET};
-use crate::cluster::{Cluster, End};
+use crate::cluster::{Cluster, End, owner};
 use crate::history::{Request, Value};
+use crate::rng::SimRng;
 
 /// Nothing is kept for a voter that is away, and deletes reach the disk at once.
 pub(super) fn short_log() -> Settings {
@@ -192,6 +193,33 @@ fn a_full_voter_drops_the_shares_of_values_that_were_deleted_while_it_was_away()
         assert!(cluster.counter(late, "snapshot_received_bytes_total") > 0);
         let repaired_bytes = cluster.own_status(late).expect("it runs").repaired_bytes;
         assert_eq!(repaired_bytes, 0, "it has kept the shares of the live values");
+    });
+}
+
+/// It never learns of a current state, by which its drives are otherwise judged after a start.
+#[test]
+fn a_full_voter_frees_its_drives_too() {
+    let (merge_after_ms, volume_share_bytes, segment_bytes) = (1000, 64 << 10, 32_000);
+    let settings = Settings { merge_after_ms, volume_share_bytes, segment_bytes, ..short_log() };
+    lasting::run(3, settings, |cluster| async move {
+        let late = follower(&cluster);
+        cluster.stop(late, End::Kill);
+        cluster.bays(late).add(owner(late), &mut cluster.world.with_rng(SimRng::fork));
+        cluster.start(late);
+        check::recovers(&cluster).await;
+        let (leader, drive) = (cluster.leader().unwrap(), cluster.bays(late).all()[0].disk.clone());
+        let wiped = put_values(&cluster, "doomed", 20).await;
+        until(&cluster, || drive.used_bytes() > 200_000).await;
+        put_keys(&cluster, leader, 100).await;
+        cluster.stop(late, End::Kill);
+        delete_all(&cluster, wiped).await;
+        let other = cluster.leader().expect("a leader");
+        put_keys(&cluster, other, 20).await;
+
+        cluster.limit_disk(late, 0);
+        cluster.start(late);
+        until(&cluster, || drive.used_bytes() < 150_000).await;
+        assert!(cluster.own_status(late).expect("it runs").waits_for_room.is_some());
     });
 }
 
