@@ -10,7 +10,7 @@ use std::process::Command;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 
-use crate::harness::{BUCKET, Cluster, Process, Request, fails, shardwright, succeeds};
+use crate::harness::{BUCKET, Cluster, Process, Request, Shim, fails, shardwright, succeeds};
 
 fn request(cluster: &Cluster, method: &str, rest: &str) -> Request {
     Request::new(method, &format!("http://{}/{BUCKET}{rest}", cluster.endpoint(0)))
@@ -130,6 +130,21 @@ async fn a_get_through_a_link_replaces_its_target_only_if_it_succeeds() {
     assert!(link.is_symlink() && fs::read_to_string(&target).unwrap() == "new");
     let printed = succeeds(&mut client(&cluster, &format!("get {BUCKET}/key /dev/stdout"))).await;
     assert_eq!(printed, "new");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_get_fails_if_its_file_cannot_be_made_durable() {
+    let cluster = Cluster::new(1).await;
+    cluster.client().put(BUCKET, "key", "new").await.unwrap();
+    let (file, fault) = (cluster.site.path("file"), cluster.site.path("fail-sync"));
+    fs::write(&file, "old").unwrap();
+    symlink(cluster.site.dir().canonicalize().unwrap(), &fault).unwrap();
+    let mut get = client(&cluster, &format!("get {BUCKET}/key file"));
+    Shim::new(&cluster).await.preload(&mut get, 0);
+    let complaint = fails(get.env("SHIM_ERRORS", "1").env("SHIM_FAIL_SYNC", fault)).await;
+    assert!(complaint.contains("cannot write file"), "{complaint}");
+    assert_eq!(fs::read_to_string(file).unwrap(), "old");
 }
 
 #[cfg(target_os = "linux")]

@@ -65,6 +65,8 @@ pub async fn save(reader: Reader, bytes: u64, path: Option<&Path>) -> Result<()>
     let partial = tempfile::Builder::new().permissions(permissions).tempfile_in(dir);
     let mut partial = partial.with_context(cannot)?;
     copy(reader, bar.wrap_write(&mut partial)).await?;
+    // Some file systems report a failed write only now, and the caller may go on to delete the object.
+    partial.as_file().sync_all().with_context(cannot)?;
     partial.persist(path).with_context(cannot)?;
     Ok(())
 }
