@@ -153,6 +153,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [`lost` called values `gone` that could be read](bug-readable-values-listed-as-gone.md)
 - [A failed `get` truncated the target of a link](bug-get-through-link.md)
 - [A `get` into a named pipe succeeded although its reader had died](bug-get-into-closed-pipe.md)
+- [`get` succeeded before its file was on disk](bug-get-does-not-sync.md)
 - [A put whose `If-None-Match` did not parse overwrote the object](bug-unparsed-if-none-match.md)
 - [A copy onto itself undid a write that had been acknowledged meanwhile](bug-copy-onto-itself-undoes-write.md)
 - [An abort that lacked its key deleted the bucket and all its uploads](bug-abort-without-key-deletes-bucket.md)
@@ -160,6 +161,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A virtual host with a final dot wrote to another bucket, or deleted one](bug-host-with-final-dot.md)
 - [An append or a part that stated no length was stored as empty](bug-unsized-append-is-empty.md)
 - [Behind HAProxy, an upload that was cut short was stored as if whole](bug-haproxy-completes-cut-upload.md)
+- [Over HTTPS, ffmpeg lost up to half of its segments with no fault](bug-tickets-cut-segments.md)
 - [An abort without its upload's id deleted the object, and a copy without its source emptied it](bug-missing-argument-changes-operation.md)
 - [A misspelt parameter made an abort a delete, and a part an overwrite](bug-misspelt-parameter-widens-write.md)
 - [The library stored a pipe or a device as an empty value](bug-library-sends-unsized-file-as-empty.md)

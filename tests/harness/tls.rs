@@ -4,6 +4,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -32,4 +33,14 @@ pub async fn handshake(
 ) -> io::Result<TlsStream<TcpStream>> {
     let name = name.to_owned().try_into().unwrap();
     TlsConnector::from(Arc::new(config)).connect(name, stream).await
+}
+
+/// How many session tickets a server on loopback sends between its handshake and its first answer.
+pub async fn tickets_sent_by(address: &str, ca: &Path) -> u32 {
+    let stream = TcpStream::connect(address).await.unwrap();
+    let mut secured = handshake(stream, trusting(ca), "127.0.0.1").await.unwrap();
+    secured.write_all(b"GET / HTTP/1.1\r\nhost: h\r\n\r\n").await.unwrap();
+    secured.flush().await.unwrap();
+    secured.read_u8().await.unwrap();
+    secured.get_ref().1.tls13_tickets_received()
 }

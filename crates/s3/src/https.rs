@@ -103,5 +103,8 @@ fn parse([cert, key]: &Contents) -> io::Result<Loaded> {
             io::Error::other(format!("the key does not fit the certificate: {error}"))
         })?;
     config.alpn_protocols = vec![b"http/1.1".to_vec()];
+    // These come after the handshake, when ffmpeg no longer reads. Closing a socket with unread bytes
+    // resets the connection, and drops whatever of the segment has yet to be sent.
+    config.send_tls13_tickets = 0;
     Ok(Loaded { acceptor: Arc::new(config).into(), chain })
 }

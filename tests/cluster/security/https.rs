@@ -7,7 +7,7 @@ use shardwright_client::{Config, Error, Trust};
 use shardwright_net::HttpsAuthority;
 
 use super::Up;
-use crate::harness::{BUCKET, MIB, Value, eventually, shardwright, succeeds};
+use crate::harness::{BUCKET, MIB, Value, eventually, shardwright, succeeds, tls};
 
 #[tokio::test]
 async fn our_commands_speak_https_also_to_a_set_that_is_added() {
@@ -66,4 +66,12 @@ async fn a_certificate_is_checked_and_can_be_replaced_without_a_restart() {
     install("pem", cert).and(install("key", key)).unwrap();
     eventually("the right one", async || Ok(up.at(0, &trusting("own-ca.pem")).health().await?))
         .await;
+}
+
+/// An encoder that closes its socket with a ticket unread loses the end of its segment.
+#[tokio::test]
+async fn a_server_sends_nothing_between_its_handshake_and_its_answer() {
+    let up = Up::new(1, "--https").await;
+    let ca = up.file.ca.as_ref().unwrap();
+    assert_eq!(tls::tickets_sent_by(&up.file.nodes[0].endpoint, ca).await, 0);
 }

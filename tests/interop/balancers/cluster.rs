@@ -14,7 +14,7 @@ use tokio::net::TcpStream;
 use super::{Balancer, Program, with_each_program};
 use crate::aws::require;
 use crate::harness::{
-    BUCKET, Clocks, MIB, Process, Request, Up, eventually, fails, shardwright, succeeds,
+    BUCKET, Clocks, MIB, Process, Request, Up, eventually, fails, shardwright, succeeds, tls,
 };
 
 const SEGMENTS: usize = 40;
@@ -201,6 +201,9 @@ async fn signed_requests_pass_unchanged_over_https(program: Program) {
     fs::write(&cert, [read("pem"), read("key")].concat()).unwrap();
     let balancer =
         Balancer::start(program, &up.site, 3, &format!("--cert {}", cert.display())).await;
+
+    // An encoder that closes its socket with a ticket unread loses the end of its segment.
+    assert_eq!(tls::tickets_sent_by(&balancer.address, up.file.ca.as_ref().unwrap()).await, 0);
 
     let client = Client::new(&[&balancer.address], &up.founding_key()).unwrap();
     for (key, bytes) in [("empty", 0), ("a//b/./c d+é%2F?", 1000), ("large", 9 * MIB)] {

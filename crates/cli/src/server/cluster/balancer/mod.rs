@@ -79,10 +79,12 @@ fn render(args: &Args, cluster: &ClusterFile) -> Result<String> {
     let authority = cluster.ca.as_deref().unwrap_or(Path::new(SYSTEM_AUTHORITIES));
     let authority = cluster.https.then(|| quoted(authority)).transpose()?;
     let name = &args.server_name;
+    // TLS 1.3 sends session tickets that ffmpeg leaves unread, so that closing its socket resets the
+    // connection and cuts its segment. nginx can do without them, but HAProxy only without TLS 1.3.
     let (template, certificate, tls) = match args.program {
         Program::Haproxy => (
             include_str!("haproxy.cfg"),
-            cert.map(|cert| format!(" ssl crt {cert}")),
+            cert.map(|cert| format!(" ssl crt {cert} ssl-max-ver TLSv1.2")),
             authority.map(|ca| format!(" ssl verify required ca-file {ca} verifyhost {name}")),
         ),
         Program::Nginx => (
@@ -91,6 +93,7 @@ fn render(args: &Args, cluster: &ClusterFile) -> Result<String> {
                 format!(
                     " ssl;
         ssl_protocols TLSv1.2 TLSv1.3;
+        ssl_conf_command NumTickets 0;
         ssl_certificate {cert};
         ssl_certificate_key {cert}"
                 )
