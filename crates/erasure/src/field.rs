@@ -9,7 +9,7 @@ use std::ops::Div;
 use rusty_erasure::gf;
 
 /// The powers of 2 repeat after this many, having visited every nonzero element.
-const ORDER: usize = 255;
+pub(crate) const ORDER: usize = 255;
 
 const POWERS: [u8; ORDER] = {
     let mut powers = [1; ORDER];
@@ -40,6 +40,15 @@ impl Nonzero {
     pub(crate) fn new(element: usize) -> Nonzero {
         assert!(element != 0, "zero has no logarithm");
         Nonzero { exponent: LOGARITHMS[element].into() }
+    }
+
+    /// 2 to this power.
+    pub(crate) fn power(exponent: usize) -> Nonzero {
+        Nonzero { exponent }
+    }
+
+    pub(crate) fn logarithm(self) -> u32 {
+        (self.exponent % ORDER) as u32
     }
 
     pub(crate) fn byte(self) -> u8 {

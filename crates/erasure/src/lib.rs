@@ -24,11 +24,13 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 //!
-//! The crate does no I/O and checks no checksums: callers verify layers before they decode them.
+//! The crate does no I/O and has no checksum of its own: callers verify layers before they decode them. If
+//! the result is wrong all the same, a [`Dispute`] finds the right fragments.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod check;
+mod dispute;
 mod field;
 mod kernel;
 mod layered;
@@ -37,5 +39,6 @@ mod reed_solomon;
 mod shape;
 
 pub use check::DecodeError;
+pub use dispute::{Columns, Dispute, Verdict};
 pub use layered::Code;
 pub use shape::{BadShape, CodeRow, Level, Shape};

@@ -127,7 +127,7 @@ fn weights(known: &[usize], wanted: &[usize]) -> Weights {
 }
 
 /// The product of `index` xor each of `others` but itself.
-fn distances(index: usize, others: &[usize]) -> Nonzero {
+pub(crate) fn distances(index: usize, others: &[usize]) -> Nonzero {
     others
         .iter()
         .filter(|&&other| other != index)

@@ -2,6 +2,7 @@
 
 mod common;
 mod cover;
+mod disputes;
 mod hostile;
 mod pinned;
 mod ranges;

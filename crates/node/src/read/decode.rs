@@ -50,7 +50,7 @@ impl Reader {
         };
         let shares = gather.await?;
         let (context, pack_len, stripe) = (self.context.clone(), extent.pack_len, stripe.clone());
-        let decode = move || decode_from_fewest(&context.code, pack_len, &stripe, &shares);
+        let decode = move || decode_stripe(&context.code, pack_len, &stripe, &shares);
         self.compute(pack_len, decode).await.map(Bytes::from)
     }
 
@@ -94,17 +94,15 @@ impl Reader {
     }
 }
 
-/// Decodes a stripe from the shortest prefix of `shares` that suffices, and returns its pieces end
-/// to end.
-pub(super) fn decode_from_fewest(
+/// Decodes a stripe, and returns its pieces end to end.
+pub(super) fn decode_stripe(
     code: &Code,
     pack_len: u32,
     stripe: &Stripe,
     shares: &[Share],
 ) -> Option<Vec<u8>> {
     let Stripe { columns, pieces } = stripe;
-    let decode = |count| code.decode_columns(pack_len as usize, columns.clone(), &shares[..count]);
-    let decoded = (1..=shares.len()).find_map(|count| decode(count).ok())?;
+    let decoded = code.decode_columns(pack_len as usize, columns.clone(), shares).ok()?;
     let piece = |(row, range): &(CodeRow, Range<usize>)| {
         &decoded[row.0 * columns.len() + range.start - columns.start..][..range.len()]
     };

@@ -28,6 +28,7 @@ use shardwright_runtime::hedges::HedgeBudget;
 
 use super::cache::Cache;
 use super::cache_owner::HitRate;
+use super::choices::Searches;
 use super::leases::Leases;
 use super::miscoded::Suspicions;
 use super::read_ahead::{BufferHandle, ReadAhead};
@@ -53,6 +54,7 @@ pub(crate) struct Reader {
     pub(super) cache: Cache,
     pub(super) verified: Verified,
     pub(crate) suspicions: Suspicions,
+    pub(super) searches: Searches,
     pub(super) owner_hits: HitRate,
     pub(super) limiter: Arc<Limiter>,
     pub(crate) read_ahead: Arc<ReadAhead>,
@@ -87,6 +89,7 @@ impl Reader {
             cache: Cache::new(context.settings.cache_bytes),
             verified: Verified::new(&context.env),
             suspicions: Suspicions::default(),
+            searches: Searches::new(&context.env),
             owner_hits: HitRate::default(),
             limiter: Limiter::new(&context, context.settings.read_memory_bytes),
             read_ahead: ReadAhead::new(&context),

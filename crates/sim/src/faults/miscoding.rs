@@ -18,11 +18,23 @@ use crate::trace::{count, say};
 /// Flips a bit of one stored layer, at `offset` modulo its length, and mends its block's checksum.
 /// Nothing shows that until a value is read from there, so the server counts as rotten.
 pub fn miscode(cluster: &Cluster, id: usize, pack: PackId, layer: Level, offset: usize) {
+    miscode_by(cluster, id, pack, layer, offset, &[1]);
+}
+
+/// The same, but flips the bits of `errors`, from that offset on.
+pub fn miscode_by(
+    cluster: &Cluster,
+    id: usize,
+    pack: PackId,
+    layer: Level,
+    offset: usize,
+    errors: &[u8],
+) {
     let disk = cluster.disk(id);
     let right = open_shares(disk.copy(), id).read(pack, layer, 0..usize::MAX);
     let Some(right) = right.filter(|right| !right.bytes.is_empty()) else { return };
     let mut bytes = right.bytes.to_vec();
-    bytes[offset % right.bytes.len()] ^= 1;
+    (offset..).zip(errors).for_each(|(at, error)| bytes[at % right.bytes.len()] ^= error);
     let wrong = Sealed::new(Label { pack, owner: owner(id), layer }, bytes.into());
     let [right, wrong] = [right, wrong].map(|it| [it.sums, it.bytes].concat());
     for (path, _) in disk.files().into_iter().filter(|(path, _)| is_own_share_file(path, id)) {

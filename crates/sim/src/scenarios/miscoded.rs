@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use shardwright_api::{Key, Loss, Name, NodeState, Service, Span};
 use shardwright_core::model::ids::PackId;
-use shardwright_core::model::seal::Sealed;
-use shardwright_erasure::CodeRow;
+use shardwright_core::model::seal::{Sealed, checksum};
+use shardwright_erasure::{Code, CodeRow};
 use shardwright_node::Settings;
 
 use super::admission::put;
@@ -15,7 +15,7 @@ use super::{expect_failure, until};
 use crate::check::{self, open_shares};
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
-use crate::faults::miscode;
+use crate::faults::{miscode, miscode_by};
 use crate::history::{Request, Value};
 
 const VALUE: Value = Value { seed: 1, size: 100_000 };
@@ -107,13 +107,16 @@ fn the_holder_of_a_miscoded_share_is_not_up_until_it_is_replaced_even_after_a_re
     });
 }
 
+async fn is_read(cluster: &Arc<Cluster>, through: usize) -> bool {
+    let key = Key { bucket: PERMANENT_BUCKET.into(), key: VALUE.seed.to_string() };
+    let get = Request::Get(Name::Key(key), None);
+    Client::new(cluster).ask(through, get, Duration::from_secs(10)).await.is_definite()
+}
+
 /// Fails to read the value through one server, and waits for another to report that.
 async fn is_reported(cluster: &Arc<Cluster>, reader: usize, witness: usize) {
     let node = |id| cluster.process(id).expect("it runs").1;
-    let key = Key { bucket: PERMANENT_BUCKET.into(), key: VALUE.seed.to_string() };
-    let get = Request::Get(Name::Key(key), None);
-    let answer = Client::new(cluster).ask(reader, get, Duration::from_secs(10)).await;
-    assert!(!answer.is_definite(), "the value was read");
+    assert!(!is_read(cluster, reader).await, "the value was read");
     until(cluster, || node(witness).status().spare_failures < 0).await;
     assert!(!node(witness).status().settled);
     let lost = node(witness).lost(None).await.unwrap().values;
@@ -124,7 +127,7 @@ async fn is_reported(cluster: &Arc<Cluster>, reader: usize, witness: usize) {
 fn a_value_that_miscoded_shares_keep_from_being_read_is_reported_and_listed() {
     run_on_sizes(&[(25, 1)], settings(), |cluster| async move {
         let (pack, holders) = write(&cluster).await;
-        holders[..24].iter().step_by(2).for_each(|&id| miscode(&cluster, id, pack, 0, 0));
+        holders.iter().step_by(2).for_each(|&id| miscode(&cluster, id, pack, 0, 0));
         is_reported(&cluster, holders[1], holders[3]).await;
     });
 }
@@ -155,12 +158,56 @@ fn the_report_of_a_miscoded_value_ends_once_it_can_be_read() {
 /// Only the 13 right shares of the 19 give the value, and nothing but its checksum tells which they are.
 #[test]
 fn six_shares_that_are_wrong_in_one_column_are_read_around_with_six_servers_down() {
-    expect_failure("many-miscoded-shares-of-one-pack", "no progress", || {
+    run_on_sizes(&[(25, 1)], settings(), |cluster| async move {
+        let (pack, holders) = write(&cluster).await;
+        holders[..12].iter().step_by(2).for_each(|&id| miscode(&cluster, id, pack, 0, 0));
+        holders[19..].iter().for_each(|&id| cluster.stop(id, End::Kill));
+        read(&cluster, holders[1], 0, 50).await;
+    })
+}
+
+#[test]
+fn twelve_shares_that_are_wrong_in_one_bit_are_read_around_and_replaced() {
+    run_on_sizes(&[(25, 1)], settings(), |cluster| async move {
+        let (pack, holders) = write(&cluster).await;
+        let right = fragments(&cluster, pack);
+        holders[..24].iter().step_by(2).for_each(|&id| miscode(&cluster, id, pack, 0, 0));
+        read(&cluster, holders[1], 0, 50).await;
+        are_replaced(&cluster, pack, &right).await;
+    })
+}
+
+/// The first row is wrong. The first parity row is too, in just such a way that the other plain rows
+/// and it decode to wrong bytes that have the value's checksum.
+#[test]
+fn a_choice_of_shares_that_matches_the_checksum_by_chance_is_not_served_or_written() {
+    run_on_sizes(&[(9, 1), (25, 1)], settings(), |cluster| async move {
+        let (pack, holders) = write(&cluster).await;
+        let (right, threshold) = (fragments(&cluster, pack), cluster.shape.threshold());
+        let mut unseen = [&[1], &(checksum(&[1]) ^ checksum(&[0])).to_le_bytes()[..]].concat();
+        unseen.resize(5 * threshold, 0);
+        let errors = Code::new(cluster.shape).encode_row(&unseen.into(), CodeRow(threshold), 0);
+        miscode(&cluster, holders[0], pack, 0, 0);
+        miscode_by(&cluster, holders[threshold], pack, 0, 0, &errors[0]);
+        // With 25 servers, that is too many for a vote.
+        let others = &holders[threshold + 1..][..threshold / 2 - 1];
+        others.iter().for_each(|&id| miscode(&cluster, id, pack, 0, 0));
+        read(&cluster, holders[1], 0, 50).await;
+        are_replaced(&cluster, pack, &right).await;
+    })
+}
+
+/// One choice of 5.2 million is right, and a checksum of 32 bits cannot vouch for it.
+#[test]
+fn twelve_shares_that_are_garbled_in_one_column_are_read_around() {
+    expect_failure("many-miscoded-shares-of-one-pack", "the value was not read", || {
         run_on_sizes(&[(25, 1)], settings(), |cluster| async move {
             let (pack, holders) = write(&cluster).await;
-            holders[..12].iter().step_by(2).for_each(|&id| miscode(&cluster, id, pack, 0, 0));
-            holders[19..].iter().for_each(|&id| cluster.stop(id, End::Kill));
-            read(&cluster, holders[1], 0, 50).await;
+            for (&id, error) in holders[..24].iter().step_by(2).zip(0x51..) {
+                miscode_by(&cluster, id, pack, 0, 0, &[error]);
+            }
+            let reader = holders[1];
+            assert!(is_read(&cluster, reader).await, "the value was not read through {reader}");
         })
     });
 }
