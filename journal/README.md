@@ -184,6 +184,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [Volumes were written to an old copy of a drive, beneath its mount point](bug-old-copy-of-drive-takes-volumes.md)
 - [A label that was left beneath a mount point vouched for a late disk](bug-stale-label.md)
 - [One miscoded share gave wrong bytes, and a copy made them permanent](bug-miscoded-share.md)
+- [The search around miscoded shares could accept wrong bytes](bug-search-matches-by-chance.md)
 
 **Backups and disaster recovery**
 

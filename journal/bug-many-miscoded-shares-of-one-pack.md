@@ -1,19 +1,26 @@
 # Many miscoded shares of one pack can keep it from being read
 
-**This is open.** The reader gets 503, no share is dropped, and [`status` and `lost` report it](bug-undecodable-value-unreported.md).
+**A part of this is open.** The reader then gets 503, no share is dropped, and [`status` and `lost` report it](bug-undecodable-value-unreported.md).
 
-**How it shows.** Six of 25 servers are down, and six others hold shares of one pack that are wrong in the same byte, under valid checksums. That is twelve failures, so the value should be readable.
-With all servers up, reads found their way around ten such shares within seconds, but not around eleven.
+**How it showed.** Six of 25 servers were down, and six others held shares of one pack that were wrong in the same byte, under valid checksums. That is twelve failures, so the value should have been readable.
+With all servers up, eleven such shares were enough. Faulty memory strikes one server, and not the same byte on many. One gateway codes all the shares of a pack, though, so a fault there can make many of them wrong.
 
-**The cause.** A reader [finds wrong shares](../docs/architecture.md#a-read) by a vote in each column, which works while at most half of the spare shares are wrong there. Beyond that only the value's checksum can tell the right ones,
-and the reader tries about 90 choices. Here one choice of 27,132 is right.
+**Cause.** A vote finds wrong shares while at most half of the spare ones are wrong in a column. Beyond that only the value's checksum can tell the right ones, and a read tried about 90 choices. Here one of 27,132 was right.
 
-**What was considered.** Trying them all. Each choice decodes the extent, of up to 4 MiB, which takes longer than a request may. The checksum is linear, so that could be made cheaper, but it would mend only this case:
-with twelve wrong shares and none down there are 5.2 million choices, and one such search in 800 would find wrong bytes that pass a CRC-32. A fix needs a stronger checksum of each extent, or one of each share, in every row of the index.
-The present search is random, and each read and audit repeats it. So a pack with twelve such shares runs that same risk in the end, after some 80,000 searches.
+**Fix.** The reader [tries every choice](bug-search-matches-by-chance.md), in about a second; that entry has the cost. With the rare exceptions below, 25 servers now read around any eleven failures, and around twelve if six or more of them are servers that are down,
+or if the wrong bytes differ in one bit each, or are not all in one column.
 
-Faulty memory strikes one server, and not the same byte on many. One gateway codes all the shares of a pack, though, so a fault there can make many of them wrong.
+## What is left
 
-**Cost.** None, since nothing has changed.
+- **Twelve failures, of which seven or more are shares with the same byte garbled.** Any 13 shares decode to something, and no fourteenth agrees with the right ones, so the checksum is all the evidence. There are 77,520 choices with five servers down,
+  and 5.2 million with none. The reader finds the one that matches, but cannot tell this case from that of one more wrong share. In that, no choice is right, and yet one matches in one pack of 55,000 to 800. It would be served, and the right shares replaced.
+  That case is the likelier: it takes only a gateway that garbles all the parity, and one server that is down for a while. So the reader refuses. Once a server returns with a right share, the value is read.
+- **Two matches.** With ten or more failures and too many garbled shares for a vote, a wrong choice matches beside the right one in up to one pack of 800. Neither is believed.
+- **Choices that are not all tried.** If fewer than K shares are right, upper layers are needed, and each choice takes a whole decoding. Only 8,192 are tried, which nearly always is enough while one in 1,000 is right.
+  A set of more than 25 servers has too many choices even of fragments, and about a million of those are tried.
 
-**The test.** `six_shares_that_are_wrong_in_one_column_are_read_around_with_six_servers_down` is an expected failure.
+No search can mend the first two, since the shares and 32 bits do not hold the answer. That takes a stronger checksum of each extent, or one of each share, in every row of the index, and would not help the values that are stored already.
+An ETag is stronger, but covers a whole value, which may lie in many packs and sets. A holder has to verify one whole pack, dead values and all, before it replaces its share.
+
+**Tests.** `six_shares_that_are_wrong_in_one_column_are_read_around_with_six_servers_down`, `twelve_shares_that_are_wrong_in_one_bit_are_read_around_and_replaced` and `an_extent_is_found_while_its_level_leaves_enough_right_shares`.
+`twelve_shares_that_are_garbled_in_one_column_are_read_around` is an expected failure.

@@ -14,7 +14,7 @@ But the CRC of a whole follows from those of its pieces. So the first read of a 
 to the extent's. They are kept in memory, and check any later range. If a holder is down or the sum is wrong, they are computed from the whole extent, once that is verified.
 We first fetched the whole extent every time. On a link of 100 Mbit/s, 20 small reads a second were then refused.
 
-**The search** for right shares tried 89 orders, which rarely avoids many wrong shares of 25. It now also lets the shares vote, one column at a time, on which are wrong.
+**The search** for right shares tried 89 orders, which rarely avoids many wrong shares of 25. It now also lets the shares vote, one column at a time, on which are wrong. It has [since been replaced](bug-search-matches-by-chance.md).
 
 **The holder replaces the share** (`node/src/maintenance/miscoded.rs`). We once had such a repair, and removed it: it was the only code that replaced bytes which pass their
 checksums, and the simulator had no such fault to check it with. It also forgot its doubts at a restart, left the holder `up`, and could bring the wrong copy back
@@ -32,8 +32,8 @@ after a crash. Now:
 - A range can no longer be read if the rest of its extent cannot be.
 - 48 MiB of memory at most, two new messages, and a small file `miscoded` on a server that has had such a share.
 
-A miscoded share that nothing reads is still not found, and counts as one of the F failures, as undetected rot does. If more than six of 25 shares are wrong in the
-same column, the vote fails, and the read may get 503.
+A miscoded share that nothing reads is still not found, and counts as one of the F failures, as undetected rot does.
+[Many that are wrong in the same column](bug-many-miscoded-shares-of-one-pack.md) can still make a read fail.
 
 **Tests.** `a_range_of_a_miscoded_share_is_read_right_through_any_set`, `a_part_that_is_copied_from_a_miscoded_share_is_right_and_the_share_is_replaced`,
 `a_miscoded_share_of_a_volume_is_read_around_and_then_replaced` and `a_miscoded_layer_that_has_been_replaced_does_not_return_after_a_crash`; and in the simulator,

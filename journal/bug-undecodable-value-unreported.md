@@ -1,6 +1,6 @@
 # A value that miscoded shares kept from being read was in no report
 
-**How it showed.** On 25 servers, all up, eleven shares of one value were miscoded in the same bit. Every GET got 503, which is [a known issue](bug-many-miscoded-shares-of-one-pack.md).
+**How it showed.** On 25 servers, all up, eleven shares of one value were miscoded in the same bit. Every GET got 503, which was [another bug](bug-many-miscoded-shares-of-one-pack.md).
 But `status` said that the data survives 12 more failures and that all was settled, `--wait-up` succeeded, and `lost` said that every value can be rebuilt.
 
 **Cause.** A miscoded share counted only once its holder was known, and that takes a read that has found the right bytes. So the worst case was the one that nothing reported.

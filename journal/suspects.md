@@ -67,7 +67,7 @@ Things that were once seen, or found by reading, and what became of each.
 | `a_full_cluster_recovers_though_its_sparse_packs_are_volumes` fails now and then. | It has not failed again, in 142 runs on starved cores and 19 more since. A [bug that would explain it](bugs.md) was fixed before those. |
 | Merging or compaction stands still on nearly full disks whose syncs are slow: two tests once ran out of time so. | They were slow, not stuck. With little room a volume is 0.4 MB, so `merging_does_not_fill_disks_that_were_a_third_empty` needs over 200, and with syncs of up to a second they were still being written steadily when its time ran out. In the other, room was being freed every few seconds, and 98% of the goal was reached. |
 | Uploads starve each other in little memory, which the simulator's check of progress hid. | The check has overlapping clients again. The starvation did not show in 600 seeds of its old form, nor in `uploads_that_begin_together_in_little_memory_do_not_starve_each_other`. Two other bugs did, and are fixed: in [fan-out](bug-fan-out-over-broken-link.md), and with [the least memory](bug-least-write-memory.md). |
-| Six miscoded shares and six servers down make a pack unreadable. | [A bug](bug-many-miscoded-shares-of-one-pack.md), open. |
+| Six miscoded shares and six servers down make a pack unreadable. | [A bug](bug-many-miscoded-shares-of-one-pack.md), fixed. A narrower case is open. |
 | A subscriber's feed waits behind repair. | [A bug](bug-subscriber-behind-upkeep.md), fixed. It showed behind merging. |
 | With F down, one server whose link is full fails reads through the others. | It did not show. With two of five down, links of 150 Mbit/s, and 64 or 200 viewers of 8 MiB at one server, all 78 reads through another took at most 1 s. So did all 42 with 12 of 25 down. A server admits only what its link carries in a second. |
 | One throttled server makes large reads 50 times slower. | True with packs of 256 KiB, and only a matter of speed. Once the budget for hedges is spent, each pair of packs waits 400 ms, which with the usual packs is still 20 MB/s. No read fails or stands still: `a_download_keeps_moving_beside_a_server_whose_fragments_never_come`. |
@@ -90,6 +90,7 @@ Things that were once seen, or found by reading, and what became of each.
 | Voters on old directories take shares while they do not hear each other. | [A bug](bug-old-voters-unheard.md), fixed. So was [pruning on their word](bug-pruned-for-hidden-shares.md). |
 | Retiring all drives fills the flash. | [A bug](bug-retiring-fills-flash.md), fixed. The free bytes in `disk_full` are those of all the server's disks together. |
 | A bad sector in the index, or in 16 files of shares, stops a server for good. | Bugs in [the index and the log](bug-unreadable-index-stops-server.md) and in [the shares](bug-bad-sectors-stop-server.md), fixed. |
+| Merging, draining, repair or a cache stores a miscoded share's bytes under a new checksum. | Each gets its bytes through the check against the extent's or the pack's checksum, and a moved extent keeps its own. Only a table of contents is read unchecked, as a hint. In 416 simulated runs on 3 to 25 servers, up to four servers had every share garbled, in any layers, while up to F in all had failed. Values were merged, drained and repaired meanwhile, and every read was right. |
 | The scrub does not find a miscoded share. | True, and left so. No wrong byte reaches a client, and the holder counts as faulty whether or not that is noticed, as with rot. The promise to find damage is about stored bytes that change or cannot be read, and these never have: a server computed them wrongly. Unlike rot, though, such a share can stay for as long as nothing uses it. Finding it would take sending every share over the network in each round of the scrub. |
 
 ## Voting
