@@ -212,6 +212,12 @@ pub trait Service: Send + Sync + 'static {
 
     /// Succeeds if this server can serve now; otherwise says why it cannot.
     async fn health(&self) -> Result<()>;
+
+    /// Succeeds if this server still has all its shares once it has next looked at each of its disks,
+    /// which takes up to a second.
+    async fn confirm_disks(&self) -> Result<()> {
+        Ok(())
+    }
 }
 
 /// Tells a waiting read when to read its key again. Dropping it ends the watch.

@@ -228,6 +228,12 @@ impl<R: Route> Client<R> {
     pub async fn health(&self) -> Result<()> {
         self.route.exchange(&Request::new(Method::GET, "/shardwright/health")).await.map(drop)
     }
+
+    /// The same, and only if it still has all its shares once it has looked at its disks again.
+    pub async fn health_with_disks(&self) -> Result<()> {
+        let request = Request::new(Method::GET, "/shardwright/health").param("disks", "");
+        self.route.exchange(&request).await.map(drop)
+    }
 }
 
 impl Client {

@@ -264,6 +264,17 @@ impl Service for Node {
         &self.context.meter
     }
 
+    async fn confirm_disks(&self) -> Result<()> {
+        let (env, timeout) = (&self.context.env, self.context.settings.request_timeout());
+        let server = self.server.get().ok_or_else(|| self.timed_out())?;
+        let why = match env.timeout(timeout, server.holder.confirm_disks()).await {
+            Some(true) => return Ok(()),
+            Some(false) => "this server is recovering",
+            None => "one of this server's disks does not answer",
+        };
+        Err(Error::Unavailable(why.into()))
+    }
+
     async fn health(&self) -> Result<()> {
         let Context { env, peers, isolation, identity, .. } = &*self.context;
         if peers.is_leaving() {

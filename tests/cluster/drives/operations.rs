@@ -11,7 +11,9 @@ use shardwright_client::{DriveStatus, Status};
 
 use super::still::Still;
 use super::{DRIVES, SEGMENT_BYTES, Scene, VICTIM, add, mount, states_of, unmount};
-use crate::harness::{Cluster, DriveFault, Shim, Values, eventually, fails, files, succeeds};
+use crate::harness::{
+    Cluster, DriveFault, Shim, Values, eventually, fails, files, shardwright, succeeds,
+};
 
 async fn run(scene: &Scene, verb: &str, number: usize) {
     succeeds(scene.cluster.command(verb, VICTIM).arg(scene.drive(number))).await;
@@ -197,6 +199,24 @@ async fn an_old_copy_beneath_the_mount_point_of_a_drive_takes_no_shares_until_it
     add(&still.cluster, 0, 0).await;
     still.fill().await;
     still.check_after_restart().await;
+}
+
+#[tokio::test]
+async fn waiting_for_all_to_be_up_does_not_overlook_a_disk_that_has_just_gone() {
+    let mut still = Still::new(1).await;
+    let cluster = &mut still.cluster;
+    let listing = cluster.site.path("cluster.json");
+    for disk in [cluster.drive(0, 0), cluster.data_dir(0).join("shares")] {
+        succeeds(shardwright("status --wait-up --cluster").arg(&listing)).await;
+        cluster.pause(&[0]);
+        let away = unmount(&disk);
+        cluster.resume(&[0]);
+        fails(shardwright("status --wait-up --timeout 1 --cluster").arg(&listing)).await;
+        cluster.kill(&[0]);
+        fs::remove_dir_all(&disk).unwrap();
+        fs::rename(away, disk).unwrap();
+        cluster.start(&[0]);
+    }
 }
 
 #[tokio::test]

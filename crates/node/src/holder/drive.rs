@@ -56,6 +56,8 @@ pub(super) struct Drive {
     /// It is an old copy, which the real drive may yet be mounted over.
     pub(super) is_outdated: AtomicBool,
     pub(super) doubt: Doubt,
+    /// Its label was still at its path after this moment.
+    pub(super) found_at: Mutex<Moment>,
     /// Why it cannot finish retiring, or is not pruned.
     pub(super) obstacle: Mutex<Option<String>>,
     /// Its standing in [`shardwright_core::policy::drives::choose`].
@@ -96,6 +98,7 @@ impl Drive {
             is_unlisted: AtomicBool::new(false),
             is_outdated: AtomicBool::new(false),
             doubt,
+            found_at: Mutex::default(),
             obstacle: Mutex::default(),
             credit: Mutex::default(),
             env: env.clone(),

@@ -320,9 +320,11 @@ async fn watch_label(bay: &Bay<'_>, drive: &Arc<Drive>) -> String {
             }
             measure_drive(&context, drive).map_err(explain)
         };
+        let began = bay.holder.env().now();
         if let Err(problem) = drive.call(Call::Read, check).await {
             return problem;
         }
+        *drive.found_at.lock() = began;
     }
 }
 

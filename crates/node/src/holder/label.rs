@@ -68,6 +68,8 @@ pub(crate) struct Label {
     is_there: AtomicBool,
     /// When it last went missing while the server ran.
     missed_at: Mutex<Option<Moment>>,
+    /// `is_there` was right at some moment after this one.
+    looked_at: Mutex<Moment>,
     is_unchecked: AtomicBool,
     is_unrecorded: AtomicBool,
 }
@@ -76,6 +78,10 @@ impl Label {
     /// Whether `shares/` has the newest label.
     pub(super) fn is_there(&self) -> bool {
         self.is_there.load(Ordering::SeqCst)
+    }
+
+    pub(super) fn looked_at(&self) -> Moment {
+        *self.looked_at.lock()
     }
 
     /// Whether it is there, and is known not to be an old one.
@@ -190,6 +196,7 @@ pub(crate) fn examine(context: &Context) -> Result<Label, Stop> {
         number: number.into(),
         is_there: is_there.into(),
         missed_at: Mutex::default(),
+        looked_at: Mutex::default(),
         is_unchecked: context.identity.is_voter().into(),
         is_unrecorded: true.into(),
     })
@@ -246,6 +253,7 @@ impl Keeper {
                 };
                 (is_there, is_new)
             };
+            let began = context.env.now();
             let (is_there, is_new) = on_disk(context, look).await;
             if is_new {
                 return Err(Stop::Restart("the disk of shares/ has been mounted".into()));
@@ -265,6 +273,7 @@ impl Keeper {
                 }
                 _ => {}
             }
+            *label.looked_at.lock() = began;
             if self.is_renewed {
                 let is_unrecorded = set_view.labels.of(me) < self.number;
                 label.is_unrecorded.store(is_unrecorded, Ordering::Relaxed);

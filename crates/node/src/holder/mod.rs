@@ -81,6 +81,7 @@ const READ_THREADS: usize = 32;
 
 /// The cluster counts as quiet after this long without a write.
 const QUIET: Duration = Duration::from_secs(2);
+const CONFIRM_POLL: Duration = Duration::from_millis(50);
 const LOADING_POLL: Duration = Duration::from_millis(20);
 
 pub(crate) struct Holder {
@@ -328,11 +329,7 @@ impl Holder {
         let due_on_disk = 2 * compaction.due_bytes;
         let is_label_unchecked = self.label.is_unchecked();
         let has_lost_shares = !self.label.is_there();
-        let recovering = !self.caught_up.load(Ordering::Relaxed)
-            || planner.is_recovering()
-            || has_lost_shares
-            || self.label.is_unrecorded()
-            || !self.accused.is_empty();
+        let recovering = has_lost_shares || self.is_recovering(&planner);
         let mut status = NodeStatus {
             state: if recovering { NodeState::Recovering } else { NodeState::Up },
             incarnation: self.incarnation.0,
@@ -394,6 +391,26 @@ impl Holder {
             settled_at,
             ..Report::default()
         }
+    }
+
+    fn is_recovering(&self, planner: &PrunePlanner<Stores>) -> bool {
+        !self.caught_up.load(Ordering::Relaxed)
+            || planner.is_recovering()
+            || !self.label.is_there()
+            || self.label.is_unrecorded()
+            || !self.accused.is_empty()
+    }
+
+    /// Waits until the label of each disk has been looked for again, and returns whether the server is
+    /// then `up`. Anybody may ask, so this causes no I/O of its own.
+    pub(crate) async fn confirm_disks(&self) -> bool {
+        let asked = self.env().now();
+        while self.label.looked_at() < asked
+            || self.shares.drives().iter().any(|drive| *drive.found_at.lock() < asked)
+        {
+            self.env().sleep(CONFIRM_POLL).await;
+        }
+        !self.is_recovering(&self.planner.lock())
     }
 
     fn repair_level(&self) -> Level {
