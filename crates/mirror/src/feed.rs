@@ -33,6 +33,7 @@ const MAX_LISTED_KEYS: usize = 1000;
 
 pub struct Feed<'a> {
     mirror: &'a Mirror,
+    stores: &'a Stores,
     source: Client,
     destination: Destination,
     /// What will hold once every key that has been scheduled is done.
@@ -53,7 +54,7 @@ pub struct Feed<'a> {
 }
 
 impl<'a> Feed<'a> {
-    pub fn new(mirror: &'a Mirror, stores: &Stores) -> Result<Feed<'a>> {
+    pub fn new(mirror: &'a Mirror, stores: &'a Stores) -> Result<Feed<'a>> {
         let mut progress = mirror.schedule.lock().done().clone();
         let buckets = &mut mirror.state.known.lock().buckets;
         if mirror.options.delete_extra && buckets.values().any(|bucket| bucket.keeps_extra) {
@@ -64,6 +65,7 @@ impl<'a> Feed<'a> {
         }
         Ok(Feed {
             mirror,
+            stores,
             source: stores.source.client()?,
             destination: Destination::new(&stores.destination, &mirror.shared.leases)?,
             progress,
@@ -298,6 +300,7 @@ impl<'a> Feed<'a> {
             }
             found => found.context(preparing)?.is_empty(),
         };
+        self.stores.check_apart(options, name).await?;
         state.known.lock().buckets.entry(bucket.into()).or_insert_with(|| {
             let keeps_extra = !was_empty && !options.delete_extra;
             if keeps_extra {

@@ -121,6 +121,31 @@ impl Stores {
         }
     }
 
+    /// Fails if the bucket `name` is one and the same in both stores, although the destination names no
+    /// cluster: a proxy may hide that. It is then shown by an upload, which is begun only if the source
+    /// takes the destination's key.
+    pub async fn check_apart(&self, options: &Options, name: &str) -> Result<()> {
+        if self.destination.config.cluster.is_some() || options.copy_of(name).is_none() {
+            return Ok(());
+        }
+        let (mut suspect, key) = (self.source.clone(), self.destination.config.clone());
+        (suspect.config.access_key, suspect.config.secret_key) = (key.access_key, key.secret_key);
+        match suspect.client()?.has_bucket(name).await {
+            Ok(false) | Err(Error::Refused(_)) => return Ok(()),
+            found => found.context("asking the source whether it is the destination")?,
+        };
+        let copy = Destination::new(&self.destination, &Default::default())?;
+        let lease = copy.ask(|| copy.client.begin_lease(name)).await;
+        let lease =
+            lease.context("beginning an upload, to tell the destination from the source")?;
+        let in_source = self.source.client()?.leases(name).await;
+        let _ = copy.ask(|| copy.client.end_lease(name, &lease)).await;
+        match in_source.context("listing the source's uploads")?.contains(&lease) {
+            true => Ok(options.check_within_one_store()?),
+            false => Ok(()),
+        }
+    }
+
     /// Notes these as the stores that later runs must find.
     pub fn note(&self, options: &Options, known: &mut Known) {
         let endpoints = self.destination.endpoints.clone();

@@ -113,6 +113,22 @@ async fn a_bucket_is_not_copied_onto_itself_by_another_address_but_may_be_to_ano
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bucket_is_not_copied_onto_itself_through_a_proxy_that_hides_the_clusters_name() {
+    let source = Cluster::new(1).await;
+    let (proxy, _) = withholding(&source, "nothing".into(), disguised).await;
+    put(&source, "key", "value").await;
+    let mirror =
+        |buckets: &str| command_through(&source, (&proxy, &source), &format!("--once {buckets}"));
+    for buckets in ["", BUCKET] {
+        let complaint = fails(&mut mirror(buckets)).await;
+        assert!(complaint.contains("the source itself"), "{complaint}");
+    }
+    assert!(source.client().leases(BUCKET).await.unwrap().is_empty());
+    succeeds(&mut mirror(&format!("{BUCKET}=backup"))).await;
+    assert_same((&source.client(), BUCKET), (&source.client(), "backup")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_new_destination_at_the_old_address_is_not_called_complete() {
     let (source, copy, new) = (Cluster::new(1).await, Cluster::new(1).await, Cluster::new(1).await);
     let (address, is_replaced) = replaceable(&copy, &new).await;
