@@ -3,7 +3,7 @@
 **This is open.**
 
 **How it shows.** All of a cluster's disks go back to old copies, and it takes writes. Before anybody has restored it, it goes through `cluster recover` too. A key was written in both histories.
-The restore gives it the copy's value, which is the older, and exits with 0.
+The restore gives it the copy's value, which is the older, or repeats the older delete, and exits with 0. In 360 random drills against a model, this showed in 11 of the 83 that had both disasters.
 
 **Cause.** It looks just like an ordinary recovery, in which the copy's value is from a lost write. [The signs](bug-restore-after-a-better-disk.md) are marks and notes from the positions at which the two histories differ.
 There may be none if the mirror passed all those positions in one step, as a nightly run does. Nor do the survivor's last writes give any, since those may never have been committed.
