@@ -143,6 +143,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A resumed gateway acknowledged a write that never happened](bug-resumed-gateway-reuses-ids.md)
 - [A resumed leader put other entries in the places of committed ones](bug-resumed-leader-rewrites-its-term.md)
 - [A resumed leader that was killed at once kept entries that it should not have made](bug-resumed-leader-killed-at-once.md)
+- [A follower that went back for a moment helped to elect a leader without an acknowledged write](bug-briefly-resumed-follower.md)
 - [A voter that goes back for a moment can fork the history, or lose a write](bug-brief-resumption-forks.md) (open)
 - [A deposed leader's late append looked like a fork](bug-late-append-looks-like-a-fork.md)
 - [Two faulty voters kept a sound majority from electing a leader](bug-abstaining-blocks-elections.md)

@@ -1,13 +1,14 @@
 # A voter that goes back for a moment can fork the history, or lose a write
 
-**This is open.** Three remedies have been built and measured. None is in use: one is too slow, and the others have not been shown to be complete.
+**This is open** for a leader. For a follower it is [fixed](bug-briefly-resumed-follower.md), unless the other holders of the write are late as well.
 
 **How it shows.** A voter is resumed from a snapshot of a moment before, with its memory. All of it must happen within 2 s, or its peers [notice the silence](bug-resumed-server-trusted.md), and its connections must survive.
 Restoring a virtual machine takes longer, but a standby that is kept in step with it does not.
 
 - **A leader** commits a write with F followers, and the other F get none of its messages. It is resumed from before that, reaches only the other F, and commits another write in the same place. The voters then halt.
 - **A follower** acknowledges a write that only a bare majority has so far. It is resumed from before that, and the leader dies. It then helps to elect one of the F that lack the write, and **nothing need halt.**
-  The other holders may be sound and prompt, and refuse their votes: a majority wins without them. With five servers that is two faults, and it went wrong in 19 seeds of 20.
+  The election [waits for the other holders](bug-briefly-resumed-follower.md), so each of those must also be over half a second late, or over a tenth if its connections have just broken.
+  Elsewhere a voter may be 5 s late and still count as sound. A large tail, or many sick voters that offer one first, can take that half second too.
 
 **Cause.** The two majorities have only the resumed server in common.
 
@@ -26,7 +27,7 @@ an append carries the checksums of the four entries before it, and a follower al
 
 The rest were prototypes, run only in the simulator. These are the median times until the next write, on 25 idle servers (3 seeds) and on five (7 seeds):
 
-| | now | elections wait for all | elections wait for those that ping | rounds wait |
+| | no wait | elections wait for all | elections wait for those that ping | rounds wait |
 |---|---|---|---|---|
 | the leader's test | fails | fails | fails | passes |
 | the follower's test | fails | passes | passes | cannot be set up |
@@ -43,9 +44,13 @@ The rest were prototypes, run only in the simulator. These are the median times 
 - **Rounds wait.** A round needs 19 of 25, so that any two have more than F in common, or waits 2 s for followers that have just fallen silent. Of those 50 scenarios, one could no longer be set up.
   A set of three would always go at the pace of its slowest server. It confirms before it appends, so by reading it does nothing for a follower that forgets the append.
 
-What is left to try is the last two together, with an inquiry for each term and an exception for a hand-over. The model must first be given a resumption that nobody notices.
+Elections now wait in a cheaper way, which [closes the follower's case](bug-briefly-resumed-follower.md) for holders that are prompt. They cannot wait much longer: by projection, 12 leaders that are paused in turn already take 12.5 of the 20 s.
+
+For the leader, "rounds wait" is not enough, by reading. It passes the test because the links heal within its 2 s. If they stay broken, the resumed leader excuses the F that it cannot reach, and forks as before, with only itself faulty.
+So the followers would also have to tell each other which rounds they have heard, and a leader would have to confirm its round afresh after the wait. That has not been built.
+Every follower that stalls would then stall all reads and writes of a set of three.
 
 **Cost.** Of the check that is in use: an append is up to 21 bytes longer, and both ends take those checksums.
 
-**Test.** `a_leader_that_goes_back_for_a_moment_unheard_by_half_of_its_followers_loses_nothing` and `a_follower_that_goes_back_for_a_moment_as_its_leader_dies_loses_nothing`, which are expected to fail,
+**Test.** `a_leader_that_goes_back_for_a_moment_unheard_by_half_of_its_followers_loses_nothing` and `a_follower_that_goes_back_for_a_moment_loses_nothing_though_the_other_holders_are_late`, which are expected to fail,
 and `two_entries_with_one_term_and_index_halt_the_voters`.

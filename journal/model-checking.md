@@ -16,8 +16,9 @@ the simulator had excused one of them by the server's own rule. So we wanted eve
 - **The search** takes one action of a server, and tries every fate of each message that follows from it: delivered, lost, or late. Pauses, partitions and one-way links are
   all such runs. It adds crashes, roll-backs to any earlier state of a disk, with or without the server's memory, and files that go out of sight, for a while or for good. It has no clock, and
   lets a server stand at any moment. A deadline may pass at any time too, unless a disk is old. Then a sound server's passes only after it has exchanged messages with the other sound ones.
+  Some searches have a follower that is resumed [unnoticed](bug-briefly-resumed-follower.md). It counts as faulty throughout, and a sound server's canvass ends only after it has reached the other sound ones. In the rest a canvass reaches nobody.
 - **Safety** is checked in every state: one leader in a term, no committed entry lost or changed, no stale read, and no directory replaced in haste.
-- **Progress** is checked by a timed run from every state of some scenarios, with pings, pre-votes and the real deadline. A write must commit within 20 s for each choice of F servers and each of ten
+- **Progress** is checked by a timed run from every state of some scenarios, with pings, pre-votes and the real deadline. A write must commit within 20 s for each choice of F servers and each of eleven
   ailments. These include a hung disk, a start that never ends, crash loops, one-way and flapping links, and being too sick to hand over a log or to stand. If nothing ails them, every disk must be repaired.
   This tries one fair schedule for each ailment, and not all of them.
 - **Faults that move** while a disk stays old are beyond the search, since safety then rests on the pings and timers. Timed runs on five servers try 300 regular schedules and 2,000 random ones.
@@ -95,7 +96,7 @@ Its author first read the design, and found [four mistakes](recovering-before-vo
 
 ## What each mechanism is for
 
-`scripts/test flaws` sees the model find `SkipRecovery`, `InquireAlone`, `IgnoreFullerLog`, `RejoinInHaste`, `VoteAsFormerSelf` and `DeposeFoundDisk` on three servers, and `InquireWithoutFence` and `CountForgottenVote` on five.
+`scripts/test flaws` sees the model find `SkipRecovery`, `InquireAlone`, `IgnoreFullerLog`, `RejoinInHaste`, `VoteAsFormerSelf` and `DeposeFoundDisk` on three servers, and `InquireWithoutFence` and `CountForgottenVote` on five. It finds `SkipCanvass` on both.
 We also removed other mechanisms by hand, one at a time. That was before an interrupted inquiry had priority over Raft.
 
 | without | what the model finds |

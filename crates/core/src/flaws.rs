@@ -77,6 +77,8 @@ pub enum Flaw {
     InquireWithoutFence,
     /// A candidate wins with a majority of votes, without asking whether they are remembered.
     CountForgottenVote,
+    /// A voter lets its vote stand without asking the others what they know.
+    SkipCanvass,
     /// A voter says nothing of its log until it can answer an inquiry in full.
     KeepCommitsQuiet,
     /// A voter whose log is a copy gives up on silent voters, like any other.
@@ -148,7 +150,7 @@ pub(crate) fn spoils_tables() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 42] = [
+    pub const ALL: [Flaw; 43] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -179,6 +181,7 @@ impl Flaw {
         Flaw::IgnoreFullerLog,
         Flaw::InquireWithoutFence,
         Flaw::CountForgottenVote,
+        Flaw::SkipCanvass,
         Flaw::KeepCommitsQuiet,
         Flaw::TrustCopiedLog,
         Flaw::TrustResumedRun,

@@ -10,7 +10,8 @@
 //! answer without having restarted since they voted. There was then a moment at which all of them
 //! were in the new term together, and any of them that restarts afterwards learns of it from one of
 //! the others. Michael et al. call such a quorum crash-consistent (DISC 2017). The second round
-//! writes nothing to disk.
+//! writes nothing to disk. Each voter [canvasses](super::canvass) before it answers, so the
+//! candidate asks itself too.
 
 use std::collections::BTreeMap;
 
@@ -36,6 +37,13 @@ pub struct VoteCheck {
     round: u32,
 }
 
+impl VoteCheck {
+    /// The later of two checks on one vote. Its answer serves for both.
+    pub fn or_later(self, other: Option<VoteCheck>) -> VoteCheck {
+        other.filter(|other| other.round > self.round).unwrap_or(self)
+    }
+}
+
 /// The votes that one candidate has been granted in one term.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Tally {
@@ -59,7 +67,9 @@ struct Grant {
 impl Tally {
     /// The tally of a candidate that has only its own vote.
     pub fn new(me: RaftId, run: Run, term: u64) -> Tally {
-        Tally { me, run, term, rounds: 0, grants: BTreeMap::new() }
+        let mut tally = Tally { me, run, term, rounds: 0, grants: BTreeMap::new() };
+        tally.grant(me, run);
+        tally
     }
 
     /// The term of the election.
@@ -111,10 +121,10 @@ impl Tally {
 
     /// The other voters that have granted their votes.
     pub fn granted(&self) -> impl Iterator<Item = RaftId> {
-        self.grants.keys().copied()
+        self.grants.keys().copied().filter(|&voter| voter != self.me)
     }
 
     fn is_majority(&self, voters: &Membership, passes: impl Fn(&Grant) -> bool) -> bool {
-        voters.is_majority(|id| id == self.me || self.grants.get(&id).is_some_and(&passes))
+        voters.is_majority(|id| self.grants.get(&id).is_some_and(&passes))
     }
 }

@@ -17,6 +17,7 @@
 //! - [`election`] keeps a candidate from counting a vote that its voter has forgotten.
 //! - [`continuity`] makes a server recover in the same way if it may have been resumed from a
 //!   snapshot, which is no restart.
+//! - [`canvass`] keeps an election safe when such a server has gone back too briefly to notice.
 //! - [`lineage`](crate::model::lineage) detects divergent histories, which can arise only beyond
 //!   the fault bound.
 //!
@@ -29,6 +30,7 @@
 //! - [`loss`] tells which packs cannot be rebuilt.
 //! - [`disaster`] plans `cluster recover`, after most of the voters' disks are lost.
 
+pub mod canvass;
 pub mod continuity;
 pub mod disaster;
 pub mod election;

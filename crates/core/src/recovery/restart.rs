@@ -26,8 +26,7 @@
 //! The second way is for when too many have restarted at once, or are down: see
 //! [`inquiry`](super::inquiry).
 //!
-//! Either way, elections then need no special rule, and a restart delays none of them once it is
-//! over.
+//! Either way, a restart delays no election once it is over.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -35,6 +34,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shardwright_erasure::Shape;
 
+use super::canvass::{Bid, Canvass};
 use super::election::VoteCheck;
 use super::inquiry::Inquiry;
 use super::tail::{LogEnd, Tail};
@@ -82,6 +82,12 @@ pub enum Message {
     CheckVote(VoteCheck),
     /// The sender still remembers that vote.
     VoteStands(VoteCheck),
+    /// The receiver must enter the term of this bid, and say whether it agrees to it.
+    Canvass(Bid),
+    /// The sender has entered the term of this bid, has no fuller log, and knew of no rival.
+    Agrees(Bid),
+    /// The sender does not agree, since it had heard of this other bid, in that term or a later one.
+    Rival(Bid),
 }
 
 /// What a restarted voter must catch up to: a term, and the end of the most complete log that the
@@ -102,6 +108,9 @@ impl Message {
             | Message::FromInquiry(_, findings)
             | Message::Answer(_, findings) => findings.term < COUNTER_LIMIT,
             Message::Inquire { term, .. } => *term < COUNTER_LIMIT,
+            Message::Canvass(bid) | Message::Agrees(bid) | Message::Rival(bid) => {
+                bid.term < COUNTER_LIMIT
+            }
             Message::Tail(tail) => tail.is_well_formed(),
             Message::Committed(end) => Tail::empty(*end).is_well_formed(),
             _ => true,
@@ -183,6 +192,7 @@ pub struct Recovery {
     /// A term in which this voter has voted, and how long ago an inquiry first asked it to leave
     /// that term.
     deferred: Option<(u64, Duration)>,
+    canvass: Option<Canvass>,
 }
 
 /// The findings that a restarted voter has received.
@@ -216,6 +226,7 @@ impl Recovery {
             fences: BTreeMap::new(),
             inquiries: BTreeMap::new(),
             deferred: None,
+            canvass: None,
         }
     }
 
@@ -276,6 +287,18 @@ impl Recovery {
         self.takes_part() && self.tail(raft).is_none()
     }
 
+    /// Whether this voter should put off standing, because a candidate has a majority of votes that
+    /// are still being checked.
+    pub fn awaits_election(&self, raft: RaftState) -> bool {
+        self.canvass.as_ref().is_some_and(|canvass| canvass.deserves_respite(raft.term, raft.end))
+            && raft.leader.is_none()
+    }
+
+    /// Whether this voter is asking the others if its vote may stand.
+    pub fn is_canvassing(&self) -> bool {
+        self.canvass.as_ref().is_some_and(Canvass::is_open)
+    }
+
     /// Checks a request for a vote from a candidate whose log ends at `end`. If this voter holds a
     /// tail that goes further, it returns the reply to send, and the request must not reach Raft.
     pub fn objection(&self, raft: RaftState, end: LogEnd) -> Option<Message> {
@@ -333,14 +356,25 @@ impl Recovery {
                 }
             }
             Message::Committed(end) if end > self.held(raft) => self.tail = Some(Tail::empty(end)),
-            Message::CheckVote(check) => {
-                let stands = (check.voter_run, check.term, Some(from))
-                    == (self.run, raft.term, raft.vote)
-                    && check.end >= self.held(raft);
-                actions.extend(stands.then_some(Action::Send(from, Message::VoteStands(check))));
+            Message::CheckVote(check) if (check.voter_run, check.term) == (self.run, raft.term) => {
+                let bid = Bid { term: check.term, candidate: from, end: check.end };
+                let canvass = self.note_bid(raft, bid);
+                let asked = if canvass.bid == bid { canvass.begin(check) } else { Vec::new() };
+                actions.extend(asked.into_iter().map(|to| Action::Send(to, Message::Canvass(bid))));
             }
-            Message::Fetch(_) | Message::Committed(_) | Message::VoteStands(_) => {}
+            Message::Canvass(bid) => return self.answer_canvass(raft, from, bid),
+            Message::Agrees(bid) => self.note_bid(raft, bid).record(from, bid),
+            Message::Rival(bid) => {
+                self.note_bid(raft, bid);
+                actions.extend((bid.term > raft.term).then_some(Action::EnterTerm(bid.term, None)));
+                return actions;
+            }
+            Message::Fetch(_)
+            | Message::Committed(_)
+            | Message::CheckVote(_)
+            | Message::VoteStands(_) => {}
         }
+        actions.extend(self.conclude_canvass(raft));
         self.report_findings(raft, |_, _| false, &mut actions);
         actions.extend(self.recover(raft));
         actions
@@ -389,6 +423,20 @@ impl Recovery {
         actions.extend(self.fetch(raft));
         self.inquire(raft, elapsed, stage_of, &mut actions);
         actions
+    }
+
+    /// The same as [`Recovery::tick`], for the canvass.
+    pub fn tick_canvass(
+        &mut self,
+        raft: RaftState,
+        elapsed: Duration,
+        stage_of: impl Fn(ServerId) -> Option<Stage>,
+    ) -> Vec<Action> {
+        let Some(canvass) = &mut self.canvass else { return Vec::new() };
+        let bid = canvass.bid;
+        let asked = canvass.tick(elapsed, stage_of);
+        let asks = asked.into_iter().map(|voter| Action::Send(voter, Message::Canvass(bid)));
+        asks.chain(self.conclude_canvass(raft)).collect()
     }
 
     /// The voters that this one is waiting for, before it or another can take part in an election.
@@ -504,6 +552,42 @@ impl Recovery {
             .then_some(Action::EnterTerm(term, None));
         let answer = Message::Answer(runs, Findings { term, end: self.held(raft) });
         enter.into_iter().chain([Action::SendWhenDurable(to, answer)]).collect()
+    }
+
+    /// Notes that a majority has voted for a candidate, and returns the canvass of the latest term.
+    fn note_bid(&mut self, raft: RaftState, bid: Bid) -> &mut Canvass {
+        let (me, voters) = (self.me, self.voters());
+        self.canvass.take_if(|canvass| canvass.bid.term < bid.term);
+        let peers = voters.filter(|&voter| voter != me);
+        let canvass = self.canvass.get_or_insert_with(|| Canvass::new(bid, raft.end, peers));
+        canvass.compare(bid);
+        canvass
+    }
+
+    /// Takes part in another voter's canvass.
+    fn answer_canvass(&mut self, raft: RaftState, to: ServerId, asked: Bid) -> Vec<Action> {
+        let (held, bid) = (self.held(raft), self.note_bid(raft, asked).bid);
+        let enter = (bid.term > raft.term).then_some(Action::EnterTerm(bid.term, None));
+        let answer = match bid == asked {
+            true if held > bid.end => Message::Holds(held),
+            true => Message::Agrees(bid),
+            false => Message::Rival(bid),
+        };
+        let committed = (raft.committed > asked.end).then_some(Message::Committed(raft.committed));
+        let answers = committed.into_iter().chain([answer]).map(|it| Action::Send(to, it));
+        enter.into_iter().chain(answers).collect()
+    }
+
+    /// Tells the candidate that this voter's vote stands, or that its log is too short, once that is
+    /// known.
+    fn conclude_canvass(&mut self, raft: RaftState) -> Option<Action> {
+        let held = self.held(raft);
+        let canvass = self.canvass.as_mut().filter(|canvass| canvass.is_open())?;
+        let Bid { term, candidate, end } = canvass.bid;
+        let has_voted = (raft.term, raft.vote) == (term, Some(candidate));
+        let stands = canvass.conclude(has_voted && held <= end).map(Message::VoteStands);
+        let answer = stands.or((held > end).then_some(Message::Holds(held)))?;
+        Some(Action::Send(candidate, answer))
     }
 
     fn deferral(&self) -> Duration {

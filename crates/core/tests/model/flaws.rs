@@ -46,6 +46,13 @@ fn count_forgotten_vote() {
 }
 
 #[test]
+fn skip_canvass() {
+    assert_found(Flaw::SkipCanvass, unnoticed_resumption(1, &[2]));
+    assert_found(Flaw::SkipCanvass, unnoticed_resumption(0, &[0, 2]));
+    assert_found(Flaw::SkipCanvass, unnoticed_loss_of_an_acknowledgement());
+}
+
+#[test]
 fn rejoin_in_haste() {
     assert_found(Flaw::RejoinInHaste, hidden_directory());
 }

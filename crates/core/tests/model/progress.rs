@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use shardwright_core::recovery::Stage;
-use shardwright_core::recovery::restart::Message::{Answer, Tail};
+use shardwright_core::recovery::restart::Message::{Agrees, Answer, Tail};
 
 use crate::search::State;
 use crate::server::{Envelope, Message, Raft};
@@ -25,6 +25,8 @@ pub enum Ailment {
     Down,
     /// They answer and vote, but are too sick to hand over a tail or to stand for election.
     Feeble,
+    /// They ping, vote and stand, but never agree to a candidate.
+    Aloof,
     /// Their disks hang, so they send only what needs no write.
     Stuck,
     /// They restart, hand over their logs, and never finish loading.
@@ -44,6 +46,7 @@ impl Ailment {
     pub const ALL: &[Ailment] = &[
         Ailment::Down,
         Ailment::Feeble,
+        Ailment::Aloof,
         Ailment::Stuck,
         Ailment::Loading,
         Ailment::CrashLoop(3),
@@ -145,6 +148,7 @@ impl Adversary for SickMinority {
     fn passes(&self, envelope: &Envelope) -> bool {
         match (self.ailment_of(envelope.from), &envelope.message) {
             (Some(Ailment::Feeble), Message::Recovery(Tail(_))) => false,
+            (Some(Ailment::Aloof), Message::Recovery(Agrees(_))) => false,
             (Some(Ailment::Stuck), Message::Recovery(Answer(..))) => false,
             (Some(Ailment::Stuck), Message::Raft { body, .. }) => {
                 matches!(

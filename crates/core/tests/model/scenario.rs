@@ -34,6 +34,9 @@ pub struct Bounds {
     pub roll_backs: u8,
     /// Whether a roll-back takes the server's memory back too, and does not restart it.
     pub resumes: bool,
+    /// Whether that shows no break, so that only the canvass can make up for it. The victims then count
+    /// as faulty throughout, and no snapshot is of a leader.
+    pub is_unnoticed: bool,
     /// Times that a server's files go out of sight, for any time or for good.
     pub hidings: u8,
     /// Times that a voter stops because a later incarnation has superseded it.

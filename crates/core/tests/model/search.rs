@@ -17,6 +17,7 @@
 //!   scenarios do without this, by `keeps_findings`.
 //! - A server's messages to itself arrive at once.
 //! - An inquiry is dropped once its asker has recovered or has restarted again.
+//! - A canvass reaches nobody and ends at once, unless a resumption may go unnoticed.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -80,6 +81,13 @@ pub enum Step {
         server: usize,
         faulty: BTreeSet<usize>,
     },
+    /// A server repeats its canvass to one peer.
+    Canvass {
+        canvasser: usize,
+        peer: usize,
+    },
+    /// A server's canvass runs out of time. If it is sound, it first reaches all who are.
+    EndCanvass(usize),
     /// The late message with this number arrives.
     Arrive(usize),
     Crash(usize),
@@ -141,7 +149,8 @@ pub struct Outcome {
 
 /// A step whose messages are still on their way.
 #[derive(Clone)]
-struct Unfinished {
+struct Unfinished<'a> {
+    bounds: &'a Bounds,
     state: State,
     io: Io,
     fates: Vec<Fate>,
@@ -166,11 +175,11 @@ impl State {
     /// Adds every way in which every possible step can end.
     pub fn outcomes(&self, bounds: &Bounds, outcomes: &mut Vec<Outcome>) {
         for step in self.steps(bounds) {
-            let mut open = vec![self.begin(&step)];
+            let mut open = vec![self.begin(&step, bounds)];
             while let Some(mut unfinished) = open.pop() {
                 if !unfinished.has_message() {
                     let fates = std::mem::take(&mut unfinished.fates);
-                    let next = unfinished.finish(self, bounds);
+                    let next = unfinished.finish(self);
                     if next.is_within(bounds) && next != *self {
                         outcomes.push(Outcome { step: step.clone(), fates, next });
                     }
@@ -195,14 +204,14 @@ impl State {
         fates: &[Fate],
         bounds: &Bounds,
     ) -> (State, Vec<(Envelope, Fate)>) {
-        let mut unfinished = self.begin(step);
+        let mut unfinished = self.begin(step, bounds);
         let mut messages = Vec::new();
         while unfinished.has_message() {
             let fate = fates.get(messages.len()).copied().unwrap_or(Fate::Delivered);
             messages.push((unfinished.io.sent[0].clone(), fate));
             unfinished = unfinished.decide(fate);
         }
-        (unfinished.finish(self, bounds), messages)
+        (unfinished.finish(self), messages)
     }
 
     fn is_within(&self, bounds: &Bounds) -> bool {
@@ -294,13 +303,20 @@ impl State {
                 steps.push(Step::Deadline { server: me, faulty });
             }
         }
+        if server.recovery.is_canvassing() {
+            // On five servers, the order of the answers would take too many states.
+            let peers = self.peers(me).filter(|_| bounds.servers == 3);
+            steps.extend(peers.map(|peer| Step::Canvass { canvasser: me, peer }));
+            steps.push(Step::EndCanvass(me));
+        }
         if self.retirements > 0 && server.is_superseded() {
             steps.push(Step::Retire(me));
         }
     }
 
     fn faulty(&self, bounds: &Bounds) -> BTreeSet<usize> {
-        self.world.damaged().into_iter().chain(bounds.unreliable.iter().copied()).collect()
+        let victims = bounds.victims.iter().filter(|_| bounds.is_unnoticed);
+        self.world.damaged().into_iter().chain(victims.chain(bounds.unreliable).copied()).collect()
     }
 
     fn boot_steps(&self, me: usize, steps: &mut Vec<Step>) {
@@ -321,6 +337,7 @@ impl State {
         let may_roll_back = self.roll_backs > 0 && bounds.victims.contains(&me);
         if may_roll_back && bounds.resumes {
             match &self.snapshot {
+                None if bounds.is_unnoticed && machine.server.leads() => {}
                 None => steps.push(Step::Snapshot(me)),
                 Some(snapshot) if snapshot.me() == me && snapshot.disk != machine.server.disk => {
                     steps.extend(is_affordable().then_some(Step::Resume(me)));
@@ -351,7 +368,7 @@ impl State {
         self.inquiries.iter().any(|&(inquirer, _)| inquirer == me)
     }
 
-    fn begin(&self, step: &Step) -> Unfinished {
+    fn begin<'a>(&self, step: &Step, bounds: &'a Bounds) -> Unfinished<'a> {
         let round_of = |late: &Envelope| match late.message {
             Message::Raft { body: Raft::Heartbeat { round, .. } | Raft::Echo(round), .. } => round,
             _ => 0,
@@ -359,13 +376,13 @@ impl State {
         let fresh_round =
             (1..).find(|&round| !self.late.iter().map(round_of).contains(&round)).unwrap();
         let io = Io { fresh_round, ..Io::default() };
-        let mut unfinished = Unfinished { state: self.clone(), io, fates: Vec::new() };
+        let mut unfinished = Unfinished { bounds, state: self.clone(), io, fates: Vec::new() };
         unfinished.carry_out(step);
         unfinished
     }
 }
 
-impl Unfinished {
+impl Unfinished<'_> {
     fn carry_out(&mut self, step: &Step) {
         let state = &mut self.state;
         let io = &mut self.io;
@@ -403,6 +420,10 @@ impl Unfinished {
                 self.tick(inquirer, Duration::ZERO, |to| to == peer)
             }
             Step::Deadline { server, ref faulty } => self.pass_deadline(server, faulty),
+            Step::Canvass { canvasser, peer } => {
+                self.tick_canvass(canvasser, Duration::ZERO, |to| to == peer)
+            }
+            Step::EndCanvass(me) => self.end_canvass(me),
             Step::Arrive(number) => {
                 let envelope = state.late.remove(number);
                 self.deliver(envelope);
@@ -427,7 +448,7 @@ impl Unfinished {
                 let later_run = machine.server.run;
                 machine.server = *state.snapshot.take().expect("a snapshot has been taken");
                 machine.damage.is_old = true;
-                if resuming::is_noticed(machine.server.servers) {
+                if !self.bounds.is_unnoticed && resuming::is_noticed(machine.server.servers) {
                     // The run is of no use until it notices, and no later one may repeat it.
                     (machine.server.run, machine.server.is_unaware) = (later_run, true);
                 }
@@ -511,6 +532,41 @@ impl Unfinished {
         self.tick(me, 2 * DEADLINE, |_| false);
     }
 
+    /// Ticks a server's canvass, whose questions go only to those that it `reaches`.
+    fn tick_canvass(&mut self, me: usize, elapsed: Duration, reaches: impl Fn(usize) -> bool) {
+        let stage_of = |_| Some(Stage::Electing);
+        let io = &mut self.io;
+        self.state.world.act(me, io, |server, io| server.tick_canvass(elapsed, stage_of, io));
+        io.sent.retain(|envelope| !is_canvass(envelope) || reaches(envelope.to));
+    }
+
+    /// Has a sound server ask the other sound ones and fetch from each, and then lets its time pass.
+    fn end_canvass(&mut self, me: usize) {
+        let faulty = self.state.faulty(self.bounds);
+        let is_sound = |server| !faulty.contains(&server);
+        let mut verdicts = Vec::new();
+        if is_sound(me) {
+            self.tick_canvass(me, Duration::ZERO, is_sound);
+            for round in self.state.world.servers() {
+                while self.has_message() {
+                    let envelope = self.next_message();
+                    match envelope.message {
+                        Message::Recovery(restart::Message::VoteStands(_)) => {
+                            verdicts.push(envelope)
+                        }
+                        _ if is_sound(envelope.to) => self.deliver(envelope),
+                        _ => {}
+                    }
+                }
+                if round + 1 < self.bounds.servers {
+                    self.tick(me, Duration::from_secs(1), is_sound);
+                }
+            }
+        }
+        self.io.sent = verdicts;
+        self.tick_canvass(me, DEADLINE, |_| false);
+    }
+
     /// Delivers the messages that servers have sent to themselves, up to the first that is for
     /// another.
     fn has_message(&mut self) -> bool {
@@ -525,6 +581,12 @@ impl Unfinished {
     fn deliver(&mut self, envelope: Envelope) {
         let world = &mut self.state.world;
         let io = &mut self.io;
+        if let Message::Recovery(restart::Message::CheckVote(_)) = envelope.message {
+            let voter = envelope.to;
+            world.deliver(envelope, io);
+            let elapsed = if self.bounds.is_unnoticed { Duration::ZERO } else { DEADLINE };
+            return self.tick_canvass(voter, elapsed, |_| false);
+        }
         if !is_inquiry(&envelope) {
             return world.deliver(envelope, io);
         }
@@ -554,7 +616,7 @@ impl Unfinished {
         envelope
     }
 
-    fn decide(mut self, fate: Fate) -> Unfinished {
+    fn decide(mut self, fate: Fate) -> Self {
         let envelope = self.next_message();
         match fate {
             Fate::Delivered => self.deliver(envelope),
@@ -566,8 +628,8 @@ impl Unfinished {
         self
     }
 
-    fn finish(self, before: &State, bounds: &Bounds) -> State {
-        let mut state = self.state;
+    fn finish(self, before: &State) -> State {
+        let (mut state, bounds) = (self.state, self.bounds);
         if self.io.has_served_read {
             state.world.violation = Some(Violation::StaleRead);
         }
@@ -608,6 +670,10 @@ fn is_obsolete(envelope: &Envelope, receiver: &Server) -> bool {
         Message::Recovery(FromLeader(run, _) | FromInquiry(run, _)) => run != receiver.run,
         _ => false,
     }
+}
+
+fn is_canvass(envelope: &Envelope) -> bool {
+    matches!(envelope.message, Message::Recovery(restart::Message::Canvass(_)))
 }
 
 fn is_inquiry(envelope: &Envelope) -> bool {

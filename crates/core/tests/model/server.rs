@@ -238,6 +238,16 @@ impl Server {
         self.carry_out(actions, io);
     }
 
+    pub fn tick_canvass(
+        &mut self,
+        elapsed: Duration,
+        stage_of: impl Fn(usize) -> Option<Stage>,
+        io: &mut Io,
+    ) {
+        let actions = self.recovery.tick_canvass(self.state(), elapsed, |id| stage_of(id.0.into()));
+        self.carry_out(actions, io);
+    }
+
     pub fn ask_for_pre_votes(&mut self, io: &mut Io) {
         self.role = Role::PreCandidate(BTreeSet::from([self.disk.id]));
         for id in (0..self.servers).flat_map(|peer| self.ids_of(peer)) {

@@ -75,7 +75,10 @@ impl TimedRun {
             if self.world.running(me).is_some() {
                 self.tick_raft(me, adversary);
                 let stage_of = |peer| is_heard(peer).then(|| stages[peer]);
-                self.world.act(me, &mut self.io, |server, io| server.tick(TICK, stage_of, io));
+                self.world.act(me, &mut self.io, |server, io| {
+                    server.tick(TICK, stage_of, io);
+                    server.tick_canvass(TICK, stage_of, io);
+                });
             } else {
                 let leads = |peer| self.world.running(peer).is_some_and(Server::leads);
                 let sponsor = self.world.servers().find(|&peer| is_heard(peer) && leads(peer));
@@ -99,7 +102,7 @@ impl TimedRun {
         self.world.act(me, &mut self.io, |server, io| match server.role {
             Role::Leader(_) if has_majority => lead(server, self.goal, io),
             Role::Leader(_) => server.role = Role::Follower(None),
-            _ if is_calm => {}
+            _ if is_calm || server.recovery.awaits_election(server.state()) => {}
             _ if wants_to_stand && server.may_stand() => server.ask_for_pre_votes(io),
             Role::Follower(_) => server.role = Role::Follower(None),
             _ => {}

@@ -282,9 +282,10 @@ fn ignoring_two_entries_with_one_term_and_index_is_caught() {
 
 /// A follower's later self acknowledges a delete, which only it and one other follower are sent. The
 /// follower is then resumed from before that, and the leader dies. Only those two are ever faulty.
+/// For `delay` after that, the messages of the other holder are held up.
 ///
 /// The later self is not played twice here: it answers the leader just as the other follower does.
-async fn forget_an_acknowledgement(cluster: Arc<Cluster>) {
+async fn forget_an_acknowledgement(cluster: Arc<Cluster>, delay: Duration) {
     end_disk_stalls(&cluster);
     let leader = leader(&cluster);
     let [holder, resumed, unaware @ ..] = [1, 2, 3, 4].map(|step| (leader + step) % 5);
@@ -323,17 +324,40 @@ async fn forget_an_acknowledgement(cluster: Arc<Cluster>) {
     select(pin!(later_self), pin!(deletion)).await;
     assert!(matches!(last_answer(&cluster), Answer::Written(_)), "it is not as scripted");
 
-    cluster.network.stall(&one_way(&[leader], &others(&cluster, leader)));
+    let from = |ids: &[usize]| one_way(ids, &[holder, resumed, unaware[0], unaware[1]]);
+    cluster.network.stall(&from(&[leader]));
     cluster.network.listen(resumed, pid, node);
     resume(&cluster, resumed);
     cluster.stop(leader, End::Kill);
+    if !delay.is_zero() {
+        cluster.network.stall(&from(&[leader, holder]));
+        cluster.sleep(delay).await;
+        cluster.network.stall(&from(&[leader]));
+    }
     Client::new(&cluster).retry(holder, || Request::Get(Name::Key(key("first")), None)).await;
     assert!(matches!(last_answer(&cluster), Answer::Refused(_)), "the deleted key is back");
 }
 
 #[test]
 fn a_follower_that_goes_back_for_a_moment_as_its_leader_dies_loses_nothing() {
+    for delay in [0, 400].map(Duration::from_millis) {
+        run_on_sizes(&[(5, 20)], Settings::default(), move |it| {
+            forget_an_acknowledgement(it, delay)
+        });
+    }
+}
+
+#[test]
+fn a_follower_that_goes_back_for_a_moment_loses_nothing_though_the_other_holders_are_late() {
     expect_failure("brief-resumption-forks", "is back", || {
-        run_on_sizes(&[(5, 20)], Settings::default(), forget_an_acknowledgement)
+        let delay = Duration::from_millis(1900);
+        run_on_sizes(&[(5, 8)], Settings::default(), move |it| forget_an_acknowledgement(it, delay))
     });
+}
+
+#[cfg(feature = "flaws")]
+#[test]
+fn skipping_the_canvass_is_caught() {
+    let scenario = a_follower_that_goes_back_for_a_moment_as_its_leader_dies_loses_nothing;
+    super::fails_with(crate::Flaw::SkipCanvass, "is back", scenario);
 }

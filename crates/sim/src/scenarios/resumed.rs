@@ -16,10 +16,11 @@ use crate::check;
 use crate::client::Client;
 use crate::cluster::{Cluster, End};
 use crate::history::{Answer, Request};
-use crate::network::both_ways;
+use crate::network::{both_ways, one_way};
 use crate::rng::SimRng;
 
-async fn loses_nothing(cluster: Arc<Cluster>) {
+/// The sound holders' messages to the voters that are behind are held up for `delay`, as it is resumed.
+async fn loses_nothing(cluster: Arc<Cluster>, delay: Duration) {
     let mut rng = cluster.world.with_rng(SimRng::fork);
     check::recovers(&cluster).await;
     let leader = cluster.leader().expect("a cluster that has recovered has a leader");
@@ -55,6 +56,11 @@ async fn loses_nothing(cluster: Arc<Cluster>) {
     cluster.network.listen(resumed, pid, node.clone());
     cluster.server(resumed).process = Some((pid, node));
     cluster.world.resume(pid);
+    if !delay.is_zero() {
+        cluster.network.stall(&one_way(&sound, &behind));
+        cluster.sleep(delay).await;
+        cluster.network.stall(&[]);
+    }
 
     check::writes_within(&cluster, &behind[..1], check::MAJORITY_LIMIT).await;
     Client::new(&cluster).retry(behind[0], || Request::Get(Name::Key(key("key")), None)).await;
@@ -68,12 +74,19 @@ async fn loses_nothing(cluster: Arc<Cluster>) {
 
 #[test]
 fn a_voter_that_is_resumed_with_its_memory_loses_nothing() {
-    run_on_sizes(&[(5, 20), (25, 2)], Settings::default(), loses_nothing);
+    run_on_sizes(&[(5, 20), (25, 2)], Settings::default(), |it| loses_nothing(it, Duration::ZERO));
+}
+
+/// They are too late for a canvass, so the voter must notice that it has been resumed.
+#[test]
+fn a_voter_that_is_resumed_with_its_memory_loses_nothing_though_the_holders_are_late() {
+    run_on_sizes(&[(5, 20)], Settings::default(), |it| loses_nothing(it, Duration::from_secs(3)));
 }
 
 #[cfg(feature = "flaws")]
 #[test]
 fn trusting_a_resumed_voter_is_caught() {
-    let scenario = || run_on_sizes(&[(5, 20)], Settings::default(), loses_nothing);
-    super::fails_with(crate::Flaw::TrustResumedRun, "two orders", scenario);
+    let scenario =
+        a_voter_that_is_resumed_with_its_memory_loses_nothing_though_the_holders_are_late;
+    super::fails_with(crate::Flaw::TrustResumedRun, "history has diverged", scenario);
 }

@@ -81,6 +81,16 @@ impl Election {
         }
     }
 
+    /// Call this while another's election is awaited. If that fails, the servers then still take turns.
+    pub(super) fn keep_turn(&self, raft: &mut RaftNode) {
+        raft.set_election_elapsed(raft.election_elapsed().min(raft.election_timeout()));
+    }
+
+    /// Call this when a candidate has taken over a fuller log, and so needs new votes.
+    pub(super) fn stand_again(&self, raft: &mut RaftNode) {
+        raft.set_election_elapsed(raft.election_timeout());
+    }
+
     /// Gives up the lead, and lets the others stand first.
     pub(super) fn resign(&mut self, raft: &mut RaftNode) {
         raft.step_down();

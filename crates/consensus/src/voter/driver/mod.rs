@@ -284,7 +284,12 @@ impl Driver {
         self.is_tick_pending.store(false, Ordering::Relaxed);
         self.ticks += 1;
         if self.recovery.is_recovered() {
-            let may_stand = self.recovery.may_stand(self.raft.recovery_state());
+            let state = self.raft.recovery_state();
+            let awaits_election = self.recovery.awaits_election(state);
+            if awaits_election {
+                self.election.keep_turn(&mut self.raft);
+            }
+            let may_stand = self.recovery.may_stand(state) && !awaits_election;
             self.election.tick(&mut self.raft, may_stand);
         }
         self.tick_recovery();
@@ -367,7 +372,9 @@ impl Driver {
         }
         self.note_catching_up();
         let elapsed = TICK * RECOVERY_TICKS as u32;
-        let actions = self.recovery.tick(state, elapsed, |voter| peers.stage_of(voter));
+        let stage_of = |voter| peers.stage_of(voter);
+        let mut actions = self.recovery.tick(state, elapsed, stage_of);
+        actions.extend(self.recovery.tick_canvass(state, elapsed, stage_of));
         self.carry_out(actions);
         let mut awaited = self.recovery.awaited(state);
         awaited.retain(|&voter| voter != identity.me);
@@ -448,7 +455,11 @@ impl Driver {
     fn append_fetched_tail(&mut self) {
         let state = self.raft.recovery_state();
         if let Some(tail) = self.recovery.tail(state).filter(|_| state.leader.is_none()) {
+            let was_candidate = self.raft.is_candidate();
             recovery::append_tail(&mut self.raft, tail);
+            if was_candidate && !self.raft.is_candidate() {
+                self.election.stand_again(&mut self.raft);
+            }
         }
     }
 
