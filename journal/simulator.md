@@ -170,12 +170,31 @@ That stall was seed 1903158 at `dcdae208`, and [is fixed](bug-straggler-wait-out
 until the first pack after the election is covered. The gateway that had stalled then takes its writes within 11 s of the restart.
 
 A third sweep, of 7,884 seeds from 3,000,000 upwards, ran 5,516 at `7cc69b98` and 2,368 at `6c34f04f`, and found no loss or wrong answer. 3,720 chose their own shapes. One set had 3 servers in 1,400,
-5 in 1,100, 9 in 200 and 25 in 44. 720 ran with `--drives`, 300 with `--fill`, and 400 with `--defer-frees --spoil-tables`. One stalled: in seed 3501401 with `--fill` at `6c34f04f`,
-a voter that was wiped while all were full had no room to repair its last share, and said so. Its index was 9% larger than the others', which [the runbook](../docs/operations.md#the-voters-are-full) allows for and the schedule does not.
-It had written a whole inventory of its tables, where they had kept old and smaller ones. With that much more room the seed passes. The schedule has not been corrected.
+5 in 1,100, 9 in 200 and 25 in 44. 720 ran with `--drives`, 300 with `--fill`, and 400 with `--defer-frees --spoil-tables`. One stalled, because [its schedule left too little room](#a-wiped-voter-with-no-room-to-finish).
 
 An older stall had been left untraced: seed 1 with `--drives`, at `a9eb62ac`. Two clients' uploads had each other refused in turn, which is [a bug that was fixed](bug-bulk-uploads-refuse-each-other.md)
 in `5e17623b`. With only that commit's changes to the server, the run is the same up to the first such refusal, and then passes.
+
+## A wiped voter with no room to finish
+
+In seed 3501401 with `--fill` at `6c34f04f`, a voter was wiped while the voters were full. It installed a snapshot, repaired all but one share of 50 bytes, and stayed `recovering`.
+Each disk had 1,227,663 bytes, so the reserve was 153,457. Repair stops at 5/8 of that, 95,910 bytes.
+
+| bytes | the snapshot's source | the wiped voter |
+|---|--:|--:|
+| the index's tables of rows | 409,065 | 409,584 |
+| the inventory of those tables | 39,233 | 79,820 |
+| shares, log and the rest | 670,978 | 657,347 |
+| free | 108,387 | 80,912 |
+
+The inventories explain it. A server rewrites its inventory only if that takes at most an eighth of the free space, so the others had kept theirs from when the index was smaller.
+A snapshot brings none, and the receiver wrote a whole one before its shares had come. It then obeyed the reserve, and `status` showed it as full.
+
+So the schedule was wrong to assume that a wiped voter needs no more room than the others. [The runbook](../docs/operations.md#the-voters-are-full) allows for indexes that differ by an eighth, and these differed by 9%.
+Only the simulator's sizes make an inventory so large: its tables hold a few keys of 300 bytes, and the inventory repeats two of each. By default there is none below 512 tables, and it takes about 250 bytes for each.
+
+The schedule still waits its minute. If the disk then shows that repair has no room, and the voter's inventory is larger than every other's, the disk grows by just that difference. The voter must
+recover with that, and the room is taken back before the deletes. Any other lack of room still fails. With only this change the seed is lent 40,587 bytes, and passes. With a quarter of that it still fails.
 
 ## Tests that rested on luck
 

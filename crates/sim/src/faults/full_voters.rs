@@ -8,10 +8,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use shardwright_api::{Command, Condition, Error, Key, Name, Position, RoomFor, Service, Status};
-use shardwright_env::{Disk, DiskImage};
-use shardwright_node::IndexDir;
-use shardwright_store::RaftLog;
+use shardwright_api::{
+    Command, Condition, Error, Key, Name, NodeStatus, Position, RoomFor, Service, Status,
+};
+use shardwright_core::policy::room::{Limit, Purpose};
+use shardwright_env::{Disk, DiskImage, Space};
+use shardwright_node::{IndexDir, LsmDir};
+use shardwright_store::{LsmIndex, RaftLog};
 
 use super::replace_disk;
 use crate::check;
@@ -213,7 +216,35 @@ async fn fill_during_a_snapshot(cluster: &Arc<Cluster>, servers: &[usize], keys:
     let others: Vec<_> = servers.iter().copied().filter(|&other| other != id).collect();
     reads_go_on(cluster, &others, keys).await;
     disk.set_other_bytes(0);
+    if !holds_in_time(cluster, || !cluster.is_harmed(id)).await {
+        lend_room_for_inventory(cluster, id, &others).await;
+    }
+}
+
+/// A snapshot brings no inventory of its tables. The receiver writes a whole one while its disk is
+/// still empty, whereas the others, being short of room, may have kept an old and smaller one. With
+/// our tiny tables the difference can be more than the room that keys leave for repair. If the disk
+/// shows that repair has no room, it grows by just that difference, until the server has recovered.
+async fn lend_room_for_inventory(cluster: &Cluster, id: usize, others: &[usize]) {
+    let inventory_bytes = |id| {
+        let LsmDir { disk, owner, sizes } = cluster.index_on(id, &cluster.disk(id).copy()).real;
+        LsmIndex::open(disk, owner, sizes).expect("an index").inventory_bytes()
+    };
+    let largest_bytes = others.iter().map(|&id| inventory_bytes(id)).max().unwrap_or(0);
+    let extra_bytes = inventory_bytes(id).saturating_sub(largest_bytes);
+    let disk = cluster.disk(id);
+    let Space { total_bytes, free_bytes } = disk.space().expect("the disk works");
+    let reserve_bytes = cluster.settings.reserve(total_bytes);
+    let limit = Limit { total_bytes, used_bytes: total_bytes - free_bytes, reserve_bytes };
+    let lacks_room =
+        |own: NodeStatus| own.repair_packs > 0 && !limit.takes(Purpose::Upkeep, own.repair_bytes);
+    let is_excused = extra_bytes > 0 && cluster.own_status(id).is_some_and(lacks_room);
+    assert!(is_excused, "wedged: gave up waiting for the server to recover");
+    count("check: a voter's disk had to grow, for its larger inventory");
+    say(format_args!("s{id} has {free_bytes} bytes free, and is lent {extra_bytes}"));
+    disk.set_capacity(Some(total_bytes + extra_bytes));
     until(cluster, "the server to recover", || !cluster.is_harmed(id)).await;
+    disk.set_capacity(Some(total_bytes));
 }
 
 fn cut_the_voters_power(cluster: &Arc<Cluster>) {
@@ -277,9 +308,16 @@ fn is_refusing(cluster: &Cluster, id: usize, error: &Error) -> bool {
 }
 
 async fn until(cluster: &Cluster, what: &str, holds: impl Fn() -> bool) {
+    assert!(holds_in_time(cluster, holds).await, "wedged: gave up waiting for {what}");
+}
+
+async fn holds_in_time(cluster: &Cluster, holds: impl Fn() -> bool) -> bool {
     let deadline = cluster.world.now() + LIMIT;
     while !holds() {
-        assert!(cluster.world.now() < deadline, "wedged: gave up waiting for {what}");
+        if cluster.world.now() >= deadline {
+            return false;
+        }
         cluster.sleep(Duration::from_millis(50)).await;
     }
+    true
 }

@@ -182,6 +182,11 @@ impl LsmIndex {
         }
     }
 
+    /// The part of [`Index::stored_bytes`] that only lists the other tables.
+    pub fn inventory_bytes(&self) -> u64 {
+        self.shared.state.lock().tree.inventory.totals().file_bytes
+    }
+
     fn new(table_dir: TableDir, tree: Tree, unnamed: Vec<Numbered>) -> LsmIndex {
         let (replaced, orphans) = unnamed.into_iter().partition(|file| file.id < tree.first_id);
         LsmIndex {
