@@ -16,3 +16,6 @@ The body was then cut short, and rightly not stored. No test had run an encoder 
 **Cost.** A client of TLS 1.3 cannot resume a session, so each of its connections takes a full handshake. Through HAProxy a new connection takes one more round trip, and a client that knows only TLS 1.3 cannot connect. Both configurations must be printed again.
 
 **Tests.** `a_server_sends_nothing_between_its_handshake_and_its_answer` and `signed_requests_pass_unchanged_over_https` count the tickets, since whether ffmpeg loses a segment depends on timing.
+
+**What a server cannot help.** With `-http_persistent` it is the answers to earlier writes that lie unread, and a server cannot withhold those for good. Over HTTPS, 12 of 32 DASH streams so lost their last manifest, though no segment.
+In the eight that we traced, ffmpeg closed its socket with the manifest's bytes still in its own kernel. No stream lost anything over plain HTTP, or without that option.

@@ -150,3 +150,16 @@ Every answer was checked against the log, and none was wrong. No link was cut, a
 | A trim makes a follower skip. | The bound is checked in the same state that a page is read from. By reading. |
 | Keys, tokens or a bucket's settings are changed from a stale copy. | The state machine decides each, and checks its author again. No command reads a setting in order to write it back. By reading. |
 | An unknown sub-resource, a `versionId` or an odd path reaches a more destructive operation. | No further one was found, by reading. A later search found [misspelt parameters](bug-misspelt-parameter-widens-write.md). |
+
+## Careless requests, and encoders through balancers and TLS
+
+A third reader went through the front end, the library and the commands, and drove real servers with ffmpeg, the JavaScript SDK and raw sockets. That found bugs in [cut uploads behind HAProxy](bug-haproxy-completes-cut-upload.md), [encoders over HTTPS](bug-tickets-cut-segments.md),
+[missing arguments](bug-missing-argument-changes-operation.md), [misspelt parameters](bug-misspelt-parameter-widens-write.md), [the library's files](bug-library-sends-unsized-file-as-empty.md), [`get`](bug-get-does-not-sync.md) and [many headers](bug-haproxy-refuses-many-headers.md), all fixed.
+
+| suspect | verdict |
+|---|---|
+| A balancer changes a write's key, condition or bytes, or an odd request makes nginx blame a server. | Not in 2,282 requests with odd paths, hosts, headers and framing, each sent straight and through both. The balancers do take some framing that a server refuses, and drop HTTP's trailers. |
+| An empty, repeated or malformed field of DeleteObjects, or a misspelt one in a new key's JSON, widens it. | Each of those we tried was refused, or matched nothing. |
+| `rm -r video/$unset`, `bucket expire video "$unset=90s"` and `bucket open --prefix ""` apply to the whole bucket. | They do, and say so. An empty prefix is a valid one, as in S3. |
+| `/video/a#1` and `/video/a#2` are one key. | They are, as in any URL: the HTTP library drops a fragment before we see it. Write `%23`. |
+| A write is lost if its encoder resets the connection just after its last byte. | It can be, in the encoder's kernel or in HAProxy, and more often since HAProxy passes it to itself. No part of it is stored. ffmpeg resets only if it has left something unread. |
