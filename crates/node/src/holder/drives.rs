@@ -281,6 +281,10 @@ async fn open_and_run(bay: &Bay<'_>, disk: Arc<dyn Disk>, label: Label) -> Resul
         if history::judge(holder, &drive).await {
             // The planner may have passed over some shares meanwhile.
             holder.walk(drive.shares(), |packs| holder.review(packs)).await;
+            // Until the server has caught up, the label of `shares/` would seem to be an obstacle.
+            while !holder.caught_up.load(Ordering::Relaxed) {
+                holder.env().sleep(START_POLL).await;
+            }
         }
         migrate::retire(holder, &drive).await.map_err(explain)
     };
