@@ -348,7 +348,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [Beside one broken link, every write waited for its fan-out to fail](bug-fan-out-over-broken-link.md)
 - [With a short request timeout, one slow disk could make every write late](bug-straggler-wait-outlasts-attempt.md)
 - [A subscriber's requests waited behind its relay's merging](bug-subscriber-behind-upkeep.md)
-- [Many deletes at once can leave voters with a tiny reserve full for good](bug-deletes-outgrow-tiny-reserve.md) (open)
+- [Many deletes at once left voters with a tiny reserve full for good](bug-deletes-outgrow-tiny-reserve.md)
 - [With the least memory for writes, every large upload was refused](bug-least-write-memory.md)
 - [Many miscoded shares of one pack can keep it from being read](bug-many-miscoded-shares-of-one-pack.md) (open)
 - [With 4 of 25 down, overhead took the disk over 2.5 times](bug-overhead-with-four-down.md)

@@ -1,13 +1,16 @@
-# Many deletes at once can leave voters with a tiny reserve full for good
+# Many deletes at once left voters with a tiny reserve full for good
 
-**This is open.** Nothing is lost, and `status` says what the voters wait for. No fix has been tried.
+**How it showed.** In the simulator, voters had disks of 4 MiB, and so a reserve of 512 KiB, and were full. A client deleted 120 keys of 1,000 bytes at once. The voters then waited for room for a checkpoint,
+and refused all writes until their disks grew. Nothing was lost.
 
-**How it shows.** In the simulator, voters have disks of 4 MiB, and so a reserve of 512 KiB, and are full. A client deletes 120 keys of 1,000 bytes at once. The voters then wait for room for a checkpoint,
-and refuse all writes until their disks grow. With three deletes at a time they recover. It has not been tried on real servers.
+**Cause.** The leader paces its log, but it takes a record whole, and a record's history is one row. Records were bounded only by constants: 256 joined writes, the 1,000 keys of a `DeleteObjects`, or 128 KiB of expired keys.
+A deleted key takes room four times before it frees any, so a record of a quarter of the reserve did not fit.
+And the segments of the Raft log were sized by the file system at start-up, not by the reserve, so dead entries could take another 256 KiB.
 
-**Cause.** The deletes are ordered in one record, whose history is a quarter of the reserve. That is more than the room that is left to compact it in.
-A record has at most 256 writes, so by arithmetic this needs a reserve of under a few MiB. The default is 1 GiB, or an eighth of the file system.
+**Fix.** Each voter reports how large a record it has room for: 1/16 of its reserve or of its free space, whichever is more. Relays pass on the majority's limit. Gateways and expiry join writes into records of a quarter of that.
+A `DeleteObjects` must be one record, so one that is over the limit gets 507, which says to send fewer keys, and changes nothing. While room is scarce, a segment ends at 1/32 of the reserve.
 
-**Cost.** None, since nothing has changed.
+**Cost.** One more field in pings, and in a relay's answers. With a reserve or free space of 256 MiB or more, no record reaches either limit. Below 32 MiB, a `DeleteObjects` of many long keys can be refused.
 
-**Test.** `writes_resume_after_many_deletes_at_once_however_small_the_reserve`, which is expected to fail.
+**Tests.** `writes_resume_after_many_deletes_at_once_however_small_the_reserve`, `deletes_that_must_be_committed_together_are_refused_unless_the_voters_have_room_for_them`
+and `writes_resume_after_many_keys_have_expired_at_once_however_small_the_reserve`.

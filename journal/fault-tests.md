@@ -781,7 +781,7 @@ Six fixes had no test. The late refusal has gained one since. The others now hav
 the abort at exit, expiry on full voters, and the note `followed`. A failed sync of that note is still not tested.
 
 With a reserve of 512 KiB, 120 deletes of long keys at once left the voters [full for good](bug-deletes-outgrow-tiny-reserve.md): one record's history was larger than the room that was left to compact it in.
-A record has at most 256 writes, so by arithmetic that cannot happen with a reserve of more than a few MiB. It was not tried on real servers.
+Records are now kept small beside that room.
 
 ### Tests that changed since `a704e79`
 

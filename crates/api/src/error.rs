@@ -37,6 +37,11 @@ pub enum Error {
     /// No answer could be had, for the reason given. A write may have happened, at most once.
     #[error("{0}")]
     Unavailable(String),
+    /// The voters have too little room to record these deletes together. Nothing happened.
+    #[error(
+        "the voters have no room to record so many deletes at once: send fewer in each request"
+    )]
+    TooManyDeletes,
 }
 
 impl From<Refusal> for Error {

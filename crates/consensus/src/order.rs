@@ -16,6 +16,7 @@ use shardwright_core::model::set::{SetView, Size};
 use shardwright_core::policy::room::Room;
 use shardwright_core::policy::slowness;
 use shardwright_core::state::query::Query;
+use shardwright_core::voting::disk_budget::RecordLimit;
 use shardwright_runtime::context::Context;
 
 use crate::subscriber::Subscriber;
@@ -108,6 +109,14 @@ impl Order {
         match self {
             Order::Voter(voter) => voter.disk_budget().room(),
             Order::Subscriber(subscriber) => subscriber.room(),
+        }
+    }
+
+    /// How large a record a majority of the voters has room for.
+    pub fn record_limit(&self) -> RecordLimit {
+        match self {
+            Order::Voter(voter) => voter.disk_budget().record_limit(),
+            Order::Subscriber(subscriber) => subscriber.record_limit(),
         }
     }
 

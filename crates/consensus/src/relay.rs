@@ -180,7 +180,9 @@ impl Relay {
             || self.context.peers.is_self_lagging()
             || self.voter.disk_budget().own_room() == Room::None
                 && self.voter.disk_budget().room() != Room::None;
-        RelayStatus { leader: self.voter.leader(), is_busy, room: self.voter.disk_budget().room() }
+        let budget = self.voter.disk_budget();
+        let (room, record_limit) = (budget.room(), budget.record_limit());
+        RelayStatus { leader: self.voter.leader(), is_busy, room, record_limit }
     }
 
     /// Whether this voter applies the log as fast as most. Its subscribers learn no outcome before

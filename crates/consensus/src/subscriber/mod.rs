@@ -23,6 +23,7 @@ use shardwright_core::model::record::Record;
 use shardwright_core::model::set::{SetView, Size};
 use shardwright_core::policy::room::Room;
 use shardwright_core::state::query::{AnyQuery, Query, Reach};
+use shardwright_core::voting::disk_budget::RecordLimit;
 use shardwright_env::Lane;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::errors::{invalid_peer_reply, stopping};
@@ -89,6 +90,10 @@ impl Subscriber {
 
     pub(crate) fn room(&self) -> Room {
         self.uplink.room()
+    }
+
+    pub(crate) fn record_limit(&self) -> RecordLimit {
+        self.uplink.record_limit()
     }
 
     pub(crate) fn set_view(&self) -> SetView {

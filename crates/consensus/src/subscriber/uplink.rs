@@ -16,6 +16,7 @@ use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::record::Record;
 use shardwright_core::policy::room::Room;
+use shardwright_core::voting::disk_budget::RecordLimit;
 use shardwright_env::{Lane, Moment, MovingAverage};
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{
@@ -69,6 +70,7 @@ struct Observed {
     stale: Option<StaleRows>,
     /// The voters' free space, as a relay last reported it.
     room: Room,
+    record_limit: RecordLimit,
 }
 
 impl Uplink {
@@ -190,11 +192,15 @@ impl Uplink {
         self.observed.lock().room
     }
 
+    pub(super) fn record_limit(&self) -> RecordLimit {
+        self.observed.lock().record_limit
+    }
+
     fn note(&self, relay: ServerId, lane: Lane, reply: &RelayReply, waited: Duration) {
         let now = self.context.env.now();
         let mut observed = self.observed.lock();
-        if let RelayReply::Follow(RelayStatus { leader, is_busy, room }, _) = *reply {
-            observed.room = room;
+        if let RelayReply::Follow(RelayStatus { leader, is_busy, room, record_limit }, _) = *reply {
+            (observed.room, observed.record_limit) = (room, record_limit);
             observed.leader = leader.map(|leader| (leader, now)).or(observed.leader);
             drop(observed);
             // A caller may give up before its request times out, and so raise no suspicion. That is

@@ -11,7 +11,7 @@ use shardwright_core::model::index::Index;
 use shardwright_core::policy::room::{Purpose, Room};
 use shardwright_core::state::read::State;
 use shardwright_core::voting::disk_budget::{
-    self, ArchiveRoom, Configured, DiskState, IndexRoom, Limits, Measurement,
+    self, ArchiveRoom, Configured, DiskState, IndexRoom, Limits, Measurement, RecordLimit,
 };
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::Report;
@@ -40,6 +40,7 @@ pub struct DiskBudget {
     limits: Watch<Limits>,
     own: Watch<IndexRoom>,
     majority: Watch<Room>,
+    record_limit: Watch<RecordLimit>,
     /// Whether the log may grow no further without a checkpoint.
     needs_checkpoint: AtomicBool,
     archive: Watch<ArchiveRoom>,
@@ -63,6 +64,7 @@ impl DiskBudget {
             limits: Watch::new(limits),
             own: Watch::new(IndexRoom::default()),
             majority: Watch::new(Room::Plenty),
+            record_limit: Watch::new(RecordLimit::default()),
             needs_checkpoint: AtomicBool::new(false),
             archive: Watch::new(ArchiveRoom {
                 room_bytes: u64::MAX,
@@ -131,6 +133,11 @@ impl DiskBudget {
         self.majority.get()
     }
 
+    /// How large a record a majority of the voters has room for.
+    pub fn record_limit(&self) -> RecordLimit {
+        self.record_limit.get()
+    }
+
     pub(super) fn archive_room(&self) -> ArchiveRoom {
         self.archive.get()
     }
@@ -172,6 +179,7 @@ impl DiskBudget {
         // exist.
         voters
             .resize(voters.len() + self.context.peers.heard_only_by_others(), IndexRoom::default());
+        self.record_limit.set(RecordLimit::of_majority(self.context.identity.shape, &voters));
         let room = disk_budget::majority_room(self.context.identity.shape, voters);
         self.majority.update(|majority| *majority = room);
     }
@@ -219,6 +227,7 @@ impl DiskBudget {
         self.own.update(|own| {
             own.room = limits.room(&measured);
             own.has_reserve = limits.has_reserve(&measured);
+            own.record_limit = limits.record_limit(&measured);
         });
     }
 

@@ -38,7 +38,7 @@ impl VoterStorage {
             RaftLog::open(context.disk.clone(), context.identity.owner())?;
         let is_copy = births::is_copy(&*context.disk, context.identity.owner(), &log)?;
         let limits = limits_for(&context.settings, context.disk.space()?.total_bytes);
-        log.limit_segment_bytes(limits.log_bytes / 4);
+        log.limit_segment_bytes(limits.segment_bytes(false));
         let index = context.index_dir.open()?;
         let mut machine = Machine::open(index.clone(), context.identity.shape)?;
         let (state, _) = machine.publish();

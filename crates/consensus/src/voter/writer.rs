@@ -108,7 +108,9 @@ fn commit(
     log: &mut RaftLog,
     writes: &[LogWrite],
 ) -> Result<Option<DeadSegments>, StoreError> {
-    let outcome = match shared.disk_budget.is_low_on_disk() {
+    let is_low = shared.disk_budget.is_low_on_disk();
+    log.limit_segment_bytes(shared.disk_budget.limits().segment_bytes(is_low));
+    let outcome = match is_low {
         true => log.commit(writes).map(|()| None),
         false => log.commit_without_removing(writes).map(Some),
     };

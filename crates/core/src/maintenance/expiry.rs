@@ -24,6 +24,7 @@ use crate::model::schedule::{self, ExpiryRule, JOINED_RUNS, Run, Schedule};
 use crate::model::record::{Expiry, ScannedRange, Unschedule};
 use crate::model::rows::{self, ByKey, Value};
 use crate::model::schedule::ExpiryTarget;
+use crate::voting::disk_budget::RecordLimit;
 
 /// A step stops scanning after this many ranges, or after `STEP_ROWS` rows.
 const STEP_RANGES: usize = 32;
@@ -92,6 +93,7 @@ pub struct Search {
     /// No run is due before this.
     idle_until_ms: u64,
     read_rows: u64,
+    record_bytes: usize,
 }
 
 impl Search {
@@ -99,7 +101,13 @@ impl Search {
     pub fn new(rule: ExpiryRule) -> Search {
         let idle_until_ms = if let Lifetime::Until(end_ms) = rule.lifetime { end_ms } else { 0 };
         let schedule = Schedule::of(&rule);
-        Search { rule, schedule, cursor: Run::default(), idle_until_ms, read_rows: 0 }
+        let (cursor, record_bytes) = (Run::default(), RECORD_BYTES);
+        Search { rule, schedule, cursor, idle_until_ms, read_rows: 0, record_bytes }
+    }
+
+    /// Keeps the next records to what the voters have room for.
+    pub fn fit(&mut self, limit: RecordLimit) {
+        self.record_bytes = (limit.joined_bytes() as usize).clamp(1, RECORD_BYTES);
     }
 
     /// Whether a step may have something to do.
@@ -129,7 +137,7 @@ impl Search {
             self.cursor = Run::default();
             vec![Run::default()]
         };
-        let mut found = Found::default();
+        let mut found = Found { max_bytes: self.record_bytes, ..Found::default() };
         for run in due {
             let mut next = Some(run);
             while let Some(run) = next.filter(|run| found.may_read(&run.start)) {
@@ -230,6 +238,7 @@ impl Search {
 struct Found {
     keys: Vec<(String, u64)>,
     bytes: usize,
+    max_bytes: usize,
     extents: usize,
     scanned: Vec<ScannedRange>,
     rows: u64,
@@ -244,7 +253,7 @@ impl Found {
 
     fn is_full(&self) -> bool {
         self.keys.len() >= RECORD_KEYS
-            || self.bytes >= RECORD_BYTES
+            || self.bytes >= self.max_bytes
             || self.extents >= RECORD_EXTENTS
     }
 

@@ -16,6 +16,9 @@
 //! Values are refused sooner, [at the whole reserve](crate::policy::room). So a first set that is
 //! full of values still has room for the keys of other sets' values.
 //!
+//! A record is applied whole, and its history is one row. So however the log is paced, each record
+//! must be small beside the room that is left: see [`RecordLimit`].
+//!
 //! The *ballast* is a file that a voter shrinks when something else has filled its disk, to make
 //! room for the Raft log. Reads write nothing, but they need a leader, and an election writes a
 //! vote and an entry. The second half of the ballast is kept for that. The leader learns late that
@@ -44,6 +47,8 @@ const MIN_DISK_BYTES: u64 = 256 << 10;
 /// While room is scarce, a checkpoint is due when the log has grown by 1/64 of the reserve.
 const CHECKPOINT_DIVISOR: u64 = 64;
 const MIN_CHECKPOINT_BYTES: u64 = 512;
+/// A log at its limit has at least this many segments.
+const LEAST_SEGMENTS: u64 = 4;
 /// When history stops growing, it may still have 1/16 of the reserve.
 const LEAST_HISTORY_DIVISOR: u64 = 16;
 /// The ballast takes at most 1/32 of the reserve.
@@ -65,6 +70,40 @@ const CHEAP_LOG_DIVISOR: u64 = 4;
 /// While the bound on disk use is tight, they may take only 1/256. That bound needs a gigabyte of values.
 const TIGHT_LIVE_DIVISOR: u64 = 256;
 const LEAST_BOUNDED_BYTES: u64 = 1 << 30;
+/// A record takes at most 1/16 of the room, and writes are joined into records of 1/4 of that.
+const RECORD_DIVISOR: u64 = 16;
+const JOINED_DIVISOR: u64 = 4;
+
+/// How large a record the voters have room for. A delete's key takes room in the log, as a
+/// tombstone, in history, and once more while that is compacted, before it frees any.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RecordLimit(u32);
+
+impl Default for RecordLimit {
+    /// No record comes near this.
+    fn default() -> RecordLimit {
+        RecordLimit(16 << 20)
+    }
+}
+
+impl RecordLimit {
+    /// The most bytes of writes that must be committed together.
+    pub fn bytes(self) -> u64 {
+        self.0.into()
+    }
+
+    /// The most bytes of writes that could as well have records of their own.
+    pub fn joined_bytes(self) -> u64 {
+        self.bytes() / JOINED_DIVISOR
+    }
+
+    /// The limit of a majority, or of all these voters if they are fewer.
+    pub fn of_majority(shape: Shape, voters: &[IndexRoom]) -> RecordLimit {
+        let mut limits = Vec::from_iter(voters.iter().map(|voter| voter.record_limit));
+        limits.sort_unstable();
+        limits.get(limits.len().saturating_sub(shape.threshold())).copied().unwrap_or_default()
+    }
+}
 
 /// A voter's room for its Raft log and its index. It is sent in pings.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +114,8 @@ pub struct IndexRoom {
     pub has_reserve: bool,
     /// It must compact its index before it has room for another checkpoint.
     pub wants_pause: bool,
+    /// How large a record it has room for.
+    pub record_limit: RecordLimit,
 }
 
 /// What one voter knows of its own room and of the others'.
@@ -201,6 +242,12 @@ impl Limits {
         disk.free_bytes > self.reserve_bytes / 4
     }
 
+    /// See [`IndexRoom::record_limit`]. It is a power of two, so that it seldom changes.
+    pub fn record_limit(&self, disk: &Measurement) -> RecordLimit {
+        let bytes = (disk.free_bytes.max(self.reserve_bytes) / RECORD_DIVISOR).max(1);
+        RecordLimit(1 << bytes.min(RecordLimit::default().bytes()).ilog2())
+    }
+
     /// How much the index may grow before this voter has no room for keys. The archive is dropped
     /// to make room for the index, so it counts as free.
     pub fn free_for_keys_bytes(&self, disk: &Measurement) -> u64 {
@@ -222,6 +269,12 @@ impl Limits {
             .max(disk.index_bytes)
             .max(self.log_bytes / CHEAP_LOG_DIVISOR);
         ArchiveRoom { room_bytes, cheap_bytes, is_tight: false }
+    }
+
+    /// The most that a segment of a short log may take. Its entries free their room only together.
+    pub fn segment_bytes(&self, is_scarce: bool) -> u64 {
+        let bytes = self.log_bytes / LEAST_SEGMENTS;
+        if is_scarce { bytes.min(2 * self.checkpoint_log_bytes) } else { bytes }
     }
 
     /// How far the log may run ahead of its checkpoint, or of a follower, when room is scarce. On a

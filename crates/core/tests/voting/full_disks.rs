@@ -96,7 +96,7 @@ fn with_four_of_twenty_five_down_the_archive_adds_almost_nothing_to_a_few_gigaby
 #[test]
 fn one_full_voter_stops_keys_only_if_the_others_are_nearly_full_and_it_can_be_saved() {
     let shape = Shape::new(3).unwrap();
-    let voter = |room, has_reserve| IndexRoom { room, has_reserve, wants_pause: false };
+    let voter = |room, has_reserve| IndexRoom { room, has_reserve, ..IndexRoom::default() };
     let with_two =
         |room, third| majority_room(shape, vec![voter(room, true), third, voter(room, true)]);
     assert_eq!(with_two(Room::Plenty, voter(Room::Reserve, true)), Room::Plenty);

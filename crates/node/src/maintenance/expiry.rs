@@ -73,6 +73,7 @@ async fn expire_some(
     let run_keys = context.settings.expiry_run_keys as usize * factor;
     let nonce = context.env.random();
     let state = voter.state();
+    search.fit(voter.disk_budget().record_limit());
     let read_before = search.read_rows();
     let step = move || Ok((search.step(state.view(), now_ms, run_keys, nonce)?, search));
     let (expiry, search) = voter.read(step).await?;

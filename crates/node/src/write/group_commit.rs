@@ -93,13 +93,15 @@ impl GroupCommit {
         committed.await.unwrap_or_else(|_| Err(errors::stopping()))
     }
 
-    /// How many of the waiting writes fit in a pack, and their values' bytes.
+    /// How many of the waiting writes fit in a pack and a record, and their values' bytes.
     fn next_size(&self, gateway: &Gateway) -> (usize, usize) {
         let mut waiting = self.waiting.lock();
         waiting.drop_abandoned();
         let lens = waiting.writes.iter().map(|write| write.pending.value.len());
         let sizes = lens.clone().take(MAX_WRITES).map(|len| len as u64);
         let count = merging::fitting(sizes, gateway.context.settings.joined_bytes());
+        let sizes = waiting.writes.iter().take(count).map(|write| write.pending.record_bytes());
+        let count = merging::fitting(sizes, gateway.order.record_limit().joined_bytes());
         (count, lens.take(count).sum())
     }
 

@@ -24,6 +24,11 @@ impl PendingWrite {
     pub(super) fn valueless(action: Action) -> PendingWrite {
         PendingWrite::new(action, Bytes::new())
     }
+
+    /// About what it adds to a record.
+    pub(super) fn record_bytes(&self) -> u64 {
+        postcard::experimental::serialized_size(&self.action).expect("an action encodes") as u64
+    }
 }
 
 /// A pack, and the writes whose values are in it.

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use shardwright_api::{Change, Client, Command, Position, Refusal, Result};
+use shardwright_api::{Change, Client, Command, Error, Position, Refusal, Result};
 use shardwright_core::model::record::Action;
 use shardwright_env::{Class, Env};
 use shardwright_runtime::budget::{Budget, Reservation};
@@ -90,7 +90,12 @@ impl Gateway {
         actions: Vec<Action>,
         memory: Reservation,
     ) -> Result<Results> {
-        let packed = Packed::new(actions.into_iter().map(PendingWrite::valueless).collect());
+        let writes = Vec::from_iter(actions.into_iter().map(PendingWrite::valueless));
+        let bytes: u64 = writes.iter().map(PendingWrite::record_bytes).sum();
+        if writes.len() > 1 && bytes > self.order.record_limit().bytes() {
+            return Err(Error::TooManyDeletes);
+        }
+        let packed = Packed::new(writes);
         let (gateway, (client, committed)) = (self.clone(), oneshot::channel());
         self.context.env.spawn(async move {
             let batch = gateway.commit_batch(packed, Class::Live, None).await;

@@ -32,7 +32,7 @@ pub fn from_service(error: Error) -> S3Error {
             S3Error::with_message(S3ErrorCode::SlowDown, message)
         }
         Error::Unavailable(_) => S3Error::with_message(S3ErrorCode::ServiceUnavailable, message),
-        Error::Full | Error::IndexFull | Error::LogFull => {
+        Error::Full | Error::IndexFull | Error::LogFull | Error::TooManyDeletes => {
             custom(StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage", message)
         }
     }

@@ -136,6 +136,7 @@ fn failures_of_the_service_are_never_a_4xx() {
         (Error::Full, 507, "InsufficientStorage"),
         (Error::IndexFull, 507, "InsufficientStorage"),
         (Error::LogFull, 507, "InsufficientStorage"),
+        (Error::TooManyDeletes, 507, "InsufficientStorage"),
     ] {
         server.memory.state.lock().failure = Some(failure.clone());
         for line in ["PUT /pail/a", "GET /pail/a", "PUT /other", "POST /shardwright/log"] {

@@ -4,18 +4,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use shardwright_api::{Command, Condition, Error, Key, NodeState, RoomFor, Service};
+use shardwright_api::{
+    BucketSetting, Change, Command, Condition, Error, Key, LifecycleRule, Lifetime, NodeState,
+    RoomFor, Service,
+};
 use shardwright_env::Disk;
 use shardwright_node::Settings;
 
 use super::lasting::{self, follower};
 use super::snapshots::put;
-use super::{expect_failure, until};
-use crate::check;
+use super::until;
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End, owner};
 use crate::history::{Request, Value};
 use crate::rng::SimRng;
+use crate::{check, operator};
 
 /// Nothing is kept for a voter that is away, and deletes reach the disk at once.
 pub(super) fn short_log() -> Settings {
@@ -145,8 +148,11 @@ fn a_voter_with_no_room_for_a_snapshot_catches_up_once_deletes_have_shrunk_the_i
     });
 }
 
-/// Fills voters with a tiny reserve, and deletes all the keys, so many at once.
-async fn writes_resume_after_deletes(cluster: Arc<Cluster>, at_once: usize) {
+/// Fills voters with a tiny reserve, and has all the keys deleted.
+async fn writes_resume_after(
+    cluster: Arc<Cluster>,
+    delete: impl AsyncFnOnce(&Arc<Cluster>, Vec<String>),
+) {
     const RESERVE_BYTES: u64 = 512 << 10;
     // The size of the index's tables depends on that of the disk when they are written.
     cluster.ids().for_each(|id| cluster.limit_disk(id, 8 * RESERVE_BYTES));
@@ -155,11 +161,18 @@ async fn writes_resume_after_deletes(cluster: Arc<Cluster>, at_once: usize) {
     let others = Vec::from_iter(cluster.ids().filter(|&id| id != late));
     keys.extend(put_keys(&cluster, others[0], 240).await);
     fill_into_the_reserve(&cluster, &others, RESERVE_BYTES).await;
-    for few in keys.chunks(at_once) {
-        delete_all(&cluster, few.to_vec()).await;
-    }
+    delete(&cluster, keys).await;
     check::serves(&cluster, &others).await;
     assert!(cluster.own_status(late).expect("it runs").waits_for_room.is_some());
+}
+
+async fn writes_resume_after_deletes(cluster: Arc<Cluster>, at_once: usize) {
+    writes_resume_after(cluster, async move |cluster, keys| {
+        for few in keys.chunks(at_once) {
+            delete_all(cluster, few.to_vec()).await;
+        }
+    })
+    .await;
 }
 
 #[test]
@@ -167,11 +180,46 @@ fn deletes_alone_let_writes_resume_beside_a_voter_that_has_no_room_to_catch_up()
     lasting::run(3, short_log(), |cluster| writes_resume_after_deletes(cluster, 3));
 }
 
-/// They make a record that is a quarter of the reserve.
+/// In one record, they would be a quarter of the reserve.
 #[test]
 fn writes_resume_after_many_deletes_at_once_however_small_the_reserve() {
-    expect_failure("deletes-outgrow-tiny-reserve", "waits for room for a checkpoint", || {
-        lasting::run_on_sizes(&[(3, 1)], short_log(), |it| writes_resume_after_deletes(it, 120))
+    lasting::run(3, short_log(), |cluster| writes_resume_after_deletes(cluster, 120));
+}
+
+#[test]
+fn deletes_that_must_be_committed_together_are_refused_unless_the_voters_have_room_for_them() {
+    lasting::run(3, short_log(), |cluster| {
+        writes_resume_after(cluster, async |cluster, keys| {
+            let leader = cluster.leader().expect("a leader");
+            let node = cluster.process(leader).expect("it runs").1;
+            let deletes = |keys: &[String]| {
+                let delete =
+                    |name| Command::Delete { key: key(name), condition: Condition::Always };
+                keys.iter().cloned().map(delete).collect()
+            };
+            assert_eq!(node.execute_all(deletes(&keys[..35])).await, Err(Error::TooManyDeletes));
+            for few in keys.chunks(32) {
+                node.execute_all(deletes(few)).await.expect("these just fit");
+            }
+        })
+    });
+}
+
+#[test]
+fn writes_resume_after_many_keys_have_expired_at_once_however_small_the_reserve() {
+    lasting::run(3, short_log(), |cluster| {
+        writes_resume_after(cluster, async |cluster, _| {
+            let objects = Some(Lifetime::Until(0));
+            let rule = LifecycleRule { is_enabled: true, objects, ..LifecycleRule::default() };
+            cluster.oracle.lock().expiring = Some(key(String::new()));
+            let node = cluster.process(cluster.leader().expect("a leader")).expect("it runs").1;
+            for rules in [vec![rule], Vec::new()] {
+                let setting = BucketSetting::Lifecycle(rules);
+                let change = Change::Configure { bucket: PERMANENT_BUCKET.into(), setting };
+                node.change(operator::author(), change).await.expect("there is room for that");
+                cluster.sleep(Duration::from_secs(20)).await;
+            }
+        })
     });
 }
 

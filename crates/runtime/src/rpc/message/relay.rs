@@ -14,6 +14,7 @@ use shardwright_core::model::rows::{Pack, PackPage};
 use shardwright_core::model::set::{SetView, Size};
 use shardwright_core::policy::room::Room;
 use shardwright_core::state::query::AnyQuery;
+use shardwright_core::voting::disk_budget::RecordLimit;
 
 /// Rows of one set's pack table that have changed. `None` means that the pack is dead.
 pub type Changes = Vec<(PackId, Option<Pack>)>;
@@ -104,6 +105,8 @@ pub struct RelayStatus {
     pub is_busy: bool,
     /// The free space that a majority of the voters has.
     pub room: Room,
+    /// How large a record they have room for.
+    pub record_limit: RecordLimit,
 }
 
 impl RelayStatus {
