@@ -233,7 +233,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [After a fork, another set acknowledged values and dropped them](bug-fork-drops-guest-values.md)
 - [A server that had followed a history that was given up halted the voters again](bug-given-up-history-halts-again.md)
 - [A voter whose history had been given up halted the others again](bug-given-up-voter-halts-again.md)
-- [A voter whose history was given up halts the kept side, if it returns before that has a leader](bug-given-up-voter-returns-early.md) (open)
+- [A voter whose history was given up halted the kept side, if it returned before that had a leader](bug-given-up-voter-returns-early.md)
 - [A server that had rejoined in a history that was given up never recovered](bug-given-up-incarnation.md)
 - [Two copies of the directory gave two sets one id](bug-two-sets-with-one-id.md)
 - [Two sets with one id were both admitted if they first started together](bug-two-newcomers-at-once.md)

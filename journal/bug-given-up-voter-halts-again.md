@@ -6,7 +6,7 @@
 
 **Fix.** They now go by the era there too. They take no message from such a voter, and it halts alone when their history reaches it. It keeps its files until an operator moves them away.
 
-**Cost.** None. As with any voter that has halted, the others free no shares while they hear it. One that returns before the kept side has elected a leader [still halts that side](bug-given-up-voter-returns-early.md).
+**Cost.** None. As with any voter that has halted, the others free no shares while they hear it. One that returned before the kept side had elected a leader [still halted that side](bug-given-up-voter-returns-early.md).
 
 **Test.** `a_voter_that_was_away_when_its_history_was_given_up_halts_alone`. A review added a voter with only uncommitted entries, in a term that both sides had used,
 after `format --abandon-history` on another: `a_voter_with_only_uncommitted_entries_of_a_history_that_was_given_up_halts_alone`.

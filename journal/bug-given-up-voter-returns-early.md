@@ -1,18 +1,21 @@
-# A voter whose history was given up halts the kept side, if it returns before that has a leader
+# A voter whose history was given up halted the kept side, if it returned before that had a leader
 
-**Open.** Nothing is lost, and no answer is wrong.
+**How it showed.** An operator settled a fork by [the runbook](../docs/operations.md#the-history-has-diverged), while a voter of the other side was out of reach. That voter returned as it was, before the kept side had elected a leader.
+The kept voters halted again, and the runbook had to be repeated. If it returned later, it could still halt a kept voter that heard it before having caught up.
+And if it met only voters whose logs had been emptied, those helped it to a majority, and its history went on.
 
-**How it shows.** An operator settles a fork by [the runbook](../docs/operations.md#the-history-has-diverged), while a voter of the other side is out of reach. That voter returns as it was, before the kept side has elected a leader.
-The kept voters halt again, and the runbook must be repeated. That holds too if it has only uncommitted entries of its side.
-If it returns later, it can still halt a kept voter that hears it before having caught up with the others, but not those that have.
+**Cause.** The operator's choice was part of the kept history only from [its first entry in the new era](bug-given-up-voter-halts-again.md). Until then the two histories were equals.
 
-**Cause.** The operator's choice is part of the kept history only from [its first entry in the new era](bug-given-up-voter-halts-again.md). Until then the two histories are equals.
+**Fix.** The runbook is as it was. A voter that halts saves a note `choice`, and announces it in its pings once an operator has let it run again, with its log kept or emptied. Until its history has reached the new era, it takes
+entries only from voters that announce one too, and votes for no other (`core/src/recovery/choice.rs`). So it can ignore a rival, and the rival halts alone. Any voter may still give its vote.
 
-**What was tried.** Two rules, on paper. A kept voter knows from its note `era` that it was kept, so it could ignore every rival that is in an earlier term.
-But the runbook also starts voters with empty logs, which conflict with neither side. The rival could hand them its entries, and the kept voters would fetch those as the fullest log, in terms that both sides may have used.
-Or those voters too could ignore all that comes from an earlier term. But their own inquiry brings the rival into the new one. A sound rule needs the choice to be recorded on every voter that takes part, which changes the runbook and the elections.
-Either of these would trade a loud stop for a chance of splicing the histories.
+A voter that never halted may have more of the kept history than those that did. If it has committed all that a kept voter had when that halted, it takes over that voter's choice.
+That does not apply where a leader has gone back in time, since the two sides' histories then look the same. A voter that is catching up with a leader of the new era goes by that leader's history.
 
-**Cost.** None, since nothing has changed.
+Ignoring every rival of an earlier term would not have done. It could hand its entries to the emptied voters, and the kept ones would fetch those as the fullest log, in terms that both sides may have used.
 
-**Test.** `a_voter_whose_history_was_given_up_halts_alone_even_before_the_others_have_a_leader` and `a_kept_voter_that_hears_a_given_up_one_before_the_others_does_not_halt` are expected to fail.
+**Cost.** One more note on a voter that has halted, and a field in pings. A voter that never halted, and whose longer log cannot be shown to be the kept one, counts as absent.
+If the operator relied on it for a majority, the others wait, and `status` says why. Voters that were last stopped by an older version have no note, and behave as before.
+
+**Tests.** `a_voter_whose_history_was_given_up_halts_alone_even_before_the_others_have_a_leader`, `a_kept_voter_that_hears_a_given_up_one_before_the_others_does_not_halt` and
+`a_voter_whose_log_was_emptied_takes_nothing_from_one_whose_history_was_given_up`. What must stay as it was: `a_voter_that_never_halted_brings_the_rest_of_the_kept_history` and `voters_halt_again_if_an_operator_keeps_both_sides`.

@@ -25,7 +25,7 @@ Things that were once seen, or found by reading, and what became of each.
 | A huge `cache_bytes` aborts a server. | [A bug](bug-tuning-repeated-appends.md), fixed. |
 | Such voters destroy that set's shares. | They did not, whether the set started with them, later, or after their history had overtaken the real one. They halted each time, and all values were there once the real disks were back. A server drops no share by a history that does not continue its note `followed`, and `format` refuses a directory or a drive that has shares. Until they halt they do answer 404 and take writes. Nothing can prevent that, since they are in the very state of a cluster that is being founded. |
 | Two copies of `prod/` give two sets one id. | [A bug](bug-two-sets-with-one-id.md), fixed. So was [their first starting at the same moment](bug-two-newcomers-at-once.md). |
-| A voter whose history was given up halts the kept side before that has a leader. | [A bug](bug-given-up-voter-returns-early.md), open. |
+| A voter whose history was given up halts the kept side before that has a leader. | [A bug](bug-given-up-voter-returns-early.md), fixed. |
 | Readers that share the mirror's key drive out its pin. | 2,048 of them do. A running mirror then stops, and the next run goes on only if the log has its last line. Old disks were still refused, and the copy kept its values. |
 | A request for a pin is carried out again after the voters are resumed with their memory. | It can be, if it was in the snapshot. That hides the resumption only if its answer gave the mirror its very last mark, and no voter notices and restarts. So the mirror must have stopped within one round of the snapshot. By reading. |
 | The pin keeps the mirror from a source that is full, or for which it has a key that only reads. | Such a key works, and so does a source with no room for more keys. One with no room even for a delete is not copied until it has some, and the mirror says so. That is [the pin's cost](bug-mirror-resumed-source.md). |

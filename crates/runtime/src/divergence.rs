@@ -7,7 +7,8 @@
 //! the histories.
 //!
 //! A voter that has halted runs again only if an operator has kept its history. So it also saves the
-//! first term of the next [era](shardwright_core::model::lineage), in which it will then go on.
+//! first term of the next [era](shardwright_core::model::lineage), in which it will then go on,
+//! and its [`Choice`].
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::lineage::{Lineage, Relation};
+use shardwright_core::recovery::choice::Choice;
 use shardwright_core::recovery::disaster::predates;
 
 use crate::context::Context;
@@ -26,6 +28,8 @@ use crate::stop::Stop;
 pub const DIVERGED: &str = "diverged";
 /// The file that holds the least term of a voter that has ever halted.
 pub const ERA: &str = "era";
+/// The file that holds the [`Choice`] of a voter that has ever halted.
+pub const CHOICE: &str = "choice";
 /// How often a halted server sends the evidence to the other voters.
 const INTERVAL: Duration = Duration::from_millis(250);
 
@@ -66,6 +70,7 @@ pub fn is_known(context: &Context) -> bool {
 /// Halts again if an earlier run halted, and returns whether it did. It blocks on the disk.
 pub fn recall(context: &Context) -> Result<bool, Stop> {
     context.startup_status.least_term.set(notes::recall(context, ERA)?.unwrap_or(0));
+    context.startup_status.choice.set(notes::recall(context, CHOICE)?);
     // A recovery settles the forks that came before it.
     let divergence = notes::recall::<Divergence>(context, DIVERGED)?
         .filter(|divergence| !predates(divergence.index, context.peers.generation()));
@@ -80,13 +85,15 @@ pub fn recall(context: &Context) -> Result<bool, Stop> {
 pub async fn publish(context: Arc<Context>) -> Result<(), Stop> {
     let divergence = context.peers.halted().await;
     tracing::error!(event = "history_diverged", "{}", explain(&divergence));
-    let next_era = divergence.histories.iter().map(Lineage::next_era).fold(0, u64::max);
+    let [ours, theirs] = &divergence.histories;
+    let choice = Choice::between(ours, theirs);
     let mut is_saved = false;
     loop {
         context.peers.show_divergence(&divergence);
         if !is_saved {
             is_saved = notes::save_note(&context, DIVERGED, Divergence::clone(&divergence)).await?
-                && notes::save_note(&context, ERA, next_era).await?;
+                && notes::save_note(&context, ERA, choice.least_term).await?
+                && notes::save_note(&context, CHOICE, choice).await?;
             context.has_recorded_divergence.set(true);
         }
         context.env.sleep(INTERVAL).await;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use shardwright_core::model::ids::Incarnation;
+use shardwright_core::recovery::choice::Choice;
 
 use crate::watch::Watch;
 
@@ -16,6 +17,8 @@ pub struct StartupStatus {
     pub retirement_delay: Watch<Duration>,
     /// The term that a voter must enter if its own is lower, since its history was kept after a fork.
     pub least_term: Watch<u64>,
+    /// The last fork for which this voter has halted.
+    pub choice: Watch<Option<Choice>>,
 }
 
 impl StartupStatus {
@@ -25,6 +28,7 @@ impl StartupStatus {
             obstacle: Watch::new(None),
             retirement_delay: Watch::new(Duration::ZERO),
             least_term: Watch::new(0),
+            choice: Watch::new(None),
         }
     }
 

@@ -268,7 +268,9 @@ impl Voter {
     /// Why no deadline will end that wait, if none will.
     pub fn endless_wait(&self) -> Option<String> {
         let context = &self.shared.context;
-        if context.peers.stage_of(context.identity.me) != Some(Stage::Restarted) {
+        if self.shared.has_pending_choice.load(Ordering::Relaxed) {
+            Some("after a fork, this voter takes entries only from voters that were kept".into())
+        } else if context.peers.stage_of(context.identity.me) != Some(Stage::Restarted) {
             None
         } else if self.shared.is_copy.load(Ordering::Relaxed) {
             Some(copied::explain())

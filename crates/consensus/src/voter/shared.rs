@@ -50,6 +50,8 @@ pub(super) struct Shared {
     /// The Raft log was restored by copying files. The driver clears this once the log has caught
     /// up, and so does the task in `copied` at an operator's word.
     pub(super) is_copy: AtomicBool,
+    /// An operator has settled a fork, and this voter's history does not show that yet.
+    pub(super) has_pending_choice: AtomicBool,
 
     /// From the driver: who leads.
     pub(super) leadership: Watch<Leadership>,
@@ -94,6 +96,7 @@ impl Shared {
             change_log: Mutex::new(change_log),
             is_superseded: AtomicBool::new(false),
             is_copy: AtomicBool::new(storage.is_copy),
+            has_pending_choice: AtomicBool::new(false),
             leadership: Watch::new(Leadership::default()),
             awaited: Watch::new(Vec::new()),
             is_electing: AtomicBool::new(true),

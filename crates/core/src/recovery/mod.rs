@@ -27,10 +27,12 @@
 //!
 //! - [`retention`] decides which old Raft entries a voter keeps for those that are behind.
 //! - [`snapshot`] checks a copy of another voter's index, when those entries are gone.
+//! - [`choice`] holds an operator's choice between two histories, until that is committed.
 //! - [`loss`] tells which packs cannot be rebuilt.
 //! - [`disaster`] plans `cluster recover`, after most of the voters' disks are lost.
 
 pub mod canvass;
+pub mod choice;
 pub mod continuity;
 pub mod disaster;
 pub mod election;

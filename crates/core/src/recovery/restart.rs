@@ -480,7 +480,7 @@ impl Recovery {
     }
 
     /// The end of the fullest log that this voter has, or has the tail of.
-    fn held(&self, raft: RaftState) -> LogEnd {
+    pub fn held(&self, raft: RaftState) -> LogEnd {
         self.tail(raft).map_or(raft.end, Tail::end)
     }
 

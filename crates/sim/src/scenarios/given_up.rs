@@ -3,41 +3,131 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use shardwright_api::{Key, Name};
 use shardwright_node::{Settings, abandon_history};
 
 use super::lasting::run_on_sizes;
-use super::old_disks::write;
-use super::{expect_failure, until};
+use super::old_disks::{last_answer, write};
+use super::until;
 use crate::check;
+use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
+use crate::history::{Answer, Request};
 use crate::network::both_ways;
+
+/// Gives server 0 one history, and the other two another. Each side has this many writes.
+/// All are stopped afterwards.
+async fn fork_three(cluster: &Arc<Cluster>, writes: [usize; 2]) {
+    check::recovers(cluster).await;
+    cluster.oracle.lock().is_forked = true;
+    let old_disk = cluster.disk(1).image();
+    cluster.stop(2, End::Kill);
+    for _ in 0..writes[0] {
+        write(cluster, 0, "first").await;
+    }
+    cluster.sleep(Duration::from_secs(1)).await;
+    [0, 1].into_iter().for_each(|id| cluster.stop(id, End::Kill));
+    cluster.disk(1).restore(&old_disk);
+    [1, 2].into_iter().for_each(|id| cluster.start(id));
+    for _ in 0..writes[1] {
+        write(cluster, 2, "second").await;
+    }
+    cluster.sleep(Duration::from_secs(1)).await;
+    [1, 2].into_iter().for_each(|id| cluster.stop(id, End::Kill));
+}
+
+/// Lets these voters meet and halt, while any other is away. All are stopped afterwards.
+async fn halt(cluster: &Arc<Cluster>, ids: &[usize]) {
+    ids.iter().for_each(|&id| cluster.start(id));
+    until(cluster, || ids.iter().all(|&id| has_halted(cluster, id))).await;
+    cluster.sleep(Duration::from_secs(5)).await;
+    ids.iter().for_each(|&id| cluster.stop(id, End::Kill));
+}
+
+fn keep(cluster: &Cluster, id: usize) {
+    assert!(cluster.disk(id).move_entry("diverged", "former"));
+}
+
+fn abandon(cluster: &Cluster, id: usize) {
+    let disk = cluster.disk(id);
+    for name in ["raft", "index"] {
+        disk.move_entry(name, &format!("former-{name}"));
+    }
+    let index = cluster.index_on(id, &disk);
+    abandon_history(cluster.identity(id), &disk.shared(), &index).expect("it has halted");
+}
+
+async fn has_key(cluster: &Arc<Cluster>, gateway: usize, name: &str) -> bool {
+    let key = Key { bucket: PERMANENT_BUCKET.into(), key: name.into() };
+    Client::new(cluster).retry(gateway, || Request::Head(Name::Key(key.clone()))).await;
+    matches!(last_answer(cluster), Answer::Described(_))
+}
 
 #[test]
 fn a_voter_whose_history_was_given_up_halts_alone_even_before_the_others_have_a_leader() {
-    expect_failure("given-up-voter-returns-early", "halted again", || {
-        run_on_sizes(&[(3, 3)], Settings::default(), |cluster| async move {
-            check::recovers(&cluster).await;
-            cluster.oracle.lock().is_forked = true;
-            let has_halted = |id| has_halted(&cluster, id);
-            let old_disk = cluster.disk(1).image();
-            cluster.stop(2, End::Kill);
-            write(&cluster, 0, "given up").await;
-            cluster.sleep(Duration::from_secs(1)).await;
-            [0, 1].into_iter().for_each(|id| cluster.stop(id, End::Kill));
-            cluster.disk(1).restore(&old_disk);
-            [1, 2].into_iter().for_each(|id| cluster.start(id));
-            write(&cluster, 2, "kept").await;
-            cluster.start(0);
-            until(&cluster, || cluster.ids().all(has_halted)).await;
-            cluster.sleep(Duration::from_secs(5)).await;
-
-            cluster.ids().for_each(|id| cluster.stop(id, End::Kill));
-            assert!([1, 2].iter().all(|&id| cluster.disk(id).move_entry("diverged", "former")));
+    for has_rival_halted in [true, false] {
+        run_on_sizes(&[(3, 3)], Settings::default(), move |cluster| async move {
+            fork_three(&cluster, [1, 1]).await;
+            let before = cluster.disk(0).image();
+            halt(&cluster, &[0, 1, 2]).await;
+            if !has_rival_halted {
+                cluster.disk(0).restore(&before);
+            }
+            [1, 2].into_iter().for_each(|id| keep(&cluster, id));
             cluster.ids().for_each(|id| cluster.start(id));
             cluster.sleep(check::MAJORITY_LIMIT).await;
-            assert!(!has_halted(1) && !has_halted(2), "the kept side has halted again");
+            let halted = [0, 1, 2].map(|id| has_halted(&cluster, id));
+            assert_eq!(halted, [true, false, false], "the kept side has halted again");
             write(&cluster, 2, "later").await;
         });
+    }
+}
+
+/// The rival has the longer log, never halted, and does not hear the kept voter at first.
+#[test]
+fn a_voter_whose_log_was_emptied_takes_nothing_from_one_whose_history_was_given_up() {
+    run_on_sizes(&[(3, 6)], Settings::default(), |cluster| async move {
+        fork_three(&cluster, [1, 20]).await;
+        halt(&cluster, &[0, 1]).await;
+        keep(&cluster, 0);
+        abandon(&cluster, 1);
+        [1, 2].into_iter().for_each(|id| cluster.start(id));
+        cluster.sleep(Duration::from_secs(30)).await;
+        assert_eq!(cluster.leader(), None, "the history that was given up goes on");
+        cluster.start(0);
+        write(&cluster, 0, "later").await;
+        assert!(has_key(&cluster, 1, "first").await && !has_key(&cluster, 1, "second").await);
+        assert_eq!([0, 1, 2].map(|id| has_halted(&cluster, id)), [false, false, true]);
+    });
+}
+
+/// Server 2 was away when the sides met, and has more of the kept history than server 1.
+#[test]
+fn a_voter_that_never_halted_brings_the_rest_of_the_kept_history() {
+    run_on_sizes(&[(3, 6)], Settings::default(), |cluster| async move {
+        fork_three(&cluster, [1, 1]).await;
+        let shorter = cluster.disk(1).image();
+        [1, 2].into_iter().for_each(|id| cluster.start(id));
+        write(&cluster, 2, "last").await;
+        cluster.sleep(Duration::from_secs(1)).await;
+        [1, 2].into_iter().for_each(|id| cluster.stop(id, End::Kill));
+        cluster.disk(1).restore(&shorter);
+        halt(&cluster, &[0, 1]).await;
+        keep(&cluster, 1);
+        [1, 2].into_iter().for_each(|id| cluster.start(id));
+        write(&cluster, 1, "later").await;
+        assert!(has_key(&cluster, 1, "last").await, "a write of the kept side is lost");
+    });
+}
+
+#[test]
+fn voters_halt_again_if_an_operator_keeps_both_sides() {
+    run_on_sizes(&[(3, 6)], Settings::default(), |cluster| async move {
+        fork_three(&cluster, [1, 1]).await;
+        halt(&cluster, &[0, 1, 2]).await;
+        cluster.ids().for_each(|id| keep(&cluster, id));
+        cluster.ids().for_each(|id| cluster.start(id));
+        until(&cluster, || cluster.ids().all(|id| has_halted(&cluster, id))).await;
     });
 }
 
@@ -78,13 +168,8 @@ async fn settle_without_one(cluster: &Arc<Cluster>) -> Vec<usize> {
     cluster.sleep(Duration::from_secs(1)).await;
 
     others.iter().for_each(|&id| cluster.stop(id, End::Kill));
-    assert!(kept.iter().all(|&id| cluster.disk(id).move_entry("diverged", "former")));
-    let disk = cluster.disk(helper);
-    for name in ["raft", "index"] {
-        disk.move_entry(name, &format!("former-{name}"));
-    }
-    let index = cluster.index_on(helper, &disk);
-    abandon_history(cluster.identity(helper), &disk.shared(), &index).expect("it has halted");
+    kept.iter().for_each(|&id| keep(cluster, id));
+    abandon(cluster, helper);
     others[..3].iter().for_each(|&id| cluster.start(id));
     write(cluster, kept[0], "later").await;
     cluster.sleep(Duration::from_secs(1)).await;
@@ -105,13 +190,11 @@ fn a_voter_with_only_uncommitted_entries_of_a_history_that_was_given_up_halts_al
 
 #[test]
 fn a_kept_voter_that_hears_a_given_up_one_before_the_others_does_not_halt() {
-    expect_failure("given-up-voter-returns-early", "halted again", || {
-        run_on_sizes(&[(5, 2)], Settings::default(), |cluster| async move {
-            let others = settle_without_one(&cluster).await;
-            cluster.network.cut(&both_ways(&others[3..], &others[..3]));
-            cluster.start(others[3]);
-            cluster.sleep(Duration::from_secs(5)).await;
-            assert!(!has_halted(&cluster, others[3]), "the kept voter has halted again");
-        });
+    run_on_sizes(&[(5, 2)], Settings::default(), |cluster| async move {
+        let others = settle_without_one(&cluster).await;
+        cluster.network.cut(&both_ways(&others[3..], &others[..3]));
+        cluster.start(others[3]);
+        cluster.sleep(Duration::from_secs(5)).await;
+        assert!(!has_halted(&cluster, others[3]), "the kept voter has halted again");
     });
 }

@@ -4,6 +4,8 @@
 //! Every message carries as much of its sender's [`Lineage`] as the receiver is thought to need,
 //! which is nearly always one epoch. If that is too little, the receiver drops the message and
 //! sends its own lineage back, so that the next message has enough.
+//!
+//! After a fork it also says whose entries this voter may take: see [`Choice`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,6 +15,7 @@ use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::lineage::{Lineage, Relation};
 use shardwright_core::model::membership::server_of;
 use shardwright_core::model::record::Record;
+use shardwright_core::recovery::choice::Choice;
 use shardwright_core::voting::raft::RaftView;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::divergence;
@@ -26,11 +29,39 @@ pub(super) struct History {
     ours: Lineage,
     /// How far each peer had committed when it was last heard.
     committed: BTreeMap<ServerId, u64>,
+    /// This voter's own, or that of a kept voter whose history it continues.
+    choice: Option<Choice>,
+    /// A peer's history that continues ours into a later era.
+    ahead: Option<Lineage>,
 }
 
 impl History {
     pub(super) fn new(context: Arc<Context>, applied: Lineage) -> History {
-        History { context, ours: applied, committed: BTreeMap::new() }
+        let choice = context.startup_status.choice.get();
+        History { context, ours: applied, committed: BTreeMap::new(), choice, ahead: None }
+    }
+
+    /// An operator's choice that our history does not show yet.
+    pub(super) fn pending_choice(&self) -> Option<Choice> {
+        self.choice.filter(|choice| choice.is_after(&self.ours))
+    }
+
+    /// The pending choice, unless it includes this peer.
+    pub(super) fn choice_without(&self, peer: ServerId, theirs: &Lineage) -> Option<Choice> {
+        let announced = || self.context.peers.choice_of(peer);
+        self.pending_choice().filter(|choice| !choice.includes(announced(), theirs))
+    }
+
+    /// Announces this voter's choice. One that never halted takes over that of a kept voter, if its
+    /// history continues that voter's.
+    pub(super) fn share_choice(&mut self) {
+        let Context { identity, peers, .. } = &*self.context;
+        if self.pending_choice().is_none() {
+            let mut choices = identity.peers().filter_map(|peer| peers.choice_of(peer));
+            let is_ours = |it: &Choice| it.is_after(&self.ours) && it.is_continued_by(&self.ours);
+            self.choice = choices.find(is_ours).or(self.choice);
+        }
+        self.choice.into_iter().for_each(|it| peers.announce_choice(it.announced(&self.ours)));
     }
 
     /// Extends our history by the entries that have been committed since the last call.
@@ -58,6 +89,9 @@ impl History {
             let history = self.ours.since(theirs.last_index());
             self.context.peers.notify(peer, Notice::History { history, is_own: true });
         }
+        if relation == Relation::Consistent && theirs.next_era() > self.ours.next_era() {
+            self.ahead = Some(theirs.clone());
+        }
         relation == Relation::Consistent
     }
 
@@ -71,10 +105,20 @@ impl History {
     }
 
     /// A voter whose history has been given up halts alone, when ours reaches it.
-    fn compare(&self, peer: ServerId, theirs: &Lineage) -> Relation {
-        match self.ours.kept_over(theirs) {
-            Some(_) => divergence::relate(&self.ours, theirs),
-            None => divergence::compare(&self.context, &self.ours, peer, theirs),
+    fn compare(&mut self, peer: ServerId, theirs: &Lineage) -> Relation {
+        let relation = divergence::relate(&self.ours, theirs);
+        if !matches!(relation, Relation::Diverged(_)) {
+            return relation;
+        }
+        self.share_choice();
+        let ahead = self.ahead.as_ref().filter(|it| self.ours.compare(it) == Relation::Consistent);
+        let is_given_up = self.ours.kept_over(theirs).is_some()
+            || ahead.is_some_and(|ahead| ahead.next_era() > theirs.next_era())
+            || self.choice_without(peer, theirs).is_some();
+        if is_given_up {
+            relation
+        } else {
+            divergence::compare(&self.context, &self.ours, peer, theirs)
         }
     }
 

@@ -22,6 +22,16 @@ impl Driver {
         if !self.history.admits(sender, &history) {
             return Ok(());
         }
+        if let Some(choice) = self.history.choice_without(sender, &history) {
+            // Inquiries bring every voter into the new era, so a candidate is judged by its log.
+            let term = match content(&message) {
+                Content::VoteRequest(end) => end.term,
+                _ => message.term,
+            };
+            if !choice.predates(term) {
+                return Ok(());
+            }
+        }
         if let Some(index) = contents::contradiction(&self.raft, &message, &preceding)
             && !Flaw::IgnoreDivergence.is_planted()
         {

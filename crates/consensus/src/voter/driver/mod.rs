@@ -32,6 +32,7 @@ use shardwright_core::model::membership::{RaftId, server_of};
 use shardwright_core::policy::health::Work;
 use shardwright_core::policy::room::Room;
 use shardwright_core::recovery::Stage;
+use shardwright_core::recovery::choice::Choice;
 use shardwright_core::recovery::restart::{self, Action, Recovery};
 use shardwright_core::recovery::startup::should_retire;
 use shardwright_core::recovery::tail::LogEnd;
@@ -204,7 +205,11 @@ impl Driver {
             Event::Message(received) => self.receive(*received)?,
             Event::Recovery { from, message, history } => {
                 self.history.follow(&self.raft);
-                if self.history.admits(from, &history) {
+                let held = self.recovery.held(self.raft.recovery_state());
+                let allows = |choice: Choice| choice.allows(&message, held);
+                if self.history.admits(from, &history)
+                    && self.history.choice_without(from, &history).is_none_or(allows)
+                {
                     self.receive_recovery(from, *message);
                 }
             }
@@ -292,6 +297,9 @@ impl Driver {
             let may_stand = self.recovery.may_stand(state) && !awaits_election;
             self.election.tick(&mut self.raft, may_stand);
         }
+        if self.ticks % RECOVERY_TICKS == 1 {
+            self.follow_choice();
+        }
         self.tick_recovery();
         self.leading.tick();
         self.persistence.tick();
@@ -345,6 +353,17 @@ impl Driver {
             return;
         }
         self.election.resign(&mut self.raft);
+    }
+
+    /// Enters the new era, if an operator has chosen this voter's side of a fork.
+    fn follow_choice(&mut self) {
+        self.history.follow(&self.raft);
+        self.history.share_choice();
+        let pending = self.history.pending_choice();
+        self.shared.has_pending_choice.store(pending.is_some(), Ordering::Relaxed);
+        if let Some(choice) = pending.filter(|choice| self.raft.term() < choice.least_term) {
+            self.raft.enter_term(choice.least_term, None);
+        }
     }
 
     /// Leaves Raft as a restart would, if this run may have been resumed from a snapshot.

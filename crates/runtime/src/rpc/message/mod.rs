@@ -27,6 +27,7 @@ use shardwright_core::model::seal::Sealed;
 use shardwright_core::model::watermarks::Watermarks;
 use shardwright_core::policy::placement::Fitness;
 use shardwright_core::policy::room::{Headroom, Purpose};
+use shardwright_core::recovery::choice::Choice;
 use shardwright_core::recovery::continuity::{Greeting, Origin};
 use shardwright_core::recovery::loss::LostPack;
 use shardwright_core::recovery::snapshot::Summary;
@@ -130,6 +131,8 @@ pub struct Report {
     pub doubts: u64,
     /// It is a voter, and no change of membership that concerns it is under way.
     pub is_settled_voter: bool,
+    /// An operator has let this voter run again after a fork.
+    pub choice: Option<Box<Choice>>,
     /// The leader that a voter follows, or that a subscriber has lately been told of.
     pub leader: Option<ServerId>,
     /// The servers of its set that it cannot reach.

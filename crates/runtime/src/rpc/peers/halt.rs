@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_core::model::lineage::Lineage;
+use shardwright_core::recovery::choice::Choice;
 use shardwright_env::Lane;
 
 use super::Peers;
@@ -45,6 +46,18 @@ impl Peers {
 
     pub(crate) async fn halted(&self) -> Arc<Divergence> {
         self.divergence.wait(Clone::clone).await
+    }
+
+    /// Says in every ping from now on that this voter is chosen, and pings at once if that is news.
+    pub fn announce_choice(&self, choice: Choice) {
+        if self.choice.lock().replace(choice) != Some(choice) {
+            self.identity.peers().for_each(|peer| self.ping(peer));
+        }
+    }
+
+    /// What a voter has last announced.
+    pub fn choice_of(&self, voter: ServerId) -> Option<Choice> {
+        self.with_report(voter, |report, _| report.choice.as_deref().copied())?
     }
 
     /// A voter that has lately said that it has halted.

@@ -39,6 +39,7 @@ use parking_lot::Mutex;
 use shardwright_core::clocks::Clocks;
 use shardwright_core::model::ids::{Generation, ServerId};
 use shardwright_core::model::lineage::Lineage;
+use shardwright_core::recovery::choice::Choice;
 use shardwright_core::recovery::tail::Tail;
 use shardwright_core::recovery::{Run, Stage};
 use shardwright_env::{Env, Frame, Lane, LinkQueue, Moment, Network, Rank};
@@ -108,6 +109,8 @@ pub struct Peers {
     loaded_tail: Mutex<Option<(Tail, Lineage)>>,
     /// Why this server has halted, if it has.
     divergence: Watch<Option<Arc<Divergence>>>,
+    /// What this voter says in its pings of an operator's choice between two histories.
+    choice: Mutex<Option<Choice>>,
     /// The last voter to say that it has halted, and when.
     halted_peer: Mutex<Option<(ServerId, Moment)>>,
     is_shut_down: AtomicBool,
@@ -156,6 +159,7 @@ impl Peers {
             handler: OnceLock::new(),
             loaded_tail: Mutex::new(None),
             divergence: Watch::new(None),
+            choice: Mutex::new(None),
             halted_peer: Mutex::new(None),
             is_shut_down: AtomicBool::new(false),
             generation: AtomicU32::new(0),

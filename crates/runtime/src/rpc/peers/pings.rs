@@ -317,9 +317,10 @@ impl Peers {
         }
     }
 
-    fn ping(&self, peer: ServerId) {
+    pub(super) fn ping(&self, peer: ServerId) {
         let greeting = self.greet(peer);
-        let report = self.own_report().clone();
+        let choice = self.choice.lock().map(Box::new);
+        let report = Report { choice, ..self.own_report().clone() };
         let echo = |heard: &LastPing| {
             let held = Some(self.env.since(heard.at?)).filter(|&held| held < self.ping_timeout)?;
             Some((heard.phase.run, heard.sent_us.checked_add(held.as_micros() as u64)?))
