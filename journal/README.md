@@ -326,6 +326,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A sound majority never served, because a large tail took no detour](bug-large-tail-without-detour.md)
 - [A leader whose checkpoint was stuck stopped all writes, and never resigned](bug-stuck-checkpoint-keeps-the-lead.md)
 - [A download hung, and was cut short, if its key was overwritten or deleted](bug-download-cut-by-overwrite.md)
+- [A download waited at every pack for a set that had left, and could be cut short](bug-download-waits-for-drained-set.md)
 - [Behind a slow or busy link, repair and merging timed out for ever](bug-repair-times-out-behind-a-link.md)
 - [Behind a slow link that was not paced, repair stood still](bug-repair-stalls-on-an-unpaced-link.md)
 - [A server that counted as a failure got only a tenth of a busy link](bug-recovering-server-got-a-tenth.md)

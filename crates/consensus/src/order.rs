@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use shardwright_api::{BucketConfig, Result};
+use shardwright_api::{BucketConfig, Phase, Result};
 use shardwright_core::model::catalog::Catalog;
 use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{ServerId, SetId};
@@ -48,6 +48,15 @@ impl Order {
     /// not copy the catalog.
     pub fn config_of(&self, bucket: &str) -> Option<Arc<BucketConfig>> {
         let find = |catalog: &Catalog| catalog.configs.get(bucket).cloned();
+        match self {
+            Order::Voter(voter) => voter.peek_catalog(find),
+            Order::Subscriber(subscriber) => subscriber.peek_catalog(find),
+        }
+    }
+
+    /// Whether a set has been drained and removed, as far as this server knows.
+    pub fn has_left(&self, set: SetId) -> bool {
+        let find = |catalog: &Catalog| catalog.is(set, Phase::Removed);
         match self {
             Order::Voter(voter) => voter.peek_catalog(find),
             Order::Subscriber(subscriber) => subscriber.peek_catalog(find),

@@ -96,19 +96,39 @@ impl Remaining {
     /// The next chunk. It fails with a refusal if that is not listed, and the value has died.
     pub(super) async fn next(&mut self, reader: &Arc<Reader>) -> Result<Option<Chunk>> {
         if self.chunks.is_empty() && !self.unlisted.is_empty() {
-            let (order, name) = (reader.order.clone(), Name::clone(&self.name));
-            let value = reader.spawn_for_request(async move { order.ask(name).await }).await?;
-            if value.info.position != self.position {
-                return Err(Refusal::Gone.into());
-            }
-            if !value.is_valid(reader.context.identity.shape) || value.info.size < self.unlisted.end
-            {
-                return Err(errors::invalid_peer_reply());
-            }
+            let value = self.look_up(reader).await?;
             self.memory = None;
             self.list(reader, &value).await?;
         }
         Ok(self.chunks.pop_front())
+    }
+
+    /// Lists the last `bytes` afresh if a set that held some of them has left, so that their new packs
+    /// are leased. Returns whether it did. If the value has died, what has been fetched may still do.
+    pub(super) async fn follow_drain(&mut self, reader: &Arc<Reader>, bytes: u64) -> Result<bool> {
+        if !self.lease.sets().into_iter().any(|set| reader.order.has_left(set)) {
+            return Ok(false);
+        }
+        let Ok(value) = self.look_up(reader).await else { return Ok(false) };
+        tracing::debug!("a download followed its value to another set");
+        self.chunks.clear();
+        self.lease.clear();
+        (self.unlisted.start, self.memory) = (self.unlisted.end - bytes, None);
+        self.list(reader, &value).await?;
+        Ok(true)
+    }
+
+    /// The value as it is now. It fails with a refusal if that has died.
+    async fn look_up(&self, reader: &Arc<Reader>) -> Result<Value> {
+        let (order, name) = (reader.order.clone(), Name::clone(&self.name));
+        let value = reader.spawn_for_request(async move { order.ask(name).await }).await?;
+        if value.info.position != self.position {
+            return Err(Refusal::Gone.into());
+        }
+        if !value.is_valid(reader.context.identity.shape) || value.info.size < self.unlisted.end {
+            return Err(errors::invalid_peer_reply());
+        }
+        Ok(value)
     }
 
     async fn list(&mut self, reader: &Arc<Reader>, value: &Value) -> Result<()> {

@@ -149,6 +149,9 @@ impl DownloadStream {
     /// Starts up to two fetches for a fast client or one for a slow client, and waits for the
     /// first.
     async fn fetch_on(&mut self) -> Result<Option<Fetched>> {
+        if self.remaining.follow_drain(&self.reader, self.owed_bytes).await? {
+            self.ahead.clear();
+        }
         let in_flight = if self.is_fast() { CHUNKS_IN_FLIGHT } else { 1 };
         while self.ahead.len() < in_flight
             && let Some(chunk) = self.remaining.next(&self.reader).await?

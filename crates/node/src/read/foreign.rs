@@ -4,6 +4,7 @@
 //! a hop, but would need K connections to each set, and knowledge of which of its servers are up.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use shardwright_api::{Error, Result};
@@ -18,6 +19,8 @@ use super::fetch::Reader;
 
 /// A value in a volume lies in no more fragments than this.
 const FEW_FRAGMENTS: usize = 2;
+/// How often a read that waits looks whether the set is still there to answer it.
+const LEFT_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Reader {
     /// The holder of an extent's first byte. Everybody asks that server first, so the set caches
@@ -36,7 +39,7 @@ impl Reader {
     }
 
     /// Reads a range of an extent through a server of its set. Returns `None` if too few servers
-    /// gave their fragments.
+    /// gave their fragments, or the set has left.
     pub(super) async fn ask_foreign_set(
         &self,
         extent: &Extent,
@@ -60,7 +63,16 @@ impl Reader {
         // Wait for twice the hedge delay, since the server that is asked may have to hedge too.
         let asked =
             peers.ask_any(contacts, (Lane::Read, request), self.hedge_after(Lane::Read) * 2, Some);
-        let reply = env.timeout(self.reply_timeout(Lane::Read) * 4, asked).await.flatten();
+        let has_left = async {
+            while !self.order.has_left(extent.set) {
+                env.sleep(LEFT_INTERVAL).await;
+            }
+        };
+        let reply = tokio::select! {
+            biased;
+            () = has_left => return Ok(None),
+            reply = env.timeout(self.reply_timeout(Lane::Read) * 4, asked) => reply.flatten(),
+        };
         self.observe(Lane::Read, env.since(started));
         let is_right = |bytes: &Bytes| {
             bytes.len() == range.len()

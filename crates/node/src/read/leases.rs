@@ -5,7 +5,7 @@
 //! the leases of all its downloads together, for as long as their clients read. A lease is only a
 //! request: each holder has its own bounds (`holder/leases.rs`).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -52,6 +52,17 @@ impl Lease {
     /// Notes that the first chunk has been sent.
     pub(super) fn pop(&self) {
         self.update(|wanted| _ = wanted.packs.pop_front());
+    }
+
+    pub(super) fn clear(&self) {
+        self.update(|wanted| wanted.packs.clear());
+    }
+
+    /// The sets of the chunks that have not been sent.
+    pub(super) fn sets(&self) -> BTreeSet<SetId> {
+        let mut sets = BTreeSet::new();
+        self.update(|wanted| sets.extend(wanted.packs.iter().map(|&(set, ..)| set)));
+        sets
     }
 
     pub(super) fn note_progress(&self, now: Moment) {

@@ -46,7 +46,7 @@ pub(super) fn run_on_sizes<F>(
     play_all(1, sizes, settings, scenario);
 }
 
-fn play_all<F>(
+pub(super) fn play_all<F>(
     sets: usize,
     sizes: &[(usize, u64)],
     settings: Settings,

@@ -8,7 +8,7 @@ use shardwright_api::{Change, Command, Condition, Error, Key, Links, Name, NodeS
 use shardwright_env::Lane;
 use shardwright_node::Settings;
 
-use super::lasting::{fill_disks, follower, run_on_sets};
+use super::lasting::{end_disk_stalls, fill_disks, follower, play_all, run_on_sets};
 use super::{until, wipe};
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
@@ -131,6 +131,42 @@ fn a_slow_download_outlasts_the_set_that_held_its_value() {
         }
         assert!(received == LARGE.bytes());
     });
+}
+
+/// The servers that have left answer nothing, as machines that are switched off do.
+#[test]
+fn a_download_neither_waits_for_a_set_that_has_left_nor_relies_on_it_to_outlive_its_value() {
+    const FILM: Value = Value { seed: 2, size: 200 * PACK_BYTES };
+    for is_deleted in [false, true] {
+        let settings = Settings { pack_bytes: PACK_BYTES, cache_bytes: 0, ..Settings::default() };
+        play_all(2, &[(3, 4)], settings, move |cluster| async move {
+            end_disk_stalls(&cluster);
+            check::recovers(&cluster).await;
+            let (attributes, condition) = (FILM.attributes(), Condition::Always);
+            let put = Request::Write(Command::Put { key: key(), attributes, condition });
+            Client::new(&cluster).retry(3, || put.clone()).await;
+            let node = cluster.process(0).expect("it runs").1;
+            let download = node.get(Default::default(), &Name::Key(key()), None).await;
+            let (mut body, mut received) = (download.expect("it is there").body, Vec::new());
+            drain(&cluster).await;
+            until(&cluster, || (3..6).all(|id| cluster.server(id).retired)).await;
+            cluster.network.cut(&both_ways(&[0, 1, 2], &[3, 4, 5]));
+
+            let mut is_due = is_deleted;
+            let mut asked = cluster.world.now();
+            while let Some(piece) = body.try_next().await.expect("the download goes on") {
+                assert!(cluster.world.now() - asked < Duration::from_secs(1), "it stalls");
+                received.extend(piece);
+                if received.len() as u64 > 4 * PACK_BYTES && std::mem::take(&mut is_due) {
+                    let delete = Command::Delete { key: key(), condition: Condition::Always };
+                    node.execute(delete).await.expect("it is deleted");
+                    cluster.sleep(Duration::from_secs(20)).await;
+                }
+                asked = cluster.world.now();
+            }
+            assert!(received == FILM.bytes());
+        });
+    }
 }
 
 /// Its usual relay knows the leader and answers probes, but applies nothing more.
