@@ -7,6 +7,6 @@
 **The fix.** Twice a second a server tells those of its set that are not `up` of the moves that it knows, its own included. A voter that has moved also tells its counterpart in each other set.
 A server takes that message while it is still starting (`runtime/src/rpc/peers/moves.rs`).
 
-**The cost.** A new message, which a cluster with no moves never sends.
+**The cost.** A new message, to servers that are not `up`.
 
 **The test.** `servers_that_lose_their_disks_find_peers_and_voters_that_have_all_moved`.

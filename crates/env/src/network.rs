@@ -32,6 +32,11 @@ pub trait Network: Send + Sync + 'static {
     /// Says at which `host:port` a server is to be dialled from now on.
     fn locate(&self, server: ServerId, address: &str);
 
+    /// Whether this server is dialling another in vain, on any lane.
+    fn fails_to_dial(&self, _server: ServerId) -> bool {
+        false
+    }
+
     /// Whether the other servers are on this machine, so that there is no link to them worth measuring.
     fn is_loopback(&self) -> bool {
         true

@@ -93,6 +93,10 @@ impl Links {
         self.table.read().configured.get(&peer).filter(|address| ***address != *tried).cloned()
     }
 
+    pub fn fails_to_dial(&self, peer: ServerId) -> bool {
+        self.table.read().of(peer).any(Link::is_unreachable)
+    }
+
     pub fn peer_is_back(&self, peer: ServerId) {
         self.table.read().of(peer).for_each(Link::peer_is_back);
     }

@@ -327,6 +327,29 @@ async fn servers_that_lose_their_disks_find_peers_and_voters_that_have_all_moved
 }
 
 #[tokio::test]
+async fn a_server_that_loses_its_disk_finds_peers_whose_addresses_changed_before_they_first_ran() {
+    let mut cluster = Cluster::formatted(3).await;
+    // With so small a log, an empty voter needs a snapshot.
+    cluster.tune(&cluster.all(), &[("log_keep_bytes", 4096), ("checkpoint_bytes", 4096)]);
+    let mut stale: toml::Table = fs::read_to_string(cluster.config(0)).unwrap().parse().unwrap();
+    // Nothing listens on these ports.
+    [1, 2].into_iter().for_each(|id| stale["peers"][id] = format!("127.0.0.1:{id}").into());
+    let stale_path = cluster.config(0).with_file_name("stale.toml");
+    fs::write(&stale_path, stale.to_string()).unwrap();
+    cluster.start(&cluster.all());
+    cluster.open().await;
+    let values = Values::write(&cluster.client(), [KIB; 100]).await;
+    cluster.settled().await;
+
+    cluster.kill(&[0]);
+    cluster.wipe(&[0]);
+    cluster.start_with(0, &mut node(&stale_path));
+    cluster.rejoined(0, 2).await;
+    cluster.settled().await;
+    values.check(&cluster.client_of(&[0])).await;
+}
+
+#[tokio::test]
 async fn a_set_that_was_down_while_all_voters_moved_finds_them() {
     let mut fleet = Fleet::new(3).await;
     fleet.settle().await;

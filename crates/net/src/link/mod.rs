@@ -297,6 +297,10 @@ impl Link {
         self.state.lock().connections
     }
 
+    pub fn is_unreachable(&self) -> bool {
+        self.state.lock().unreachable
+    }
+
     /// Whether the link has no state worth keeping, so that it can be removed.
     pub fn is_unused(&self) -> bool {
         let state = self.state.lock();

@@ -109,7 +109,9 @@ pub(crate) async fn announce(context: Arc<Context>, order: Order, incarnation: I
         }
         let has_moved = own.cert_version > 0 || known.is_some_and(|it| it.standing.has_moved());
         for to in may_be_lost(&context, &catalog, has_moved) {
-            context.peers.tell_of_moves(to, has_moved.then(|| own.clone()));
+            let own = Address { standing: Standing::of(has_moved, true), ..own.clone() };
+            let is_heard = context.peers.report_of(to).1;
+            context.peers.tell_of_moves(to, (has_moved || is_heard).then_some(own));
         }
         context.env.tick(if is_known { INTERVAL } else { INTERVAL / 4 }).await;
     }

@@ -3,12 +3,17 @@
 //! The catalog has them all, but a server that has lost its disk must find its peers to get the
 //! catalog. They can still find it, so they tell it.
 
+use std::time::Duration;
+
 use shardwright_core::model::catalog::Address;
 use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_env::Lane;
 
 use super::Peers;
 use crate::rpc::message::{Body, Moves};
+
+/// After a peer has been heard for this long, a dial that fails is not due to an outage.
+const HEARD_TIME: Duration = Duration::from_secs(5);
 
 impl Peers {
     /// All the moves that this server knows of.
@@ -49,10 +54,22 @@ impl Peers {
     pub(super) fn told_of_moves(&self, from: ServerId, moves: Moves) {
         let is_configured = |server| self.is_configured_at(self.identity.me, server);
         for (&server, address) in &moves {
-            if is_configured(from) && is_configured(server) {
+            if !is_configured(from) || !is_configured(server) {
+                continue;
+            }
+            if address.standing.has_moved() {
                 self.note_move(server, address, false);
+            } else if server == from && self.is_misconfigured(from) {
+                self.network.locate(from, &address.at);
             }
         }
+    }
+
+    /// Whether this server's address for a peer is wrong, since it answers pings and cannot be dialled.
+    /// That peer may have had another address from its very first start, which is no move.
+    fn is_misconfigured(&self, peer: ServerId) -> bool {
+        self.heard_for(peer, |_| true).is_some_and(|time| time >= HEARD_TIME)
+            && self.network.fails_to_dial(peer)
     }
 
     /// Whether the configuration of the server `at` names this `server`.
