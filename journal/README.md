@@ -321,6 +321,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [Rotating the CA from an old copy of the directory shut out a set](bug-rotation-from-a-stale-directory.md)
 - [A server that lost its disk never recovered once the others had moved](bug-lost-disk-after-moves.md)
 - [A server that lost its disk never recovered, if its peers' addresses had been edited before they first ran](bug-address-edited-before-first-start.md)
+- [A subscriber went back early to a relay that it had twice had to leave](bug-search-returns-to-weak-relay.md)
 - [A drive that hung while it was opened kept its server down for 60 s](bug-hung-drive-delays-start.md)
 - [A drive that replaced one that hung was never used](bug-hung-drive-never-replaced.md)
 - [Retiring every drive filled the flash](bug-retiring-fills-flash.md)

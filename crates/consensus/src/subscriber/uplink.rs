@@ -157,7 +157,7 @@ impl Uplink {
     pub(super) async fn hedge(&self, request: impl FnOnce() -> RelayRequest) -> Option<RelayReply> {
         let late = MIN_HEDGE.max(self.usual_wait.get() * 4);
         self.context.env.sleep(late).await;
-        let voter = *self.others(self.relay.get(), 0).first()?;
+        let voter = *self.others(self.relay.get(), None, 0).first()?;
         tracing::debug!("a relay is late, so a second voter is asked too");
         match self.context.peers.call(voter, Lane::Order, Request::Relay(request())).await {
             Reply::Relay(reply) => Some(reply),
@@ -237,7 +237,8 @@ impl Uplink {
             let is_idle = env.timeout(interval, self.suspicion.notified()).await.is_none();
             let relay = self.relay.get();
             let found = if self.observed.lock().suspected.take() == Some(relay) {
-                let found = self.search(relay, misses).await;
+                let shunned = (interval > RETURN_INTERVAL).then_some(usual);
+                let found = self.search(relay, shunned, misses).await;
                 misses = if found.is_some() { 0 } else { misses + 1 };
                 found
             } else if is_idle && relay != usual {
@@ -271,8 +272,13 @@ impl Uplink {
     }
 
     /// The voter to use from now on, which may be the present relay. `None` means that the search
-    /// must go on.
-    async fn search(&self, relay: ServerId, misses: u32) -> Option<ServerId> {
+    /// must go on. The `shunned` voter is a last resort, as the leader is.
+    async fn search(
+        &self,
+        relay: ServerId,
+        shunned: Option<ServerId>,
+        misses: u32,
+    ) -> Option<ServerId> {
         // The wait grows with each few failed searches, or over a slow link every answer would come
         // too late.
         let wait = MAX_TIMEOUT.min(PROBE_WAIT * (1 + misses / 4));
@@ -282,7 +288,7 @@ impl Uplink {
         if present.is_some_and(|status| status.is_good() && !is_stuck || is_electing(status)) {
             return Some(relay);
         }
-        match (present, self.probe(self.others(relay, misses), wait).await) {
+        match (present, self.probe(self.others(relay, shunned, misses), wait).await) {
             (None, other) => other.map(|(_, voter)| voter),
             (Some(present), Some((other, voter)))
                 if other.is_good() || other.rank() > present.rank() =>
@@ -295,7 +301,7 @@ impl Uplink {
 
     /// The next few voters to try. Each server has a fixed order of its own, so one search reuses
     /// the connections of the last.
-    fn others(&self, relay: ServerId, misses: u32) -> Vec<ServerId> {
+    fn others(&self, relay: ServerId, shunned: Option<ServerId>, misses: u32) -> Vec<ServerId> {
         let identity = self.context.identity;
         let leader = self.leader();
         let mut voters: Vec<_> =
@@ -305,7 +311,7 @@ impl Uplink {
         let start = start % voters.len().max(1);
         voters.rotate_left(start);
         voters.truncate(PROBES);
-        voters.retain(|&voter| Some(voter) != leader || misses > 0);
+        voters.retain(|&voter| ![leader, shunned].contains(&Some(voter)) || misses > 0);
         voters
     }
 
