@@ -65,6 +65,11 @@ impl Memtable {
         self.writes.read().version
     }
 
+    /// The size of its keys and values.
+    pub fn bytes(&self) -> u64 {
+        self.writes.read().bytes.len() as u64
+    }
+
     pub fn write(&self, changes: Vec<Change>) {
         let mut writes = self.writes.write();
         writes.version += 1;

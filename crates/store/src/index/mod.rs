@@ -273,10 +273,11 @@ impl Index for LsmIndex {
         if !state.is_compacting {
             return Ok(false);
         }
-        let tree = state.tree.clone();
+        let (tree, sealed_bytes) = (state.tree.clone(), state.sealed_bytes());
         drop(state);
         let free_bytes = self.shared.table_dir.free_bytes()?;
         Ok(Totals::of_runs(&tree.fresh).file_bytes > free_bytes / 4
+            || sealed_bytes > free_bytes / 8
             || plan::garbage_bytes(&tree) > free_bytes)
     }
 

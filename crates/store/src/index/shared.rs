@@ -66,6 +66,11 @@ impl State {
         }
     }
 
+    /// The size of what the next flush will write.
+    pub fn sealed_bytes(&self) -> u64 {
+        self.sealed.iter().map(|sealed| sealed.bytes()).sum()
+    }
+
     /// Retires the oldest `count` sealed memtables.
     pub fn release_sealed(&mut self, count: usize) {
         let released = self.sealed.drain(self.sealed.len() - count..);
