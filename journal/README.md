@@ -246,6 +246,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [`may-stop` allowed stopping the only voter that a subscriber reached](bug-may-stop-strands-subscribers.md)
 - [A server judged `settled` by caps that nobody enforced](bug-settled-by-own-caps.md)
 - [One voter's `[tuning]` made a retried append happen twice](bug-tuning-repeated-appends.md)
+- [One voter's `ping_ms` kept all from electing a leader](bug-unequal-ping-intervals.md)
 - [A conditional read of a range got a 416 that no version justified](bug-range-judged-against-another-version.md)
 - [Uploads whose keys have a zero byte were left out of listings](bug-uploads-with-zero-bytes.md)
 - [A listing turned a carriage return into a line feed](bug-carriage-return-in-listing.md)

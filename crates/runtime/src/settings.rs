@@ -104,7 +104,9 @@ pub struct Settings {
     //
     /// How often a server pings its set. A voter counts as down after 4 intervals of silence. Any
     /// other server pings a quarter of its set each time, and counts as down after 7. A server
-    /// publishes its watermarks every 2 intervals.
+    /// publishes its watermarks every 2 intervals. Each server expects its peers' pings at its own
+    /// pace, so no file can set this.
+    #[serde(skip)]
     pub ping_ms: u64,
 
     /// The size of a full pack. Larger values are cut into packs of this size, 20,480 at most.
@@ -311,6 +313,7 @@ impl Settings {
         "forward_from_writes",
         "full_round_writes",
         "packer_bytes_per_s",
+        "ping_ms",
     ];
 
     /// Says what is wrong with these settings, if anything.
@@ -320,7 +323,6 @@ impl Settings {
             ("election_timeout_ms", self.election_timeout_ms, 200, 3_600_000),
             ("stop_notice_ms", self.stop_notice_ms, 0, 3_600_000),
             ("stop_timeout_ms", self.stop_timeout_ms, 0, 3_600_000),
-            ("ping_ms", self.ping_ms, 10, 5000),
             ("silence_limit_ms", self.silence_limit_ms, 1000, 3_600_000),
             ("link_mbit", self.link_mbit, 0, 10_000_000),
             ("pack_bytes", self.pack_bytes, 64, MAX_PACK_BYTES.into()),

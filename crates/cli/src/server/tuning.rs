@@ -138,6 +138,11 @@ mod tests {
     }
 
     #[test]
+    fn no_file_gives_its_server_a_pace_of_pings_that_the_others_lack() {
+        assert_eq!(read("ping_ms = 50").unwrap(), Settings::default());
+    }
+
+    #[test]
     fn every_setting_has_a_limit_and_the_error_names_it() {
         let defaults = Table::try_from(Settings::default()).unwrap();
         for key in defaults.iter().filter(|(_, value)| value.is_integer()).map(|(key, _)| key) {
