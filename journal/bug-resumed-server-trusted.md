@@ -10,7 +10,7 @@ A server of another set was called `up` without the shares that its copy had ack
 - A silence of 2 s, another run, or the loss of all connections is a *break*. No Raft message passes after one until both ends have had a round trip with F peers that they never lost, or have begun to recover as after a restart.
   It takes F, and not one, because up to F servers may be resumed together with their connections to each other.
 - Every frame names its sender's run and its count of pings. Those of a run that has been replaced are dropped, and so are Raft messages with a count that has gone back.
-- A run restarts when a peer has heard a later state of it. If its successor is still running, it exits for good. If it cannot hear that, the successor does.
+- A run restarts when a peer has heard a later state of it. If its successor is still running, it exits for good, unless [only it can be dialled](bug-unreachable-clone-survives.md). If it cannot hear that, the successor does.
 - A server that finds a retraction in the log which it did not make retracts too. The second time, it exits.
 
 We did not restart the process at every doubt, since opening the shares may take an hour, and a partition would then cost that. Nor is one lost connection a break: with F servers down, each reset would cost 5 s.

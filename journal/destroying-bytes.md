@@ -32,6 +32,7 @@ Dropping a layer changes only the index. Its bytes go when its segment does.
 | Any file is closed | `store/src/os_disk` | Its name leads to it, or it has another name, or its bytes have been copied out. A file that somebody removed while nothing wrote to it stays removed. It [was none](bug-writes-into-nameless-file.md). |
 | A file that has no name is closed on a full disk | `os_disk/open_files.rs` | All of it is in memory, which [lasts just as long](bug-no-room-to-rescue.md). |
 | The process ends, and so closes every file | `cli/src/server/data_dir.rs` | Each name has just been checked, unless its disk hangs, and no file waits to be saved. It [was a timer](bug-ended-with-unsaved-file.md). |
+| A displaced segment is renamed | `shares/copies.rs` | Its new name has just been found to be free. |
 | A copy that could not be finished is removed | `os_disk/rescue.rs` | This call created it, and the original is still open. |
 | A file that has taken an open one's name is replaced | `os_disk/rescue.rs` | It is an earlier state of a file that this process named. It [was any that looked earlier](bug-slow-restore-undone.md). |
 | Log segments are removed | `raft_log/mod.rs`, `recover.rs` | A synced commit says that they are dead, after a durable checkpoint or snapshot. At a start, the whole log has been verified first. |

@@ -94,6 +94,9 @@ Things that were once seen, or found by reading, and what became of each.
 | After a restart, a forgotten copy on flash displaces the moved one unverified. | [A bug](bug-rotten-drive-displaces-repair.md), fixed: whichever copy stays is read first. |
 | The runbook for a miscoded share keeps the drives, and so the share. | That step is gone, since [the share is replaced by itself](bug-miscoded-share.md) on every disk. |
 | Voters on old directories take shares while they do not hear each other. | [A bug](bug-old-voters-unheard.md), fixed. So was [pruning on their word](bug-pruned-for-hidden-shares.md). |
+| Disks are unmounted, or mounted over, on all servers under load. | For `shares/` that was [a bug](bug-writes-after-unmount.md), fixed. With `raft/`, `index/` or all of `data_dir` unmounted, nothing acknowledged was lost. Nor was it when five servers lost `shares/` a second apart. |
+| Files are replaced by copies again and again under load, as by rsync. | 2,685 such replacements of segments, logs, notes and labels, on three servers at once, lost none of 2,691 values. |
+| A mount point hides what was moved there, and not only new values. | Bugs with [a retiring drive](bug-retired-into-mount-point.md) and [an old copy of a drive](bug-old-copy-of-drive-takes-volumes.md), fixed. |
 | Retiring all drives fills the flash. | [A bug](bug-retiring-fills-flash.md), fixed. The free bytes in `disk_full` are those of all the server's disks together. |
 | A bad sector in the index, or in 16 files of shares, stops a server for good. | Bugs in [the index and the log](bug-unreadable-index-stops-server.md) and in [the shares](bug-bad-sectors-stop-server.md), fixed. |
 | Merging, draining, repair or a cache stores a miscoded share's bytes under a new checksum. | Each gets its bytes through the check against the extent's or the pack's checksum, and a moved extent keeps its own. Only a table of contents is read unchecked, as a hint. In 416 simulated runs on 3 to 25 servers, up to four servers had every share garbled, in any layers, while up to F in all had failed. Values were merged, drained and repaired meanwhile, and every read was right. |
