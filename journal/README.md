@@ -163,6 +163,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [An append or a part that stated no length was stored as empty](bug-unsized-append-is-empty.md)
 - [Behind HAProxy, an upload that was cut short was stored as if whole](bug-haproxy-completes-cut-upload.md)
 - [Over HTTPS, ffmpeg lost up to half of its segments with no fault](bug-tickets-cut-segments.md)
+- [`mc mv` deleted an object whose copy had failed](bug-mc-move-deletes-uncopied-source.md)
 - [An abort without its upload's id deleted the object, and a copy without its source emptied it](bug-missing-argument-changes-operation.md)
 - [A misspelt parameter made an abort a delete, and a part an overwrite](bug-misspelt-parameter-widens-write.md)
 - [The library stored a pipe or a device as an empty value](bug-library-sends-unsized-file-as-empty.md)

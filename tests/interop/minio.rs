@@ -8,7 +8,7 @@ use anyhow::ensure;
 use serde_json::{Value, json};
 
 use crate::aws::{configured, installed, url};
-use crate::harness::{BUCKET, Cluster, Request, eventually, fails, succeeds};
+use crate::harness::{BUCKET, Cluster, MIB, Request, SHARES, Shim, eventually, fails, succeeds};
 use crate::sync::mirror;
 
 /// An `mc` command, for which the aliases `s0`, `s1` and `s2` are the servers.
@@ -42,6 +42,20 @@ async fn mc_mirrors_with_attributes() {
     run("cp -a s0/copy/script fetched").await;
     let fetched = fs::metadata(cluster.site.path("fetched")).unwrap();
     assert_eq!(fetched.permissions().mode() & 0o777, 0o751);
+}
+
+/// The copy gets its status 200 after 5 s, and fails after 8.
+#[tokio::test]
+async fn mc_keeps_the_source_of_a_move_whose_copy_fails_late() {
+    let (cluster, shim) = Shim::cluster(3, &[]).await;
+    let (client, value) = (cluster.client(), vec![7; MIB]);
+    client.put(BUCKET, "source", value.clone()).await.unwrap();
+
+    let stall = shim.stall(&[0, 1, 2], SHARES);
+    fails(&mut mc(&cluster, &format!("mv s0/{BUCKET}/source s0/{BUCKET}/target"))).await;
+    drop(stall);
+    let source = eventually("a read", async || Ok(client.get(BUCKET, "source").await?)).await;
+    assert!(source.is_some_and(|source| source.bytes == value));
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use hyper::HeaderMap;
-use s3s::xml::{Serialize, Serializer};
+use s3s::xml::Serializer;
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
     Client, Command, Condition, Download, Error, Info, Key, Name, Position, Refusal, Service, Span,
@@ -248,8 +248,15 @@ async fn answer(
     Ok(reply::typed(document::CONTENT_TYPE, reply::stream(body.map(Ok::<_, Error>))))
 }
 
+/// MinIO's client takes any element for the result, whatever its name, and `mc mv` then deletes the
+/// source. So this one has a field of the result, with a value that such a client cannot parse.
 fn element_of(error: &S3Error) -> Bytes {
     let mut element = Vec::new();
-    error.serialize(&mut Serializer::new(&mut element)).expect("a vector has room");
+    let written = Serializer::new(&mut element).element("Error", |content| {
+        content.content("Code", error.code().as_str())?;
+        content.content("Message", error.message().unwrap_or_default())?;
+        content.content("LastModified", "the copy failed")
+    });
+    written.expect("a vector has room");
     element.into()
 }
