@@ -266,6 +266,8 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [HAProxy made no second attempt for an encoder that hung up at once](bug-haproxy-skips-retry.md)
 - [Behind HAProxy, an object with many headers could not be read](bug-haproxy-refuses-many-headers.md)
 - [A balancer drops an encoder's pipelined writes when it hangs up](bug-balancer-drops-pipelined-writes.md) (open)
+- [Over HTTPS, one late answer made a persistent encoder lose its last segment](bug-late-answers-cut-last-segment.md)
+- [A persistent encoder that closes with an answer unread cuts its own last write](bug-unread-answer-cuts-last-write.md) (open)
 - [After nginx's clock was set back, it got writes on reused connections refused](bug-nginx-clock-set-back.md)
 - [A graceful stop cut a few requests](bug-requests-cut-by-a-stop.md)
 - [Just after a bucket was opened, another server could call its objects private](bug-open-object-called-private.md)

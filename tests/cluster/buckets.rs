@@ -1,12 +1,17 @@
 //! A bucket's configuration (CORS, anonymous reads and expiry), and writes by video encoders.
 
-use anyhow::ensure;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
 use futures::{StreamExt, stream};
 use shardwright_client::{LogLine, LogOp, LogQuery};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
-use crate::harness::{BUCKET, Cluster, eventually, fails, shardwright, succeeds};
+use crate::harness::{
+    BUCKET, Cluster, MIB, eventually, expect_failure, fails, shardwright, succeeds,
+};
 
 async fn run(cluster: &Cluster, arguments: &str) -> String {
     succeeds(shardwright(arguments).arg("--cluster").arg(cluster.site.dir())).await
@@ -194,7 +199,7 @@ async fn an_encoders_writes_keep_their_order_through_a_pause_on_new_and_on_idle_
         }
         cluster.pause(&[0]);
         // The signal takes a moment to stop every thread.
-        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+        tokio::time::sleep(Duration::from_millis(300)).await;
         let mut sent = Vec::new();
         for version in 1..=VERSIONS {
             for name in [format!("{version}.ts"), "index.m3u8".into()] {
@@ -226,6 +231,30 @@ async fn an_encoders_pipelined_writes_are_all_made_in_order_though_it_has_hung_u
     }
     cluster.resume(&[0]);
     assert_playlists_are_in_order(&logged_puts(&cluster, 2 * VERSIONS).await);
+}
+
+/// The paused server stands for a slow link: the encoder closes with bytes that it has yet to send.
+#[tokio::test]
+async fn an_encoders_last_write_is_made_though_it_has_left_an_earlier_answer_unread() {
+    let mut cluster = Cluster::new(3).await;
+    let token = run(&cluster, "token create --bucket test --prefix live/").await;
+    let mut stream = send(&cluster, 0, &whole_put(&token, "1.ts", "x")).await;
+    stream.peek(&mut [0]).await.unwrap();
+    cluster.pause(&[0]);
+    let last = whole_put(&token, "2.ts", &"x".repeat(MIB));
+    let sent = timeout(Duration::from_secs(2), stream.write_all(last.as_bytes())).await;
+    drop(stream);
+    cluster.resume(&[0]);
+
+    // A playlist waits for the segments that came before it.
+    drop(send(&cluster, 0, &whole_put(&token, "index.m3u8", "x")).await);
+    let client = cluster.client();
+    let read = async |name| client.get(BUCKET, &format!("live/{name}")).await;
+    eventually("the playlist", async || read("index.m3u8").await?.context("absent")).await;
+    let segment = eventually("a read", async || Ok(read("2.ts").await?)).await;
+    let verdict = sent.context("the kernel did not take the segment");
+    let verdict = verdict.and_then(|_| segment.map(drop).context("the last segment is lost"));
+    expect_failure("unread-answer-cuts-last-write", verdict);
 }
 
 /// A playlist of N bytes is the Nth version, and names the segments up to `N.ts`.

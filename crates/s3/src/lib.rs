@@ -32,6 +32,7 @@ mod document;
 mod download;
 mod encoder;
 mod eviction;
+mod gathered;
 mod head;
 mod hoisted;
 mod https;

@@ -23,7 +23,7 @@ use crate::connections::Connection;
 use crate::stream::{Unread, write_only_vectors};
 
 /// Answers that are held back are sent once nothing has arrived for this long.
-const QUIET: Duration = Duration::from_millis(250);
+pub const QUIET: Duration = Duration::from_millis(250);
 /// They are also sent once they fill this much, which takes over a hundred.
 const MAX_HELD_BYTES: usize = 32 << 10;
 
@@ -40,6 +40,12 @@ pub enum Latest {
     /// It is such a request in HTTP/1.0, and only the end of the connection will end its answer. Until
     /// the answer is whole, the connection is set to end with a reset, even if the server dies.
     Unframed,
+}
+
+impl Latest {
+    pub fn is_encoders(self) -> bool {
+        matches!(self, Latest::Unanswered | Latest::Answered)
+    }
 }
 
 /// A socket whose writes fail once the client has stopped reading.
@@ -83,9 +89,7 @@ impl<'a> Socket<'a> {
             self.stalled = None;
             self.connection.note_activity();
             return Poll::Ready(match written {
-                Err(_) if matches!(latest, Latest::Unanswered | Latest::Answered) => {
-                    Ok(total_bytes(slices))
-                }
+                Err(_) if latest.is_encoders() => Ok(total_bytes(slices)),
                 written => written,
             });
         }
