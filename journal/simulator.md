@@ -196,6 +196,15 @@ Only the simulator's sizes make an inventory so large: its tables hold a few key
 The schedule still waits its minute. If the disk then shows that repair has no room, and the voter's inventory is larger than every other's, the disk grows by just that difference. The voter must
 recover with that, and the room is taken back before the deletes. Any other lack of room still fails. With only this change the seed is lent 40,587 bytes, and passes. With a quarter of that it still fails.
 
+## A voter that filled long before the others
+
+In seed 4013699 with `--servers 3 --fill` at `99182ef0`, the schedule waited in vain for a voter to say that it had no room for a snapshot. The voter said that it had none for its Raft log, which was true: 180 bytes were free.
+It alone had no drive, so it began with 708,294 bytes on its disk, and the others with 8,731. When it filled, each of them still had about 700,000 free. [The runbook](../docs/operations.md#the-voters-are-full) says that such a voter goes on filling, and then waits.
+Letting a large flush wait for compaction (`0723f3fb`) changes nothing about that.
+
+So the check was wrong. The leader had dropped entries that the voter's disk lacked, but it sent a snapshot only once there were writes again. The check now also accepts a wait for the Raft log, if the disk shows under 16 KiB free.
+With only that change the seed passes: at the first deletes the voter asks for room for a snapshot, and it recovers with just that.
+
 ## Tests that rested on luck
 
 Any change to the servers changes what every seed does. So a test that needs a rare event among its seeds fails now and then, for whoever happens to make a change.

@@ -25,6 +25,8 @@ use crate::trace::{count, say};
 
 /// What each voter's disk has free at first.
 const FREE_BYTES: u64 = 512 << 10;
+/// A disk with this much free has room for a write of the Raft log.
+const LOG_ROOM_BYTES: u64 = FREE_BYTES / 32;
 const KEY_BYTES: usize = 300;
 /// About what the delete of an absent key takes of a Raft log in memory.
 const DELETE_BYTES: u64 = 250;
@@ -48,7 +50,9 @@ pub async fn fill_voters(cluster: &Arc<Cluster>) {
     let stranded: Vec<_> = cluster.members(0).filter(|&id| is_stranded(cluster, id)).collect();
     for &id in &stranded {
         count("check: a voter was left behind with no room for a snapshot");
-        until(cluster, "a reason", || says_it_waits_for_a_snapshot(cluster, id)).await;
+        let says_why =
+            || says_it_waits_for_a_snapshot(cluster, id) || rightly_waits_for_its_log(cluster, id);
+        until(cluster, "a reason", says_why).await;
     }
     let mut servers = cluster.present();
     servers.retain(|id| !stranded.contains(id));
@@ -279,6 +283,13 @@ fn is_stranded(cluster: &Cluster, id: usize) -> bool {
 fn says_it_waits_for_a_snapshot(cluster: &Cluster, id: usize) -> bool {
     let problem = status(cluster, id).and_then(|status| status.problem);
     problem.is_some_and(|problem| problem.contains(&RoomFor::Snapshot.to_string()))
+}
+
+/// A voter that has far less room than the majority fills to its last byte before it is left behind.
+fn rightly_waits_for_its_log(cluster: &Cluster, id: usize) -> bool {
+    let problem = status(cluster, id).and_then(|status| status.problem);
+    problem.is_some_and(|problem| problem.contains(&RoomFor::Log.to_string()))
+        && cluster.disk(id).space().expect("the disk works").free_bytes < LOG_ROOM_BYTES
 }
 
 fn history_bytes(cluster: &Cluster) -> u64 {
