@@ -180,7 +180,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [Writes were dated 40 days ahead while other clocks went wrong](bug-dated-ahead-while-clocks-change.md)
 - [Old readings that had never been outvoted outvoted the right clock](bug-unchecked-clock-reading-votes.md)
 - [`status --wait-up` vouched for the machine that was being replaced](bug-wait-up-vouches-for-the-old-machine.md)
-- [`status --wait-up` vouched for a drive that had just been taken out](bug-wait-up-vouches-for-a-pulled-drive.md)
+- [`status --wait-up` and `may-stop` vouched for a drive that had just been taken out](bug-wait-up-vouches-for-a-pulled-drive.md)
 - [A set that started before its disks were mounted acknowledged writes that the mounts then hid](bug-late-mount-hides-writes.md)
 - [Writes were acknowledged beneath the mount points just after the disks were unmounted](bug-writes-after-unmount.md)
 - [A drive was retired into the mount point of a disk that was late](bug-retired-into-mount-point.md)

@@ -201,6 +201,11 @@ pub trait Service: Send + Sync + 'static {
         self.cluster_status().await
     }
 
+    /// The same, but before that each server looks at its disks again, which takes about a second.
+    async fn confirmed_status(&self, links: Links) -> Status {
+        self.checked_status(links).await
+    }
+
     /// The time of day, by a majority of this server's set. Use it instead of the machine's clock.
     fn time(&self) -> Time;
 
@@ -212,12 +217,6 @@ pub trait Service: Send + Sync + 'static {
 
     /// Succeeds if this server can serve now; otherwise says why it cannot.
     async fn health(&self) -> Result<()>;
-
-    /// Succeeds if this server still has all its shares once it has next looked at each of its disks,
-    /// which takes up to a second.
-    async fn confirm_disks(&self) -> Result<()> {
-        Ok(())
-    }
 }
 
 /// Tells a waiting read when to read its key again. Dropping it ends the watch.

@@ -205,6 +205,12 @@ impl<R: Route> Client<R> {
         self.route.exchange(&request).await?.json()
     }
 
+    /// The same, but before that each server looks at its disks again, which can take another 10 s.
+    pub async fn confirmed_status(&self, links: Links) -> Result<Status> {
+        let request = Request::new(Method::GET, "/shardwright/status").param("links", links.name());
+        self.route.exchange(&request.param("disks", "")).await?.json()
+    }
+
     /// Which cluster this is, or `None` if it is another kind of store.
     pub async fn identity(&self) -> Result<Option<ClusterIdentity>> {
         // Only a server with a majority answers either. The second needs no key.
@@ -227,12 +233,6 @@ impl<R: Route> Client<R> {
     /// Succeeds if a server can serve now.
     pub async fn health(&self) -> Result<()> {
         self.route.exchange(&Request::new(Method::GET, "/shardwright/health")).await.map(drop)
-    }
-
-    /// The same, and only if it still has all its shares once it has looked at its disks again.
-    pub async fn health_with_disks(&self) -> Result<()> {
-        let request = Request::new(Method::GET, "/shardwright/health").param("disks", "");
-        self.route.exchange(&request).await.map(drop)
     }
 }
 

@@ -142,7 +142,10 @@ pub(crate) async fn check_own(context: &Context, check: &LinkCheck) -> Silent {
 /// A subscriber uses the lane on which only it dials a voter, since a firewall may stop one end alone.
 async fn answers(context: &Context, server: ServerId) -> bool {
     let is_voter = server.set(context.identity.shape) == SetId::FIRST;
-    let lane = if is_voter { Lane::Order } else { Lane::Read };
+    answers_on(context, server, if is_voter { Lane::Order } else { Lane::Read }).await
+}
+
+pub(crate) async fn answers_on(context: &Context, server: ServerId, lane: Lane) -> bool {
     let echo = async {
         while !matches!(context.peers.call(server, lane, Request::Echo).await, Reply::Echo) {
             context.env.sleep(RETRY).await;

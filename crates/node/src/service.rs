@@ -251,6 +251,13 @@ impl Service for Node {
         }
     }
 
+    async fn confirmed_status(&self, links: Links) -> Status {
+        match self.server.get() {
+            Some(server) => survey::confirmed_survey(&server, links).await,
+            None => self.status(),
+        }
+    }
+
     fn time(&self) -> Time {
         self.context.peers.time()
     }
@@ -262,17 +269,6 @@ impl Service for Node {
 
     fn meter(&self) -> &Meter {
         &self.context.meter
-    }
-
-    async fn confirm_disks(&self) -> Result<()> {
-        let (env, timeout) = (&self.context.env, self.context.settings.request_timeout());
-        let server = self.server.get().ok_or_else(|| self.timed_out())?;
-        let why = match env.timeout(timeout, server.holder.confirm_disks()).await {
-            Some(true) => return Ok(()),
-            Some(false) => "this server is recovering",
-            None => "one of this server's disks does not answer",
-        };
-        Err(Error::Unavailable(why.into()))
     }
 
     async fn health(&self) -> Result<()> {

@@ -172,7 +172,10 @@ impl Dispatcher {
                 let links = [Links::Main, Links::All].into_iter().find(|it| it.name() == name);
                 let links =
                     links.ok_or_else(|| s3_error!(InvalidArgument, "links must be main or all"))?;
-                Ok(reply::json(&service.checked_status(links).await))
+                Ok(reply::json(&match query.get("disks") {
+                    Some(_) => service.confirmed_status(links).await,
+                    None => service.checked_status(links).await,
+                }))
             }
             Operation::Status => Ok(reply::json(&service.cluster_status().await)),
             Operation::ListLost => {

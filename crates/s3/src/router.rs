@@ -270,7 +270,7 @@ impl Router {
         if path == "/shardwright/health" && head::reads(head) {
             *kind = Kind::Watch;
             entry.routed(*kind, &head.uri);
-            return health(service, matches!(head.uri.query(), Some("disks" | "disks="))).await;
+            return health(service).await;
         }
         if head.method == Method::OPTIONS {
             return config::preflight(service, head, path);
@@ -373,10 +373,7 @@ impl Router {
 }
 
 /// The health check. Every failure becomes a 503, which is what load balancers expect.
-async fn health(service: &dyn Service, with_disks: bool) -> S3Result<Reply> {
-    if with_disks {
-        service.confirm_disks().await.map_err(|why| s3_error!(ServiceUnavailable, "{why}"))?;
-    }
+async fn health(service: &dyn Service) -> S3Result<Reply> {
     service.health().await.map_err(|why| s3_error!(ServiceUnavailable, "{why}"))?;
     Ok(reply::json(&json!({ "healthy": true })))
 }

@@ -264,7 +264,7 @@ fn own_route(method: &str, path: &str) -> S3Result<Route> {
         ("DELETE", "log", _) => (Operation::Trim, &["before"]),
         ("GET", "history", _) => (Operation::History, &["from"]),
         ("POST", "history", _) => (Operation::PinHistory, &["from"]),
-        ("GET", "status", _) => (Operation::Status, &["links"]),
+        ("GET", "status", _) => (Operation::Status, &["links", "disks"]),
         ("GET", "lost", _) => (Operation::ListLost, &["after"]),
         ("POST", "lost/give-up", _) => (Operation::Change(Change::GiveUpLostWrites), &[]),
         ("POST", "keys", _) => (Operation::Keys(KeyOperation::Create), &[]),

@@ -220,6 +220,46 @@ async fn waiting_for_all_to_be_up_does_not_overlook_a_disk_that_has_just_gone() 
 }
 
 #[tokio::test]
+async fn a_wait_through_endpoints_overlooks_neither_files_nor_a_drive_that_have_just_gone() {
+    let mut still = Still::new(1).await;
+    let cluster = &mut still.cluster;
+    let wait = |limit| {
+        let arguments = format!("status --wait-up {limit} --endpoints {}", cluster.endpoint(0));
+        let mut command = shardwright(&arguments);
+        command.arg("--cluster").arg(cluster.site.path("cluster.json"));
+        command
+    };
+    let (mut patient, mut brief) = (wait(""), wait("--timeout 1"));
+    let drive = cluster.drive(0, 0);
+    succeeds(&mut patient).await;
+    let away = unmount(&drive);
+    fails(&mut brief).await;
+
+    cluster.kill(&[0]);
+    fs::remove_dir_all(&drive).unwrap();
+    fs::rename(away, &drive).unwrap();
+    cluster.start(&[0]);
+    succeeds(&mut patient).await;
+    files::segments(&drive).into_iter().for_each(|segment| drop(fs::remove_file(segment)));
+    fails(&mut brief).await;
+}
+
+#[tokio::test]
+async fn no_server_may_stop_until_a_drive_that_has_just_gone_has_been_made_up_for() {
+    let still = Still::new(3).await;
+    let cluster = &still.cluster;
+    let listing = cluster.site.path("cluster.json");
+    succeeds(shardwright("status --wait-up --cluster").arg(&listing)).await;
+    let on_flash = || files::segments(&cluster.data_dir(0).join("shares"));
+    let before = on_flash();
+    unmount(&cluster.drive(0, 0));
+    let mut may_stop = tokio::process::Command::from(shardwright("may-stop --server 1 --cluster"));
+    let answer = may_stop.arg(&listing).output().await.unwrap();
+    let has_repaired = || on_flash().iter().any(|segment| !before.contains(segment));
+    assert!(!answer.status.success() || has_repaired(), "{answer:?}");
+}
+
+#[tokio::test]
 async fn a_drive_that_a_deployed_configuration_lacks_counts_as_absent_until_it_is_removed() {
     let mut still = Still::new(1).await;
     let (drive, config) = (still.cluster.drive(0, 0), still.cluster.config(0).to_owned());

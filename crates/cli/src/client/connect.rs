@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use shardwright_client::{Client, ClusterFile, ClusterNode, Config, Links, Retries, Status, Trust};
 
-use super::fetch_status::{fetch_checked_status, fetch_status};
+use super::fetch_status::{fetch_checked_status, fetch_confirmed_status, fetch_status};
 use super::machines::hold_against;
 use crate::files::load_cluster_file;
 
@@ -86,6 +86,14 @@ impl Connect {
     pub async fn checked_status(&self, links: Links) -> Result<Status> {
         let (endpoints, config) = self.resolve()?;
         let mut status = fetch_checked_status(&endpoints, &config, links).await?;
+        hold_against(&mut status, &self.listed()?);
+        Ok(status)
+    }
+
+    /// The same, once each server has also looked at its disks again. Only this is safe to act on.
+    pub async fn confirmed_status(&self, links: Links) -> Result<Status> {
+        let (endpoints, config) = self.resolve()?;
+        let mut status = fetch_confirmed_status(&endpoints, &config, links).await?;
         hold_against(&mut status, &self.listed()?);
         Ok(status)
     }

@@ -15,6 +15,7 @@ use tokio::time::timeout;
 /// A healthy server waits only briefly for other sets, so it answers well within this time.
 const TIMEOUT: Duration = Duration::from_secs(3);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+const CONFIRM_TIMEOUT: Duration = Duration::from_secs(20);
 const STAGGER: Duration = Duration::from_millis(100);
 /// This many of the first servers are asked, since voters know the most, and then as many others at
 /// random.
@@ -37,6 +38,26 @@ pub async fn fetch_checked_status(
     }
     let client = Client::single(endpoint, &config.clone().with_timeout(CHECK_TIMEOUT))?;
     client.checked_status(links).await.context("the links between sets could not be tried")
+}
+
+/// The same, but before that each server has looked at its disks again.
+pub async fn fetch_confirmed_status(
+    endpoints: &[String],
+    config: &Config,
+    links: Links,
+) -> Result<Status> {
+    let (endpoint, status) = first_status(endpoints, config).await?;
+    if status.sets.is_empty() || status.problem.is_some() {
+        return Ok(status);
+    }
+    let client = Client::single(endpoint, &config.clone().with_timeout(CONFIRM_TIMEOUT))?;
+    match client.confirmed_status(links).await {
+        // During an upgrade, the program may be newer than the server that runs.
+        Err(error) if error.status().is_some_and(|it| it == 501) => {
+            fetch_checked_status(endpoints, config, links).await
+        }
+        status => status.context("the servers' disks and links could not be tried"),
+    }
 }
 
 async fn first_status<'a>(endpoints: &'a [String], config: &Config) -> Result<(&'a str, Status)> {

@@ -4,8 +4,8 @@
 //! being replaced is up until its successor starts, which may be at any moment. Both count as
 //! failures, for every command that tells an operator what is safe.
 
-use shardwright_client::{ClusterNode, NodeState, NodeStatus, Phase, SetStatus, Status};
-use shardwright_core::policy::domains;
+use shardwright_client::{ClusterNode, NodeState, NodeStatus, SetStatus, Status};
+use shardwright_core::policy::faults::count_as_failures;
 
 /// Corrects a status for the `listed` servers that it lacks, or for which it has another machine.
 pub fn hold_against(status: &mut Status, listed: &[ClusterNode]) {
@@ -18,27 +18,15 @@ pub fn hold_against(status: &mut Status, listed: &[ClusterNode]) {
             add_unstarted(status, set);
         }
     }
-    for named in listed {
-        let node = status.nodes.iter_mut().find(|node| node.id == named.id);
-        let Some(node) = node.filter(|node| is_another_machine(node, named)) else { continue };
-        let set = status.sets.iter_mut().find(|set| set.id == node.set);
-        if let Some(set) = set.filter(|_| node.state == NodeState::Up) {
-            set.spare_failures -= 1;
-        }
-        node.state = NodeState::Recovering;
-        node.cut_off_from.clear();
-        node.fault = Some(match Some(node.cert_version) < named.cert_version {
-            true => "its replacement has not started".to_owned(),
-            false => "it has been replaced since this cluster.json was written".to_owned(),
-        });
-    }
     status.sets.sort_by_key(|set| set.id);
     status.nodes.sort_by_key(|node| node.id);
-    let sets = status.sets.iter().filter(|set| set.phase != Phase::Removed);
-    let servers = status.nodes.chunk_by(|a, b| a.set == b.set);
-    let sets: Vec<_> = sets.map(|set| set.spare_failures).zip(servers).collect();
-    status.spare_failures = sets.iter().map(|set| set.0).fold(status.spare_failures, i16::min);
-    status.tolerance = domains::tolerance(&sets);
+    count_as_failures(status, |node| {
+        let named = listed.iter().find(|it| it.id == node.id && is_another_machine(node, it))?;
+        Some(match Some(node.cert_version) < named.cert_version {
+            true => "its replacement has not started",
+            false => "it has been replaced since this cluster.json was written",
+        })
+    });
 }
 
 /// Whether the machine that runs as this server is not the one that `cluster.json` names.

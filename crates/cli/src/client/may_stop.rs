@@ -34,7 +34,7 @@ pub struct MayStop {
 
 impl MayStop {
     pub async fn run(self) -> Result<()> {
-        let status = self.connect.checked_status(Links::All).await?;
+        let status = self.connect.confirmed_status(Links::All).await?;
         let verdict = judge(&status, &self.targets(&status)?)?;
         Ok(writeln!(io::stdout(), "{verdict}")?)
     }

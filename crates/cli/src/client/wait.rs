@@ -15,7 +15,7 @@ use super::units::bytes;
 use crate::progress::bar;
 
 const POLL_PAUSE: Duration = Duration::from_millis(100);
-const HEALTH_TIMEOUT: Duration = Duration::from_secs(4);
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(3);
 const REQUESTS_AT_ONCE: usize = 64;
 /// More servers than this are counted instead of named.
 const NAMED: usize = 8;
@@ -35,8 +35,8 @@ pub async fn until(goal: Goal, limit: Duration, connect: &Connect) -> Result<Sta
     let mut healthy = BTreeSet::new();
     loop {
         let mut status = connect.status().await;
-        if status.as_ref().is_ok_and(|it| it.sets.len() > 1 && obstacle(goal, it).is_none()) {
-            status = connect.checked_status(Links::Main).await;
+        if status.as_ref().is_ok_and(|it| obstacle(goal, it).is_none()) {
+            status = connect.confirmed_status(Links::Main).await;
         }
         let obstacle = match status {
             Ok(status) => {
@@ -59,8 +59,8 @@ pub async fn until(goal: Goal, limit: Duration, connect: &Connect) -> Result<Sta
     }
 }
 
-/// Asks each server for its health, unless it is among the `healthy` already. The status comes from
-/// pings, so it still has a machine as up that lost its power, or a drive, a second ago.
+/// Asks each server for its health, unless it is among the `healthy` already. The status does
+/// not show whether clients can reach a server.
 async fn unhealthy(
     status: &Status,
     listed: &[ClusterNode],
@@ -70,9 +70,7 @@ async fn unhealthy(
     let config = &config.clone().with_timeout(HEALTH_TIMEOUT);
     let is_member = |id| status.nodes.iter().any(|node| node.id == id);
     let unasked = listed.iter().filter(|node| is_member(node.id) && !healthy.contains(&node.id));
-    let ask = async |node: &ClusterNode| {
-        Client::single(&node.endpoint, config)?.health_with_disks().await
-    };
+    let ask = async |node: &ClusterNode| Client::single(&node.endpoint, config)?.health().await;
     let answers = stream::iter(unasked).map(async |node| (node.id, ask(node).await));
     let answers: Vec<_> = answers.buffered(REQUESTS_AT_ONCE).collect().await;
     healthy.extend(answers.iter().filter(|(_, answer)| answer.is_ok()).map(|(id, _)| id));

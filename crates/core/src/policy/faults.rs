@@ -48,6 +48,26 @@ pub fn blame_links_between_sets(status: &mut Status, broken: &BTreeSet<(u16, u16
         let is_short = set.lost_packs > 0 || set.unreachable_packs > 0;
         set.spare_failures += if is_short { gained.min(0) } else { gained };
     }
+    sum_up(status);
+}
+
+/// Counts as a failure each server for which `fault` gives a reason.
+pub fn count_as_failures(status: &mut Status, fault: impl Fn(&NodeStatus) -> Option<&'static str>) {
+    for node in &mut status.nodes {
+        let Some(fault) = fault(node) else { continue };
+        let set = status.sets.iter_mut().find(|set| set.id == node.set);
+        if let Some(set) = set.filter(|_| node.state == NodeState::Up) {
+            set.spare_failures -= 1;
+        }
+        node.state = NodeState::Recovering;
+        node.cut_off_from.clear();
+        node.fault = Some(fault.to_owned());
+    }
+    sum_up(status);
+}
+
+/// Works out what the cluster can spare from what its sets can.
+fn sum_up(status: &mut Status) {
     let sets = status.sets.iter().filter(|set| set.phase != Phase::Removed);
     let servers = status.nodes.chunk_by(|a, b| a.set == b.set);
     let sets: Vec<_> = sets.map(|set| set.spare_failures).zip(servers).collect();

@@ -18,6 +18,7 @@
 //! - [`sparse`] tells the compactor which packs to rewrite.
 
 mod announce;
+pub(crate) mod confirm;
 mod copies;
 mod drive;
 mod drives;
@@ -81,7 +82,6 @@ const READ_THREADS: usize = 32;
 
 /// The cluster counts as quiet after this long without a write.
 const QUIET: Duration = Duration::from_secs(2);
-const CONFIRM_POLL: Duration = Duration::from_millis(50);
 const LOADING_POLL: Duration = Duration::from_millis(20);
 
 pub(crate) struct Holder {
@@ -112,6 +112,8 @@ pub(crate) struct Holder {
     taken_bytes: AtomicU64,
     repaired_bytes: AtomicU64,
     damaged_shares: AtomicU64,
+    /// Held while the files of shares are listed for an operator.
+    listing: tokio::sync::Mutex<()>,
 }
 
 impl Holder {
@@ -153,6 +155,7 @@ impl Holder {
             taken_bytes: AtomicU64::new(0),
             repaired_bytes: AtomicU64::new(0),
             damaged_shares: AtomicU64::new(0),
+            listing: Default::default(),
         })
     }
 
@@ -399,18 +402,6 @@ impl Holder {
             || !self.label.is_there()
             || self.label.is_unrecorded()
             || !self.accused.is_empty()
-    }
-
-    /// Waits until the label of each disk has been looked for again, and returns whether the server is
-    /// then `up`. Anybody may ask, so this causes no I/O of its own.
-    pub(crate) async fn confirm_disks(&self) -> bool {
-        let asked = self.env().now();
-        while self.label.looked_at() < asked
-            || self.shares.drives().iter().any(|drive| *drive.found_at.lock() < asked)
-        {
-            self.env().sleep(CONFIRM_POLL).await;
-        }
-        !self.is_recovering(&self.planner.lock())
     }
 
     fn repair_level(&self) -> Level {

@@ -6,16 +6,18 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use shardwright_api::{BucketUsage, Links, NodeState, NodeStatus, Phase, SetStatus, Status, Tally};
-use shardwright_core::model::ids::SetId;
+use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_core::policy::{domains, faults};
 use shardwright_core::state::query::AllUsage;
 use shardwright_env::Lane;
 use shardwright_erasure::Shape;
+use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Reply, Request, SetReport};
 use shardwright_runtime::set_report;
 
 use super::status;
 use super::window::WINDOW;
+use crate::holder::confirm;
 use crate::links::{self, Broken};
 use crate::server::Server;
 
@@ -50,6 +52,30 @@ pub(crate) async fn checked_survey(server: &Server, links: Links) -> Status {
     // That may have taken seconds.
     let mut status = gather(server).await;
     faults::blame_links_between_sets(&mut status, &broken);
+    status
+}
+
+/// The same, once each server has looked at its disks again. Pings alone vouch for a server that
+/// has died, or lost a drive, a second ago.
+pub(crate) async fn confirmed_survey(server: &Server, links: Links) -> Status {
+    let Context { env, peers, .. } = &*server.context;
+    let may_count = async |node: &NodeStatus| {
+        let id = ServerId(node.id);
+        // If it is silent for that long, the pings show whether it or only the link has failed.
+        if !links::answers_on(&server.context, id, Lane::Read).await {
+            return Some(node.id);
+        }
+        let reply = env.timeout(confirm::LIMIT, peers.call(id, Lane::Read, Request::ConfirmDisks));
+        matches!(reply.await, Some(Reply::ConfirmDisks(true))).then_some(node.id)
+    };
+    let before = gather(server).await.nodes;
+    let well = before.iter().filter(|node| faults::is_well(node));
+    let counted = BTreeSet::from_iter(join_all(well.map(may_count)).await.into_iter().flatten());
+    let mut status = checked_survey(server, links).await;
+    faults::count_as_failures(&mut status, |node| {
+        let is_in_doubt = faults::is_well(node) && !counted.contains(&node.id);
+        is_in_doubt.then_some("it has not confirmed that it has all its shares")
+    });
     status
 }
 

@@ -86,6 +86,12 @@ impl ShareStore {
         })
     }
 
+    /// Lists the next few directories, as the beginning of a round does.
+    pub fn look_for_files(&self) -> Result<()> {
+        let listed = &mut self.rechecker.lock().listed;
+        self.unless_failed(|| self.discover(listed))
+    }
+
     /// Unpins the damaged segments that were kept in case they contained unlisted layers. Call this
     /// only when the server holds every share that it should. No I/O.
     pub fn release_damaged(&self) {

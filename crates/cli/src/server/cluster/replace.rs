@@ -20,7 +20,7 @@ use super::https;
 use super::layout::Layout;
 use super::roster::RosterLock;
 use super::terminal::say;
-use crate::client::fetch_status::fetch_checked_status;
+use crate::client::fetch_status::fetch_confirmed_status;
 use crate::client::machines::{hold_against, is_another_machine};
 use crate::server::config::Config;
 
@@ -123,7 +123,7 @@ async fn ensure_spared(
     let mut asked = listed.to_vec();
     asked.sort_by_key(|node| node.set != set);
     let endpoints: Vec<_> = asked.into_iter().map(|node| node.endpoint).collect();
-    let mut status = match fetch_checked_status(&endpoints, config, Links::Main).await {
+    let mut status = match fetch_confirmed_status(&endpoints, config, Links::Main).await {
         Ok(status) => status,
         Err(_) if !answers => return Ok(()),
         Err(error) => return Err(error.context(format!("server {id} still runs"))),

@@ -282,6 +282,8 @@ pub enum Request {
     CheckLinks(LinkCheck),
     /// The same, for each server of the receiver's set.
     CheckSetLinks(LinkCheck),
+    /// Is the receiver still `up` once it has looked at its disks again?
+    ConfirmDisks,
 }
 
 /// Which links to try.
@@ -376,6 +378,7 @@ impl Request {
                 | Request::Watch(_)
                 | Request::Echo
                 | Request::CheckSetLinks(_)
+                | Request::ConfirmDisks
         )
     }
 }
@@ -452,6 +455,7 @@ pub enum Reply {
     Echo,
     /// For each server that has tried its links, those that did not answer it.
     Silent(BTreeMap<ServerId, Vec<ServerId>>),
+    ConfirmDisks(bool),
 }
 
 impl Envelope {
