@@ -117,6 +117,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [Retiring a drive destroyed the shares that another disk reached through a mount](bug-bind-mount-between-drives.md)
 - [A drive took shares again while it was being marked `retired`](bug-refilled-while-marked-retired.md)
 - [A cluster that started on old data directories deleted the newer shares on its drives](bug-old-data-directories-empty-drives.md)
+- [Old data directories freed volumes on drives that had taken no share since the backup](bug-old-history-compacts-quiet-drives.md)
 - [A cluster that was restored around its `shares/` deleted the newer shares there](bug-restored-around-shares.md)
 - [A second set deleted the newer shares if the old history had overtaken its notes](bug-second-set-missed-old-history.md)
 - [A drive of another history gave up the shares that had been copied off it](bug-doubted-drive-loses-copied-shares.md)
@@ -126,6 +127,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [`drive remove` accepted a drive that was in use](bug-working-drive-removed.md)
 - [`drive remove` accepted an empty drive that then took shares](bug-removed-drive-took-shares.md)
 - [A file that was being put back was taken for an older copy, and destroyed](bug-slow-restore-undone.md)
+- [The manifest of an empty index was overwritten with that of another mount](bug-empty-manifest-overwritten.md)
 - [A replaced file that could not be copied at once was closed](bug-failed-rescue-closes-file.md)
 - [A file that was replaced on a full disk was lost with the process](bug-no-room-to-rescue.md)
 - [A server ended its own process while that had the only copy of a file](bug-ended-with-unsaved-file.md)
@@ -185,6 +187,9 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [Writes were acknowledged beneath the mount points just after the disks were unmounted](bug-writes-after-unmount.md)
 - [A drive was retired into the mount point of a disk that was late](bug-retired-into-mount-point.md)
 - [Volumes were written to an old copy of a drive, beneath its mount point](bug-old-copy-of-drive-takes-volumes.md)
+- [An old copy of a drive was retired in place of the real one](bug-old-copy-of-drive-retired.md)
+- [A former drive beneath a mount point passed for its successor](bug-former-drive-shows-again.md)
+- [The original of a `shares/` that was moved under a running server passed for the copy](bug-shares-moved-while-running.md)
 - [A label that was left beneath a mount point vouched for a late disk](bug-stale-label.md)
 - [One miscoded share gave wrong bytes, and a copy made them permanent](bug-miscoded-share.md)
 - [The search around miscoded shares could accept wrong bytes](bug-search-matches-by-chance.md)

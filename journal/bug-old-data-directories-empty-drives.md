@@ -16,6 +16,8 @@ We did not halt the voters. A wrong verdict now costs only space.
 
 **Cost.** A new note on each drive; a drive that has none is trusted. Two syncs a second on a drive that is being written to. After a start, a drive is pruned only once its server has seen a state that continues the note, and its index is walked twice.
 
+The note is now [also saved on a drive that takes no shares](bug-old-history-compacts-quiet-drives.md).
+
 **Tests.** `a_cluster_that_starts_on_old_data_directories_frees_nothing_on_its_drives` and `a_note_is_lacked_by_every_other_history_until_it_is_given_up`.
 
 **Tried against it.** No drive in two sets was wrongly doubted after a restart of all servers, the loss of a data directory, a remount, or `cluster recover`.

@@ -20,7 +20,7 @@ Dropping a layer changes only the index. Its bytes go when its segment does.
 | A miscoded layer is dropped | `shares/correct.rs` | Its replacement has just been synced, and was coded here from a pack that matched its checksum. The wrong bytes stay in use until then. |
 | An open segment is truncated | `shares/writer.rs` | It is cut through the writer's descriptor, after the last batch that was synced. |
 | A footer is added at a start | `shares/recover.rs` | The scan reached the end, the file is unchanged and was not copied there, and [no other store has the directory](bug-one-directory-two-stores.md). |
-| A drive is called `retired` | `node/src/holder/migrate.rs` | Every file on it has been read, and every share moved by the rule for copies. It [was the index](bug-retired-with-unread-files.md). |
+| A drive is called `retired` | `node/src/holder/migrate.rs` | It is [no old copy](bug-old-copy-of-drive-retired.md), every file on it has been read, and every share moved by the rule for copies. It [was the index](bug-retired-with-unread-files.md). |
 | `drive remove` lets a drive go | `cli/src/server/drives.rs` | It is retired or does not work, or it has no segment [once its server has closed it](bug-removed-drive-took-shares.md). |
 | Hints, markers and test files are removed or cut | `shares/hints.rs`, `scrub.rs`, `recover.rs`, `health.rs`, `store/src/drive.rs` | None is needed: they are never the only record. The count of appends is renamed only upwards. |
 | The label of `shares/` is renamed | `node/src/holder/label.rs` | It is the newest by a current state. Its new name is durable before the state [outdates the old one](bug-used-mount-points.md). |

@@ -3,6 +3,7 @@
 //! Most tests end on the fault bound. As soon as the server that lost a drive says that it is up,
 //! F others are killed, so that every value needs that server's share.
 
+mod beneath;
 mod copies;
 mod failures;
 mod mounts;

@@ -4,14 +4,14 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use shardwright_client::DriveState::{Failed, Retired, Up};
 use shardwright_client::Status;
 use tokio::time::{sleep, timeout};
 
 use super::still::Still;
 use super::{DRIVES, SERVERS, Scene, VICTIM, formatted, mount, states_of, unmount};
-use crate::harness::{KIB, MIB, Shim, Values, eventually, files, succeeds};
+use crate::harness::{BUCKET, KIB, MIB, Shim, Values, eventually, files, succeeds};
 
 fn swap(one: &Path, other: &Path) {
     let [one_away, other_away] = [one, other].map(unmount);
@@ -191,6 +191,38 @@ async fn a_cluster_that_starts_on_old_data_directories_frees_nothing_on_its_driv
     still.cluster.start(&[0]);
     still.check_after_restart().await;
     assert!(problem.is_some_and(|it| it.contains("data directories are probably old")));
+}
+
+/// The old history would compact the volumes, and free them.
+#[tokio::test]
+async fn a_drive_knows_an_old_data_directory_although_it_has_taken_no_share_since() {
+    let mut still = Still::new(1).await;
+    let cluster = &mut still.cluster;
+    cluster.kill(&[0]);
+    cluster.back_up(0);
+    cluster.start(&[0]);
+    cluster.recovered().await;
+    cluster.client().put(BUCKET, "empty", "").await.unwrap();
+    cluster.kill(&[0]);
+    let note = cluster.drive(0, 0).join("history");
+    let before = fs::read(&note).unwrap();
+    cluster.start(&[0]);
+    let has_left = async |old: &[u8]| {
+        Some(fs::read(&note)?).filter(|new| new != old).context("the note is as it was")
+    };
+    let started = eventually("the drive to note the start", async || has_left(&before).await).await;
+    cluster.client().delete(BUCKET, "empty").await.unwrap();
+    eventually("the drive to note a later write", async || has_left(&started).await).await;
+
+    cluster.kill(&[0]);
+    files::remove(cluster.data_dir(0).to_owned());
+    fs::rename(cluster.backup_dir(0), cluster.data_dir(0)).unwrap();
+    cluster.start(&[0]);
+    let tells = |status: &Status| {
+        let mut problems = status.nodes.iter().flat_map(|it| &it.drives).flat_map(|it| &it.problem);
+        problems.any(|it| it.contains("data directories are probably old"))
+    };
+    cluster.until(0, "the problem", tells).await;
 }
 
 /// The copies would take the place of the drive's, and go with the old directory.

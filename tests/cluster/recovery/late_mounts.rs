@@ -160,6 +160,30 @@ async fn new_values_avoid_the_originals_of_shares_that_have_moved_to_new_disks()
     write_beside_the_originals_of_moved_directories("shares").await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_values_avoid_the_originals_of_shares_that_were_moved_while_their_servers_ran() {
+    let mut cluster = Cluster::uncached(3).await;
+    cluster.settled().await;
+    let all = cluster.all();
+    cluster.pause(&all);
+    let disks = Vec::from_iter(all.iter().map(|&id| Unmounted::copied(&cluster, id, "shares")));
+    disks.iter().for_each(Unmounted::toggle);
+    let notes = Vec::from_iter(all.iter().map(|&id| cluster.data_dir(id).join("labelled")));
+    let noted = |id: usize| fs::read(&notes[id]).unwrap();
+    let before = Vec::from_iter(all.iter().map(|&id| noted(id)));
+    cluster.resume(&all);
+    eventually("the originals to be outdated", async || {
+        all.iter().all(|&id| noted(id) != before[id]).then_some(()).context("they are not")
+    })
+    .await;
+
+    cluster.kill(&all);
+    disks.iter().for_each(Unmounted::toggle);
+    cluster.start(&all);
+    cluster.until(0, "the set to close", is_closed).await;
+    assert_refuses_values(&cluster, 0).await;
+}
+
 /// The voters beneath the mount points have old states too, in which their labels are the newest.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn voters_on_the_originals_of_their_data_directories_lose_no_values_while_they_catch_up() {

@@ -16,6 +16,9 @@ use super::config::Config;
 use super::data_dir::OpenDisks;
 use super::used_drives::UsedDrives;
 
+const DISPLACED: &str = "a retired drive is in the place of the one that was in use: mount that, or \
+                         run `shardwright drive remove` if it is dead";
+
 pub(super) struct ConfiguredDrives {
     file: PathBuf,
     reading: Mutex<Reading>,
@@ -61,7 +64,7 @@ impl ConfiguredDrives {
         let is_listed =
             || Config::load(&self.file).is_ok_and(|it| it.drives.contains(&path.into()));
         match drive::read_label(disk, self.owner)? {
-            Some(label) if label.is_retired => self.used.forget(Path::new(path)),
+            Some(label) if label.is_retired => self.used.forget_drive(label.id),
             Some(label) if !self.used.has(label.id, path) && is_listed() => {
                 self.used.remember(label.id, path)
             }
@@ -104,6 +107,13 @@ impl Drives for ConfiguredDrives {
 
     fn open(&self, path: &str) -> io::Result<Arc<dyn Disk>> {
         let disk: Arc<dyn Disk> = Arc::new(OsDisk::open_drive(Path::new(path))?);
+        // If the path were called retired, the drive that belongs there would be destroyed.
+        if let Ok(Some(label)) = drive::read_label(&*disk, self.owner)
+            && label.is_retired
+            && self.used.last_at(Path::new(path)).is_some_and(|id| id != label.id)
+        {
+            return Err(io::Error::other(DISPLACED));
+        }
         self.disks.add(&disk);
         // A full data directory is no reason to do without the drive.
         if let Err(error) = self.record(path, &*disk) {

@@ -99,14 +99,18 @@ pub fn run(command: Command) -> Result<()> {
     let (shown, id) = (path.display(), config.id);
     let listed = || place.with_context(|| format!("{shown} is not a drive of server {id}"));
     let mut as_written = Config::read(&target.config)?;
+    let used = UsedDrives::of(&config);
+    let recorded = || used.paths().into_iter().find(|it| real(it) == real(&path));
 
     match &command {
         Command::Add { mounts, .. } => {
             mounts.check(&config, &path)?;
             check_separate(&config, &path)?;
+            let replaced = recorded().and_then(|it| absent_drive(&config, &path, &it));
             if !accept_outdated(&config, &path)? {
                 label(&config, &path)?;
             }
+            replaced.into_iter().for_each(|replaced| used.outdate(replaced));
             if place.is_none() {
                 as_written.drives.push(path.clone());
                 save_list(&target.config, &as_written)?;
@@ -129,8 +133,7 @@ pub fn run(command: Command) -> Result<()> {
             println!("Server {id} is to empty {shown}. Wait until `status` shows it as retired.");
         }
         Command::Remove(_) => {
-            let used = UsedDrives::of(&config);
-            let recorded = used.paths().into_iter().find(|it| real(it) == real(&path));
+            let recorded = recorded();
             if place.is_some() || recorded.is_none() {
                 as_written.drives.remove(listed()?);
             }
@@ -144,11 +147,23 @@ pub fn run(command: Command) -> Result<()> {
                 save_list(&target.config, &before)?;
                 return Err(error);
             }
-            recorded.iter().try_for_each(|path| used.forget(path))?;
+            if let Some(recorded) = recorded {
+                absent_drive(&config, &path, &recorded).into_iter().for_each(|id| used.outdate(id));
+                used.forget(&recorded)?;
+            }
             println!("Removed {shown} from the configuration of server {id}.");
         }
     }
     Ok(())
+}
+
+/// The id of the drive that was last used at `recorded`, unless it is at `path` or at a listed one. It
+/// may be beneath a mount point, and show again.
+fn absent_drive(config: &Config, path: &Path, recorded: &Path) -> Option<u64> {
+    let (id, owner) = (UsedDrives::of(config).last_at(recorded)?, config.identity().ok()?.owner());
+    let id_at = move |it: &Path| Some(drive::read_label(&OsDisk::peek(it).ok()?, owner).ok()??.id);
+    let mut paths = [path].into_iter().chain(config.drives.iter().map(PathBuf::as_path));
+    paths.all(|it| look_at(it, id_at).flatten() != Some(id)).then_some(id)
 }
 
 /// What is at the path of a drive that is to be removed.

@@ -8,7 +8,8 @@
 //! and `drive remove` need no lock, and a drive that is mounted elsewhere keeps its record.
 //!
 //! A copy of a drive has its label, and may lie beneath its mount point. So a drive also has a number,
-//! which is raised whenever it is opened: first on the drive, and then in a second file here.
+//! which is raised whenever it is opened: first on the drive, and then in a second file here. A drive
+//! that has been replaced may lie there too, so its number here is raised beyond its own.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -53,10 +54,27 @@ impl UsedDrives {
         records.try_for_each(|(file, _)| files::remove(&file))
     }
 
+    pub fn forget_drive(&self, id: u64) -> Result<()> {
+        files::remove(&self.file(id))
+    }
+
+    /// The id of the drive that was last used at a path.
+    pub fn last_at(&self, path: &Path) -> Option<u64> {
+        let (file, _) = self.records().into_iter().find(|(_, recorded)| recorded == path)?;
+        u64::from_str_radix(file.file_name()?.to_str()?.strip_prefix(PREFIX)?, 16).ok()
+    }
+
+    /// Outdates a drive that has been replaced or removed. A full data directory is no reason to refuse
+    /// either, so this may do nothing.
+    pub fn outdate(&self, id: u64) {
+        // A crash may have left its own number one ahead of the record.
+        let number = self.recorded_number(id).unwrap_or(0).saturating_add(2);
+        _ = files::write_private(&self.number_file(id), &number.to_string());
+    }
+
     /// Whether a later state of this drive has been used.
     pub fn is_outdated(&self, disk: &dyn Disk, owner: Owner, id: u64) -> bool {
-        let recorded = fs::read_to_string(self.number_file(id)).ok();
-        recorded.and_then(|text| text.parse().ok()) > Some(number_of(disk, owner))
+        self.recorded_number(id) > Some(number_of(disk, owner))
     }
 
     /// Outdates every other copy of a drive.
@@ -70,6 +88,10 @@ impl UsedDrives {
     pub fn accept(&self, disk: &dyn Disk, owner: Owner, id: u64) -> Result<()> {
         let recorded: u64 = files::read_text(&self.number_file(id))?.parse()?;
         Ok(note::save(disk, owner, NUMBER, &recorded.saturating_add(1))?)
+    }
+
+    fn recorded_number(&self, id: u64) -> Option<u64> {
+        fs::read_to_string(self.number_file(id)).ok()?.parse().ok()
     }
 
     fn number_file(&self, id: u64) -> PathBuf {

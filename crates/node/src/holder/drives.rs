@@ -45,8 +45,8 @@ const STEP_PAUSE: Duration = Duration::from_millis(1);
 const UPKEEP_DRIVES: usize = 8;
 const OMITTED: &str = "it was in use, but the configuration lacks it: run `shardwright drive add`, \
                        or `drive remove` if it is dead";
-const OUTDATED: &str = "it is an old copy of a drive, so it takes no shares: mount the real one, or run \
-                        `shardwright drive add` to go on with this";
+const OUTDATED: &str = "it is an old copy of a drive, or has been replaced, so it takes no shares and is \
+                        not retired: mount the real one, or run `shardwright drive add` to go on with this";
 const LET_GO: &str = "it is empty, and no longer in the configuration";
 
 /// The state of each configured path.
@@ -336,7 +336,13 @@ async fn watch_label(bay: &Bay<'_>, drive: &Arc<Drive>) -> String {
 async fn write(holder: &Holder, drive: &Arc<Drive>) -> StoreError {
     let mut noter = history::Noter::default();
     loop {
-        drive.queue.arrived.notified().await;
+        tokio::select! {
+            biased;
+            () = drive.queue.arrived.notified() => {}
+            () = holder.env().tick(POLL) => if !noter.is_behind(holder, drive) {
+                continue;
+            }
+        }
         if drive.is_vacated.load(Ordering::Relaxed) {
             holder.refuse_waiting(drive);
             continue;

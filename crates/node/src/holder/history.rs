@@ -2,8 +2,8 @@
 //!
 //! If the voters all start on old data directories, nothing in those shows it. They go on from an
 //! earlier state, to which every newer volume is an orphan, although the right directories may yet be
-//! mounted. So a drive has a note of how far the history had got when it was written to. Nothing on it
-//! is pruned until a committed state is known to continue that.
+//! mounted. So a drive has a note of how far the history has got. Nothing on it is pruned until a
+//! committed state is known to continue that.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -25,6 +25,8 @@ use super::drive::Drive;
 pub(super) const NOTE: &str = "history";
 /// The note is written at most this often, unless the leader changes.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// It is written this often on a drive that takes no shares, for as long as the history grows.
+const QUIET_INTERVAL: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(20);
 const UNKNOWN: &str = "it has been used in a history that the cluster lacks, so nothing on it is \
     freed; the data directories are probably old ones, so stop all servers and put the right ones \
@@ -131,11 +133,31 @@ pub(super) async fn judge(holder: &Holder, drive: &Drive) -> bool {
     has_ended
 }
 
+/// Until the server has caught up, its state may be older than the note. And a note of a history that
+/// `shares/` shows to be an old one would put the drive in doubt once the right one is back.
+fn may_note(holder: &Holder, drive: &Drive) -> bool {
+    holder.caught_up.load(Ordering::Relaxed)
+        && drive.doubt.is_settled()
+        && holder.shares.history.is_settled()
+}
+
 /// Keeps a drive's note up to date, as part of its writer.
 #[derive(Default)]
 pub(super) struct Noter(Option<(Lineage, Moment)>);
 
 impl Noter {
+    /// Whether the note is due although no share has come. An old history would otherwise pass for the
+    /// right one, and free volumes that it has compacted.
+    pub(super) fn is_behind(&self, holder: &Holder, drive: &Drive) -> bool {
+        let latest = holder.planner.lock().set_view().lineage();
+        let is_stale = |(saved, at): &(Lineage, Moment)| {
+            saved.current() != latest.current()
+                || saved.last_index() < latest.last_index()
+                    && holder.env().since(*at) >= QUIET_INTERVAL
+        };
+        self.0.as_ref().is_none_or(is_stale) && may_note(holder, drive) && !drive.is_empty()
+    }
+
     /// Returns what must be done on the drive's thread before the next shares are written.
     pub(super) fn prepare(
         &mut self,
@@ -143,17 +165,12 @@ impl Noter {
         drive: &Arc<Drive>,
     ) -> impl FnOnce() -> Result<(), StoreError> + Send + use<> {
         let (env, owner, drive) = (holder.env(), holder.context.identity.owner(), drive.clone());
-        let is_current = holder.caught_up.load(Ordering::Relaxed);
+        let may_note = may_note(holder, &drive);
         let latest = holder.planner.lock().set_view().lineage();
         let is_fresh = self.0.as_ref().is_some_and(|(saved, at)| {
             saved.current() == latest.current() && env.since(*at) < SAVE_INTERVAL
         });
-        // Until the server has caught up, its state may be older than the note. And a note of a history
-        // that `shares/` shows to be an old one would put the drive in doubt once the right one is back.
-        let is_due = !is_fresh
-            && drive.doubt.is_settled()
-            && holder.shares.history.is_settled()
-            && is_current;
+        let is_due = !is_fresh && may_note;
         if is_due {
             self.0 = Some((latest.clone(), env.now()));
         }

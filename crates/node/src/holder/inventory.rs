@@ -24,7 +24,8 @@ impl Holder {
             |it: &DriveStatus| matches!(it.state, DriveState::Opening | DriveState::Failed);
         Reply::Levels {
             incarnation: self.incarnation,
-            is_drive_missing: self.drive_statuses().iter().any(is_missing),
+            is_drive_missing: self.drive_statuses().iter().any(is_missing)
+                || self.shares.drives().iter().any(|drive| drive.is_outdated()),
             levels: packs.iter().map(|&pack| self.shares.level(pack)).collect(),
         }
     }

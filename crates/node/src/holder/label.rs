@@ -10,9 +10,9 @@
 //!
 //! A label that was written beneath a mount point stays there, and shows again when the disk is next
 //! late. So does one that was copied to a new disk. Therefore a label has a number, which is raised at
-//! each start, and one that is lower than the last counts as none. That number goes first into the
-//! label's name, then into a note, and last into [the replicated state](shardwright_core::model::labels).
-//! So a crash never outdates the current label.
+//! each start and when a copy takes its place, and one that is lower than the last counts as none. That
+//! number goes first into the label's name, then into a note, and last into
+//! [the replicated state](shardwright_core::model::labels). So a crash never outdates the current label.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -159,6 +159,12 @@ fn find(context: &Context, number: u64) -> Option<bool> {
     }
 }
 
+/// Something that a copy of a label does not have in common with it.
+fn fingerprint(context: &Context, number: u64) -> Option<u64> {
+    let (disk, path) = (&context.disk, path(context, number));
+    disk.birth(&path).ok()?.or_else(|| Some(disk.stamp(&path).ok()?.change))
+}
+
 fn create(context: &Context, number: u64) -> Result<(), StoreError> {
     let path = path(context, number);
     let created = context.disk.create_dir("shares").and_then(|()| context.disk.create(&path));
@@ -210,6 +216,7 @@ pub(super) fn start(holder: &Arc<Holder>, order: &Order) {
         number: holder.label.first_number,
         has_had_label: holder.label.is_there(),
         is_renewed: false,
+        fingerprint: None,
         missed_at: None,
     };
     keeper.follow_state();
@@ -226,6 +233,8 @@ struct Keeper {
     has_had_label: bool,
     /// Whether this run has given it its number.
     is_renewed: bool,
+    /// That of the label to which it gave that number.
+    fingerprint: Option<u64>,
     /// The Raft index at which the label was missed. An operator's word counts only after that.
     missed_at: Option<u64>,
 }
@@ -251,10 +260,10 @@ impl Keeper {
                     Some(false) => highest_number(context) > number,
                     None => false,
                 };
-                (is_there, is_new)
+                (is_there, is_new, fingerprint(context, number))
             };
             let began = context.env.now();
-            let (is_there, is_new) = on_disk(context, look).await;
+            let (is_there, is_new, found) = on_disk(context, look).await;
             if is_new {
                 return Err(Stop::Restart("the disk of shares/ has been mounted".into()));
             }
@@ -262,7 +271,9 @@ impl Keeper {
                 Some(true) if has_caught_up => {
                     label.is_there.store(true, Ordering::Relaxed);
                     self.missed_at = None;
-                    if !self.is_renewed {
+                    // A copy has been mounted over the original, which must not pass for it later.
+                    let is_copy = found.is_some() && found != self.fingerprint;
+                    if !self.is_renewed || is_copy {
                         self.renew(&set_view).await;
                     }
                 }
@@ -314,11 +325,15 @@ impl Keeper {
         let (old, new) = (self.number, set_view.applied.max(self.number + 1));
         let is_there = label.is_there();
         // A rename fails if the disk has just been unmounted, where a new file would go beneath it.
-        let write = move |context: &Context| match is_there {
-            true => context.disk.rename(&path(context, old), &path(context, new)).is_ok(),
-            false => create(context, new).is_ok(),
+        let write = move |context: &Context| {
+            let is_written = match is_there {
+                true => context.disk.rename(&path(context, old), &path(context, new)).is_ok(),
+                false => create(context, new).is_ok(),
+            };
+            is_written.then(|| fingerprint(context, new))
         };
-        if on_disk(context, write).await {
+        if let Some(written) = on_disk(context, write).await {
+            self.fingerprint = written;
             (self.number, self.has_had_label, self.missed_at) = (new, true, None);
             label.number.store(new, Ordering::Relaxed);
             self.is_renewed = on_disk(context, move |context| confirm(context, new)).await.is_ok();

@@ -32,8 +32,10 @@ pub(super) async fn retire(holder: &Holder, drive: &Arc<Drive>) -> Result<(), St
     let mut from = PackId::FIRST;
     loop {
         holder.env().tick(INTERVAL).await;
-        // The shares of another history would be pruned wherever they were moved to.
-        if !drive.is_retiring() || drive.is_writing() || !drive.doubt.is_settled() {
+        // The shares of another history would be pruned wherever they were moved to. And if an old
+        // copy were called retired, the real drive would be destroyed.
+        let must_stay = !drive.doubt.is_settled() || drive.is_outdated();
+        if !drive.is_retiring() || drive.is_writing() || must_stay {
             continue;
         }
         shares.expect_no_files();

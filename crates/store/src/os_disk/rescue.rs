@@ -54,6 +54,7 @@ pub fn rescue(
     // The Raft log ends with zeros, and before them with an empty frame that the next overwrites.
     let is_earlier = shared == their_len
         || shared < len
+            && path.extension() == Some("log".as_ref())
             && ends_with_zeros(&theirs, shared + HEADER_BYTES as u64..their_len)?
             && !ends_with_zeros(ours, shared + HEADER_BYTES as u64..len)?;
     if !is_unlinked && !is_earlier {

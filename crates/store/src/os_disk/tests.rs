@@ -96,6 +96,18 @@ fn what_is_synced_is_under_the_name_although_the_file_was_replaced() {
     assert_files(dir.path(), &[("file", "old, newer"), ("file.displaced-1", "something else")]);
 }
 
+/// The manifest of an empty index is such a file.
+#[test]
+fn a_file_in_another_mount_is_not_taken_for_an_earlier_state_because_it_ends_with_zeros() {
+    let (dir, disk, file) = with_file();
+    file.write_at(0, &[&[1; 100]]).unwrap();
+    let theirs = [&[2][..], &[0; 99]].concat();
+    fs::rename(dir.path().join("file"), dir.path().join("hidden")).unwrap();
+    replace(dir.path(), &theirs);
+    drop((disk, file));
+    assert_eq!(fs::read(dir.path().join("file")).unwrap(), theirs);
+}
+
 #[test]
 fn a_file_that_is_removed_while_it_is_written_fails_its_sync_and_is_saved_once() {
     let (dir, disk, file) = with_file();
