@@ -212,9 +212,12 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [The restore trusted the lines that a recovery had been in doubt about](bug-restore-trusts-doubtful-lines.md)
 - [The restore guessed from the copy what the mirror had done](bug-restore-guesses-from-copy.md)
 - [After a recovery from another history, the restore put older values over newer ones](bug-restore-after-a-better-disk.md)
-- [The restore can miss that two histories parted before the recovery](bug-restore-misses-an-early-parting.md) (open)
+- [The restore missed that two histories parted before the recovery](bug-restore-misses-an-early-parting.md)
+- [The restore can miss that the voters were resumed before the recovery](bug-restore-misses-a-resumed-source.md) (open)
 - [The restore took a lost write for an old one, if old disks had once had its value](bug-restore-repeated-value-on-old-disks.md)
 - [The restore passed over lost writes if its state had gone back too](bug-restore-trusts-old-state.md)
+- [The mirror destroyed lost writes if its state had gone back too](bug-mirror-trusts-old-state.md)
+- [An old state directory can still hide a lost write](bug-mirror-old-state-hides-a-write.md) (open)
 - [Starting over for one bucket gave up the copies of the others](bug-mirror-starts-over-for-one-bucket.md)
 - [A bucket that was given two copies got one](bug-mirror-drops-a-second-name.md)
 - [The restore brought back a key whose delete had been trimmed from the log](bug-restore-revives-deleted.md)

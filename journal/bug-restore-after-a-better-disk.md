@@ -6,7 +6,7 @@ The restore replaced the newer values of that disk with the copy's, and exited w
 **Cause.** It took the two histories to be one up to the first lost position. So a key that the cluster had last written at or before the copy's position seemed to be at least as new in the copy.
 
 **Fix.** It looks for signs that they parted earlier: the cluster has skipped the mirror's generation, or lacks a mark or a line from before the loss. It then makes no use of the copy's position.
-And it leaves a key alone whose last write the mirror would have copied, and has no note of. [One case gives no sign](bug-restore-misses-an-early-parting.md).
+And it leaves a key alone whose last write the mirror would have copied, and has no note of. One case gave no sign, so it now [asks for proof](bug-restore-misses-an-early-parting.md).
 
 **Cost.** After such a recovery the keys that differ are named, and an operator must choose.
 

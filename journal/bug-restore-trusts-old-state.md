@@ -6,8 +6,7 @@ The guide's next command would have deleted or overwritten the only copies of th
 **Cause.** The state said that the copy had nothing newer than the cluster, and the restore did not hold that against what it found there.
 
 **Fix.** The copy's value must be one that the log or the notes account for. If it is not, the key is named, and the restore fails.
-That still misses a lost write of a value that its key had had before. And the mirror itself cannot tell such a state from a current one, unless a sample differs.
-So the guide says to keep the state at the destination's site, and never to put an old one back.
+A lost write of a value that its key had had before shows by [the stages that the mirror notes](bug-mirror-trusts-old-state.md).
 
 **Cost.** The restore reads the earlier part of the log without a recovery too. If a store has ETags of its own, those keys are named as well.
 

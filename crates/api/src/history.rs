@@ -26,13 +26,24 @@ pub struct Mark {
 }
 
 /// A cluster's history, as of some moment during the request.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
     /// Its end.
     pub mark: Mark,
     /// Whether it continues from the mark that was given. That is not known if none was, or if
     /// hundreds of leaders have come and gone since, or for a pinned one thousands of readers.
     pub continues: Option<bool>,
+    /// The [epochs](Mark::epoch_name) that it has had, oldest first, as far as it remembers. If a mark
+    /// was given, the first is that which this history has at the mark's index.
+    #[serde(default)]
+    pub epochs: Vec<String>,
+}
+
+impl Mark {
+    /// Two histories that both have an epoch are the same up to its beginning.
+    pub fn epoch_name(&self) -> String {
+        format!("{:016x}", self.epoch)
+    }
 }
 
 impl fmt::Display for Mark {

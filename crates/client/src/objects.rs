@@ -3,6 +3,8 @@
 use bytes::Bytes;
 use hyper::Method;
 use shardwright_api::LEASE_HEADER;
+use time::OffsetDateTime;
+use time::format_description::well_known::Rfc2822;
 
 use crate::answer::Answer;
 use crate::request::{Effect, Request, Route};
@@ -54,6 +56,8 @@ pub struct Info {
     pub size: u64,
     /// Its media type.
     pub content_type: Option<String>,
+    /// When it was written, by the store's clock, in seconds since 1970.
+    pub modified_s: Option<i64>,
 }
 
 /// A value, or a range of it, in memory.
@@ -230,6 +234,9 @@ pub(crate) fn describe(answer: &Answer) -> Result<Info> {
         etag: answer.etag(),
         size: size.ok_or_else(|| Error::malformed("it does not give the value's size"))?,
         content_type: answer.header("content-type"),
+        modified_s: (answer.header::<String>("last-modified"))
+            .and_then(|date| OffsetDateTime::parse(&date, &Rfc2822).ok())
+            .map(OffsetDateTime::unix_timestamp),
     })
 }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use shardwright_client::{Client, Error, LogLine, LogQuery, Refusal};
+use shardwright_client::{Client, Error, LogLine, LogQuery, Position, Refusal};
 use tokio::time::sleep;
 use tracing::{info, warn};
 
@@ -41,6 +41,8 @@ pub struct Feed<'a> {
     /// True until the end of the log is first reached. The previous run may have copied these lines
     /// already.
     is_replaying: bool,
+    /// It goes on from earlier runs, and has not read their notes yet.
+    needs_ledger: bool,
     /// If the previous run crashed, the time after which its last writes can no longer take effect.
     crash_settles_at: Option<Instant>,
     /// It did, and no page of the log has been read since.
@@ -68,6 +70,7 @@ impl<'a> Feed<'a> {
             stores,
             source: stores.source.client()?,
             destination: Destination::new(&stores.destination, &mirror.shared.leases)?,
+            needs_ledger: progress.followed.is_some(),
             progress,
             is_replaying: true,
             crash_settles_at: mirror.state.late_writes_until(),
@@ -143,6 +146,11 @@ impl<'a> Feed<'a> {
             info!("starting from a listing");
             return self.begin_listing().await.map(|()| false);
         };
+        if self.needs_ledger {
+            let end = self.source.log_end().await.context("asking for the source's position")?;
+            self.open_ledger(end).await?;
+            self.needs_ledger = false;
+        }
         let asked_at_ms = now_ms();
         // The last line is read again, if it is still there, to see that this is the same history.
         let mut from = followed.max(1);
@@ -161,7 +169,8 @@ impl<'a> Feed<'a> {
                 lines => break lines.context("reading the source's log")?,
             }
         };
-        self.confirm().await?;
+        let new = &lines[lines.partition_point(|line| line.position <= followed)..];
+        self.mirror.shared.trail.note_lines(&self.source, new).await?;
         let is_at_end = lines.len() < PAGE_LINES;
         if from == followed {
             let known = self.progress.last_line.as_ref();
@@ -215,6 +224,7 @@ impl<'a> Feed<'a> {
     async fn begin_listing(&mut self) -> Result<()> {
         let end = self.source.log_end().await.context("asking for the source's position")?;
         self.confirm().await?;
+        self.open_ledger(end).await?;
         self.progress.followed = Some(end);
         self.progress.last_line = None;
         self.progress.listing = Some(Cursor::default());
@@ -225,6 +235,16 @@ impl<'a> Feed<'a> {
         drop(schedule);
         self.schedule(keys, None);
         Ok(())
+    }
+
+    /// Keeps a [ledger](crate::ledger) until the copy is complete up to a position.
+    async fn open_ledger(&self, until: Position) -> Result<()> {
+        let Mirror { state, schedule, shared, .. } = self.mirror;
+        let (known, done) = (state.known.lock().clone(), schedule.lock().done().clone());
+        match self.progress.followed {
+            Some(_) => shared.trail.open_ledger(&known, &done, until).await,
+            None => Ok(()),
+        }
     }
 
     /// Schedules the next page of the listing.

@@ -22,6 +22,14 @@ pub async fn confirm(source: &Client, mark: Option<Mark>) -> Result<Mark> {
     }
 }
 
+/// The epochs of the history that ends with `mark`. There are none if the source does not say, or has
+/// another history by now.
+pub async fn epochs_up_to(source: &Client, mark: Mark) -> Result<Vec<String>> {
+    let (mut epochs, last) = (answered(source.history(None).await)?.epochs, mark.epoch_name());
+    epochs.truncate(epochs.iter().position(|epoch| *epoch == last).map_or(0, |at| at + 1));
+    Ok(epochs)
+}
+
 /// What shows that the source has all that earlier runs have read.
 pub struct Proof {
     /// The mark, if the source's history continues from it and it covers all the progress.

@@ -16,12 +16,14 @@
 //! 4. `copier` brings one key up to date, through `destination`. `unanswered` looks out for late writes.
 //! 5. `state` keeps that progress in a file.
 //!
-//! `restore` copies in the other direction, after a disaster. `trail` keeps notes for it.
+//! `restore` copies in the other direction, after a disaster. `trail` keeps notes for it, and `ledger`
+//! holds the copy against those.
 
 mod copier;
 mod destination;
 mod feed;
 mod history;
+mod ledger;
 mod listing;
 mod restore;
 mod sample;

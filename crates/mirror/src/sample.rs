@@ -3,13 +3,16 @@
 //! A key that was last written within the progress has been copied. If the copy lacks it, then the
 //! destination has been replaced or emptied, or something else writes there.
 
+use std::sync::atomic::Ordering;
+
 use anyhow::{Context, Result};
 use shardwright_client::{Error, Listed, Position};
 
-use crate::copier::Copier;
+use crate::copier::{Copier, Shared};
+use crate::ledger::Stage;
 use crate::listing::Page;
 use crate::schedule::Key;
-use crate::state::{Cursor, Known, Progress};
+use crate::state::{Cursor, Known, Progress, now_ms};
 use crate::stores::Doubt;
 use crate::{Mirror, history};
 
@@ -65,7 +68,24 @@ pub async fn check_history(mirror: &Mirror, copier: &Copier) -> Result<()> {
         let mark = history::pin_copy(&copier.destination, destination_mark).await?;
         mirror.state.known.lock().destination_mark = mark;
     }
-    Ok(())
+    note_stage(mirror, copier).await
+}
+
+/// Notes how far the destination has got, so that a later run can tell which objects are newer.
+async fn note_stage(mirror: &Mirror, Copier { destination, .. }: &Copier) -> Result<()> {
+    let done = mirror.schedule.lock().done().clone();
+    let Shared { trail, leases, .. } = &*mirror.shared;
+    let (Some(complete), None) = (done.complete, done.listing) else { return Ok(()) };
+    if !trail.lacks_stage(complete).await {
+        return Ok(());
+    }
+    let mark = mirror.state.known.lock().destination_mark;
+    let position = match mark.is_some() && leases.are_offered() {
+        true => destination.ask(|| destination.client.history(mark)).await.ok(),
+        false => None,
+    };
+    let position = position.map(|history| history.mark.position);
+    trail.note_stage(Stage { complete, position, time_s: now_ms() / 1000 }).await
 }
 
 #[derive(Default)]
@@ -101,6 +121,9 @@ async fn check_page(mirror: &Mirror, copier: &Copier, cursor: &Cursor) -> Result
         mirror.shared.leases.are_offered()
             || originals.objects.iter().any(|it| it.etag.contains('-') == has_parts && is_kept(it))
     });
+    for (seen, keeps) in mirror.shared.keeps_etags.iter().zip(keeps_etags) {
+        seen.fetch_or(keeps, Ordering::Relaxed);
+    }
     let is_alike = |(etag, size): (&String, u64), copy: (&String, u64)| {
         size == copy.1 && (etag == copy.0 || !keeps_etags[usize::from(etag.contains('-'))])
     };

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shardwright_client::{ClusterIdentity, LogLine, Mark, Position};
 
+use crate::schedule::Key;
 use crate::unanswered::Unanswered;
 use crate::{LATE_WRITE_WINDOW, Totals};
 
@@ -115,6 +116,9 @@ pub struct Known {
     /// Where the copy is [sampled](crate::sample) next.
     #[serde(default)]
     pub sampled: Cursor,
+    /// A key whose copy was found not to be in the [ledger](crate::ledger). So this state may be old.
+    #[serde(default)]
+    pub unaccounted: Option<Key>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -192,7 +196,7 @@ impl StateFile {
         let dir = self.dir.clone();
         let written = tokio::task::spawn_blocking(move || {
             let _turn = turn;
-            write(&dir, &contents)
+            replace(&dir, NAME, &serde_json::to_vec_pretty(&contents)?)
         });
         written
             .await?
@@ -220,11 +224,12 @@ fn read(path: &Path) -> Result<Option<Contents>> {
     Ok(Some(contents))
 }
 
-fn write(dir: &Path, contents: &Contents) -> io::Result<()> {
-    let draft = dir.join(NAME).with_extension("new");
+/// Replaces a file, atomically and durably.
+pub fn replace(dir: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
+    let draft = dir.join(name).with_extension("new");
     let mut file = File::create(&draft)?;
-    file.write_all(&serde_json::to_vec_pretty(contents)?)?;
+    file.write_all(bytes)?;
     file.sync_all()?;
-    fs::rename(draft, dir.join(NAME))?;
+    fs::rename(draft, dir.join(name))?;
     File::open(dir)?.sync_all()
 }

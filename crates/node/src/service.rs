@@ -204,11 +204,11 @@ impl Service for Node {
 
     async fn pin_history(&self, author: Author, from: Option<Mark>) -> Result<History> {
         // The mark is taken first, so every history that has the pin has all that the mark covers.
-        let History { mark, continues } = self.history(from).await?;
+        let history @ History { mark, continues, .. } = self.history(from).await?;
         let (reader, pinned) = match from {
-            Some(_) if continues != Some(true) => return Ok(History { mark, continues }),
+            Some(_) if continues != Some(true) => return Ok(history),
             Some(from @ Mark { reader: Some(_), .. }) if from.position == mark.position => {
-                return Ok(History { mark: from, continues });
+                return Ok(History { mark: from, ..history });
             }
             Some(Mark { reader: Some(reader), index, .. }) => (reader, index),
             _ => (new_reader(author.id(), self.context.env.random()), 0),
@@ -216,10 +216,10 @@ impl Service for Node {
         let pin = Action::Pin { reader, from: pinned, to: mark.index };
         match self.serve(async |server| server.gateway.administer(pin).await).await {
             Err(Error::Refused(Refusal::ConditionFailed)) => {
-                Ok(History { mark, continues: Some(false) })
+                Ok(History { continues: Some(false), ..history })
             }
             done => {
-                done.map(|_| History { mark: Mark { reader: Some(reader), ..mark }, continues })
+                done.map(|_| History { mark: Mark { reader: Some(reader), ..mark }, ..history })
             }
         }
     }

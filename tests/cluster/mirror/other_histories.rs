@@ -6,8 +6,9 @@ use std::fs;
 use anyhow::anyhow;
 
 use super::lost_history::{go_back, keep_disk, put_disk_back};
+use super::proxy::{disguised, withholding};
 use super::restore::assert_holds;
-use super::{command, put, value};
+use super::{command, command_through, put, value};
 use crate::harness::drill::restore_as_documented;
 use crate::harness::{BUCKET, Cluster, expect_failure, fails, files, shardwright, succeeds};
 
@@ -73,11 +74,24 @@ async fn recovered_from_another_history(followed: &[&str]) -> (Cluster, Cluster)
     (source, copy)
 }
 
+/// No test can take a process back with its memory. That differs from old disks by electing no leader,
+/// so the mirror is made to know every leader that the source has had. It forgets the lines that it has
+/// read if it `had_a_gap`.
+async fn pretend_to_have_resumed(source: &Cluster, had_a_gap: bool) {
+    let epochs = source.client().history(None).await.unwrap().epochs;
+    fs::write(source.site.path("mirror/epochs"), epochs.join("\n")).unwrap();
+    let path = source.site.path("mirror/trail");
+    let trail = fs::read_to_string(&path).unwrap();
+    let lines = trail.lines().filter(|line| !(had_a_gap && line.starts_with("{\"read\"")));
+    fs::write(path, Vec::from_iter(lines).join("\n")).unwrap();
+}
+
 #[tokio::test]
 async fn a_restore_keeps_the_writes_of_a_recovered_history_that_the_mirror_never_followed() {
     // The first shows by a mark that the cluster lacks, and the second by a key that was not copied.
     for followed in [&["other", "key key key key"][..], &["other other other other other"]] {
         let (source, copy) = recovered_from_another_history(followed).await;
+        pretend_to_have_resumed(&source, true).await;
         assert_cannot_tell(&source, &copy, "key").await;
         assert_holds(&source, "key=newer other=value").await;
     }
@@ -88,9 +102,41 @@ async fn a_restore_keeps_such_a_write_although_the_mirror_noted_nothing_where_th
 {
     let (source, copy) = recovered_from_another_history(&["key key key key key"]).await;
     command(&source, &copy, "--restore").output().unwrap();
+    assert_holds(&source, "key=newer").await;
+    source.client().trim(u64::MAX).await.unwrap();
+    assert_cannot_tell(&source, &copy, "key").await;
+}
+
+#[tokio::test]
+async fn a_restore_keeps_the_writes_of_voters_that_were_resumed_and_then_recovered() {
+    let (source, copy) = recovered_from_another_history(&["key key key key key"]).await;
+    pretend_to_have_resumed(&source, false).await;
+    assert_cannot_tell(&source, &copy, "key").await;
+
+    pretend_to_have_resumed(&source, true).await;
+    command(&source, &copy, "--restore").output().unwrap();
     let held = value(&source, "key").await.unwrap();
     let verdict = if held == "newer" { Ok(()) } else { Err(anyhow!("the key has {held:?}")) };
-    expect_failure("restore-misses-an-early-parting", verdict);
+    expect_failure("restore-misses-a-resumed-source", verdict);
+}
+
+#[tokio::test]
+async fn a_restore_decides_although_the_survivors_leader_came_and_went_between_two_runs() {
+    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "key", "old").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    source.kill(&[0]);
+    source.start(&[0]);
+    source.serving().await;
+    put(&source, "key", "survives").await;
+    back_up_disk(&mut source).await;
+    put(&source, "key", "lost").await;
+    source.client().trim(u64::MAX).await.unwrap();
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    put_disk_back(&mut source, 0);
+    recover(&mut source).await;
+    restore_as_documented(&source, (copy.endpoint(0), &copy.credentials())).await;
+    assert_holds(&source, "key=lost").await;
 }
 
 #[tokio::test]
@@ -127,6 +173,66 @@ async fn a_restore_does_not_pass_over_lost_writes_because_its_state_has_gone_bac
     assert_cannot_tell(&source, &copy, "after before fresh").await;
     source.client().trim(u64::MAX).await.unwrap();
     assert_cannot_tell(&source, &copy, "after before fresh").await;
+}
+
+/// The source's disk and the mirror's state are backed up when `switch` is `off`, and its copy is still
+/// `on`. Both are put back after a key has been given a `lost` value, which is copied `to` an address.
+async fn go_back_with_the_state(
+    source: &mut Cluster,
+    to: (&str, &Cluster),
+    (key, lost): (&str, &'static str),
+) {
+    put(source, "switch kept", "on").await;
+    succeeds(&mut command_through(source, to, "--once")).await;
+    put(source, "switch", "off").await;
+    let (state, old_state) = (source.site.path("mirror"), source.site.path("old-state"));
+    files::copy(&state, &old_state);
+    back_up_disk(source).await;
+    put(source, key, lost).await;
+    succeeds(&mut command_through(source, to, "--once")).await;
+    go_back(source).await;
+    fs::remove_dir_all(&state).unwrap();
+    fs::rename(old_state, state).unwrap();
+}
+
+#[tokio::test]
+async fn an_old_state_makes_neither_the_restore_nor_the_mirror_give_up_a_repeated_value() {
+    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    go_back_with_the_state(&mut source, (copy.endpoint(0), &copy), ("switch", "on")).await;
+    assert_cannot_tell(&source, &copy, "switch").await;
+    let complaint = fails(&mut command(&source, &copy, "--once")).await;
+    assert!(complaint.contains("\"switch\"") && complaint.contains("--restore"), "{complaint}");
+    assert_holds(&copy, "switch=on").await;
+    succeeds(&mut command(&source, &copy, "--restore --overwrite")).await;
+    restore_as_documented(&source, (copy.endpoint(0), &copy.credentials())).await;
+    assert_holds(&source, "switch=on").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_mirror_whose_state_has_gone_back_with_the_disks_destroys_no_lost_write_in_a_gap() {
+    for key in ["fresh", "switch"] {
+        let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+        let (proxy, _) = withholding(&copy, "nothing".into(), disguised).await;
+        go_back_with_the_state(&mut source, (&proxy, &copy), (key, "lost")).await;
+        source.client().trim(u64::MAX).await.unwrap();
+        let mirror = |options| command_through(&source, (&proxy, &copy), options);
+        let outcome = mirror("--once").output().unwrap();
+        assert_holds(&copy, &format!("{key}=lost")).await;
+        assert!(!outcome.status.success());
+        assert!(fails(&mut mirror("--restore")).await.contains(&format!("{key:?}")));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_mirror_with_an_old_state_replaces_no_repeated_value_in_another_kind_of_store() {
+    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    let (proxy, _) = withholding(&copy, "nothing".into(), disguised).await;
+    go_back_with_the_state(&mut source, (&proxy, &copy), ("switch", "on")).await;
+    command_through(&source, (&proxy, &copy), "--once").output().unwrap();
+    let held = value(&copy, "switch").await.unwrap();
+    let verdict = if held == "on" { Ok(()) } else { Err(anyhow!("the copy has {held:?}")) };
+    expect_failure("mirror-old-state-hides-a-write", verdict);
 }
 
 #[tokio::test]

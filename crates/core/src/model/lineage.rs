@@ -126,6 +126,11 @@ impl Lineage {
         Lineage { earlier: Arc::new(self.earlier[first..].to_vec()), ..*self }
     }
 
+    /// Its epochs, oldest first.
+    pub fn epochs(&self) -> impl DoubleEndedIterator<Item = &Epoch> {
+        self.earlier.iter().chain([&self.current])
+    }
+
     /// A summary that stands for this history, once it is known not to continue `other`. It conflicts
     /// with every history that has reached the last epoch of `other`, however short that is.
     pub fn as_rival_of(&self, other: &Lineage) -> Lineage {
@@ -169,8 +174,7 @@ impl Lineage {
     }
 
     fn epoch_at(&self, index: u64) -> Option<Epoch> {
-        let mut newest_first = std::iter::once(&self.current).chain(self.earlier.iter().rev());
-        newest_first.find(|epoch| epoch.start <= index).copied()
+        self.epochs().rfind(|epoch| epoch.start <= index).copied()
     }
 }
 

@@ -7,6 +7,7 @@ mod parts;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -45,10 +46,16 @@ pub enum Copied {
 )]
 pub struct Differs;
 
+#[derive(Debug, thiserror::Error)]
+#[error("the destination holds a value that is not in the ledger")]
+pub struct Unaccounted;
+
 /// What all copiers have in common.
 pub struct Shared {
     pub leases: Arc<Leases>,
     pub trail: Trail,
+    /// Whether the destination has been seen to keep ETags: of whole objects, and of those in parts.
+    pub keeps_etags: [AtomicBool; 2],
     large_transfers: Semaphore,
     spool_dir: PathBuf,
 }
@@ -57,7 +64,13 @@ impl Shared {
     pub fn new(spool_dir: PathBuf) -> Arc<Shared> {
         let large_transfers = Semaphore::new(LARGE_TRANSFERS);
         let (leases, trail) = (Arc::default(), Trail::new(spool_dir.clone()));
-        Arc::new(Shared { leases, trail, large_transfers, spool_dir })
+        Arc::new(Shared {
+            leases,
+            trail,
+            keeps_etags: Default::default(),
+            large_transfers,
+            spool_dir,
+        })
     }
 }
 
@@ -84,16 +97,26 @@ impl Copier {
     }
 
     /// Updates a key in `copy_bucket` to a state that the source had at some time during this call.
-    /// The copy is `complete` up to a position.
+    /// The copy is `complete` up to a position. If the key `is_guarded`, any ledger is consulted.
     pub async fn update(
         &self,
         Task { key, approach, .. }: &Task,
         copy_bucket: &str,
         complete: Option<Position>,
+        is_guarded: bool,
     ) -> Result<Copied> {
         self.destination.settle(copy_bucket, Some(&key.key)).await.context(DESTINATION)?;
+        let ledger = &self.shared.trail.ledger;
+        let is_guarded = is_guarded && ledger.lock().as_ref().is_some_and(|it| !it.is_open(key));
+        let copy = match is_guarded || *approach != Approach::Replace {
+            true => self.head_copy(key, copy_bucket).await?,
+            false => None,
+        };
+        if is_guarded && let Some(copy) = &copy {
+            self.check_accounted_for(key, copy).await?;
+        }
         if *approach != Approach::Replace
-            && let Some(copy) = self.head_copy(key, copy_bucket).await?
+            && let Some(copy) = copy
             && let Some(original) = self.head_original(key).await?
         {
             // Two values can be made to have one MD5, so a write since `complete` is always copied.
@@ -109,6 +132,18 @@ impl Copier {
         }
         self.shared.trail.note(&self.source, key, None).await?;
         self.delete(key, copy_bucket).await
+    }
+
+    /// Fails with [`Unaccounted`] if the copy may be the only one of a write that has no note.
+    async fn check_accounted_for(&self, key: &Key, copy: &(Info, Metadata)) -> Result<()> {
+        let Shared { trail, keeps_etags, leases, .. } = &*self.shared;
+        let keeps = |seen: &AtomicBool| leases.are_offered() || seen.load(Ordering::Relaxed);
+        let keeps_etags = keeps_etags.each_ref().map(keeps);
+        if trail.ledger.lock().as_ref().is_some_and(|it| it.excludes(key, &copy.0, keeps_etags)) {
+            let original = self.head_original(key).await?;
+            ensure!(original.is_some_and(|original| is_same(&original, copy)), Unaccounted);
+        }
+        Ok(())
     }
 
     /// Copies the source's object, if it has one, and returns its size.

@@ -20,9 +20,11 @@ use shardwright_client::{
     Client, Error, Info, LogLine, LogQuery, Loss, LostValue, Mark, Metadata, Position, Refusal,
     ValueName,
 };
+use tracing::warn;
 
 use crate::copier::is_same;
 use crate::history::{Proof, has_line};
+use crate::ledger::Ledger;
 use crate::schedule::Key;
 use crate::state::{Bucket, Known, Progress, generation_of};
 use crate::stores::{Doubt, Stores};
@@ -60,6 +62,7 @@ pub struct Evidence {
     /// The log has every line since P.
     has_every_line: bool,
     trail: Recalled,
+    ledger: Ledger,
     /// The keys that have changed since P.
     changed: HashMap<Key, Changes>,
     /// The cluster's objects whose bytes it cannot read.
@@ -97,12 +100,22 @@ impl Evidence {
             };
         let end = client.log_end().await.context("asking for the cluster's position")?;
         // Nothing tells the writes since then from earlier ones, so P is of no use.
-        let has_gone_back = generation_of(seen) >= generation && (!is_proven || end < seen);
+        let has_gone_back = generation_of(seen) >= generation && (!is_proven || end < seen)
+            || known.unaccounted.is_some();
         let mut complete = progress.complete.filter(|&complete| match known.source_cluster {
             Some(_) => !is_another && !has_gone_back,
             // Progress that names no cluster is trusted only after a recovery, which a new one lacks.
             None => generation_of(complete) < generation,
         });
+        let recalled = trail.recall()?;
+        let is_recovered = complete.is_some_and(|at| generation_of(at) < generation);
+        if is_recovered && !is_proven && !is_followed_up_to_loss(&client, trail, &recalled).await? {
+            warn!(
+                "the cluster was recovered from a history that the mirror is not known to have \
+                 followed, so its progress does not show which values are newer"
+            );
+            complete = None;
+        }
         let mut evidence = Evidence::default();
         loop {
             evidence.complete = complete.unwrap_or(0);
@@ -120,7 +133,8 @@ impl Evidence {
             (evidence, complete) = (Evidence::default(), None);
         }
         evidence.buckets = known.buckets.clone();
-        evidence.trail = trail.recall()?;
+        evidence.trail = recalled;
+        evidence.ledger = trail.read_ledger(known, progress)?;
         evidence.is_recovered = complete.is_some_and(|at| generation_of(at) < generation);
         evidence.is_followed = known.source_cluster == Some(cluster) && !has_gone_back;
         let is_before_loss = !lacks_line
@@ -264,7 +278,16 @@ impl Evidence {
             let is_lost = copied.and_then(|(info, _)| self.is_from_lost_write(key, &info.etag));
             return if is_lost == Some(true) { Verdict::Restore } else { Verdict::Keep };
         }
-        let changes = self.changed.get(key);
+        let is_unnoted = |(copy, _): &(Info, _)| self.ledger.excludes(key, copy, [true; 2]);
+        match self.judge_differing(key, held.map(|it| &it.0), copied.map(|it| &it.0)) {
+            Verdict::Keep if copied.is_some_and(is_unnoted) => Verdict::Unsure,
+            verdict => verdict,
+        }
+    }
+
+    /// For a key that the cluster has not put since the disaster, if the state is up to date.
+    fn judge_differing(&self, key: &Key, held: Option<&Info>, copied: Option<&Info>) -> Verdict {
+        let (position, changes) = (held.and_then(|info| info.position), self.changed.get(key));
         // Since it holds nothing new, the key was deleted. That may have been the expiry of an old
         // value that came back, or an operator's removal of a value whose bytes were gone.
         if changes.is_some_and(|changes| changes.is_written_since_disaster) {
@@ -285,7 +308,7 @@ impl Evidence {
         if position.is_some_and(|at| is_unchanged && self.has_missed(key, at)) {
             return if copied.is_some() { Verdict::Unsure } else { Verdict::Keep };
         }
-        let [held, copied] = [held, copied].map(|it| it.map(|(info, _)| info.etag.clone()));
+        let [held, copied] = [held, copied].map(|it| it.map(|info| info.etag.clone()));
         let first = changes.and_then(|changes| changes.first.as_ref());
         if self.is_copy_older && undone.is_empty() {
             let keeps_extra = self.buckets.get(&key.bucket).is_some_and(|it| it.keeps_extra);
@@ -320,6 +343,25 @@ impl Evidence {
             (Some(false), _) | (None, None) => Verdict::Keep,
         }
     }
+}
+
+/// Whether the mirror's history has had every leader that the cluster's had, up to the last mark or
+/// to the loss. Old disks, and the other side of a fork, have elected one of their own. Voters that
+/// are resumed with their memory have not, and show only by their lines.
+async fn is_followed_up_to_loss(client: &Client, trail: &Trail, notes: &Recalled) -> Result<bool> {
+    let Some(mark) = trail.last_mark()? else { return Ok(false) };
+    let history = client.history(Some(mark)).await.context("asking for the cluster's history")?;
+    if !history.epochs.first().is_some_and(|epoch| notes.epochs.contains(epoch)) {
+        return Ok(false);
+    }
+    let Some(&first) = notes.read.keys().next() else { return Ok(true) };
+    let (mut differs_at, mut doubtful_from) = (None, None);
+    let read = read_log(client, first, Position::MAX, |line| {
+        doubtful_from = doubtful_from.or(line.doubtful_from).or(line.lost_from);
+        differs_at = differs_at.or(notes.contradicts(&line).then_some(line.position));
+    });
+    read.await?;
+    Ok(differs_at.is_none_or(|at| doubtful_from.is_some_and(|from| at >= from)))
 }
 
 fn key_of(line: &LogLine) -> Option<Key> {
