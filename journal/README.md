@@ -273,6 +273,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [An encoder's pipelined writes were dropped when it hung up](bug-pipelined-writes-dropped.md)
 - [HAProxy made no second attempt for an encoder that hung up at once](bug-haproxy-skips-retry.md)
 - [Behind HAProxy, an object with many headers could not be read](bug-haproxy-refuses-many-headers.md)
+- [A reload or a graceful stop of HAProxy lost encoders' writes](bug-haproxy-reload-drops-writes.md)
 - [A balancer drops an encoder's pipelined writes when it hangs up](bug-balancer-drops-pipelined-writes.md) (open)
 - [Over HTTPS, one late answer made a persistent encoder lose its last segment](bug-late-answers-cut-last-segment.md)
 - [A persistent encoder that closes with an answer unread cuts its own last write](bug-unread-answer-cuts-last-write.md) (open)

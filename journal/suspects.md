@@ -44,6 +44,8 @@ Things that were once seen, or found by reading, and what became of each.
 | A graceful rolling restart cuts requests. | [A bug](bug-requests-cut-by-a-stop.md), fixed for every request that has reached the server. One that crosses the close of a long-silent connection is not carried out, and a client that retries loses nothing. |
 | Pipelined waiting reads keep a connection from seeing that it must close. | [A bug](bug-woken-reads-stop-accepting.md), fixed: a second after the signal its task is aborted, whatever it does. |
 | Thousands of slow uploads swell every record, which names their open batches. | Bounded. Only an upload that has sent a pack has an open batch, which takes about 5 bytes. At most 3,072 may be arriving, so they add some 15 KB. By reading. |
+| Something else makes an encoder lose a segment. | ffmpeg 5.1 (HLS, fMP4 and DASH, with deletes and challenges) and Shaka Packager sent segments of 8 kB to 2.4 MB, by HTTP and HTTPS, directly and through both balancers. All were stored as sent. So were ffmpeg's over a round trip of 80 ms, and behind a balancer while a server was killed or stopped. [`-http_persistent` over HTTPS](bug-late-answers-cut-last-segment.md) and [reloading HAProxy](bug-haproxy-reload-drops-writes.md) were bugs. |
+| A tool deletes the source of a move whose copy failed late. | [`mc` did](bug-mc-move-deletes-uncopied-source.md). The AWS CLI, rclone, s3cmd and s3fs do not. |
 | 400 and 501 lack `no-store`. | They did. Every status from 400 up now has it. |
 | A slow PUT can finish after its presigned URL has expired. | It can, as in S3: a URL's lifetime limits when a request begins. Revoking its key does end the upload. |
 | Abandoned DeleteObjects get other clients refused. | [A bug](bug-abandoned-deletes-pile-up.md), fixed. |

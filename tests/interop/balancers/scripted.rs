@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::ensure;
+use rustix::process::Signal;
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -24,6 +25,7 @@ with_each_program!(
     only_reads_and_encoders_writes_are_sent_twice,
     a_write_that_is_cut_short_reaches_no_server_as_a_whole_one,
     a_write_that_no_server_has_received_goes_to_another,
+    a_write_that_is_arriving_outlasts_a_graceful_stop,
     a_server_that_cannot_serve_is_left_out,
     pipelined_writes_are_passed_on_though_their_encoder_has_hung_up,
 );
@@ -281,6 +283,29 @@ async fn a_write_that_is_cut_short_reaches_no_server_as_a_whole_one(program: Pro
     let whole = stage.request("PUT", "/b/whole").header(TOKEN).chunked(vec![b'x'; 3000 * KIB]);
     assert_eq!(whole.send().await.0, 200);
     assert_eq!(stage.servers_of("/b/cut"), [0; 0]);
+}
+
+/// A reload stops the old process in this way. A DASH encoder always has a write open.
+async fn a_write_that_is_arriving_outlasts_a_graceful_stop(program: Program) {
+    let stage = Stage::new(program, &[]).await;
+    let head = "PUT /b/open HTTP/1.1\r\nhost: h\r\ntransfer-encoding: chunked";
+    let head = format!("{head}\r\nexpect: 100-continue\r\n{TOKEN}\r\n\r\n");
+    let mut encoder = BufReader::new(TcpStream::connect(&stage.balancer.address).await.unwrap());
+    encoder.write_all(head.as_bytes()).await.unwrap();
+    let mut answers = String::new();
+    encoder.read_line(&mut answers).await.unwrap();
+    assert!(answers.starts_with("HTTP/1.1 100"), "{answers}");
+
+    let stop = if program == Program::Haproxy { Signal::USR1 } else { Signal::QUIT };
+    stage.balancer.process.signal(stop);
+    eventually("the port to close", async || {
+        ensure!(TcpStream::connect(&stage.balancer.address).await.is_err());
+        Ok(())
+    })
+    .await;
+    encoder.write_all(b"1\r\nx\r\n0\r\n\r\n").await.unwrap();
+    _ = encoder.read_to_string(&mut answers).await;
+    assert!(!stage.servers_of("/b/open").is_empty(), "{answers}");
 }
 
 async fn a_write_that_no_server_has_received_goes_to_another(program: Program) {
