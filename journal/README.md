@@ -148,6 +148,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A follower that went back for a moment helped to elect a leader without an acknowledged write](bug-briefly-resumed-follower.md)
 - [A voter that goes back for a moment can fork the history, or lose a write](bug-brief-resumption-forks.md) (open)
 - [A deposed leader's late append looked like a fork](bug-late-append-looks-like-a-fork.md)
+- [Voters in a crash loop ended every election before its canvass did](bug-crash-loops-outrun-canvass.md)
 - [Two faulty voters kept a sound majority from electing a leader](bug-abstaining-blocks-elections.md)
 - [A leader that vanished at once doubled the wait after a restart](bug-brief-leader-doubles-the-wait.md)
 - [An old request to rejoin retired a disk that had been found](bug-stale-rejoin-retires-a-found-disk.md)

@@ -57,7 +57,7 @@ hundredth of an election timeout on a local network.
 | Two kinds of patience for each peer, which restarts and refusals could reset | An inquiry has one deadline. |
 
 Three timers are left, all multiples of `silence_limit_ms`: the deadline, twice that for a voter that pings, and a fifth of it as the time for which a voter puts off leaving
-a term in which it has voted, so that an election can finish. We gave up one thing. Beyond the fault bound, a witness could sometimes stop an old disk while all the other holders were down. Now that always forks
+a term in which it has voted, so that an election can finish ([its canvass not counted](bug-crash-loops-outrun-canvass.md)). We gave up one thing. Beyond the fault bound, a witness could sometimes stop an old disk while all the other holders were down. Now that always forks
 the history, which [is loud](divergence.md).
 
 ## Wrong guesses

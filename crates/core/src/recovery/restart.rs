@@ -45,7 +45,7 @@ use crate::model::ids::{COUNTER_LIMIT, ServerId, SetId};
 /// A tail may be megabytes, so each peer is asked for its tail at most this often.
 const FETCH_INTERVAL: Duration = Duration::from_secs(1);
 /// A voter may delay its answer to an inquiry by a fifth of the deadline, to let an election
-/// finish.
+/// finish. The time in which that election's canvass is awaited does not count.
 const DEFERRAL_DIVISOR: u32 = 5;
 
 /// What voters say to each other about restarts. Any of these may be lost, late or repeated.
@@ -400,7 +400,9 @@ impl Recovery {
         self.offers.retain(|offer| offer.end > held);
         self.offers.iter_mut().for_each(|offer| offer.wait = offer.wait.saturating_sub(elapsed));
         let deferred = self.deferred.filter(|&(term, _)| term == raft.term);
-        self.deferred = deferred.map(|(term, time)| (term, self.deferral().min(time + elapsed)));
+        // A canvass may take longer than the whole deferral, and has a limit of its own.
+        let spent = if self.awaits_election(raft) { Duration::ZERO } else { elapsed };
+        self.deferred = deferred.map(|(term, time)| (term, self.deferral().min(time + spent)));
         let is_waiting = |asker| stage_of(asker) == Some(Stage::Restarted);
         // The restarted voter needs the findings of others too, who may wait for twice the
         // deadline.

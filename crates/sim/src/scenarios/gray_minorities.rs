@@ -14,7 +14,7 @@ use super::lasting::{EVERY_SIZE, run_on_sizes};
 use crate::check::{self, MAJORITY_LIMIT};
 use crate::cluster::{Cluster, End};
 use crate::faults::{ActiveGrayFaults, GrayFault, Symptom, crash_with_longest_logs_on};
-use crate::network::{both_ways, one_way};
+use crate::network::{Conditions, both_ways, one_way};
 use crate::rng::SimRng;
 
 /// How long a restart may take if every server comes back sound.
@@ -151,6 +151,25 @@ fn f_servers_with_the_longest_logs_that_crash_every_two_seconds_hold_up_no_resta
             [GrayFault::recurring(Symptom::Down(End::Kill), ms(2000) - up, up).after(up)]
         };
         Crashed::with_longest_logs(cluster, faulty).await.restart(crash_loop).await;
+    });
+}
+
+/// Each of their restarts asks for a new term. The canvass waits for the dead leader, which over these
+/// links takes longer than a fifth of the silence limit.
+#[test]
+fn two_of_seven_in_a_quick_crash_loop_hold_up_no_failover() {
+    let settings = Settings { silence_limit_ms: 1000, ..Settings::default() };
+    run_on_sizes(&[(7, 6)], settings, async |cluster: Arc<Cluster>| {
+        check::recovers(&cluster).await;
+        let leader = cluster.leader().expect("a leader");
+        let [first, second, sound @ ..] = [1, 2, 3, 4, 5, 6].map(|step| (leader + step) % 7);
+        cluster.network.set_conditions(Conditions { latency_us: 50_000, ..Conditions::FAIR });
+        let crash_loop = GrayFault::recurring(Symptom::Down(End::Kill), ms(20), ms(300));
+        let cases = [(first, crash_loop.clone()), (second, crash_loop.after(ms(150)))];
+        let active = ActiveGrayFaults::new(&cluster, cases);
+        cluster.stop(leader, End::Kill);
+        check::writes_within(&cluster, &sound, MAJORITY_LIMIT).await;
+        active.heal().await;
     });
 }
 
