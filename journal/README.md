@@ -244,6 +244,8 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A server that had followed a history that was given up halted the voters again](bug-given-up-history-halts-again.md)
 - [A voter whose history had been given up halted the others again](bug-given-up-voter-halts-again.md)
 - [A voter whose history was given up halted the kept side, if it returned before that had a leader](bug-given-up-voter-returns-early.md)
+- [Voters whose logs had been emptied began an empty history](bug-emptied-voters-start-afresh.md)
+- [A voter that had halted passed for one that was kept](bug-halted-voter-passes-for-kept.md)
 - [A server that had rejoined in a history that was given up never recovered](bug-given-up-incarnation.md)
 - [Two copies of the directory gave two sets one id](bug-two-sets-with-one-id.md)
 - [Two sets with one id were both admitted if they first started together](bug-two-newcomers-at-once.md)

@@ -120,6 +120,44 @@ fn a_voter_that_never_halted_brings_the_rest_of_the_kept_history() {
     });
 }
 
+/// The operator empties one voter too many. The one that is kept has never halted, or starts late.
+#[test]
+fn voters_whose_logs_were_emptied_do_not_begin_an_empty_history() {
+    for has_kept_one_halted in [false, true] {
+        run_on_sizes(&[(3, 3)], Settings::default(), move |cluster| async move {
+            fork_three(&cluster, [1, 1]).await;
+            halt(&cluster, if has_kept_one_halted { &[0, 1, 2] } else { &[0, 1] }).await;
+            [0, 1].into_iter().for_each(|id| abandon(&cluster, id));
+            cluster.ids().for_each(|id| cluster.start(id));
+            cluster.sleep(Duration::from_secs(30)).await;
+            assert_eq!(cluster.leader(), None, "the cluster has started again as an empty one");
+            assert_eq!(has_halted(&cluster, 2), has_kept_one_halted);
+            if has_kept_one_halted {
+                cluster.stop(2, End::Kill);
+                keep(&cluster, 2);
+                cluster.start(2);
+                write(&cluster, 0, "later").await;
+                assert!(has_key(&cluster, 0, "second").await, "a write of the kept side is lost");
+            }
+        });
+    }
+}
+
+/// Server 2 is of the kept side, and was away when the sides met.
+#[test]
+fn a_voter_that_a_given_up_one_has_halted_does_not_halt_the_kept_ones() {
+    run_on_sizes(&[(3, 3)], Settings::default(), |cluster| async move {
+        fork_three(&cluster, [1, 1]).await;
+        halt(&cluster, &[0, 1]).await;
+        keep(&cluster, 1);
+        [0, 2].into_iter().for_each(|id| cluster.start(id));
+        until(&cluster, || has_halted(&cluster, 2)).await;
+        cluster.start(1);
+        cluster.sleep(check::MAJORITY_LIMIT).await;
+        assert!(!has_halted(&cluster, 1), "the kept voter has halted again");
+    });
+}
+
 #[test]
 fn voters_halt_again_if_an_operator_keeps_both_sides() {
     run_on_sizes(&[(3, 6)], Settings::default(), |cluster| async move {

@@ -46,6 +46,12 @@ impl History {
         self.choice.filter(|choice| choice.is_after(&self.ours))
     }
 
+    /// Whether an operator has emptied this voter's log. It may only help others to a majority, since
+    /// as leader it would begin an empty history, in whose favour all others would be given up.
+    pub(super) fn is_abandoned(&self, raft: &RaftNode) -> bool {
+        self.choice.is_some() && raft.last_index() == 0
+    }
+
     /// The pending choice, unless it includes this peer.
     pub(super) fn choice_without(&self, peer: ServerId, theirs: &Lineage) -> Option<Choice> {
         let announced = || self.context.peers.choice_of(peer);
@@ -56,7 +62,7 @@ impl History {
     /// history continues that voter's.
     pub(super) fn share_choice(&mut self) {
         let Context { identity, peers, .. } = &*self.context;
-        if self.pending_choice().is_none() {
+        if self.pending_choice().is_none() && !peers.is_halted() {
             let mut choices = identity.peers().filter_map(|peer| peers.choice_of(peer));
             let is_ours = |it: &Choice| it.is_after(&self.ours) && it.is_continued_by(&self.ours);
             self.choice = choices.find(is_ours).or(self.choice);

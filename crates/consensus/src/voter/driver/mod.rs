@@ -294,7 +294,9 @@ impl Driver {
             if awaits_election {
                 self.election.keep_turn(&mut self.raft);
             }
-            let may_stand = self.recovery.may_stand(state) && !awaits_election;
+            let may_stand = self.recovery.may_stand(state)
+                && !awaits_election
+                && !self.history.is_abandoned(&self.raft);
             self.election.tick(&mut self.raft, may_stand);
         }
         if self.ticks % RECOVERY_TICKS == 1 {
