@@ -250,6 +250,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [Two copies of the directory gave two sets one id](bug-two-sets-with-one-id.md)
 - [Two sets with one id were both admitted if they first started together](bug-two-newcomers-at-once.md)
 - [One voter's index from before a recovery halted the whole cluster](bug-old-index-after-recovery.md)
+- [`cluster recover` counted voters that could not start, and refused to do anything](bug-recover-counts-old-indexes.md)
 
 **Wrong answers**
 
@@ -264,6 +265,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A listing turned a carriage return into a line feed](bug-carriage-return-in-listing.md)
 - [A slow clock made an overwrite "not modified"](bug-overwrite-not-modified.md)
 - [One wrong clock ended tokens early, or kept them alive](bug-wrong-clock-ends-tokens.md)
+- [A fast clock beside a dead server made a token last 40 days](bug-fast-clock-lengthens-token.md)
 - [Behind a balancer, an older playlist could replace a newer one](bug-balancer-reorders-playlists.md)
 - [Behind a balancer, an encoder's newest playlist was refused, or replaced by an older one](bug-balancer-refuses-newest-playlist.md)
 - [One balancer's wrong clock got all of a token's writes refused](bug-balancer-clock-shuts-out-token.md)

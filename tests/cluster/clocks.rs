@@ -107,6 +107,31 @@ async fn a_wrong_clock_ends_no_token_early_and_keeps_none_alive() {
     }
 }
 
+/// No majority of clocks agrees, since the third server has not been heard since the start.
+#[tokio::test]
+async fn a_fast_clock_beside_a_dead_server_does_not_lengthen_a_token() {
+    let (mut cluster, clocks) = start(1).await;
+    cluster.settled().await;
+    cluster.kill(&cluster.all());
+    clocks.set(0, 40 * DAY_S);
+    for id in [0, 1] {
+        let mut command = cluster.command("node", id);
+        clocks.give(id, &mut command);
+        cluster.start_with(id, &mut command);
+    }
+    for through in [0, 1] {
+        // The first token waits for a leader, and so for pings.
+        let lasting = issue_token(&cluster, through, 3600).await;
+        let (brief, at) = (issue_token(&cluster, through, 1).await, cluster.endpoint(through));
+        eventually("the token to expire", async || {
+            ensure!(send(at, &brief, "GET", "key", &[]).await == 403);
+            Ok(())
+        })
+        .await;
+        assert_eq!(send(at, &lasting, "GET", "key", &[]).await, 404);
+    }
+}
+
 #[tokio::test]
 async fn an_overwrite_is_modified_whichever_clock_is_wrong() {
     let (mut cluster, clocks) = start(1).await;

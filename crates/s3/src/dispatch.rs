@@ -187,8 +187,15 @@ impl Dispatcher {
             }
             Operation::Keys(operation) => {
                 let author = caller.author()?;
-                Box::pin(keys::answer(service, &self.founder, author, operation, query, &document))
-                    .await
+                Box::pin(keys::answer(
+                    service,
+                    &self.founder,
+                    author,
+                    operation,
+                    request,
+                    &document,
+                ))
+                .await
             }
         }
     }

@@ -18,6 +18,7 @@ mod late_holders;
 mod late_mounts;
 mod late_volumes;
 mod old_disks;
+mod old_indexes;
 #[cfg(target_os = "linux")]
 mod one_faulty_server;
 #[cfg(target_os = "linux")]

@@ -64,7 +64,7 @@ use self::event::{Event, Proposal};
 use self::reads::Reads;
 use self::shared::Shared;
 use self::snapshot::source::SnapshotSource;
-pub use self::storage::VoterStorage;
+pub use self::storage::{VoterStorage, check_fit};
 use self::watches::Watches;
 pub use self::wire::record_bytes;
 use crate::pack_table::PackTableObserver;

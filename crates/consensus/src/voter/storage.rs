@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use shardwright_core::model::ids::Incarnation;
+use shardwright_core::model::ids::{Generation, Incarnation};
 use shardwright_core::model::index::Index;
 use shardwright_core::recovery::disaster::predates;
 use shardwright_core::state::machine::Machine;
@@ -43,16 +43,8 @@ impl VoterStorage {
         let mut machine = Machine::open(index.clone(), context.identity.shape)?;
         let (state, _) = machine.publish();
         let applied = Base { index: state.meta.applied, term: state.meta.term };
-        let logged = recovered.entries.last().map_or(recovered.base.index, |entry| entry.index);
-        for (part, end) in [("index", applied.index), ("Raft log", logged)] {
-            if predates(end, context.peers.generation()) {
-                let why = format!("the {part} is from before the cluster was recovered");
-                return Err(Stop::Restart(why));
-            }
-        }
-        let Some(offset) = applied.index.checked_sub(recovered.base.index) else {
-            return Err(Stop::Restart("the index is older than the start of the Raft log".into()));
-        };
+        check_fit(applied.index, &recovered, context.peers.generation()).map_err(Stop::Restart)?;
+        let offset = applied.index - recovered.base.index;
         let logged_term = match offset.checked_sub(1) {
             Some(at) => recovered.entries.get(at as usize).map(|entry| entry.term),
             None => Some(recovered.base.term),
@@ -87,4 +79,18 @@ impl VoterStorage {
         self.index.discard_copies();
         Ok(())
     }
+}
+
+/// Says why a voter cannot run on this Raft log and an index that has applied entry `applied`.
+pub fn check_fit(applied: u64, log: &Recovered, generation: Generation) -> Result<(), String> {
+    let logged = log.entries.last().map_or(log.base.index, |entry| entry.index);
+    for (part, end) in [("index", applied), ("Raft log", logged)] {
+        if predates(end, generation) {
+            return Err(format!("the {part} is from before the cluster was recovered"));
+        }
+    }
+    if applied < log.base.index {
+        return Err("the index is older than the start of the Raft log".into());
+    }
+    Ok(())
 }

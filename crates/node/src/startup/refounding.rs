@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use shardwright_consensus::voter::record_bytes;
+use shardwright_consensus::voter::{check_fit, record_bytes};
 use shardwright_core::model::ids::{Generation, Incarnation};
 use shardwright_core::model::index::{Index, IndexError};
 use shardwright_core::model::record::Record;
@@ -25,6 +25,8 @@ use crate::maintenance::addresses::MOVES;
 struct Replayed {
     index: Arc<dyn Index>,
     machine: Machine,
+    /// The last Raft entry that the index holds by itself.
+    checkpoint: u64,
     history: History,
 }
 
@@ -43,6 +45,7 @@ pub fn inspect(
         replayed.index.scrub(u64::MAX).map_err(IndexError::insisting)?;
         Ok(replayed)
     }))?;
+    let checkpoint = replayed.as_ref().map_or(0, |replayed| replayed.checkpoint);
     let history = replayed.map(|replayed| replayed.history);
     let stored = unless_damaged(read_identity(identity, disk))?;
     let generation = generation::known(disk, identity.owner())?
@@ -55,7 +58,9 @@ pub fn inspect(
         (Ok(stored), ..) if stored.generation < generation => {
             Err("a recovery has fenced it".into())
         }
-        (Ok(stored), Ok((of_log, _)), _) => stored.incarnation_with(of_log),
+        (Ok(stored), Ok((of_log, log)), _) => {
+            check_fit(checkpoint, &log, generation).and_then(|()| stored.incarnation_with(of_log))
+        }
     };
     Ok(DiskReport {
         cluster: identity.cluster,
@@ -113,7 +118,7 @@ fn continue_history(
     identity: Identity,
     plan: &Plan,
     disk: &Arc<dyn Disk>,
-    Replayed { index, mut machine, history }: Replayed,
+    Replayed { index, mut machine, history, .. }: Replayed,
 ) -> Result<(), Stop> {
     // An earlier attempt has got as far as the checkpoint, and no leader has added to that.
     let is_checkpointed = machine.publish().0.meta.is_start_of(plan.generation);
@@ -174,7 +179,7 @@ fn replay(identity: Identity, disk: &dyn Disk, index: &dyn IndexDir) -> Result<R
         continues |= (entry.index, entry.term) == (checkpoint.index, checkpoint.term);
     }
     let history = History::of(&machine.publish().0.meta, written_ms.filter(|_| continues));
-    Ok(Replayed { index, machine, history })
+    Ok(Replayed { index, machine, checkpoint: checkpoint.index, history })
 }
 
 /// The Raft log and its incarnation, or how it is damaged. A read that fails is an error.

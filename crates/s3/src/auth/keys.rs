@@ -13,10 +13,10 @@ use shardwright_api::{
     token_serial,
 };
 
-use crate::auth::token;
-use crate::query::Query;
+use crate::auth::{sigv4, token};
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
+use crate::request::Request;
 
 const ID_CHARACTERS: usize = 20;
 /// Forty letters and digits hold 238 random bits.
@@ -36,12 +36,15 @@ pub async fn answer(
     founder: &Credential,
     author: Author,
     operation: KeyOperation,
-    query: &Query<'_>,
+    request: &Request<'_>,
     document: &[u8],
 ) -> S3Result<Reply> {
     match operation {
-        KeyOperation::Create => create(service, founder, author, document).await,
-        KeyOperation::List => list(service, founder, &author, query.get("after")).await,
+        KeyOperation::Create => {
+            let created_ms = sigv4::latest_ms(request, service.time());
+            create(service, founder, author, created_ms, document).await
+        }
+        KeyOperation::List => list(service, founder, &author, request.query.get("after")).await,
         KeyOperation::Revoke(id) => {
             let change = match token_serial(&id) {
                 Some(serial) => Change::RevokeToken(serial),
@@ -57,14 +60,15 @@ async fn create(
     service: &dyn Service,
     founder: &Credential,
     author: Author,
+    created_ms: u64,
     document: &[u8],
 ) -> S3Result<Reply> {
     let asked = serde_json::from_slice(document);
     let asked: NewCredential = asked.map_err(|error| s3_error!(InvalidArgument, "{error}"))?;
     check(&asked).map_err(|why| s3_error!(InvalidArgument, "{why}"))?;
     let issued = match asked.kind {
-        CredentialKind::Key => issue_key(service, founder, author, asked).await,
-        CredentialKind::Token => issue_token(service, author, asked).await,
+        CredentialKind::Key => issue_key(service, founder, author, created_ms, asked).await,
+        CredentialKind::Token => issue_token(service, author, created_ms, asked).await,
     };
     let mut reply = reply::json(&issued.map_err(from_service)?);
     reply.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
@@ -75,6 +79,7 @@ async fn issue_key(
     service: &dyn Service,
     founder: &Credential,
     author: Author,
+    created_ms: u64,
     NewCredential { label, grant, class, import, .. }: NewCredential,
 ) -> shardwright_api::Result<IssuedCredential> {
     let issued = import.unwrap_or_else(|| IssuedCredential {
@@ -86,7 +91,6 @@ async fn issue_key(
     }
     let IssuedCredential { id, secret } = issued.clone();
     let issuer = Some(author.id().to_owned());
-    let created_ms = service.time().latest_ms;
     let key = Credential { id, label, created_ms, issuer, grant, class, secret };
     service.change(author, Change::Issue(Arc::new(key))).await?;
     Ok(issued)
@@ -95,9 +99,9 @@ async fn issue_key(
 async fn issue_token(
     service: &dyn Service,
     author: Author,
+    created_ms: u64,
     NewCredential { label, grant, class, expires_in_s, .. }: NewCredential,
 ) -> shardwright_api::Result<IssuedCredential> {
-    let created_ms = service.time().latest_ms;
     let expires_ms = expires_in_s.map(|seconds| created_ms + 1000 * u64::from(seconds));
     let terms = Terms { grant, class, expires_ms };
     let record =

@@ -310,6 +310,22 @@ impl<'a> Signature<'a> {
     }
 }
 
+/// The latest that the time can be. If that is too late for the request's signature, the signature
+/// was accepted only because the clocks disagree, and its client has then outvoted the fast ones.
+pub fn latest_ms(request: &Request, now: Time) -> u64 {
+    let signed = signing_time(&request.head.headers).ok().flatten();
+    let signed = signed.and_then(|time| PrimitiveDateTime::parse(&time, TIME_FORMAT).ok());
+    let is_presigned = !request.head.headers.contains_key(AUTHORIZATION);
+    match signed.filter(|_| !is_presigned).map(PrimitiveDateTime::assume_utc) {
+        Some(signed) if OffsetDateTime::from(reply::time(now.latest_ms)) - signed > MAX_SKEW => {
+            // A signature's time is cut to a whole second.
+            let signed_ms = u64::try_from(signed.unix_timestamp() + 1).unwrap_or(0) * 1000;
+            signed_ms.max(now.earliest_ms)
+        }
+        _ => now.latest_ms,
+    }
+}
+
 /// When a request's presigned URL expires, if it has one. It is for reads that go on finding new data.
 #[derive(Clone, Copy)]
 pub struct UrlExpiry(Option<i64>);
