@@ -172,3 +172,15 @@ A third reader went through the front end, the library and the commands, and dro
 | `rm -r video/$unset`, `bucket expire video "$unset=90s"` and `bucket open --prefix ""` apply to the whole bucket. | They do, and say so. An empty prefix is a valid one, as in S3. |
 | `/video/a#1` and `/video/a#2` are one key. | They are, as in any URL: the HTTP library drops a fragment before we see it. Write `%23`. |
 | A write is lost if its encoder resets the connection just after its last byte. | It can be, in the encoder's kernel or in HAProxy, and more often since HAProxy passes it to itself. No part of it is stored. ffmpeg resets only if it has left something unread. |
+
+## Variations on fixed bugs
+
+These were run on real servers. They found bugs in [`cluster recover`](bug-recover-counts-old-indexes.md), [tokens](bug-fast-clock-lengthens-token.md) and [drains](bug-drain-fails-uploads.md).
+
+| suspect | verdict |
+|---|---|
+| F wrong clocks in each set misdate a write or end a token early, beside restarts, pauses and cut links. | Not in 19,000 requests, with errors of 12 minutes to 300 years. A server does panic in its HTTP library if its clock is before 1970 or after 9999, which Linux does not allow. |
+| A date goes back through a copy, a completion, a bucket that is made again, a restart or a recovery. | It did not. |
+| A waiting read outlasts its right in another way, or through a second set. | None of 25 kinds of read did, through servers that were paused or cut off. |
+| Another kind of request, abandoned, unread or kept open, shuts other clients out. | Not with listings of uploads or versions, reads of the log, copies, slow bodies or pipelines. |
+| Slow uploads into another set fail when its servers are restarted, paused or wiped. | None did. |

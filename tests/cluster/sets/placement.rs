@@ -8,6 +8,7 @@ use tokio::net::TcpStream;
 
 use super::{FAULTS, SERVERS, SETS, Scene};
 use crate::bad_input::signed_put;
+use crate::harness::monitoring::total;
 use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, Values};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -59,6 +60,28 @@ async fn a_guest_is_not_fenced_while_slow_uploads_keep_beginning() {
         put_slowly(cluster.endpoint(0), &request, SECONDS).await
     };
     assert_eq!(join_all((0..SECONDS).map(upload)).await, ["HTTP/1.1 200"; SECONDS]);
+}
+
+#[tokio::test]
+async fn a_drain_waits_for_an_upload_that_has_begun_in_its_set() {
+    const SECONDS: usize = 10;
+    let mut cluster = Cluster::formatted_sets(2, 3).await;
+    cluster.tune(&cluster.all(), &[("pack_bytes", 32 * KIB)]);
+    cluster.open().await;
+    cluster.client().drain_set(0).await.unwrap();
+    let request = signed_put(&cluster, Value::fresh(SECONDS * 40 * KIB)).await;
+    let drain = async {
+        // A gateway that is slow to hear of the first drain keeps the value, and then nothing shows.
+        for _ in 0..50 {
+            if total(&cluster, &[0], "guest_packs_total").await > 0 {
+                cluster.client().keep_set(0).await.unwrap();
+                return cluster.client().drain_set(1).await.unwrap();
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let (answer, ()) = tokio::join!(put_slowly(cluster.endpoint(0), &request, SECONDS), drain);
+    assert_eq!(answer, "HTTP/1.1 200");
 }
 
 /// Sends a request in equal parts, one each second, and returns the start of the answer.

@@ -9,12 +9,14 @@ use shardwright_api::Phase;
 use shardwright_consensus::order::Order;
 use shardwright_consensus::voter::Voter;
 use shardwright_core::flaws::Flaw;
+use shardwright_core::model::ids::{SessionId, SetId};
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::Record;
 use shardwright_core::model::retained::Caps;
 use shardwright_core::policy::health::Work;
 use shardwright_core::policy::room::Room;
 use shardwright_core::voting::disk_budget::Limits;
+use shardwright_erasure::Shape;
 use shardwright_runtime::context::Context;
 
 const INTERVAL: Duration = Duration::from_millis(500);
@@ -32,6 +34,8 @@ const TURN_INTERVALS: u32 = 2;
 const CURRENT_WAIT: Duration = Duration::from_secs(2);
 /// A drained set is removed after this many intervals, so that reads from it can finish.
 const REMOVE_AFTER: u32 = 4;
+/// It waits for uploads whose first packs it holds, but no client can keep it for longer than this.
+const UPLOAD_INTERVALS: u32 = 120;
 
 /// Fences the set's silent gateways. In the first set that is the leader's job. In another it is that of
 /// every server that hears a majority, and so is not itself the one cut off. They wait in turn, so the
@@ -83,23 +87,49 @@ pub(crate) async fn fence(context: Arc<Context>, order: Order) {
 /// On the leader, removes the sets that are drained, and trims history to its caps.
 pub(crate) async fn trim(context: Arc<Context>, voter: Arc<Voter>) {
     let env = &context.env;
-    let mut empty = BTreeMap::new();
+    let mut drained = Drained::default();
     loop {
         env.tick(INTERVAL).await;
         if !voter.is_leader() {
-            empty.clear();
+            drained = Drained::default();
             continue;
         }
-        let meta = voter.state().meta;
-        let drained = meta
-            .catalog
-            .sets(Phase::Draining)
-            .filter(|&set| meta.catalog.is_leaving(set))
-            .filter(|set| meta.sets[set].size.packs == 0 || Flaw::RemoveUnemptied.is_planted());
-        for set in seen_for(&mut empty, drained, REMOVE_AFTER) {
+        for set in drained.due(&voter.state().meta, context.identity.shape) {
             voter.propose_once(Record::RemoveSet(set));
         }
         env.timeout(INTERVAL, trim_to(&voter, voter.disk_budget().limits().caps)).await;
+    }
+}
+
+/// For how many intervals each leaving set has been empty, or unused too, and each of its batches open.
+#[derive(Default)]
+struct Drained {
+    empty: BTreeMap<SetId, u32>,
+    unused: BTreeMap<SetId, u32>,
+    open: BTreeMap<(SetId, SessionId, u64), u32>,
+}
+
+impl Drained {
+    /// Counts one more interval, and returns the sets whose time has come.
+    fn due(&mut self, meta: &ClusterMeta, shape: Shape) -> Vec<SetId> {
+        let leaving =
+            meta.catalog.sets(Phase::Draining).filter(|&set| meta.catalog.is_leaving(set));
+        let empty: Vec<_> = leaving
+            .filter(|set| meta.sets[set].size.packs == 0 || Flaw::RemoveUnemptied.is_planted())
+            .collect();
+        // Only an upload keeps a batch open for long. A guest may not have told of its own yet, but
+        // closes its session when it has none.
+        let (mut batches, mut busy) = (Vec::new(), Vec::new());
+        for &set in &empty {
+            for (&id, session) in meta.sets[&set].sessions.iter() {
+                batches.extend(session.released().except.iter().map(|&batch| (set, id, batch)));
+                busy.extend((session.server.set(shape) != set).then_some(set));
+            }
+        }
+        busy.extend(seen_for(&mut self.open, batches.into_iter(), 2).iter().map(|open| open.0));
+        let overdue = seen_for(&mut self.empty, empty.iter().copied(), UPLOAD_INTERVALS);
+        let unused = empty.into_iter().filter(|set| !busy.contains(set) || overdue.contains(set));
+        seen_for(&mut self.unused, unused, REMOVE_AFTER)
     }
 }
 
