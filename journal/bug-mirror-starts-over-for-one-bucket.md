@@ -4,8 +4,9 @@
 
 **Cause.** Only a mirror without any progress stopped for a recovered source and a copy that was not empty.
 
-**Fix.** It makes that check for every copy that it has not begun.
+**Fix.** It makes that check for every copy that it has not begun. A review showed the same loss with old disks, where the source shows no recovery.
+So the state also keeps the names of the copies that were left out when it started over.
 
-**Cost.** Adding a bucket whose copy has objects takes `--start-over`, if the source has ever been recovered.
+**Cost.** Adding a bucket whose copy has objects takes `--start-over`, if the source has ever been recovered, or that bucket was left out so.
 
-**Test.** `starting_over_for_one_bucket_after_a_recovery_does_not_give_up_the_copy_of_another`.
+**Test.** `starting_over_for_one_bucket_after_a_recovery_does_not_give_up_the_copy_of_another` and `starting_over_for_one_bucket_on_old_disks_does_not_give_up_the_copy_of_another`.

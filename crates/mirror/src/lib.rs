@@ -50,7 +50,7 @@ use tracing::warn;
 use crate::copier::{Copied, Copier, Shared};
 use crate::feed::Feed;
 use crate::schedule::{Key, Schedule};
-use crate::state::{Known, Progress, Run, StateFile};
+use crate::state::{Progress, Run, StateFile};
 use crate::stores::{Doubt, Stores};
 use crate::workers::Workers;
 
@@ -289,17 +289,18 @@ impl Mirror {
             let mark = stores.check_source(mark, &known, &progress).await?;
             match progress.followed {
                 Some(_) => stores.check_destination(&known)?,
-                None => stores.check_beginning(options, &[]).await?,
+                None => stores.check_beginning(options, &known, &[]).await?,
             }
             if has_same_buckets {
                 sample::check_every_bucket(self, &self.copier(&stores)?, false).await?;
             } else {
-                let begun = known.buckets.keys().filter_map(|bucket| known.target.copy_of(bucket));
-                stores.check_beginning(options, &Vec::from_iter(begun.map(String::as_str))).await?;
+                stores.check_beginning(options, &known, &Vec::from_iter(known.copies())).await?;
             }
             anyhow::Ok(mark)
         };
-        let (is_afresh, mark) = match check.await {
+        let checked = check.await;
+        let was_in_doubt = checked.is_err();
+        let (is_afresh, mark) = match checked {
             Err(error) if options.start_over && error.is::<Doubt>() => (true, None),
             Err(error) => return Err(stores.explain(error).await),
             // Left in a nightly job, the flag would answer questions that nobody has seen.
@@ -316,7 +317,7 @@ impl Mirror {
         self.shared.trail.begin(is_afresh, reach, mark).await?;
         if is_afresh {
             *self.schedule.lock() = Schedule::new(Progress::default());
-            *self.state.known.lock() = Known::default();
+            *self.state.known.lock() = known.afresh(&options.buckets, was_in_doubt);
         }
         let mut known = self.state.known.lock();
         stores.note(options, &mut known);

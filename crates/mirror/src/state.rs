@@ -1,6 +1,6 @@
 //! The file in which the mirror keeps its progress, for its next run and for whoever monitors it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -119,6 +119,24 @@ pub struct Known {
     /// A key whose copy was found not to be in the [ledger](crate::ledger). So this state may be old.
     #[serde(default)]
     pub unaccounted: Option<Key>,
+    /// The copies that were left out when the mirror started over. They may still hold lost writes.
+    #[serde(default)]
+    pub left_in_doubt: BTreeSet<String>,
+}
+
+impl Known {
+    /// The names of the copies that have been begun.
+    pub fn copies(&self) -> impl Iterator<Item = &String> {
+        self.buckets.keys().filter_map(|bucket| self.target.copy_of(bucket))
+    }
+
+    /// What is left of this when the progress is forgotten, and these buckets are copied from now on.
+    pub fn afresh(&self, names: &BTreeMap<String, String>, was_in_doubt: bool) -> Known {
+        let doubted = self.left_in_doubt.iter().chain(self.copies().filter(|_| was_in_doubt));
+        let is_left_out =
+            |name: &&String| !names.is_empty() && names.values().all(|it| it != *name);
+        Known { left_in_doubt: doubted.filter(is_left_out).cloned().collect(), ..Known::default() }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

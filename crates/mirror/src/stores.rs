@@ -91,22 +91,29 @@ impl Stores {
         .into())
     }
 
-    /// For the copies that the mirror has not `begun`. It fails with a [`Doubt`] if the source has
-    /// been recovered and one of them has objects, since those may be from before that.
-    pub async fn check_beginning(&self, options: &Options, begun: &[&str]) -> Result<()> {
-        if self.source_cluster().generation == 0 {
+    /// For the copies that the mirror has not `begun`. It fails with a [`Doubt`] if one of them has
+    /// objects that may be from before a recovery of the source, or before an earlier doubt.
+    pub async fn check_beginning(
+        &self,
+        options: &Options,
+        known: &Known,
+        begun: &[&String],
+    ) -> Result<()> {
+        let is_recovered = self.source_cluster().generation > 0;
+        if !is_recovered && known.left_in_doubt.is_empty() {
             return Ok(());
         }
         let buckets =
             self.source.client()?.buckets().await.context("listing the source's buckets")?;
         let destination = self.destination.client()?;
         let names = buckets.iter().filter_map(|bucket| options.copy_of(bucket));
-        for name in names.filter(|name| !begun.contains(name)) {
+        let is_doubted = |name: &&str| is_recovered || known.left_in_doubt.contains(*name);
+        let why = if is_recovered { RECOVERED } else { "the mirror has started over without it" };
+        for name in names.filter(is_doubted).filter(|name| begun.iter().all(|it| it != name)) {
             if !Page::read(&destination, name, "").await.context("listing the copy")?.is_empty() {
-                return Err(Doubt(format!(
-                    "{RECOVERED}, and {name} is not empty in the destination"
-                ))
-                .into());
+                return Err(
+                    Doubt(format!("{name} is not empty in the destination, and {why}")).into()
+                );
             }
         }
         Ok(())

@@ -237,14 +237,26 @@ async fn a_mirror_with_an_old_state_replaces_no_repeated_value_in_another_kind_o
 
 #[tokio::test]
 async fn starting_over_for_one_bucket_after_a_recovery_does_not_give_up_the_copy_of_another() {
+    start_over_for_one_bucket(async |source| {
+        put_disk_back(source, 0);
+        recover(source).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn starting_over_for_one_bucket_on_old_disks_does_not_give_up_the_copy_of_another() {
+    start_over_for_one_bucket(go_back).await;
+}
+
+async fn start_over_for_one_bucket(lose_writes: impl AsyncFnOnce(&mut Cluster)) {
     let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
     source.client().create_bucket("first").await.unwrap();
     back_up_disk(&mut source).await;
     put(&source, "lost", "value").await;
     let both = format!("first {BUCKET} --once --delete-extra");
     succeeds(&mut command(&source, &copy, &both)).await;
-    put_disk_back(&mut source, 0);
-    recover(&mut source).await;
+    lose_writes(&mut source).await;
     succeeds(&mut command(&source, &copy, "first --restore")).await;
     succeeds(&mut command(&source, &copy, "first --once --start-over")).await;
 
