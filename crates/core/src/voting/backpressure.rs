@@ -117,7 +117,11 @@ impl Backpressure {
         let lacks_room =
             || raft.log_bytes_after(self.checkpointed) > 2 * disks.limits.backlog_bytes();
         let is_too_large = match disks.own.room {
-            Room::Plenty => lacks_memory,
+            Room::Plenty if disks.majority == Room::Plenty => lacks_memory,
+            // No checkpoint shortens the tail that is kept while the others are short of room.
+            Room::Plenty => {
+                raft.log_bytes() > self.max_memory_bytes + disks.limits.kept_tail_bytes()
+            }
             Room::Tight | Room::Reserve => lacks_room(),
             // There is no room left to save, and entries in memory let it go on serving reads.
             Room::None => lacks_memory && raft.log_bytes() > MIN_MEMORY_BYTES && lacks_room(),

@@ -283,6 +283,11 @@ impl Limits {
         self.checkpoint_log_bytes + self.checkpoint_log_bytes.max(self.ballast_bytes)
     }
 
+    /// How much of the log stays in memory while room is scarce, on this voter or on most.
+    pub fn kept_tail_bytes(&self) -> u64 {
+        2 * self.backlog_bytes()
+    }
+
     /// How far a leader's log may run ahead of its checkpoint while room seems plenty. Its next
     /// checkpoint must still fit, and may take twice as much as those entries do.
     pub fn max_backlog_bytes(&self) -> u64 {

@@ -174,6 +174,18 @@ fn a_follower_drops_entries_only_if_a_checkpoint_would_help_and_never_those_of_a
     assert_eq!(refuses(&backpressure, &raft), [false; 4]);
 }
 
+#[test]
+fn a_follower_with_room_drops_no_entries_for_the_tail_that_it_keeps_for_others_without() {
+    let disks = DiskState { majority: Room::Tight, ..all(Room::Plenty) };
+    let refuses = |last| {
+        let mut backpressure = Backpressure::new(LOG_BYTES / 8, 0);
+        backpressure.note_checkpoint(last - 1);
+        backpressure.refuses_entries(&PlainRaft { is_leader: false, ..leader(3, last) }, &disks)
+    };
+    assert_eq!(limits().kept_tail_bytes(), 1024 * ENTRY_BYTES);
+    assert_eq!([1025, 1024 + 512, 1024 + 513].map(refuses), [false, false, true]);
+}
+
 /// Raft counts an entry as applied only once it is in the log on disk.
 #[test]
 fn a_follower_whose_log_hangs_drops_entries_although_its_checkpoints_keep_up() {

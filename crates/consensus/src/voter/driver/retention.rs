@@ -159,7 +159,7 @@ impl Retention {
         // While space is low, the next leader must have in memory every entry that a follower which
         // kept pace may lack.
         let least_bytes =
-            if shared.disk_budget.is_low_on_disk() { 2 * limits.backlog_bytes() } else { 0 };
+            if shared.disk_budget.is_low_on_disk() { limits.kept_tail_bytes() } else { 0 };
         // Without space for an archive, a longer tail is the only way to spare a voter a snapshot,
         // or to keep the entries that follow one.
         let most_bytes = limits.log_bytes * (TAIL_OVERDRAFT - 1);
