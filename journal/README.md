@@ -371,6 +371,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [With a short request timeout, one slow disk could make every write late](bug-straggler-wait-outlasts-attempt.md)
 - [A subscriber's requests waited behind its relay's merging](bug-subscriber-behind-upkeep.md)
 - [Many deletes at once left voters with a tiny reserve full for good](bug-deletes-outgrow-tiny-reserve.md)
+- [A follower with room fell behind while the others had little](bug-follower-refuses-for-kept-tail.md)
 - [With the least memory for writes, every large upload was refused](bug-least-write-memory.md)
 - [Many miscoded shares of one pack can keep it from being read](bug-many-miscoded-shares-of-one-pack.md) (open)
 - [With 4 of 25 down, overhead took the disk over 2.5 times](bug-overhead-with-four-down.md)

@@ -205,6 +205,10 @@ Letting a large flush wait for compaction (`0723f3fb`) changes nothing about tha
 So the check was wrong. The leader had dropped entries that the voter's disk lacked, but it sent a snapshot only once there were writes again. The check now also accepts a wait for the Raft log, if the disk shows under 16 KiB free.
 With only that change the seed passes: at the first deletes the voter asks for room for a snapshot, and it recovers with just that.
 
+Of 1,000 further seeds with those options, at `434836b1`, two failed. Seed 5100680 was [a bug](bug-follower-refuses-for-kept-tail.md). In seed 5100379 a voter began with 1.9 MB less room than the others, and again rightly waited for its log.
+It went on doing so through the deletes, since its answers wait behind that write and so it is offered no snapshot. The schedule grows a disk only by a figure, which a wait for the log does not give, so it still fails such a seed.
+When the disk was grown by 128 KiB at a time, the voter's checkpoint and then its write went through, and it waited with the next. That run was too slow to finish, so the schedule has not been changed for it.
+
 ## Tests that rested on luck
 
 Any change to the servers changes what every seed does. So a test that needs a rare event among its seeds fails now and then, for whoever happens to make a change.
