@@ -16,8 +16,8 @@ use crate::history::{Answer, Request};
 use crate::network::both_ways;
 
 /// Gives server 0 one history, and the other two another. Each side has this many writes.
-/// All are stopped afterwards.
-async fn fork_three(cluster: &Arc<Cluster>, writes: [usize; 2]) {
+/// The two are left running.
+async fn fork_three_live(cluster: &Arc<Cluster>, writes: [usize; 2]) {
     check::recovers(cluster).await;
     cluster.oracle.lock().is_forked = true;
     let old_disk = cluster.disk(1).image();
@@ -32,13 +32,18 @@ async fn fork_three(cluster: &Arc<Cluster>, writes: [usize; 2]) {
     for _ in 0..writes[1] {
         write(cluster, 2, "second").await;
     }
+}
+
+/// The same, but all are stopped afterwards.
+async fn fork_three(cluster: &Arc<Cluster>, writes: [usize; 2]) {
+    fork_three_live(cluster, writes).await;
     cluster.sleep(Duration::from_secs(1)).await;
     [1, 2].into_iter().for_each(|id| cluster.stop(id, End::Kill));
 }
 
 /// Lets these voters meet and halt, while any other is away. All are stopped afterwards.
 async fn halt(cluster: &Arc<Cluster>, ids: &[usize]) {
-    ids.iter().for_each(|&id| cluster.start(id));
+    ids.iter().filter(|&&id| cluster.process(id).is_none()).for_each(|&id| cluster.start(id));
     until(cluster, || ids.iter().all(|&id| has_halted(cluster, id))).await;
     cluster.sleep(Duration::from_secs(5)).await;
     ids.iter().for_each(|&id| cluster.stop(id, End::Kill));
@@ -65,9 +70,13 @@ async fn has_key(cluster: &Arc<Cluster>, gateway: usize, name: &str) -> bool {
 
 #[test]
 fn a_voter_whose_history_was_given_up_halts_alone_even_before_the_others_have_a_leader() {
-    for has_rival_halted in [true, false] {
+    for (meets_a_leader, has_rival_halted) in [(true, true), (false, true), (false, false)] {
         run_on_sizes(&[(3, 3)], Settings::default(), move |cluster| async move {
-            fork_three(&cluster, [1, 1]).await;
+            if meets_a_leader {
+                fork_three_live(&cluster, [1, 1]).await;
+            } else {
+                fork_three(&cluster, [1, 1]).await;
+            }
             let before = cluster.disk(0).image();
             halt(&cluster, &[0, 1, 2]).await;
             if !has_rival_halted {

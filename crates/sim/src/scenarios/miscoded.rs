@@ -207,7 +207,10 @@ fn twelve_shares_that_are_garbled_in_one_column_are_read_around() {
                 miscode_by(&cluster, id, pack, 0, 0, &[error]);
             }
             let reader = holders[1];
-            assert!(is_read(&cluster, reader).await, "the value was not read through {reader}");
+            if !is_read(&cluster, reader).await {
+                is_reported(&cluster, reader, holders[3]).await;
+                panic!("the value was not read through {reader}");
+            }
         })
     });
 }

@@ -80,7 +80,8 @@ fn a_voter_that_is_resumed_with_its_memory_loses_nothing() {
 /// They are too late for a canvass, so the voter must notice that it has been resumed.
 #[test]
 fn a_voter_that_is_resumed_with_its_memory_loses_nothing_though_the_holders_are_late() {
-    run_on_sizes(&[(5, 20)], Settings::default(), |it| loses_nothing(it, Duration::from_secs(3)));
+    let delay = Duration::from_secs(3);
+    run_on_sizes(&[(5, 20), (25, 2)], Settings::default(), move |it| loses_nothing(it, delay));
 }
 
 #[cfg(feature = "flaws")]
