@@ -18,9 +18,12 @@ or if the wrong bytes differ in one bit each, or are not all in one column.
 - **Two matches.** With ten or more failures and too many garbled shares for a vote, a wrong choice matches beside the right one in up to one pack of 800. Neither is believed.
 - **Choices that are not all tried.** If fewer than K shares are right, upper layers are needed, and each choice takes a whole decoding. Only 8,192 are tried, which nearly always is enough while one in 1,000 is right.
   A set of more than 25 servers has too many choices even of fragments, and about a million of those are tried.
+  Such a search cannot see that a match is the only one, so it [believes a wrong one](bug-search-matches-by-chance.md#the-fix) for up to one value in 500,000. That is by arithmetic, and has no test.
 
 No search can mend the first two, since the shares and 32 bits do not hold the answer. That takes a stronger checksum of each extent, or one of each share, in every row of the index, and would not help the values that are stored already.
 An ETag is stronger, but covers a whole value, which may lie in many packs and sets. A holder has to verify one whole pack, dead values and all, before it replaces its share.
 
+**Cost.** A read that has to search takes about a second more, on one thread.
+
 **Tests.** `six_shares_that_are_wrong_in_one_column_are_read_around_with_six_servers_down`, `twelve_shares_that_are_wrong_in_one_bit_are_read_around_and_replaced` and `an_extent_is_found_while_its_level_leaves_enough_right_shares`.
-`twelve_shares_that_are_garbled_in_one_column_are_read_around` is an expected failure.
+`twelve_shares_that_are_garbled_in_one_column_are_read_around` is an expected failure; it does demand that the value is reported.

@@ -12,4 +12,6 @@
 
 **What was tried.** [Holding each object against the notes](bug-mirror-trusts-old-state.md), which covers the rest. With less slack, a store whose clock is a little ahead would stop every mirror.
 
+**Cost.** None, since nothing has changed.
+
 **Test.** `a_mirror_with_an_old_state_replaces_no_repeated_value_in_another_kind_of_store`, an expected failure.

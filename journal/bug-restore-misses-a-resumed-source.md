@@ -11,4 +11,6 @@ A key was written in both histories. The restore gives it the copy's value, whic
 if the recovered log has been trimmed, or if the only lines that differ are the survivor's doubtful ones. To decide nothing in all those cases would refuse many an ordinary restore, which looks just the same.
 A hash chain would not help, since the mirror would need its value at the place where the survivor stopped, and that has gone with the lines.
 
+**Cost.** None, since nothing has changed.
+
 **Test.** The last check of `a_restore_keeps_the_writes_of_voters_that_were_resumed_and_then_recovered`, an expected failure.

@@ -19,3 +19,4 @@ The body was then cut short, and rightly not stored. No test had run an encoder 
 
 **What a server cannot help.** With `-http_persistent` it is the answers to earlier writes that lie unread, and a server cannot withhold those for good. Over HTTPS, 12 of 32 DASH streams so lost their last manifest, though no segment.
 In the eight that we traced, ffmpeg closed its socket with the manifest's bytes still in its own kernel. No stream lost anything over plain HTTP, or without that option.
+Servers now [gather their answers](bug-late-answers-cut-last-segment.md). What that leaves is [an open bug](bug-unread-answer-cuts-last-write.md).

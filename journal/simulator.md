@@ -236,6 +236,6 @@ further seeds while any is missing, up to 5,000, and those must pass too.
 could keep that leader paused for long enough to count as a break. Each step now waits for what the next needs, and pings are rarer. It then passed 1,200 seeds, and still fails with `CountForgottenVote`.
 
 **The slow download from a drained set** could overwrite its own value. The client that wrote it sometimes stalls, and once did so for longer than it waits. It sent the put again, and the first one ended in the middle of the download.
-A drain moves no dead value, so the download was rightly cut short. That client now never stalls. The trace also shows that such a download waits up to 4 s for the departed set at each of its remaining packs, before it follows that one.
+A drain moves no dead value, so the download was rightly cut short. That client now never stalls. The trace also showed that such a download [waited for the departed set](bug-download-waits-for-drained-set.md) at each of its remaining packs.
 
 **Replay is exact under load.** Sixty seeds gave the same fingerprints and counts in three processes, on one thread, on four, and on two that shared a core, while the machine's load was over 250.
