@@ -38,4 +38,4 @@ The new leader must then send it to all. With megabytes of such writes, on nine 
 All catch the flaw `SkipCanvass`. The model's checks of progress have a new ailment, a voter that never agrees.
 
 The canvass also saves the scenario that used to catch `TrustResumedRun`. That flaw is now caught by `a_voter_that_is_resumed_with_its_memory_loses_nothing_though_the_holders_are_late`.
-The flaw `TrustOldEchoes` switches the canvass off, since that stops most deposed leaders before they can serve a stale read.
+The flaw `TrustOldEchoes` switches the canvass off, since that stops most deposed leaders before they can serve a stale read. It is then caught in 2 seeds of 3,400, and both pass if only its echoes are mended.
