@@ -345,6 +345,8 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A drive that replaced one that hung was never used](bug-hung-drive-never-replaced.md)
 - [Retiring every drive filled the flash](bug-retiring-fills-flash.md)
 - [A sound majority never served, because a large tail took no detour](bug-large-tail-without-detour.md)
+- [With megabytes uncommitted on slow links, a failover can take over a minute](bug-large-tail-slows-failover.md) (open)
+- [A restart beside a hung disk, and then eleven paused leaders, take over 20 s](bug-paused-leaders-after-a-restart.md) (open)
 - [A leader whose checkpoint was stuck stopped all writes, and never resigned](bug-stuck-checkpoint-keeps-the-lead.md)
 - [A download hung, and was cut short, if its key was overwritten or deleted](bug-download-cut-by-overwrite.md)
 - [A download waited at every pack for a set that had left, and could be cut short](bug-download-waits-for-drained-set.md)

@@ -32,6 +32,7 @@ mod relays;
 mod restarts;
 mod resumed;
 mod sets;
+mod slow_failovers;
 mod slow_servers;
 mod slow_sources;
 mod snapshots;

@@ -1,0 +1,79 @@
+//! Failovers that end, but later than the 20 s of promise 4.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join, join_all, pending, select};
+use shardwright_api::{Command, Condition, Key};
+use shardwright_node::Settings;
+
+use super::lasting::{end_disk_stalls, follower, run_on_sizes};
+use super::{expect_failure, until};
+use crate::check::{self, MAJORITY_LIMIT};
+use crate::client::{Client, PERMANENT_BUCKET};
+use crate::cluster::{Cluster, End};
+use crate::history::Request;
+use crate::network::one_way;
+use crate::rng::SimRng;
+
+/// The leader dies with up to 4 MB of entries that only one follower has.
+#[test]
+fn megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links() {
+    expect_failure("large-tail-slows-failover", "no progress in time", || {
+        run_on_sizes(&[(9, 3)], Settings::default(), async |cluster: Arc<Cluster>| {
+            check::recovers(&cluster).await;
+            end_disk_stalls(&cluster);
+            let leader = cluster.leader().expect("a leader");
+            let behind = Vec::from_iter((2..9).map(|step| (leader + step) % 9));
+            let mut rng = cluster.world.with_rng(SimRng::fork);
+            let deletes = join_all((0..4000).map(|_| {
+                // Random letters keep the entries from being compressed to nothing.
+                let key = (0..1000).map(|_| char::from(b'a' + rng.below(26) as u8)).collect();
+                let key = Key { bucket: PERMANENT_BUCKET.into(), key };
+                let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
+                let mut client = Client::prompt(&cluster);
+                async move { client.ask(leader, delete, Duration::from_millis(400)).await }
+            }));
+            let cut = async {
+                cluster.sleep(Duration::from_millis(1)).await;
+                cluster.network.cut(&one_way(&[leader], &behind));
+            };
+            join(deletes, cut).await;
+            cluster.stop(leader, End::Kill);
+            cluster.network.limit_links(1_000_000);
+            check::writes_within(&cluster, &behind[..1], MAJORITY_LIMIT).await;
+        });
+    });
+}
+
+/// One voter's disk hangs, and the others restart. Then each leader is paused as it wins, until F
+/// voters are faulty. It takes the largest set to add up to 20 s.
+#[test]
+fn a_restart_beside_a_hung_disk_and_eleven_paused_leaders_end_in_time() {
+    expect_failure("paused-leaders-after-a-restart", "no progress in time", || {
+        run_on_sizes(&[(25, 1)], Settings::default(), async |cluster: Arc<Cluster>| {
+            check::recovers(&cluster).await;
+            end_disk_stalls(&cluster);
+            let hung = follower(&cluster);
+            cluster.server(hung).timing.lock().disk_delay = Duration::from_secs(600);
+            let mut running = Vec::from_iter(cluster.ids().filter(|&id| id != hung));
+            running.iter().for_each(|&id| cluster.stop(id, End::Kill));
+            running.iter().for_each(|&id| cluster.start(id));
+            // The gateway is never paused, so if it should win, the scenario shows nothing.
+            let gateway = [running.remove(0)];
+            let pause_leaders = async {
+                for _ in 1..cluster.shape.faults() {
+                    let winner = || running.iter().position(|&id| cluster.leads(id));
+                    until(&cluster, || winner().is_some()).await;
+                    let leader = running.remove(winner().expect("a leader"));
+                    cluster.world.pause(cluster.process(leader).expect("it runs").0);
+                    cluster.sleep(Duration::from_millis(500)).await;
+                }
+                pending::<()>().await;
+            };
+            let writes = check::writes_within(&cluster, &gateway, MAJORITY_LIMIT);
+            select(pin!(pause_leaders), pin!(writes)).await;
+        });
+    });
+}

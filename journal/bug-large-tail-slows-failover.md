@@ -1,0 +1,26 @@
+# With megabytes uncommitted on slow links, a failover can take over a minute
+
+**This is open.** It breaks the 20 s of promise 4, and loses nothing.
+
+**How it shows.** In the simulator, the leader of nine dies during a burst of deletes with keys of 1,000 bytes, which reach only one follower. Each server's link then carries 1 MB/s.
+The table has the seconds until the next write, for six seeds. A run was ended after a minute.
+
+| | 2,000 deletes | 4,000 deletes |
+|---|---|---|
+| as it is | 0.2, 0.8, 4, 19, 22, 35 | 20, 24, 27, 58, over 60 twice |
+| if a tail is asked for once a minute | 0.2, 0.8, 4, 17, 17, 33 | 4, 21, 22, 24, 28, over 60 |
+| without the [canvass](bug-briefly-resumed-follower.md) | 0.04, 0.04, 0.7, 2, 11, 24 | under 2 five times, over 60 once |
+
+**The cause** has three parts.
+
+- A leader may have 16 MiB uncommitted, however slow the links are. A successor that inherits them commits nothing until F others have them too. At 1 MB/s, 20 s are enough for four copies of 5 MB, or twelve of 1.7 MB.
+  That was always so, but a follower without those entries usually won. The canvass now finds them, and cannot tell that they were never acknowledged.
+- Each voter that canvasses fetches the whole tail from its holder, and asks again every second although it may be on its way. Up to 376 MB were sent in one failover.
+- The simulated link has one queue, and these servers had not measured it. So pings wait behind the tails, and the voters take each other for dead. We have not tried real servers, whose lanes are separate connections.
+
+**What was tried.** Asking only once a minute sends fewer copies, and still misses the limit. It is also unsafe: a restarted voter's inquiry goes on without a tail that has not come by its deadline, so one lost message could cost a write.
+A fix must limit the uncommitted entries to what the slowest links can carry in a few seconds, and hand a tail over in pieces that are acknowledged.
+
+**Cost.** None, since nothing has changed.
+
+**The test.** `megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links` is an expected failure.
