@@ -185,3 +185,4 @@ These were run on real servers. They found bugs in [`cluster recover`](bug-recov
 | A waiting read outlasts its right in another way, or through a second set. | None of 25 kinds of read did, through servers that were paused or cut off. |
 | Another kind of request, abandoned, unread or kept open, shuts other clients out. | Not with listings of uploads or versions, reads of the log, copies, slow bodies or pipelines. |
 | Slow uploads into another set fail when its servers are restarted, paused or wiped. | None did. |
+| The second look at the disks, the numbers on drives, a drain's wait or the check in `cluster recover` breaks something ordinary. | Only [under a flood](bug-flood-blocks-may-stop.md). The runbooks for drives worked, also after an upgrade, as did `may-stop` and drains under load with servers down. `touch`, `chmod`, `cp -al` and `tar` on running servers failed no request, and `cluster recover` found nothing to do after any of six kills of all voters. |

@@ -112,8 +112,7 @@ pub(crate) struct Holder {
     taken_bytes: AtomicU64,
     repaired_bytes: AtomicU64,
     damaged_shares: AtomicU64,
-    /// Held while the files of shares are listed for an operator.
-    listing: tokio::sync::Mutex<()>,
+    listing: confirm::Listing,
 }
 
 impl Holder {
