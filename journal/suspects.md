@@ -32,6 +32,7 @@ Things that were once seen, or found by reading, and what became of each.
 | Some key or header cannot be copied or restored. | None of 141 objects: keys with dots, slashes and control characters, headers at their limits, empty, repeated or not UTF-8, and odd uploads in parts. |
 | `cluster recover` destroys something if it is run twice, again after the survivor has failed, or from a better disk. | It did not, also after `give-up` with a server away. [The restore](bug-restore-after-a-better-disk.md) did. |
 | A server that rejoined on the side of a fork that is given up never recovers. | [A bug](bug-given-up-incarnation.md), fixed. |
+| The mirror's ledger, gathered answers, HAProxy's reload or a copy's late error break something ordinary. | [The ledger did](bug-mirror-stops-for-one-buckets-etags.md), but not on earlier versions' state, nor in 143 runs with kills, gaps, and refused or late writes. Some 30 kinds of HTTPS exchange, with `Expect`, half-closes, downloads and a stop, got the same answers as before. No write was lost in 10 reloads. boto3, the AWS CLI and the Go SDK still retry that error. |
 
 ## The S3 front end, and clients that harm others
 

@@ -3,8 +3,6 @@
 //! A key that was last written within the progress has been copied. If the copy lacks it, then the
 //! destination has been replaced or emptied, or something else writes there.
 
-use std::sync::atomic::Ordering;
-
 use anyhow::{Context, Result};
 use shardwright_client::{Error, Listed, Position};
 
@@ -121,8 +119,8 @@ async fn check_page(mirror: &Mirror, copier: &Copier, cursor: &Cursor) -> Result
         mirror.shared.leases.are_offered()
             || originals.objects.iter().any(|it| it.etag.contains('-') == has_parts && is_kept(it))
     });
-    for (seen, keeps) in mirror.shared.keeps_etags.iter().zip(keeps_etags) {
-        seen.fetch_or(keeps, Ordering::Relaxed);
+    for (buckets, keeps) in mirror.shared.keeps_etags.iter().zip(keeps_etags) {
+        buckets.lock().extend(keeps.then(|| bucket.clone()));
     }
     let is_alike = |(etag, size): (&String, u64), copy: (&String, u64)| {
         size == copy.1 && (etag == copy.0 || !keeps_etags[usize::from(etag.contains('-'))])

@@ -97,6 +97,18 @@ async fn a_restore_keeps_the_writes_of_a_recovered_history_that_the_mirror_never
     }
 }
 
+/// The same histories, with the mirror's state as it is. In the second, the log has the copy's value.
+#[tokio::test]
+async fn a_restore_keeps_those_writes_when_the_other_history_has_had_its_own_leader() {
+    let (source, copy) = recovered_from_another_history(&["other", "key key key key"]).await;
+    assert_cannot_tell(&source, &copy, "key").await;
+    assert_holds(&source, "key=newer other=value more=newer").await;
+
+    let (source, copy) = recovered_from_another_history(&["other other other other other"]).await;
+    succeeds(&mut command(&source, &copy, "--restore --delete-extra")).await;
+    assert_holds(&source, "key=newer other=value more=newer").await;
+}
+
 #[tokio::test]
 async fn a_restore_keeps_such_a_write_although_the_mirror_noted_nothing_where_the_histories_differ()
 {

@@ -290,3 +290,28 @@ async fn a_mistaken_command_does_not_harm_the_copy() {
     assert_eq!(tags(&copy.client(), "backup").await.len(), values.keys().count());
     assert_same((&source.client(), BUCKET), (&copy.client(), "backup")).await;
 }
+
+/// In Amazon S3, each bucket may have a kind of encryption that gives it ETags of its own.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_mirror_resumes_although_only_one_bucket_of_its_copy_has_etags_of_its_own() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    let client = source.client();
+    client.create_bucket("sealed").await.unwrap();
+    client.put("sealed", "key", "old").await.unwrap();
+    put(&source, "key", "plain").await;
+    let etag = client.head("sealed", "key").await.unwrap().unwrap().etag;
+    let server = copy.endpoint(0).to_owned();
+    let proxy = serve(move |request| {
+        let (server, etag) = (server.clone(), etag.clone());
+        async move {
+            let answer = String::from_utf8(disguised(request.send(&server).await)).unwrap();
+            answer.replace(&etag, &"0".repeat(etag.len())).into_bytes()
+        }
+    });
+    let proxy = proxy.await;
+    succeeds(&mut command_through(&source, (&proxy, &copy), "--once")).await;
+
+    client.put("sealed", "key", "new").await.unwrap();
+    succeeds(&mut command_through(&source, (&proxy, &copy), "--once")).await;
+    assert_same((&client, "sealed"), (&copy.client(), "sealed")).await;
+}

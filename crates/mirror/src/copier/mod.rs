@@ -5,14 +5,15 @@
 
 mod parts;
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::BytesMut;
 use md5::{Digest, Md5};
+use parking_lot::Mutex;
 use shardwright_client::{Client, Download, Info, Metadata, Payload, Position};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
@@ -54,8 +55,8 @@ pub struct Unaccounted;
 pub struct Shared {
     pub leases: Arc<Leases>,
     pub trail: Trail,
-    /// Whether the destination has been seen to keep ETags: of whole objects, and of those in parts.
-    pub keeps_etags: [AtomicBool; 2],
+    /// The buckets whose copies have been seen to keep ETags: of whole objects, and of those in parts.
+    pub keeps_etags: [Mutex<HashSet<String>>; 2],
     large_transfers: Semaphore,
     spool_dir: PathBuf,
 }
@@ -137,8 +138,8 @@ impl Copier {
     /// Fails with [`Unaccounted`] if the copy may be the only one of a write that has no note.
     async fn check_accounted_for(&self, key: &Key, copy: &(Info, Metadata)) -> Result<()> {
         let Shared { trail, keeps_etags, leases, .. } = &*self.shared;
-        let keeps = |seen: &AtomicBool| leases.are_offered() || seen.load(Ordering::Relaxed);
-        let keeps_etags = keeps_etags.each_ref().map(keeps);
+        let keeps_etags = (keeps_etags.each_ref())
+            .map(|buckets| leases.are_offered() || buckets.lock().contains(&key.bucket));
         if trail.ledger.lock().as_ref().is_some_and(|it| it.excludes(key, &copy.0, keeps_etags)) {
             let original = self.head_original(key).await?;
             ensure!(original.is_some_and(|original| is_same(&original, copy)), Unaccounted);
