@@ -2,8 +2,8 @@
 
 Three checks in a row passed while data could be lost, because they lacked the right request or fault. So [the promises](../tests/blackbox/PROMISES.md) were listed afresh and frozen, and the black-box
 checker gained conditional reads and 27 [drills](../tests/blackbox/PROMISES.md#drills), by someone who wrote none of the server. Another 16 drills came later. This entry has what it found, with every server as its own process.
-All runs were on four to eight cores of a very busy machine, so the load was light. `678a4b7`, `ef2b930`, `286cfd6`, `a704e79` and `1255b2b` were release builds, and those between had assertions on.
-[The latest check](#the-check-of-1255b2b) comes last.
+All runs were on four to eight cores of a very busy machine, so the load was light. `678a4b7`, `ef2b930`, `286cfd6`, `a704e79`, `1255b2b`, `99182ef` and `074a208` were release builds, and those between had assertions on.
+[The latest check](#the-check-of-074a208) comes last.
 
 ## Random faults
 
@@ -328,3 +328,78 @@ A promise that a known issue breaks counts as broken. These runs broke only B1, 
 | [Long keys with four down](bug-long-keys-with-four-down.md) | B5 K2 |
 
 O6, S3, S13, X1, X10, X15, P8 and R4 hold again, but these runs never met the bugs that broke them. For those bugs, as for the others that were fixed since `a704e79`, the evidence is each fix's own test.
+
+## The check of `99182ef`
+
+Every seed was new, and each run was made once, on six cores of a busy machine. No run lost data or gave a wrong answer. One found that [unequal `ping_ms` could prevent any election](bug-unequal-ping-intervals.md).
+
+A third recorder, the *mixer*, took the place of the drills. It gives every disk an ext4 of its own, and combines faults with operations while expiry, merging and a mirror run. It destroys a disk or a drive as soon as `status` allows that.
+In the end it reads everything with each server down in turn, compares the mirror, deletes everything and measures what is left.
+
+| checker | seed | servers | faults | requests | violations |
+|---|---|---|---|---|---|
+| `run` | 8501 | 25, with drives and 12 down | those of seed 4102, by the same command; it settled at 2.005 times its 3.0 GB | 175,310 | none |
+| the second recorder | 8503 | 3 in each of 3 sets, with sets added and drained | wrong clocks, kills, pauses, empty disks, rot, one-way and lossy links, over F down | 21,723 | none |
+| the mixer | 54, from 8612 to 8783 | 3, 5 or 7 in each of 1 to 3 sets | 97 power cuts, 760 lost disks, drives or indexes, 86 late mounts, 104 drains, 21 recoveries; full disks, slow and failing syncs, extreme `[tuning]`, rotations of the CA | 569,331 | none |
+| the mixer | 8662 | 2 sets of 3 | the same, with unequal `ping_ms` | 7,047 | A3 |
+
+Eight early runs of the mixer are not counted, for faults of its own. Three that are counted left 5 to 27 MB of shares behind, probably on retired drives that it had failed to destroy; once that was mended, none left over 0.4 MB.
+**It is weak evidence:** two runs on `678a4b7` passed too, and it met none of the other bugs that were found in `99182ef` and have been fixed since.
+
+| verdict | count | promises |
+|---|---|---|
+| held | 86 | all others |
+| **broken** | 20 | those of `1255b2b`, by the same known issues, which were not provoked again; A3 by the finding too |
+| not checked | 27 | C12 O11 A1 A2 A5 A6 S13 X2 X8 X11 X12 X13 X15 X16 P6 P7 P9 P10 P12 P13 R4 I1 I2 I3 I4 I5 I6; the drills, the first cases and the checks by hand were not repeated |
+
+## The check of `074a208`
+
+Every seed but 3011 was new, and each run was made once, on 14 cores at a load average of up to 170. No run lost data within the bound. The mirror's change in `1eb3bd5` came too late for them.
+
+| checker | seed | servers | faults | requests | violations |
+|---|---|---|---|---|---|
+| `run` | 9601 | 25, with drives and 12 down | those of seed 4102, by the same command; it settled at 1.992 times its 2.9 GB | 140,355 | none |
+| `run` | 3011 | 5, behind paced links | the 16 aimed faults; the slowest recovery took 26 s of the 60 allowed, and the slowest restart 11.8 s of 20 | 285,088 | none |
+| the second recorder | 9603 | 3 in each of 3 sets, with sets added and drained | wrong clocks, kills, pauses, old and empty disks, rot, one-way and lossy links, over F down | 15,147 | none |
+| the mixer | 9611 to 9618 | 3, 5 or 7 in each of 1 to 3 sets | as before, with 17 power cuts and 6 recoveries | 87,767 | none |
+| the 43 drills | 9602 | 3 or 5 in a set | | 244,917 | O12, [as known](bug-recovery-reuses-positions.md); **P5** |
+
+All 74 cases that first showed the bugs passed, as do the same 254 core tests of ceph/s3-tests. Voters with unequal `ping_ms` now elect a leader.
+The README's tour worked. The package was installed, installed again and purged, with a stand-in for `systemctl`. Three containers of the image served, and one came back after `kill -9`.
+
+### A recovery loses the values that the lost history had compacted
+
+After `recover_from_one_voter`, `lost` listed 27 values of the second set, none of whose disks had failed. The drill expects one, which the lost history had overwritten. It read one of the others, which no client had written again, and got 503.
+Two more runs of the drill did not show it, one of them on `99182ef`.
+
+The likely cause is a compaction in the 13 s for which the survivor was down, since that value was written beside one that had died. When one was provoked, by 80 deletes that the survivor lacked, 66 of their neighbours were `gone` too, with this build and with `99182ef`.
+The set frees the old packs once the moves are committed, and the survivor's index still points at those. By reading, a merge does the same.
+
+No bytes were wrong. [The runbook](../docs/operations.md#the-first-set-is-lost) warns of values that lost writes had "moved", and P5's own check allows a 503 for what `lost` lists. But P5 says that only what the voter had not received is lost, so it counts as broken.
+
+### Each promise
+
+A promise that a known issue breaks counts as broken. These runs broke only O12 and P5; the rest is by reading each issue.
+
+| verdict | count | promises |
+|---|---|---|
+| held | 106 | all others; I1 without building the program; P6 only for old files after a recovery; P11 only amid other faults, which failed requests too; P12 only for unknown versions |
+| **broken** | 26 | B1 B2 B3 B5 B6 B7 B10 D4 D5 C1 C6 O1 O2 O12 A3 K2 M1 S1 S2 S14 P5 P7 R1 R2 R4 I5 |
+| not checked | 1 | I3, for which the whole suite must run. Nor were I5's clients and runbooks tried again, or a fork forced for P7. |
+
+| bug | promises |
+|---|---|
+| [A voter that goes back for a moment](bug-brief-resumption-forks.md) | B1 B2 B3 B7 B10 D4 C1 O1 O2 A3 M1; P7, since nothing need halt after a follower did |
+| [Many miscoded shares](bug-many-miscoded-shares-of-one-pack.md) | B1 D5; C6 S1 S2 by arithmetic, for the match that is chance |
+| [A large tail on slow links](bug-large-tail-slows-failover.md) | B6 A3 |
+| [Paused leaders after a restart](bug-paused-leaders-after-a-restart.md) | A3 |
+| [A recovery reuses positions](bug-recovery-reuses-positions.md) | O12 |
+| A recovery after a compaction, as above | P5 |
+| [Another store's very late write](bug-mirror-complete-before-late-write.md) | R1 R2 |
+| [An old state directory](bug-mirror-old-state-hides-a-write.md) | R4, and I5 for the runbook of the restore |
+| [The restore misses a resumed source](bug-restore-misses-a-resumed-source.md) | I5, likewise |
+| [A balancer drops pipelined writes](bug-balancer-drops-pipelined-writes.md) | S14 |
+| [An unread answer cuts the last write](bug-unread-answer-cuts-last-write.md) | none as they are worded: that body never arrives, and is not acknowledged |
+| [Long keys with four down](bug-long-keys-with-four-down.md) | B5 K2 |
+
+D10 and A8 hold again. These runs did not repeat [the restore](bug-restored-around-shares.md) or [the deletes](bug-deletes-outgrow-tiny-reserve.md) that broke them, so for those, as for the others that were fixed since `99182ef`, the evidence is each fix's own test.
