@@ -95,9 +95,9 @@ In this order, they explain why the system is as it is.
 Each file says how a bug showed, what caused it, how it was fixed, what that cost, and which test shows it. Those that are still open are in
 the README's [known issues](../README.md#known-issues).
 
-Together, the fixes since `678a4b7` cost little on a fast network. On one machine with 25 servers at 450 MB/s, the medians of three runs of each were 42.9 rather than 41.7 CPU-seconds per GB, with the same memory.
-The median put took 70 rather than 67 ms, and p99 went from 232 to 206 ms for puts and from 82 to 67 ms for gets, which is within the noise. That was at `8427ad84`.
-Every write now takes one more round trip, in which the leader confirms its lead. That costs more where servers are far apart. The highest rate was not measured again.
+Together, the fixes since `678a4b7` cost little on a fast network. On one machine with 25 servers at 450 MB/s, the medians of three runs of each were 42.1 rather than 40.9 CPU-seconds per GB, with the same memory.
+The median put took 74 ms in both, and p99 went from 261 to 227 ms for puts and from 92 to 78 ms for gets, which is within the noise. That was at `1eb3bd5b`.
+Every write now takes one more round trip, in which the leader confirms its lead. That costs more where servers are far apart. A failover takes [0.1 to 0.5 s longer](bug-briefly-resumed-follower.md). The highest rate was not measured again.
 
 **Lost or altered data**
 
@@ -237,6 +237,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [The mirror skipped a value that had the MD5 of the one before](bug-mirror-trusts-md5.md)
 - [A recovery destroyed an intact value, by applying a write that never committed](bug-recovery-applies-dead-entry.md)
 - [A recovery can give a position to a second write](bug-recovery-reuses-positions.md) (open)
+- [A recovery loses values that were moved while its source was away](bug-recovery-loses-moved-values.md) (open)
 - [After a recovery, a repeated append was acknowledged although its bytes were gone](bug-recovery-acknowledges-dead-append.md)
 - [After a recovery, a balancer's copy of an undone write was acknowledged](bug-recovery-acknowledges-balancers-copy.md)
 - [A recovery passed over a voter whose disk gave a read error](bug-recovery-passes-over-unreadable-voter.md)

@@ -175,6 +175,14 @@ A third sweep, of 7,884 seeds from 3,000,000 upwards, ran 5,516 at `7cc69b98` an
 An older stall had been left untraced: seed 1 with `--drives`, at `a9eb62ac`. Two clients' uploads had each other refused in turn, which is [a bug that was fixed](bug-bulk-uploads-refuse-each-other.md)
 in `5e17623b`. With only that commit's changes to the server, the run is the same up to the first such refusal, and then passes.
 
+## After the canvass
+
+At `e24a6906`, which has the last change to a rule of safety, 50,500 seeds from 6,000,000 upwards all passed. That is half of the 100,000 that such a change calls for, and most were of the cheapest shapes.
+5,500 chose their own. One set had 3 servers in 25,000, and 5 in 10,000. Sets of three ran with `--drives` in 5,000, `--fill` in 500, and `--defer-frees --spoil-tables` in 4,500.
+
+The same mix of 23,000 seeds at `b9c54ba2` had no loss and one stall. Seed 5009584, with `--servers 3 --defer-frees --spoil-tables`, never settled. A merge moved only the values that a wrong table listed, a search moved the rest into a small pack,
+and that was merged again. Each round wrote another wrong table, since that option spoils them for ever. The servers were left as they are, because the cycle needs every new table to be wrong.
+
 ## A wiped voter with no room to finish
 
 In seed 3501401 with `--fill` at `6c34f04f`, a voter was wiped while the voters were full. It installed a snapshot, repaired all but one share of 50 bytes, and stayed `recovering`.
