@@ -97,7 +97,7 @@ the README's [known issues](../README.md#known-issues).
 
 Together, the fixes since `678a4b7` cost little on a fast network. On one machine with 25 servers at 450 MB/s, the medians of three runs of each were 42.1 rather than 40.9 CPU-seconds per GB, with the same memory.
 The median put took 74 ms in both, and p99 went from 261 to 227 ms for puts and from 92 to 78 ms for gets, which is within the noise. That was at `1eb3bd5b`.
-Every write now takes one more round trip, in which the leader confirms its lead. That costs more where servers are far apart. A failover takes [0.1 to 0.5 s longer](bug-briefly-resumed-follower.md). The highest rate was not measured again.
+Every write now takes one more round trip, in which the leader confirms its lead. That costs more where servers are far apart. A failover takes 0.1 to 0.5 s longer. The highest rate was not measured again.
 
 **Lost or altered data**
 
