@@ -3,7 +3,7 @@
 
 mod fake;
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use clap::Parser;
 use fake::Behaviour::{self, *};
@@ -25,6 +25,27 @@ fn run(store: &Store, arguments: &str) -> Report {
     let line = format!("bench {arguments} --quiet --threads 2");
     let target = Target { endpoints: store.endpoints.clone(), config: Config::new("a", "s") };
     shardwright_bench::run(&target, &Cli::parse_from(line.split(' ')).workload).unwrap()
+}
+
+/// A window of fixed length holds too little work if the machine stalls. So this waits for a run in
+/// which the store has received the requests that a test is about. The report has no say in that, and
+/// every run must be correct and clean up.
+fn run_until(
+    behaviour: Behaviour,
+    arguments: &str,
+    has_received: fn(&Store, f64) -> bool,
+) -> Report {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    loop {
+        let store = Store::start(&[behaviour]);
+        let report = run(&store, arguments);
+        assert!(report.is_correct() && store.live_bytes() == 0, "{report}");
+        let window_end = report.began_unix + report.seconds;
+        if has_received(&store, window_end) {
+            return report;
+        }
+        assert!(Instant::now() < deadline, "the requests never came in time: {report}");
+    }
 }
 
 #[track_caller]
@@ -174,14 +195,15 @@ const LIVE_IMPORT: &str = "live-import --rate 2 --warmup 0 --duration 2 --attemp
 
 #[test]
 fn an_import_is_reported_apart_from_live_video_and_read_back() {
-    let store = Store::start(&[SlowWhenLarge]);
-    let report = run(&store, LIVE_IMPORT);
+    // These are the writers' third objects, so each has finished two within the window.
+    let report = run_until(SlowWhenLarge, LIVE_IMPORT, |store, _| {
+        ["/0000000004", "/0000000005"].iter().all(|key| store.first_arrival("PUT", key).is_some())
+    });
     assert!(report.is_correct() && report.read_back == 4, "{report}");
     let json = report.to_json();
     assert!(json["figure"]["mb_per_s"].as_f64().unwrap() <= 2.5, "{report}");
     assert!(json["import"]["mb_per_s"].as_f64().unwrap() >= 8.0, "{report}");
     assert!(json["import"]["longest_wait_s"].as_f64().unwrap() >= 0.3, "{report}");
-    assert_eq!(store.live_bytes(), 0);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
@@ -65,10 +65,14 @@ type OwnKeys = Arc<Mutex<BTreeSet<String>>>;
 /// How often each key has been read, through any server.
 type Reads = Arc<Mutex<BTreeMap<String, usize>>>;
 
+/// When each method was first used on each key, in seconds since 1970.
+type Arrivals = Arc<Mutex<BTreeMap<(String, String), f64>>>;
+
 pub struct Store {
     pub endpoints: Vec<String>,
     values: Values,
     reads: Reads,
+    arrivals: Arrivals,
     _runtime: Runtime,
 }
 
@@ -81,13 +85,26 @@ impl Store {
             .unwrap();
         let values = Values::default();
         let reads = Reads::default();
+        let arrivals = Arrivals::default();
         let listen = |&behaviour: &Behaviour| {
             let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
             let address = listener.local_addr().unwrap().to_string();
-            runtime.spawn(serve(listener, behaviour, values.clone(), reads.clone()));
+            runtime.spawn(serve(
+                listener,
+                behaviour,
+                values.clone(),
+                reads.clone(),
+                arrivals.clone(),
+            ));
             address
         };
-        Store { endpoints: manners.iter().map(listen).collect(), values, reads, _runtime: runtime }
+        Store {
+            endpoints: manners.iter().map(listen).collect(),
+            values,
+            reads,
+            arrivals,
+            _runtime: runtime,
+        }
     }
 
     /// The number of reads of each key that was read and no longer has a value.
@@ -101,19 +118,36 @@ impl Store {
             .collect()
     }
 
+    /// When the first request with this method came for a key with this ending, in seconds since 1970.
+    pub fn first_arrival(&self, method: &str, ending: &str) -> Option<f64> {
+        let arrivals = self.arrivals.lock();
+        let found =
+            arrivals.iter().find(|((used, key), _)| used == method && key.ends_with(ending));
+        found.map(|(_, &time)| time)
+    }
+
     pub fn live_bytes(&self) -> u64 {
         self.values.lock().values().map(|history| history.last().unwrap().len() as u64).sum()
     }
 }
 
-async fn serve(listener: TcpListener, behaviour: Behaviour, values: Values, reads: Reads) {
+async fn serve(
+    listener: TcpListener,
+    behaviour: Behaviour,
+    values: Values,
+    reads: Reads,
+    arrivals: Arrivals,
+) {
     let own_keys = OwnKeys::default();
     while let Ok((stream, _)) = listener.accept().await {
         stream.set_nodelay(true).unwrap();
         let values = values.clone();
         let reads = reads.clone();
         let own_keys = own_keys.clone();
-        let service = service_fn(move |request| {
+        let arrivals = arrivals.clone();
+        let service = service_fn(move |request: Request<Incoming>| {
+            let asked = (request.method().to_string(), request.uri().path().to_owned());
+            arrivals.lock().entry(asked).or_insert(UNIX_EPOCH.elapsed().unwrap().as_secs_f64());
             answer(request, behaviour, values.clone(), reads.clone(), own_keys.clone())
         });
         tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
