@@ -168,7 +168,10 @@ fn the_mix_reads_each_value_3_3_times_through_other_servers_and_deletes_it() {
 #[test]
 fn the_largest_segments_are_timed_apart_and_still_count_among_all() {
     let arguments = "live --rate 12 --warmup 0 --duration 2 --attempt-timeout 30";
-    let report = run(&Store::start(&[SlowWhenLarge]), arguments);
+    // A read is due only once its segment is written, and is timed only if that is within the window.
+    let report = run_until(SlowWhenLarge, arguments, |store, window_end| {
+        store.first_arrival("GET", "/6/000000.ts").is_some_and(|time| time < window_end)
+    });
     let classes = &report.to_json()["classes"];
     for (all, largest) in [("put", "put_4m"), ("get", "get_4m")] {
         assert!(classes[largest]["p50_ms"].as_f64().unwrap() >= 300.0, "{report}");
