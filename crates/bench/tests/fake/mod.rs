@@ -46,7 +46,7 @@ pub enum Behaviour {
     SlowWhenLarge,
     /// Flips the last bit of each value of 4 MiB or more.
     CorruptWhenLarge,
-    /// Answers a write of 4 MiB or more with 503 SlowDown or with 403, at random.
+    /// Answers a write of 4 MiB or more with 503 SlowDown, and any further attempt with 403.
     RefusesLarge,
     /// Never answers.
     Paused,
@@ -168,6 +168,7 @@ async fn answer(
     }
     let key = head.uri.path().strip_prefix("/bench/").map(str::to_owned);
     let request_bytes = body.len();
+    let is_new = key.as_ref().is_some_and(|key| !own_keys.lock().contains(key));
     match (key.clone(), &head.method) {
         (Some(key), &Method::PUT) => own_keys.lock().extend([key]),
         (Some(key), &Method::GET) => *reads.lock().entry(key).or_default() += 1,
@@ -178,7 +179,7 @@ async fn answer(
     let behaviour = match behaviour {
         Behaviour::ForgetsItsOwn if is_own => Behaviour::Forgetful,
         Behaviour::KnowsOnlyItsOwn if !is_own => Behaviour::Forgetful,
-        Behaviour::RefusesLarge if is_large && rand::random() => Behaviour::Overloaded,
+        Behaviour::RefusesLarge if is_large && is_new => Behaviour::Overloaded,
         _ => behaviour,
     };
     let (status, body) = match (key, head.method, behaviour) {
