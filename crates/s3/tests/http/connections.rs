@@ -140,7 +140,9 @@ fn stall_until_one_is_cut(server: &Server, part: &str) {
     first.write(part.as_bytes());
     first.0.get_ref().set_read_timeout(Some(MOMENT / 5)).unwrap();
     let mut others = Vec::new();
-    while first.0.fill_buf().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
+    // A read that has a timeout is interrupted if the process is stopped and continued.
+    let is_open = |kind| matches!(kind, ErrorKind::WouldBlock | ErrorKind::Interrupted);
+    while first.0.fill_buf().is_err_and(|error| is_open(error.kind())) {
         assert!(others.len() < 120, "{part:?} has kept its connection");
         others.push(server.connect());
         others.last_mut().unwrap().write(part.as_bytes());
