@@ -169,8 +169,9 @@ fn the_mix_reads_each_value_3_3_times_through_other_servers_and_deletes_it() {
 fn the_largest_segments_are_timed_apart_and_still_count_among_all() {
     let arguments = "live --rate 12 --warmup 0 --duration 2 --attempt-timeout 30";
     // A read is due only once its segment is written, and is timed only if that is within the window.
+    // The first GET may be an early poll instead.
     let report = run_until(SlowWhenLarge, arguments, |store, window_end| {
-        store.first_arrival("GET", "/6/000000.ts").is_some_and(|time| time < window_end)
+        store.arrivals("GET", "/6/000000.ts").get(1).is_some_and(|&time| time < window_end)
     });
     let classes = &report.to_json()["classes"];
     for (all, largest) in [("put", "put_4m"), ("get", "get_4m")] {
@@ -200,7 +201,7 @@ const LIVE_IMPORT: &str = "live-import --rate 2 --warmup 0 --duration 2 --attemp
 fn an_import_is_reported_apart_from_live_video_and_read_back() {
     // These are the writers' third objects, so each has finished two within the window.
     let report = run_until(SlowWhenLarge, LIVE_IMPORT, |store, _| {
-        ["/0000000004", "/0000000005"].iter().all(|key| store.first_arrival("PUT", key).is_some())
+        ["/0000000004", "/0000000005"].iter().all(|key| !store.arrivals("PUT", key).is_empty())
     });
     assert!(report.is_correct() && report.read_back == 4, "{report}");
     let json = report.to_json();

@@ -65,8 +65,8 @@ type OwnKeys = Arc<Mutex<BTreeSet<String>>>;
 /// How often each key has been read, through any server.
 type Reads = Arc<Mutex<BTreeMap<String, usize>>>;
 
-/// When each method was first used on each key, in seconds since 1970.
-type Arrivals = Arc<Mutex<BTreeMap<(String, String), f64>>>;
+/// Each request's method and path, and when it came, in seconds since 1970.
+type Arrivals = Arc<Mutex<Vec<(Method, String, f64)>>>;
 
 pub struct Store {
     pub endpoints: Vec<String>,
@@ -118,12 +118,12 @@ impl Store {
             .collect()
     }
 
-    /// When the first request with this method came for a key with this ending, in seconds since 1970.
-    pub fn first_arrival(&self, method: &str, ending: &str) -> Option<f64> {
+    /// When requests with this method came for keys with this ending, in seconds since 1970.
+    pub fn arrivals(&self, method: &str, ending: &str) -> Vec<f64> {
         let arrivals = self.arrivals.lock();
         let found =
-            arrivals.iter().find(|((used, key), _)| used == method && key.ends_with(ending));
-        found.map(|(_, &time)| time)
+            arrivals.iter().filter(|(used, path, _)| used == method && path.ends_with(ending));
+        found.map(|&(.., time)| time).collect()
     }
 
     pub fn live_bytes(&self) -> u64 {
@@ -146,8 +146,8 @@ async fn serve(
         let own_keys = own_keys.clone();
         let arrivals = arrivals.clone();
         let service = service_fn(move |request: Request<Incoming>| {
-            let asked = (request.method().to_string(), request.uri().path().to_owned());
-            arrivals.lock().entry(asked).or_insert(UNIX_EPOCH.elapsed().unwrap().as_secs_f64());
+            let now = UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+            arrivals.lock().push((request.method().clone(), request.uri().path().into(), now));
             answer(request, behaviour, values.clone(), reads.clone(), own_keys.clone())
         });
         tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
