@@ -14,5 +14,6 @@ and a flush of over an eighth of the free space waits for compaction to end.
 
 **Cost.** One more field in pings, and in a relay's answers. With a reserve or free space of 256 MiB or more, no record reaches either limit. Below 32 MiB, a `DeleteObjects` of many long keys can be refused.
 
-**Tests.** `writes_resume_after_many_deletes_at_once_however_small_the_reserve`, `deletes_that_must_be_committed_together_are_refused_unless_the_voters_have_room_for_them`
+**Tests.** `a_flush_of_over_an_eighth_of_the_free_space_waits_until_compaction_has_ended`,
+`writes_resume_after_many_deletes_at_once_however_small_the_reserve`, `deletes_that_must_be_committed_together_are_refused_unless_the_voters_have_room_for_them`
 and `writes_resume_after_many_keys_have_expired_at_once_however_small_the_reserve`.

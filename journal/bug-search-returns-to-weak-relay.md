@@ -8,4 +8,4 @@
 
 **Cost.** If no other voter will do, the search takes a tenth of a second longer.
 
-**Test.** `subscribers_return_ever_less_often_to_a_relay_that_is_slow_whenever_it_is_used`, in the seeds in which the other relay's disk stalls.
+**Test.** `a_search_passes_over_a_relay_that_has_twice_had_to_be_left`. It first showed in `subscribers_return_ever_less_often_to_a_relay_that_is_slow_whenever_it_is_used`, in the seeds in which the other relay's disk stalls.

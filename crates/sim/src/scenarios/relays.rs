@@ -9,7 +9,7 @@ use shardwright_api::{Command, Condition, Key};
 use shardwright_env::Lane;
 use shardwright_node::Settings;
 
-use super::lasting::run_on_sets;
+use super::lasting::{end_disk_stalls, follower, play_all, run_on_sets};
 use crate::check;
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::Cluster;
@@ -104,6 +104,34 @@ fn subscribers_return_ever_less_often_to_a_relay_that_is_slow_whenever_it_is_use
             assert!((1..=2).contains(&returns), "it went back {returns} times in a minute");
         })
         .await;
+    });
+}
+
+#[test]
+fn a_search_passes_over_a_relay_that_has_twice_had_to_be_left() {
+    play_all(2, &[(SERVERS, 3)], Settings::default(), |cluster| async move {
+        check::recovers(&cluster).await;
+        end_disk_stalls(&cluster);
+        let weak = follower(&cluster);
+        let subscriber = SERVERS + weak;
+        let relay = || relays(&cluster, &[subscriber])[0];
+        let drive_away = async || {
+            let left = relay();
+            let links = [Link { from: subscriber, to: left, lane: Lane::Background }];
+            cluster.network.cut(&links);
+            until(&cluster, || relay() != left).await;
+            cluster.network.heal(&links);
+        };
+        for _ in 0..2 {
+            until(&cluster, || relay() == weak).await;
+            drive_away().await;
+        }
+        // It answers probes as quickly as any other, so it would win some of these searches.
+        for _ in 0..10 {
+            cluster.sleep(Duration::from_secs(1)).await;
+            drive_away().await;
+            assert_ne!(relay(), weak, "a search has gone back to it");
+        }
     });
 }
 

@@ -265,6 +265,25 @@ fn a_full_disk_loses_nothing_and_is_recovered_from() {
 }
 
 #[test]
+fn a_flush_of_over_an_eighth_of_the_free_space_waits_until_compaction_has_ended() {
+    let disk = MemoryDisk::new(0);
+    let (index, mut model) = (create(&disk), Model::new());
+    write(&index, &mut model, [(key(0), Some(vec![]))]);
+    checkpoint(&index);
+    write(&index, &mut model, (1..2000).map(|n| (key(n), None)));
+    index.seal();
+    let sealed_bytes = 2000 * key(0).len() as u64;
+    let waits_with = |free_bytes| {
+        disk.set_capacity(Some(disk.used_bytes() + free_bytes));
+        index.must_compact_first().unwrap()
+    };
+    assert!(!waits_with(9 * sealed_bytes));
+    assert!(waits_with(7 * sealed_bytes));
+    settle(&index);
+    assert!(!waits_with(7 * sealed_bytes));
+}
+
+#[test]
 fn an_install_that_found_no_room_can_be_repeated() {
     let disk = MemoryDisk::new(0);
     let index = create(&disk);
