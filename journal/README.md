@@ -199,6 +199,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 
 - [The mirror did not know which stores it joined](bug-mirror-other-stores.md)
 - [The mirror copied a bucket onto itself through a proxy that hid the cluster's name](bug-mirror-onto-itself-in-disguise.md)
+- [The mirror copied a bucket onto itself through a proxy that had a key of its own](bug-mirror-onto-itself-with-another-key.md)
 - [The mirror followed old copies of the disks once their log had been trimmed](bug-mirror-trimmed-old-disks.md)
 - [The mirror followed a source whose voters had all been resumed from snapshots](bug-mirror-resumed-source.md)
 - [A key that could only read could stop another's mirror](bug-reader-stops-mirror.md)

@@ -9,4 +9,6 @@ and stops if the source lists that. The key alone would not do, since two stores
 
 **Cost.** In each run, one request to the source for each such bucket, which is normally refused. A store that shares its key with the source must allow uploads in parts.
 
+**What this missed.** [A proxy with a key of its own](bug-mirror-onto-itself-with-another-key.md). The upload is now begun whatever the key.
+
 **Test.** `a_bucket_is_not_copied_onto_itself_through_a_proxy_that_hides_the_clusters_name`.

@@ -133,27 +133,35 @@ impl Stores {
     }
 
     /// Fails if the bucket `name` is one and the same in both stores, although the destination names no
-    /// cluster: a proxy may hide that. It is then shown by an upload, which is begun only if the source
-    /// takes the destination's key.
+    /// cluster: a proxy may hide that, and may sign requests with another key. It is then shown by an
+    /// upload. A destination may refuse that only if the source does not take its key.
     pub async fn check_apart(&self, options: &Options, name: &str) -> Result<()> {
         if self.destination.config.cluster.is_some() || options.copy_of(name).is_none() {
             return Ok(());
         }
+        let copy = Destination::new(&self.destination, &Default::default())?;
+        let lease = match copy.ask(|| copy.client.begin_lease(name)).await {
+            Err(Error::Refused(_)) if !self.source_takes_key_for(name).await? => return Ok(()),
+            lease => {
+                lease.context("beginning an upload, to tell the destination from the source")?
+            }
+        };
+        let in_source = self.source.client()?.leases(name).await;
+        let _ = copy.ask(|| copy.client.end_lease(name, &lease)).await;
+        match in_source {
+            Err(error) if error.has_code("NoSuchBucket") => Ok(()),
+            Ok(leases) if leases.contains(&lease) => Ok(options.check_within_one_store()?),
+            listed => listed.map(drop).context("listing the source's uploads"),
+        }
+    }
+
+    /// Whether the destination's key finds this bucket in the source.
+    async fn source_takes_key_for(&self, name: &str) -> Result<bool> {
         let (mut suspect, key) = (self.source.clone(), self.destination.config.clone());
         (suspect.config.access_key, suspect.config.secret_key) = (key.access_key, key.secret_key);
         match suspect.client()?.has_bucket(name).await {
-            Ok(false) | Err(Error::Refused(_)) => return Ok(()),
-            found => found.context("asking the source whether it is the destination")?,
-        };
-        let copy = Destination::new(&self.destination, &Default::default())?;
-        let lease = copy.ask(|| copy.client.begin_lease(name)).await;
-        let lease =
-            lease.context("beginning an upload, to tell the destination from the source")?;
-        let in_source = self.source.client()?.leases(name).await;
-        let _ = copy.ask(|| copy.client.end_lease(name, &lease)).await;
-        match in_source.context("listing the source's uploads")?.contains(&lease) {
-            true => Ok(options.check_within_one_store()?),
-            false => Ok(()),
+            Err(Error::Refused(_)) => Ok(false),
+            found => found.context("asking the source whether it is the destination"),
         }
     }
 

@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use serde_json::json;
 use shardwright_api::{CredentialKind, Grant, IssuedCredential, NewCredential, Right, Secret};
 
-use super::proxy::{disguised, serve, withholding};
+use super::proxy::{disguised, refusal, refusing, serve, withholding};
 use super::{assert_copied, command, command_through, put, value};
 use crate::harness::mirror::{assert_same, caught_up, progress, start, tags};
 use crate::harness::{BUCKET, Cluster, KIB, Values, fails, shardwright, succeeds};
@@ -126,6 +126,43 @@ async fn a_bucket_is_not_copied_onto_itself_through_a_proxy_that_hides_the_clust
     assert!(source.client().leases(BUCKET).await.unwrap().is_empty());
     succeeds(&mut mirror(&format!("{BUCKET}=backup"))).await;
     assert_same((&source.client(), BUCKET), (&source.client(), "backup")).await;
+}
+
+/// A proxy that signs requests anew has a key which the source does not take. Here it is the source's
+/// address that refuses the key, which looks the same to the mirror.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bucket_is_not_copied_onto_itself_through_a_proxy_that_has_a_key_of_its_own() {
+    let source = Cluster::new(1).await;
+    put(&source, "key", "value").await;
+    let wanted = NewCredential::new(CredentialKind::Key, Grant::everywhere(Right::Read));
+    let reader = source.client().create_credential(&wanted).await.unwrap();
+    let (reader_id, key) = (reader.id.clone(), source.credentials());
+    let from = refusing(&source, 403, move |head| !head.contains(&reader_id)).await;
+    let (to, _) = withholding(&source, "nothing".into(), disguised).await;
+    let mut mirror = shardwright(&format!("mirror --once --endpoints {from} --to {to} --state"));
+    mirror.arg(source.site.path("mirror"));
+    mirror.env("AWS_ACCESS_KEY_ID", reader.id).env("AWS_SECRET_ACCESS_KEY", reader.secret.0);
+    mirror.env("MIRROR_ACCESS_KEY_ID", key.access_key);
+    mirror.env("MIRROR_SECRET_ACCESS_KEY", key.secret_key);
+    let complaint = fails(&mut mirror).await;
+    assert!(complaint.contains("the source itself"), "{complaint}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn another_kind_of_store_need_not_take_uploads_in_parts_to_be_told_from_the_source() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "key", "value").await;
+    let server = copy.endpoint(0).to_owned();
+    let foreign = serve(move |request| {
+        let (server, is_post) = (server.clone(), request.head.starts_with("POST "));
+        async move { if is_post { refusal(501) } else { disguised(request.send(&server).await) } }
+    });
+    let wanted = NewCredential::new(CredentialKind::Key, Grant::everywhere(Right::Admin));
+    let key = copy.client().create_credential(&wanted).await.unwrap();
+    let mut mirror = command_through(&source, (&foreign.await, &copy), "--once");
+    mirror.env("MIRROR_ACCESS_KEY_ID", key.id).env("MIRROR_SECRET_ACCESS_KEY", key.secret.0);
+    succeeds(&mut mirror).await;
+    assert_copied(&source, &copy).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
