@@ -202,6 +202,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [The mirror copied a bucket onto itself through a proxy that had a key of its own](bug-mirror-onto-itself-with-another-key.md)
 - [The mirror followed old copies of the disks once their log had been trimmed](bug-mirror-trimmed-old-disks.md)
 - [The mirror followed a source whose voters had all been resumed from snapshots](bug-mirror-resumed-source.md)
+- [A pin that is made again can hide that the voters were resumed](bug-replayed-pin-hides-resumption.md) (open)
 - [A key that could only read could stop another's mirror](bug-reader-stops-mirror.md)
 - [A restore did not notice that a store went back while it ran](bug-restore-while-a-store-goes-back.md)
 - [A mirror that was given other buckets refused the next gap in the log](bug-mirror-forgets-its-mark.md)
@@ -269,6 +270,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A slow clock made an overwrite "not modified"](bug-overwrite-not-modified.md)
 - [One wrong clock ended tokens early, or kept them alive](bug-wrong-clock-ends-tokens.md)
 - [A fast clock beside a dead server made a token last 40 days](bug-fast-clock-lengthens-token.md)
+- [A token can outlast its time while no majority of clocks agrees](bug-token-outlasts-its-time-in-doubt.md) (open)
 - [Behind a balancer, an older playlist could replace a newer one](bug-balancer-reorders-playlists.md)
 - [Behind a balancer, an encoder's newest playlist was refused, or replaced by an older one](bug-balancer-refuses-newest-playlist.md)
 - [One balancer's wrong clock got all of a token's writes refused](bug-balancer-clock-shuts-out-token.md)
@@ -282,6 +284,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [HAProxy made no second attempt for an encoder that hung up at once](bug-haproxy-skips-retry.md)
 - [Behind HAProxy, an object with many headers could not be read](bug-haproxy-refuses-many-headers.md)
 - [A reload or a graceful stop of HAProxy lost encoders' writes](bug-haproxy-reload-drops-writes.md)
+- [HAProxy may make no second attempt while it is being stopped or reloaded](bug-stopping-haproxy-skips-retry.md) (open)
 - [A balancer drops an encoder's pipelined writes when it hangs up](bug-balancer-drops-pipelined-writes.md) (open)
 - [Over HTTPS, one late answer made a persistent encoder lose its last segment](bug-late-answers-cut-last-segment.md)
 - [A persistent encoder that closes with an answer unread cuts its own last write](bug-unread-answer-cuts-last-write.md) (open)
@@ -351,6 +354,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A sound majority never served, because a large tail took no detour](bug-large-tail-without-detour.md)
 - [With megabytes uncommitted on slow links, a failover can take over a minute](bug-large-tail-slows-failover.md) (open)
 - [A restart beside a hung disk, and then eleven paused leaders, take over 20 s](bug-paused-leaders-after-a-restart.md) (open)
+- [A voter whose files were copied waits for dead voters, although the copy is current](bug-current-copy-of-a-log-waits.md) (open)
 - [A leader whose checkpoint was stuck stopped all writes, and never resigned](bug-stuck-checkpoint-keeps-the-lead.md)
 - [A download hung, and was cut short, if its key was overwritten or deleted](bug-download-cut-by-overwrite.md)
 - [A download waited at every pack for a set that had left, and could be cut short](bug-download-waits-for-drained-set.md)

@@ -10,7 +10,7 @@ A voter that does go on without some peer logs `voters_overruled`.
 
 The note is replaced every 2 s while the log grows, so a copy that is written into the existing files is recognised too, unless it is younger than that. A file system that keeps no such times gives no evidence, and nor does a directory that has no note yet.
 
-**Cost.** A copied voter may wait for ever, although its copy happens to be current. Each voter writes and syncs a small file every 2 s.
+**Cost.** A copied voter [may wait for ever, although its copy is current](bug-current-copy-of-a-log-waits.md). Each voter writes and syncs a small file every 2 s.
 
 **Test.** `a_directory_that_was_copied_back_waits_for_the_holder_until_it_has_caught_up`, `a_raft_log_that_was_copied_back_by_itself_waits_for_the_holder`, `a_copied_log_says_why_it_waits_and_goes_on_at_an_operators_word` and
 `voters_that_are_set_to_wait_for_all_lose_nothing_to_an_old_snapshot`. The other tests of old disks remove the note from their copies, and so cover the kind that cannot be recognised.

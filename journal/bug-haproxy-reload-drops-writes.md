@@ -12,6 +12,6 @@
 
 Under such load the old process still sometimes ends with a segmentation fault, as it did before. We did not find out why, and saw no write lost by it.
 
-**Cost.** One more buffer for each write of an encoder. The configuration must be printed again. A stopping process may [make no second attempt](bug-haproxy-skips-retry.md) if a server fails just then.
+**Cost.** One more buffer for each write of an encoder. The configuration must be printed again. A stopping process may [make no second attempt](bug-stopping-haproxy-skips-retry.md) if a server fails just then.
 
 **Test.** `a_write_that_is_arriving_outlasts_a_graceful_stop`. The second cause depends on timing, and has no test.

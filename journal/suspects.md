@@ -27,7 +27,7 @@ Things that were once seen, or found by reading, and what became of each.
 | Two copies of `prod/` give two sets one id. | [A bug](bug-two-sets-with-one-id.md), fixed. So was [their first starting at the same moment](bug-two-newcomers-at-once.md). |
 | A voter whose history was given up halts the kept side before that has a leader. | [A bug](bug-given-up-voter-returns-early.md), fixed. |
 | Readers that share the mirror's key drive out its pin. | 2,048 of them do. A running mirror then stops, and the next run goes on only if the log has its last line. Old disks were still refused, and the copy kept its values. |
-| A request for a pin is carried out again after the voters are resumed with their memory. | It can be, if it was in the snapshot. That hides the resumption only if its answer gave the mirror its very last mark, and no voter notices and restarts. So the mirror must have stopped within one round of the snapshot. By reading. |
+| A request for a pin is carried out again after the voters are resumed with their memory. | [A bug](bug-replayed-pin-hides-resumption.md), open. |
 | The pin keeps the mirror from a source that is full, or for which it has a key that only reads. | Such a key works, and so does a source with no room for more keys. One with no room even for a delete is not copied until it has some, and the mirror says so. That is [the pin's cost](bug-mirror-resumed-source.md). |
 | Some key or header cannot be copied or restored. | None of 141 objects: keys with dots, slashes and control characters, headers at their limits, empty, repeated or not UTF-8, and odd uploads in parts. |
 | `cluster recover` destroys something if it is run twice, again after the survivor has failed, or from a better disk. | It did not, also after `give-up` with a server away. [The restore](bug-restore-after-a-better-disk.md) did. |
@@ -79,6 +79,8 @@ Things that were once seen, or found by reading, and what became of each.
 | One server that pings, but does nothing else, stops a drain or the recovery of a lost disk. | It did not show, in 45 simulated runs of two sets of five with 40 small values, one seed each. The leader, a follower or a subscriber had a hung disk, or its lanes for upkeep, reads or writes stalled, singly and together. A drain ended within 9 s, and a wiped voter or subscriber was `up` within 31 s. |
 | The limit on records refuses deletes for good, or stops expiry. | It did not show, on real servers whose voters had full disks of 16 MiB. Twelve clients deleted 4,652 keys of 1,000 bytes, halving each request that got 507, and about 125 at once were taken. A lifecycle rule removed as many in a second. Writes resumed after both. |
 | A subscriber's feed waits behind repair. | [A bug](bug-subscriber-behind-upkeep.md), fixed. It showed behind merging. |
+| Simulator seed 5009584 never settles with `--spoil-tables`. | The check is wrong, and the seed still fails it. That option makes every server write wrong tables for ever, also while the run waits for `settled`, so [each merge leaves work for the next](simulator.md#after-the-canvass). Promise 5 does not cover a fault in all servers that never ends, and one right table would end the cycle. No value was lost or read wrongly. |
+| In simulator seed 5100379 with `--fill`, a full voter never came back. | The check was wrong. [That voter](simulator.md#a-voter-that-filled-long-before-the-others) had no room for its log, and said so, and went on when it was given some. The schedule adds room only by a figure, which only a wait for a snapshot gives. At `e24a6906` the seed takes another course, and passes. |
 | With F down, one server whose link is full fails reads through the others. | It did not show. With two of five down, links of 150 Mbit/s, and 64 or 200 viewers of 8 MiB at one server, all 78 reads through another took at most 1 s. So did all 42 with 12 of 25 down. A server admits only what its link carries in a second. |
 | One throttled server makes large reads 50 times slower. | True with packs of 256 KiB, and only a matter of speed. Once the budget for hedges is spent, each pair of packs waits 400 ms, which with the usual packs is still 20 MB/s. No read fails or stands still: `a_download_keeps_moving_beside_a_server_whose_fragments_never_come`. |
 | A cluster that has fallen behind collapses, and is slow to recover. | It did not show: `a_steady_load_is_served_promptly_again_after_all_disks_have_stalled`. The simulator has no limit on processors, and the [runs that collapsed](spare-segments.md) at 350 MB/s were not repeated, so their cause is still unknown. |
@@ -173,7 +175,7 @@ A third reader went through the front end, the library and the commands, and dro
 | An empty, repeated or malformed field of DeleteObjects, or a misspelt one in a new key's JSON, widens it. | Each of those we tried was refused, or matched nothing. |
 | `rm -r video/$unset`, `bucket expire video "$unset=90s"` and `bucket open --prefix ""` apply to the whole bucket. | They do, and say so. An empty prefix is a valid one, as in S3. |
 | `/video/a#1` and `/video/a#2` are one key. | They are, as in any URL: the HTTP library drops a fragment before we see it. Write `%23`. |
-| A write is lost if its encoder resets the connection just after its last byte. | It can be, in the encoder's kernel or in HAProxy, and more often since HAProxy passes it to itself. No part of it is stored. ffmpeg resets only if it has left something unread. |
+| A write is lost if its encoder resets the connection just after its last byte. | It can be, in the encoder's kernel or in HAProxy, and more often since HAProxy passes it to itself. No part of it is stored, and it was not acknowledged. That is no bug: a reset is how TCP aborts, and promises no delivery. ffmpeg resets only if it has left something unread, which is [a known issue](bug-unread-answer-cuts-last-write.md) with `-http_persistent`. |
 
 ## Variations on fixed bugs
 

@@ -2,11 +2,13 @@
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use shardwright_client::{CredentialKind, Grant, IssuedCredential, NewCredential, Right};
 use tokio::time::sleep;
 
-use crate::harness::{BUCKET, Clocks, Cluster, Request, eventually, shardwright, succeeds};
+use crate::harness::{
+    BUCKET, Clocks, Cluster, Request, eventually, expect_failure, shardwright, succeeds,
+};
 
 const DAY_S: i64 = 86_400;
 
@@ -108,17 +110,39 @@ async fn a_wrong_clock_ends_no_token_early_and_keeps_none_alive() {
 }
 
 /// No majority of clocks agrees, since the third server has not been heard since the start.
-#[tokio::test]
-async fn a_fast_clock_beside_a_dead_server_does_not_lengthen_a_token() {
+async fn in_doubt(shift_s: i64) -> (Cluster, Clocks) {
     let (mut cluster, clocks) = start(1).await;
     cluster.settled().await;
     cluster.kill(&cluster.all());
-    clocks.set(0, 40 * DAY_S);
+    clocks.set(0, shift_s);
     for id in [0, 1] {
         let mut command = cluster.command("node", id);
         clocks.give(id, &mut command);
         cluster.start_with(id, &mut command);
     }
+    (cluster, clocks)
+}
+
+#[tokio::test]
+async fn a_token_ends_in_time_while_no_majority_of_clocks_agrees() {
+    let try_with = async |shift_s| {
+        let (cluster, _clocks) = in_doubt(shift_s).await;
+        // The first token waits for a leader, and so for pings.
+        issue_token(&cluster, 1, 3600).await;
+        let brief = issue_token(&cluster, 1, 1).await;
+        sleep(Duration::from_secs(3)).await;
+        let verdict = match send(cluster.endpoint(1), &brief, "GET", "key", &[]).await {
+            403 => Ok(()),
+            _ => Err(anyhow!("with a clock off by {shift_s} s, a token for 1 s works after 3 s")),
+        };
+        expect_failure("token-outlasts-its-time-in-doubt", verdict);
+    };
+    tokio::join!(try_with(600), try_with(-600));
+}
+
+#[tokio::test]
+async fn a_fast_clock_beside_a_dead_server_does_not_lengthen_a_token() {
+    let (cluster, _clocks) = in_doubt(40 * DAY_S).await;
     for through in [0, 1] {
         // The first token waits for a leader, and so for pings.
         let lasting = issue_token(&cluster, through, 3600).await;

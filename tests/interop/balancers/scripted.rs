@@ -285,17 +285,20 @@ async fn a_write_that_is_cut_short_reaches_no_server_as_a_whole_one(program: Pro
     assert_eq!(stage.servers_of("/b/cut"), [0; 0]);
 }
 
-/// A reload stops the old process in this way. A DASH encoder always has a write open.
-async fn a_write_that_is_arriving_outlasts_a_graceful_stop(program: Program) {
-    let stage = Stage::new(program, &[]).await;
-    let head = "PUT /b/open HTTP/1.1\r\nhost: h\r\ntransfer-encoding: chunked";
+/// Begins a write, and returns once the balancer waits for its body.
+async fn begin_write(stage: &Stage, path: &str) -> BufReader<TcpStream> {
+    let head = format!("PUT {path} HTTP/1.1\r\nhost: h\r\ntransfer-encoding: chunked");
     let head = format!("{head}\r\nexpect: 100-continue\r\n{TOKEN}\r\n\r\n");
     let mut encoder = BufReader::new(TcpStream::connect(&stage.balancer.address).await.unwrap());
     encoder.write_all(head.as_bytes()).await.unwrap();
-    let mut answers = String::new();
-    encoder.read_line(&mut answers).await.unwrap();
-    assert!(answers.starts_with("HTTP/1.1 100"), "{answers}");
+    let mut answer = String::new();
+    encoder.read_line(&mut answer).await.unwrap();
+    assert!(answer.starts_with("HTTP/1.1 100"), "{answer}");
+    encoder
+}
 
+/// A reload stops the old process in this way.
+async fn stop_gracefully(stage: &Stage, program: Program) {
     let stop = if program == Program::Haproxy { Signal::USR1 } else { Signal::QUIT };
     stage.balancer.process.signal(stop);
     eventually("the port to close", async || {
@@ -303,6 +306,34 @@ async fn a_write_that_is_arriving_outlasts_a_graceful_stop(program: Program) {
         Ok(())
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn haproxy_repeats_a_write_whose_server_fails_during_a_graceful_stop() {
+    let stage = Stage::new(Program::Haproxy, &[]).await;
+    let paths = Vec::from_iter((0..40).map(|number| format!("/b/fatal/{number}")));
+    let mut encoders = Vec::new();
+    for path in &paths {
+        encoders.push(begin_write(&stage, path).await);
+    }
+    stop_gracefully(&stage, Program::Haproxy).await;
+    for mut encoder in encoders {
+        // Like ffmpeg, each goes at once.
+        _ = encoder.write_all(b"1\r\nx\r\n0\r\n\r\n").await;
+    }
+    let verdict = within(Duration::from_secs(3), async || {
+        let sent = |times| paths.iter().filter(|it| stage.servers_of(it).len() >= times).count();
+        ensure!(sent(2) == paths.len(), "{} writes were sent, and {} again", sent(1), sent(2));
+        Ok(())
+    });
+    expect_failure("stopping-haproxy-skips-retry", verdict.await);
+}
+
+/// A DASH encoder always has a write open.
+async fn a_write_that_is_arriving_outlasts_a_graceful_stop(program: Program) {
+    let stage = Stage::new(program, &[]).await;
+    let (mut encoder, mut answers) = (begin_write(&stage, "/b/open").await, String::new());
+    stop_gracefully(&stage, program).await;
     encoder.write_all(b"1\r\nx\r\n0\r\n\r\n").await.unwrap();
     _ = encoder.read_to_string(&mut answers).await;
     assert!(!stage.servers_of("/b/open").is_empty(), "{answers}");

@@ -5,6 +5,7 @@ use shardwright_api::{Mark, Refusal};
 use shardwright_core::model::record::{Action, Record};
 use shardwright_core::model::rows::{MOST_PINS, new_reader};
 
+use crate::known_issue::expect_failure;
 use crate::sets::act;
 use crate::story::{Story, put};
 
@@ -38,6 +39,24 @@ fn a_history_that_goes_back_under_one_leader_never_continues_from_a_later_pinned
         assert_eq!([&later_self, &resumed].map(|it| it.continues(mark)), [Some(true), Some(false)]);
     }
     assert_eq!([&later_self, &resumed].map(|it| it.continues(common)), [Some(true); 2]);
+}
+
+/// The request had reached a server before the snapshot, so both histories carry it out.
+#[test]
+fn a_pin_that_is_made_again_after_a_resumption_vouches_for_no_lost_write() {
+    let (mut later_self, mut resumed) = (Story::new(), Story::new());
+    let common = later_self.pin(1, None).unwrap();
+    assert_eq!(resumed.pin(1, None), Ok(common));
+    later_self.write([put("lost")]);
+    let last = later_self.pin(1, Some(common)).unwrap();
+
+    resumed.write([put("other")]);
+    resumed.pin(1, Some(common)).unwrap();
+    let verdict = match resumed.continues(last) {
+        Some(true) => Err(anyhow::anyhow!("the history is said to have a write that it lost")),
+        _ => Ok(()),
+    };
+    expect_failure("replayed-pin-hides-resumption", verdict);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Failovers that end, but later than the 20 s of promise 4.
+//! Failovers and restarts that take longer than the 20 s of promise 4.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::{join, join_all, pending, select};
 use shardwright_api::{Command, Condition, Key};
 use shardwright_node::Settings;
+use shardwright_store::births;
 
 use super::lasting::{end_disk_stalls, follower, run_on_sizes};
 use super::{expect_failure, until};
@@ -74,6 +75,28 @@ fn a_restart_beside_a_hung_disk_and_eleven_paused_leaders_end_in_time() {
             };
             let writes = check::writes_within(&cluster, &gateway, MAJORITY_LIMIT);
             select(pin!(pause_leaders), pin!(writes)).await;
+        });
+    });
+}
+
+/// One voter is dead. Another is stopped, and all its files are copied to a new disk.
+#[test]
+fn a_majority_serves_in_time_although_one_of_its_logs_is_a_current_copy() {
+    expect_failure("current-copy-of-a-log-waits", "no progress in time", || {
+        run_on_sizes(&[(3, 3)], Settings::default(), async |cluster: Arc<Cluster>| {
+            check::recovers(&cluster).await;
+            end_disk_stalls(&cluster);
+            let [dead, moved, other] = [0, 1, 2];
+            cluster.disk(moved).date_files_from(Some(0));
+            while cluster.disk(moved).durable_copy().contents(births::NOTE).is_none() {
+                check::serves(&cluster, &[moved]).await;
+                cluster.sleep(Duration::from_millis(500)).await;
+            }
+            cluster.stop(dead, End::Kill);
+            cluster.stop(moved, End::Kill);
+            cluster.disk(moved).date_files_from(Some(1 << 40));
+            cluster.start(moved);
+            check::writes_within(&cluster, &[other], MAJORITY_LIMIT).await;
         });
     });
 }
