@@ -65,4 +65,5 @@ mod unequal_disks;
 mod unreadable_shares;
 #[cfg(target_os = "linux")]
 mod waiting;
+#[cfg(target_os = "linux")]
 mod write_classes;

@@ -9,11 +9,13 @@ use futures::future::join_all;
 use shardwright_client::{Config, SingleClient};
 
 use crate::harness::monitoring::{total, watch};
-use crate::harness::{BUCKET, Cluster, MIB, Request, Value, fails, shardwright, succeeds};
+use crate::harness::{BUCKET, Cluster, MIB, Request, Shim, Value, fails, shardwright, succeeds};
 
 const MB: usize = 1_000_000;
 
 /// A cluster whose round trips take longer than any write should queue.
+///
+/// Nothing else may delay its writes. A gateway rightly holds writes back once a disk has stalled.
 async fn distant_cluster() -> Cluster {
     let mut cluster = Cluster::formatted(3).await;
     for id in cluster.all() {
@@ -22,6 +24,8 @@ async fn distant_cluster() -> Cluster {
         config.insert("delay_ms".into(), 100.0.into());
         fs::write(cluster.config(id), config.to_string()).unwrap();
     }
+    let (shim, all) = (Shim::new(&cluster).await, cluster.all());
+    shim.start_without_syncs(&mut cluster, &all);
     cluster.open().await;
     cluster
 }

@@ -93,6 +93,13 @@ impl Shim {
         }
     }
 
+    /// Starts dead servers whose syncs take no time, whatever other tests do to the real disk.
+    pub fn start_without_syncs(&self, cluster: &mut Cluster, ids: &[usize]) {
+        for &id in ids {
+            cluster.start_with(id, self.command(cluster, id).env("SHIM_NO_SYNCS", "1"));
+        }
+    }
+
     /// Holds up these servers' syncs of the files in `part` of their data directories.
     pub fn stall(&self, ids: &[usize], part: &str) -> Stall {
         let lock = |&id: &usize| {
