@@ -174,6 +174,8 @@ static void wait_at_gate(int fd, int is_directory) {
     char name[PATH_MAX], path[PATH_MAX];
     if (path_of(fd, path) <= 0) return;
     if (!is_directory) *strrchr(path, '/') = 0;
+    // A file that the server has moved into memory is in no directory.
+    if (!*path) return;
     snprintf(name, sizeof name, "%s%s%s", gate, strrchr(path, '/') + 1, is_directory ? "-names" : "");
     int lock = open(name, O_RDONLY | O_CLOEXEC);
     if (lock < 0) return;
