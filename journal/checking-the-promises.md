@@ -2,8 +2,8 @@
 
 Three checks in a row passed while data could be lost, because they lacked the right request or fault. So [the promises](../tests/blackbox/PROMISES.md) were listed afresh and frozen, and the black-box
 checker gained conditional reads and 27 [drills](../tests/blackbox/PROMISES.md#drills), by someone who wrote none of the server. Another 16 drills came later. This entry has what it found, with every server as its own process.
-All runs were on four to eight cores of a very busy machine, so the load was light. `678a4b7`, `ef2b930`, `286cfd6`, `a704e79`, `1255b2b`, `99182ef` and `074a208` were release builds, and those between had assertions on.
-[The latest check](#the-check-of-074a208) comes last.
+All runs were on four to eight cores of a very busy machine, so the load was light. `678a4b7`, `ef2b930`, `286cfd6`, `a704e79`, `1255b2b`, `99182ef`, `074a208` and `4ab1a5b` were release builds, and those between had assertions on.
+[The latest check](#the-check-of-4ab1a5b) comes last.
 
 ## Random faults
 
@@ -403,3 +403,44 @@ A promise that a known issue breaks counts as broken. These runs broke only O12 
 | [Long keys with four down](bug-long-keys-with-four-down.md) | B5 K2 |
 
 D10 and A8 hold again. These runs did not repeat [the restore](bug-restored-around-shares.md) or [the deletes](bug-deletes-outgrow-tiny-reserve.md) that broke them, so for those, as for the others that were fixed since `99182ef`, the evidence is each fix's own test.
+
+## The check of `4ab1a5b`
+
+Every seed was new, and each run was made once, on eight cores at a load average of up to 400. No run lost data within the bound. Attacks by hand showed that **a restore can destroy an acknowledged write.**
+
+| checker | seed | servers | faults | requests | violations |
+|---|---|---|---|---|---|
+| `run` | 10701 | 25, with drives and 12 down | those of seed 4102, by the same command; it settled at 1.996 times its 2.8 GB | 153,759 | none |
+| the second recorder | 10704 | 25 | wrong clocks, kills, stops, pauses, old and empty disks, rot, one-way and lossy links | 32,971 | none |
+| the second recorder | 10703 | 3 in each of 3 sets, with sets added and drained | wrong clocks, kills, pauses, empty disks, rot, one-way and lossy links, over F down | 32,233 | none |
+| the mixer | 10721, 10722 | 3 in each of 2 sets, at first | lost and full disks, late mounts, power cuts, a drain, 4 recoveries | 20,131 | none |
+| the 43 drills | 10702 | 3 or 5 in a set | | 250,710 | O12, [as known](bug-recovery-reuses-positions.md) |
+
+### Attacks on the latest fixes
+
+| fix | attack | outcome |
+|---|---|---|
+| [A flood and `may-stop`](bug-flood-blocks-may-stop.md) | About 1,000 abandoned requests a second, while a server lost a drive or files. | It said yes all 19 times before a loss, and no all 18 times just after one. |
+| [A download and a drain](bug-download-waits-for-drained-set.md) | 14 slow downloads, of whole values, ranges and parts, outlasted two sets. Three of their four values were then overwritten or deleted. | All were whole and right. |
+| [Crash loops and the canvass](bug-crash-loops-outrun-canvass.md) | Two of seven restarted every 0.15 to 1 s, and the leader was killed or paused, 14 times. | Writes resumed within 5.2 s. |
+| [ETags for each bucket](bug-mirror-stops-for-one-buckets-etags.md) | Within one bucket of the copy, only the newer objects had ETags of their own, as after a change of its encryption. | **The mirror stopped in every run,** even when told to start over. Nothing was lost. |
+| the same | The state directory went back with the disks, and a bucket's only key had lost a write of a new value. | **The mirror overwrote that write,** where `074a208` stops. It is a case of [a known issue](bug-mirror-old-state-hides-a-write.md), and the cost of this fix. |
+
+### A restore put an older value over a newer one
+
+The mirror was killed, a key was written, and the cluster was recovered from a voter that had that write. The guide's restore then replaced it with the copy's older value, and exited with 0. That happened in two cases:
+
+- The copy's object was from before the mirror, and had been kept, as it is without `--delete-extra`.
+- The object was in parts, in a store that has its own ETags for those and does not give their parts. `99182ef` does the same.
+
+In both, the copy's ETag is of no write in the log, and the restore takes that for a write that the cluster has lost (`judge_differing`, in `mirror/src/restore/evidence.rs`). That breaks B1 and I5.
+
+### Each promise
+
+A promise that a known issue breaks counts as broken. These runs broke only B1, O12, R4 and I5; the rest is by reading each issue.
+
+| verdict | count | promises |
+|---|---|---|
+| held | 99 | all others; P12 only for unknown versions |
+| **broken** | 27 | those of `074a208`, and X4, for [a token while no majority of clocks agrees](bug-token-outlasts-its-time-in-doubt.md) |
+| not checked | 7 | D13 P6 P11 I1 I2 I3 I4. Nor were the first cases repeated, or I5's clients and other runbooks. |
