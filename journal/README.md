@@ -218,6 +218,8 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [The restore missed that two histories parted before the recovery](bug-restore-misses-an-early-parting.md)
 - [The restore can miss that the voters were resumed before the recovery](bug-restore-misses-a-resumed-source.md) (open)
 - [The restore took a lost write for an old one, if old disks had once had its value](bug-restore-repeated-value-on-old-disks.md)
+- [The restore took any value that it did not know for a lost write](bug-restore-takes-unknown-for-newer.md)
+- [The restore could store an object that it had not read in full](bug-restore-takes-a-short-range.md)
 - [The restore passed over lost writes if its state had gone back too](bug-restore-trusts-old-state.md)
 - [The mirror destroyed lost writes if its state had gone back too](bug-mirror-trusts-old-state.md)
 - [An old state directory can still hide a lost write](bug-mirror-old-state-hides-a-write.md) (open)

@@ -36,6 +36,14 @@ async fn put(cluster: &Cluster, keys: &str, value: &'static str) {
     }
 }
 
+/// Returns its ETag, which is not the MD5 of its bytes.
+async fn put_in_one_part(cluster: &Cluster, key: &str, value: &'static str) -> String {
+    let client = cluster.client();
+    let upload = client.begin_upload(BUCKET, key, None).await.unwrap();
+    let part = client.put_part(&upload, 1, value).await.unwrap();
+    client.complete_upload(&upload, &[part], Default::default()).await.unwrap().etag
+}
+
 /// The command that copies `source` to `copy` at another address, such as a proxy's.
 fn command_through(source: &Cluster, (to, copy): (&str, &Cluster), options: &str) -> Command {
     mirror::command(source, (to, &copy.credentials()), options)

@@ -57,6 +57,28 @@ async fn a_restore_keeps_the_newer_writes_of_a_better_disk_that_was_found_after_
     assert_holds(&source, "key=newer meanwhile=new").await;
 }
 
+#[tokio::test]
+async fn a_restore_does_not_take_what_others_have_put_into_the_copy_for_lost_writes() {
+    for has_lost_writes in [false, true] {
+        let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+        put(&source, "deleted kept lost", "newer").await;
+        succeeds(&mut command(&source, &copy, "--once")).await;
+        source.client().delete(BUCKET, "deleted").await.unwrap();
+        succeeds(&mut command(&source, &copy, "--once")).await;
+        back_up_disk(&mut source).await;
+        if has_lost_writes {
+            put(&source, "lost", "newest").await;
+            succeeds(&mut command(&source, &copy, "--once")).await;
+        }
+        put(&copy, "deleted kept", "older").await;
+        put_disk_back(&mut source, 0);
+        recover(&mut source).await;
+        assert_cannot_tell(&source, &copy, "deleted kept").await;
+        let lost = if has_lost_writes { "newest" } else { "newer" };
+        assert_holds(&source, &format!("deleted kept=newer lost={lost}")).await;
+    }
+}
+
 /// The mirror copies each group of `followed` keys. The source goes back to before them, gives `key` a
 /// newer value, and is then recovered.
 async fn recovered_from_another_history(followed: &[&str]) -> (Cluster, Cluster) {

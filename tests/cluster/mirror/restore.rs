@@ -5,8 +5,8 @@ use std::fs;
 use anyhow::ensure;
 use rustix::process::Signal;
 
-use super::proxy::refusing;
-use super::{assert_copied, command, command_through, put, value};
+use super::proxy::{disguised, refusal, refusing, serve};
+use super::{assert_copied, command, command_through, put, put_in_one_part, value};
 use crate::harness::drill::{drill, restore_as_documented};
 use crate::harness::mirror::{caught_up, progress, put_with_headers, start, tags};
 use crate::harness::{BUCKET, Cluster, eventually, fails, shardwright, succeeds};
@@ -162,4 +162,80 @@ async fn restoring_into_a_new_cluster_keeps_what_has_been_written_there() {
     restore_as_documented(&new, (copy.endpoint(0), &copy.credentials())).await;
     assert_holds(&new, "old=old rewritten=new fresh=new headers=frames").await;
     assert_copied(&new, &copy).await;
+}
+
+/// The copy's ETag is of no write in the log, and cannot be checked against its bytes either.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_keeps_a_newer_value_although_the_store_has_its_own_etags_and_gives_no_parts() {
+    let (mut source, copy) = (with_dedicated_voters().await, Cluster::new(1).await);
+    let etag = put_in_one_part(&source, "film", "old").await;
+    let server = copy.endpoint(0).to_owned();
+    let proxy = serve(move |request| {
+        let (server, etag) = (server.clone(), etag.clone());
+        async move {
+            if request.head.contains("partNumber") && !request.head.starts_with("PUT") {
+                return refusal(400);
+            }
+            let answer = String::from_utf8(disguised(request.send(&server).await)).unwrap();
+            let answer = answer.replace("x-shardwright-position", "y-shardwright-position");
+            answer.replace(&etag, &format!("{:032}-1", 0)).into_bytes()
+        }
+    });
+    let proxy = proxy.await;
+    let mirror = start(&source, &mut command_through(&source, (&proxy, &copy), ""));
+    caught_up(&source).await;
+    drop(mirror);
+    put(&source, "film", "newer").await;
+    stop_the_survivor(&mut source).await;
+    recover(&mut source).await;
+
+    // It may keep the key, or name it as one that it cannot judge.
+    let outcome = command_through(&source, (&proxy, &copy), "--restore").output().unwrap();
+    let complaint = String::from_utf8_lossy(&outcome.stderr);
+    assert!(outcome.status.success() || complaint.contains("\"film\""), "{complaint}");
+    assert_holds(&source, "film=newer").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_does_not_take_an_object_from_before_the_mirror_for_a_lost_write() {
+    let (mut source, copy) = (with_dedicated_voters().await, Cluster::new(1).await);
+    put(&copy, "key deleted", "ancient").await;
+    let mirror = start(&source, &mut command(&source, &copy, ""));
+    caught_up(&source).await;
+    drop(mirror);
+    put(&source, "key deleted", "newer").await;
+    source.client().delete(BUCKET, "deleted").await.unwrap();
+    stop_the_survivor(&mut source).await;
+    recover(&mut source).await;
+
+    let outcome = command(&source, &copy, "--restore").output().unwrap();
+    let complaint = String::from_utf8_lossy(&outcome.stderr);
+    assert!(outcome.status.success() || complaint.contains("\"key\""), "{complaint}");
+    assert_holds(&source, "key=newer deleted").await;
+}
+
+/// No ETag can show that such an object has been read in full.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_takes_no_short_range_from_a_store_that_gives_no_parts() {
+    let (new, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put_in_one_part(&copy, "film", "whole").await;
+    let server = copy.endpoint(0).to_owned();
+    let proxy = serve(move |request| {
+        let server = server.clone();
+        async move {
+            if request.head.contains("partNumber") {
+                return refusal(400);
+            }
+            let answer = String::from_utf8(disguised(request.send(&server).await)).unwrap();
+            let answer = answer.replace("x-shardwright-position", "y-shardwright-position");
+            match answer.starts_with("HTTP/1.1 206") {
+                true => answer.replace("length: 5", "length: 3").replace("0-4/5", "0-2/5").into(),
+                false => answer.into(),
+            }
+        }
+    });
+    let outcome = command_through(&new, (&proxy.await, &copy), "--restore").output().unwrap();
+    assert_holds(&new, "film").await;
+    assert!(String::from_utf8_lossy(&outcome.stderr).contains("cannot restore \"film\""));
+    assert!(!outcome.status.success());
 }

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use md5::{Digest, Md5};
 use shardwright_client::{Download, Info, Metadata, Part, Payload, Span, Upload};
@@ -111,6 +111,10 @@ impl Copier {
                 received => break received?,
             }
         };
+        // If the store gives no parts, no ETag is checked that would show this.
+        if let Some(asked) = range.map(|range| range.end - range.start) {
+            ensure!(value.size() == asked, "the source sent {} bytes for {asked}", value.size());
+        }
         let put = || self.destination.client.put_part(upload, number, value.clone());
         Ok((self.destination.ask(put).await.context(DESTINATION)?, md5))
     }

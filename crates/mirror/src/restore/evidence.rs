@@ -3,7 +3,7 @@
 //! The copy has each key as it was at the position P up to which it is complete, or later. A
 //! recovered cluster has each as it was before the position L from which writes were lost. So a key
 //! that did not change between P and L is at least as new in the copy. For one that did, the
-//! cluster's log has its values in between, and any other value must be from after L.
+//! cluster's log has its values in between. Any other value is from after L, if the mirror wrote it.
 //!
 //! Two things make the log less than it seems. A recovery undoes those of its last lines whose bytes
 //! are gone, and they may never have been committed, so that the mirror read others in their place.
@@ -279,10 +279,28 @@ impl Evidence {
             return if is_lost == Some(true) { Verdict::Restore } else { Verdict::Keep };
         }
         let is_unnoted = |(copy, _): &(Info, _)| self.ledger.excludes(key, copy, [true; 2]);
+        let is_vouched_for = |(copy, _): &(Info, _)| self.vouches_for(key, held, &copy.etag);
         match self.judge_differing(key, held.map(|it| &it.0), copied.map(|it| &it.0)) {
             Verdict::Keep if copied.is_some_and(is_unnoted) => Verdict::Unsure,
+            Verdict::Restore if !copied.is_some_and(is_vouched_for) => Verdict::Unsure,
             verdict => verdict,
         }
+    }
+
+    /// Whether the copy's value would undo no write of the cluster's, or is noted as a later one. That
+    /// the log lacks an ETag shows nothing: it may be the store's own, or be of a stranger's object.
+    fn vouches_for(&self, key: &Key, held: Option<&(Info, Metadata)>, etag: &str) -> bool {
+        let writes = self.changed.get(key).into_iter().flat_map(|it| &it.writes);
+        let last = match held {
+            Some((info, _)) => info.position.map(|at| (at, Some(info.etag.as_str()))),
+            None => writes.rev().find(|(_, etag)| etag.is_none()).map(|(at, _)| (*at, None)),
+        };
+        let Some(last) = last else { return !(self.is_recovered && self.was_deleted(key)) };
+        let Some(Some((at, noted))) = self.trail.last_writes.get(key) else { return false };
+        // The cluster's write may never have been committed, if the mirror has got past it.
+        let has_passed = |from| *at >= from || (from..=self.complete).contains(&last.0);
+        let is_doubtful = self.doubtful_from.is_some_and(has_passed);
+        noted == etag && (*at > last.0 || is_doubtful && (*at, Some(etag)) != last)
     }
 
     /// For a key that the cluster has not put since the disaster, if the state is up to date.
