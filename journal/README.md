@@ -224,6 +224,8 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [The mirror destroyed lost writes if its state had gone back too](bug-mirror-trusts-old-state.md)
 - [An old state directory can still hide a lost write](bug-mirror-old-state-hides-a-write.md) (open)
 - [The mirror stopped if only some buckets of its copy had ETags of their own](bug-mirror-stops-for-one-buckets-etags.md)
+- [The mirror stopped if only some objects of a bucket had ETags of their own](bug-mirror-stops-for-one-objects-etag.md)
+- [The mirror overwrote a lost write in a bucket that had shown nothing about its ETags](bug-mirror-overwrites-for-unknown-etags.md)
 - [Starting over for one bucket gave up the copies of the others](bug-mirror-starts-over-for-one-bucket.md)
 - [A bucket that was given two copies got one](bug-mirror-drops-a-second-name.md)
 - [The restore brought back a key whose delete had been trimmed from the log](bug-restore-revives-deleted.md)

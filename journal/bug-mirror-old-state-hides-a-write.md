@@ -4,7 +4,7 @@
 
 **How it shows.** The mirror's state directory is put back from the same backup as the cluster's disks. The mirror, or the guide's restore, then gives up a lost write and exits with 0, if:
 
-- the copy is in another kind of store, or the state is from an earlier version, and the write repeated the value that had last been copied. In another store it must have been made within 20 minutes of the backup. So it is for any value if the notes do not cover its key, or no other key of its bucket has shown that the store keeps ETags;
+- the copy is in another kind of store, or the state is from an earlier version, and the write repeated the value that had last been copied. In another store it must have been made within 20 minutes of the backup. So it is for any value if the notes do not cover its key, or if the store will not give the bytes or parts that [they are compared with](bug-mirror-overwrites-for-unknown-etags.md), and has not been seen to keep such ETags;
 - the key was being copied when the backup was made, or had been since a key that could not be copied began to hold the position back;
 - or the write was a delete.
 

@@ -5,8 +5,8 @@ The mirror took its own copy of the old value for [a write that it had not noted
 
 **Cause.** Once any bucket had been seen to keep ETags, it expected that of the whole store.
 
-**Fix.** It learns that for each bucket.
+**Fix.** It [compares the bytes](bug-mirror-overwrites-for-unknown-etags.md). Learning for each bucket whether it keeps ETags was tried first, and was wrong both ways.
 
-**Cost.** In a bucket where no key has shown it, [an old state directory](bug-mirror-old-state-hides-a-write.md) shows only by times.
+**Cost.** It reads such an object before it replaces it, until it has caught up.
 
 **Test.** `a_mirror_resumes_although_only_one_bucket_of_its_copy_has_etags_of_its_own`.

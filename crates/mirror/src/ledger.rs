@@ -47,8 +47,8 @@ pub struct Ledger {
 }
 
 struct Note {
-    /// With whether the object is in parts. A delete has none.
-    etag: Option<(u64, bool)>,
+    /// With its count of parts. A delete has none.
+    etag: Option<(u64, Option<u16>)>,
     /// The position of the mark that covers it.
     mark: Position,
     /// How many stages came before it.
@@ -59,7 +59,7 @@ impl Ledger {
     /// Until its mark is added too, the key may hold anything.
     pub fn add_note(&mut self, key: &Key, etag: Option<&str>) {
         let key = self.hasher.hash_one(key);
-        let etag = etag.map(|etag| (self.hasher.hash_one(etag), etag.contains('-')));
+        let etag = etag.map(|etag| (self.hasher.hash_one(etag), parts_of(etag)));
         self.notes.insert(key, Note { etag, mark: Position::MAX, stages: self.stages.len() });
         self.unmarked.push(key);
     }
@@ -101,8 +101,9 @@ impl Ledger {
         let (is_other, stages, made_by) = match self.note(key) {
             _ if self.is_open(key) => return false,
             Some(&Note { etag, mark, stages }) => {
-                let differs = |(etag, has_parts)| {
-                    keeps_etags[usize::from(has_parts)] && etag != self.hasher.hash_one(&copy.etag)
+                let differs = |(etag, parts): (u64, Option<u16>)| {
+                    keeps_etags[usize::from(parts.is_some())]
+                        && etag != self.hasher.hash_one(&copy.etag)
                 };
                 (etag.is_none_or(differs), &self.stages[stages..], mark)
             }
@@ -119,9 +120,19 @@ impl Ledger {
             || stages.get(stages.partition_point(|it| it.complete < made_by)).is_some_and(is_later)
     }
 
+    /// How many parts the value in a key's last note has.
+    pub fn noted_parts(&self, key: &Key) -> Option<u16> {
+        self.note(key)?.etag?.1
+    }
+
     fn note(&self, key: &Key) -> Option<&Note> {
         self.notes.get(&self.hasher.hash_one(key))
     }
+}
+
+/// How many parts an object with this ETag of a cluster's has, if it was uploaded in parts.
+pub fn parts_of(etag: &str) -> Option<u16> {
+    etag.split_once('-')?.1.parse().ok()
 }
 
 #[cfg(test)]

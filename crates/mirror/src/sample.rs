@@ -3,11 +3,13 @@
 //! A key that was last written within the progress has been copied. If the copy lacks it, then the
 //! destination has been replaced or emptied, or something else writes there.
 
+use std::sync::atomic::Ordering;
+
 use anyhow::{Context, Result};
-use shardwright_client::{Error, Listed, Position};
+use shardwright_client::{Error, Info, Listed, Position};
 
 use crate::copier::{Copier, Shared};
-use crate::ledger::Stage;
+use crate::ledger::{Stage, parts_of};
 use crate::listing::Page;
 use crate::schedule::Key;
 use crate::state::{Cursor, Known, Progress, now_ms};
@@ -16,6 +18,8 @@ use crate::{Mirror, history};
 
 /// Of the keys that differ in a page, only the oldest are looked into. The rest are newer writes.
 const MAX_SUSPECTS: usize = 16;
+/// How many keys are remembered to have the same bytes under different ETags.
+const MAX_SAME_BYTES: usize = 100_000;
 
 /// Checks the start of every bucket, and the page whose turn it is. Unless `is_strict`, it passes
 /// over a bucket that a store refuses to list, so that the others can be copied.
@@ -113,14 +117,15 @@ async fn check_page(mirror: &Mirror, copier: &Copier, cursor: &Cursor) -> Result
         let found = copies.objects.binary_search_by(|copy| copy.key.cmp(&it.key));
         found.ok().map(|index| &copies.objects[index])
     };
-    // Some stores have ETags of their own, perhaps only for objects in parts.
+    // Some stores have ETags of their own, perhaps only for some objects. If no ETag of its kind in
+    // this page is kept, an object is judged by its size, so as not to read all of such a store.
     let keeps_etags = [false, true].map(|has_parts| {
         let is_kept = |it: &Listed| copy_of(it).is_some_and(|copy| copy.etag == it.etag);
         mirror.shared.leases.are_offered()
             || originals.objects.iter().any(|it| it.etag.contains('-') == has_parts && is_kept(it))
     });
-    for (buckets, keeps) in mirror.shared.keeps_etags.iter().zip(keeps_etags) {
-        buckets.lock().extend(keeps.then(|| bucket.clone()));
+    for (seen, keeps) in mirror.shared.keeps_etags.iter().zip(keeps_etags) {
+        seen.fetch_or(keeps, Ordering::Relaxed);
     }
     let is_alike = |(etag, size): (&String, u64), copy: (&String, u64)| {
         size == copy.1 && (etag == copy.0 || !keeps_etags[usize::from(etag.contains('-'))])
@@ -128,7 +133,15 @@ async fn check_page(mirror: &Mirror, copier: &Copier, cursor: &Cursor) -> Result
     let covered =
         originals.objects.iter().filter(|it| end.as_ref().is_none_or(|end| it.key <= *end));
     let (alike, mut suspects): (Vec<_>, Vec<_>) = covered.partition(|it| {
-        copy_of(it).is_some_and(|copy| is_alike((&it.etag, it.size), (&copy.etag, copy.size)))
+        let key = || Key { bucket: bucket.clone(), key: it.key.clone() };
+        copy_of(it).is_some_and(|copy| {
+            is_alike((&it.etag, it.size), (&copy.etag, copy.size))
+                || mirror.shared.same_bytes.lock().contains(&(
+                    key(),
+                    it.etag.clone(),
+                    copy.etag.clone(),
+                ))
+        })
     });
     suspects.sort_by_key(|it| &it.last_modified);
 
@@ -149,8 +162,18 @@ async fn check_page(mirror: &Mirror, copier: &Copier, cursor: &Cursor) -> Result
             Some((it, _)) if is_alike((&original.etag, original.size), (&it.etag, it.size)) => {
                 continue;
             }
+            Some((it, _))
+                if has_same_bytes(mirror, copier, (&key, name), &original, &it).await? =>
+            {
+                continue;
+            }
             Some(_) => "has another value for",
         };
+        // Only an ETag may have differed in the listing, and the key have been written and copied since.
+        if copier.head_original(&key).await?.is_none_or(|(it, _)| it.position != original.position)
+        {
+            continue;
+        }
         return Err(Doubt(format!(
             "the bucket {name} of the destination {found} {:?}, which had been copied. It has been \
              replaced or emptied, or something else writes to it",
@@ -159,6 +182,27 @@ async fn check_page(mirror: &Mirror, copier: &Copier, cursor: &Cursor) -> Result
         .into());
     }
     Ok(Checked { has_match: !alike.is_empty(), end })
+}
+
+/// Whether a key's copy in the bucket `name` is known to differ only by an ETag of the store's own.
+async fn has_same_bytes(
+    mirror: &Mirror,
+    copier: &Copier,
+    (key, name): (&Key, &str),
+    original: &Info,
+    copy: &Info,
+) -> Result<bool> {
+    if mirror.shared.leases.are_offered() || original.size != copy.size {
+        return Ok(false);
+    }
+    let etag = copier.true_etag((name, &key.key), copy, parts_of(&original.etag)).await?;
+    let Some(etag) = etag.filter(|etag| *etag == original.etag) else { return Ok(false) };
+    let mut same_bytes = mirror.shared.same_bytes.lock();
+    if same_bytes.len() >= MAX_SAME_BYTES {
+        same_bytes.clear();
+    }
+    same_bytes.insert((key.clone(), etag, copy.etag.clone()));
+    Ok(true)
 }
 
 /// The position up to which a key's writes have been copied.

@@ -5,6 +5,7 @@ mod late_writes;
 mod lost_history;
 mod old_disks;
 mod other_histories;
+mod own_etags;
 mod proxy;
 mod restore;
 mod stores;

@@ -211,7 +211,7 @@ async fn a_restore_does_not_pass_over_lost_writes_because_its_state_has_gone_bac
 
 /// The source's disk and the mirror's state are backed up when `switch` is `off`, and its copy is still
 /// `on`. Both are put back after a key has been given a `lost` value, which is copied `to` an address.
-async fn go_back_with_the_state(
+pub(super) async fn go_back_with_the_state(
     source: &mut Cluster,
     to: (&str, &Cluster),
     (key, lost): (&str, &'static str),

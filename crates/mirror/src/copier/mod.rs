@@ -3,11 +3,13 @@
 //! An object that was uploaded in parts is copied in the same parts. So every object has the same
 //! ETag in both stores, and the two can be compared without keeping any record of what was copied.
 
+mod digest;
 mod parts;
 
 use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -55,8 +57,11 @@ pub struct Unaccounted;
 pub struct Shared {
     pub leases: Arc<Leases>,
     pub trail: Trail,
-    /// The buckets whose copies have been seen to keep ETags: of whole objects, and of those in parts.
-    pub keeps_etags: [Mutex<HashSet<String>>; 2],
+    /// Whether the destination has been seen to keep an ETag: of a whole object, and of one in parts.
+    /// That counts only against an object whose bytes cannot be compared.
+    pub keeps_etags: [AtomicBool; 2],
+    /// Keys whose samples have had the same bytes, each with its ETags in the source and in the copy.
+    pub same_bytes: Mutex<HashSet<(Key, String, String)>>,
     large_transfers: Semaphore,
     spool_dir: PathBuf,
 }
@@ -69,6 +74,7 @@ impl Shared {
             leases,
             trail,
             keeps_etags: Default::default(),
+            same_bytes: Mutex::default(),
             large_transfers,
             spool_dir,
         })
@@ -114,7 +120,7 @@ impl Copier {
             false => None,
         };
         if is_guarded && let Some(copy) = &copy {
-            self.check_accounted_for(key, copy).await?;
+            self.check_accounted_for(key, copy_bucket, copy).await?;
         }
         if *approach != Approach::Replace
             && let Some(copy) = copy
@@ -136,14 +142,29 @@ impl Copier {
     }
 
     /// Fails with [`Unaccounted`] if the copy may be the only one of a write that has no note.
-    async fn check_accounted_for(&self, key: &Key, copy: &(Info, Metadata)) -> Result<()> {
+    async fn check_accounted_for(
+        &self,
+        key: &Key,
+        copy_bucket: &str,
+        found @ (copy, _): &(Info, Metadata),
+    ) -> Result<()> {
         let Shared { trail, keeps_etags, leases, .. } = &*self.shared;
-        let keeps_etags = (keeps_etags.each_ref())
-            .map(|buckets| leases.are_offered() || buckets.lock().contains(&key.bucket));
-        if trail.ledger.lock().as_ref().is_some_and(|it| it.excludes(key, &copy.0, keeps_etags)) {
-            let original = self.head_original(key).await?;
-            ensure!(original.is_some_and(|original| is_same(&original, copy)), Unaccounted);
+        let excludes = |copy: &Info, by_etag| {
+            trail.ledger.lock().as_ref().is_some_and(|it| it.excludes(key, copy, by_etag))
+        };
+        if !excludes(copy, [true; 2])
+            || self.head_original(key).await?.is_some_and(|original| is_same(&original, found))
+        {
+            return Ok(());
         }
+        ensure!(!leases.are_offered() && !excludes(copy, [false; 2]), Unaccounted);
+        // Only its ETag is against it, and that may be the store's own.
+        let parts = trail.ledger.lock().as_ref().and_then(|it| it.noted_parts(key));
+        let is_other = match self.true_etag((copy_bucket, &key.key), copy, parts).await? {
+            Some(etag) => excludes(&Info { etag, ..copy.clone() }, [true; 2]),
+            None => excludes(copy, keeps_etags.each_ref().map(|it| it.load(Ordering::Relaxed))),
+        };
+        ensure!(!is_other, Unaccounted);
         Ok(())
     }
 
