@@ -210,7 +210,7 @@ impl Shim {
     /// Has the server's next write under `part` reach only the page cache, and kills it at the
     /// sync.
     pub fn lose_one_write(&self, id: usize, part: &str) {
-        symlink(self.data_dirs[id].join(part), self.link(id, "lose-write")).unwrap();
+        symlink(self.files_in(id, part), self.link(id, "lose-write")).unwrap();
     }
 
     /// Drops a dead server's page cache, and with it the write that [`Shim::lose_one_write`]
@@ -226,7 +226,7 @@ impl Shim {
 
     /// Fails the server's next sync under `part` of its data directory, and only that one.
     pub fn fail_one_sync(&self, id: usize, part: &str) {
-        symlink(self.data_dirs[id].join(part), self.link(id, "fail-sync")).unwrap();
+        symlink(self.files_in(id, part), self.link(id, "fail-sync")).unwrap();
     }
 
     /// Lets no file under `part` of the server's data directory grow.
@@ -272,6 +272,12 @@ impl Shim {
     /// Makes the drive at a path look like a file system of this size.
     pub fn size_drive(path: &Path, bytes: usize) {
         symlink(bytes.to_string(), path.with_extension("bytes")).unwrap();
+    }
+
+    /// The prefix of the files in a directory. Without its slash, a fault that strikes once could be
+    /// spent on the note `raft-births`, which a server saves in the background and can do without.
+    fn files_in(&self, id: usize, part: &str) -> PathBuf {
+        self.data_dirs[id].join(format!("{part}/"))
     }
 
     fn link(&self, id: usize, fault: &str) -> PathBuf {
