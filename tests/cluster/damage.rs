@@ -3,7 +3,7 @@
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 
 use crate::harness::files::{raft_tail, remove};
 use crate::harness::{Cluster, KIB, Load, MIB, UNCACHED, Value, Values, eventually, files};
@@ -125,7 +125,7 @@ async fn survives(when: When, incarnation: u32, harm: impl Fn(&Path)) {
         harm(&dir);
         cluster.start(&[victim]);
     } else {
-        cluster.pause(&[victim]);
+        pause_between_compactions(&mut cluster, victim).await;
         harm(&dir);
         cluster.resume(&[victim]);
     }
@@ -136,6 +136,20 @@ async fn survives(when: When, incarnation: u32, harm: impl Fn(&Path)) {
     cluster.depend_on(&[victim]);
     cluster.serving().await;
     values.check(&cluster.at(victim)).await;
+}
+
+/// While the index is being compacted, its new table is empty. Damage to what has been read of the old
+/// ones would go with them, and leave the server nothing to find.
+async fn pause_between_compactions(cluster: &mut Cluster, id: usize) {
+    eventually("a moment when no table is being written", async || {
+        cluster.pause(&[id]);
+        if tables(cluster.data_dir(id)).iter().any(|table| files::len(table) == 0) {
+            cluster.resume(&[id]);
+            bail!("a table is empty");
+        }
+        Ok(())
+    })
+    .await;
 }
 
 fn largest(dir: &Path) -> PathBuf {
