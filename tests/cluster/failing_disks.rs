@@ -19,7 +19,9 @@ async fn one_failed_sync_stops_a_server_and_the_others_go_on() {
         shim.fail_one_sync(victim, part);
         assert_eq!(cluster.exit(victim).await.code(), Some(1), "after a sync of {part}");
         let log = cluster.log(victim);
-        assert!(log.lines().last().unwrap().contains("Input/output error"), "{log}");
+        // Its other threads run until the exit, and may log something after the reason.
+        let reason = log.lines().rfind(|line| line.starts_with("error: "));
+        assert!(reason.is_some_and(|it| it.contains("Input/output error")), "{log}");
         load.advance(100).await;
 
         cluster.start(&[victim]);
