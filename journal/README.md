@@ -395,6 +395,8 @@ Every write now takes one more round trip, in which the leader confirms its lead
 **Tests that failed by chance**
 
 - [A test assumed that every voter halts at a fork](bug-test-assumed-every-voter-halts.md)
+- [A test's fault struck a note instead of the Raft log](bug-test-fault-spent-on-a-note.md)
+- [A test damaged tables that were about to go](bug-test-damage-compacted-away.md)
 
 ## History
 
