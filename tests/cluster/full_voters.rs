@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use anyhow::{bail, ensure};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use shardwright_client::{Error, Status};
+use shardwright_client::{Error, NodeStatus, Status};
 
 use crate::faults::allow_open_files;
 use crate::harness::{
@@ -69,11 +69,16 @@ async fn empty_objects_are_refused_in_time_and_deleting_them_makes_room() {
     let upload = cluster.client().begin_upload(BUCKET, "begun", None).await.unwrap();
     let values = fill_with_keys(&mut cluster, 0, 0).await;
 
-    // Other programs take the free space, or else the next checkpoint might bring back a little
-    // room.
-    cluster.all().into_iter().for_each(|id| shim.leave_free(id, 2 * MIB));
+    // The voters are at the very edge of their room, and each checkpoint takes them back and forth
+    // across it. So other programs take some more, and a refusal counts once every voter knows that.
     for id in cluster.all() {
-        cluster.until(id, "word of the shortage", |status| status.refusing.is_some()).await;
+        shim.leave_free(id, 2 * MIB);
+        shim.hold_free_space(id, 2 * MIB);
+    }
+    let is_short = |node: &NodeStatus| node.free_bytes == 2 * MIB as u64 && node.index_full;
+    let knows = |status: &Status| status.nodes.iter().all(is_short) && status.refusing.is_some();
+    for id in cluster.all() {
+        cluster.until(id, "word of the shortage", knows).await;
         let server = cluster.at(id);
         let error = server.put(BUCKET, "empty", "").await.unwrap_err();
         assert!(error.to_string().contains("no room for more keys"), "{error}");
@@ -84,6 +89,7 @@ async fn empty_objects_are_refused_in_time_and_deleting_them_makes_room() {
         assert_eq!(refusal(server.put_part(&upload, 1, "").await), 507);
         server.health().await.unwrap();
     }
+    cluster.all().into_iter().for_each(|id| shim.release_free_space(id));
     cluster.client().abort_upload(&upload).await.unwrap();
 
     cluster.kill(&cluster.all());

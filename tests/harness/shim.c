@@ -34,6 +34,7 @@
 // With $SHIM_ERRORS, file permissions also apply to the server even if the tests run as root, and the
 // directory $SHIM_DISK can be made to look like a file system of $SHIM_DISK_BYTES. The length of the
 // file $SHIM_OTHER_FILES, if there is one, stands for the space that other programs use there.
+// While there is a link $SHIM_REPORTED_FREE, its target is what that file system reports as free.
 // With $SHIM_NO_LOCKS, every lock is granted, as on two mounts that do not share their locks.
 // With $SHIM_DRIVE_SIZES, any directory D is a file system of its own if there is a link D.bytes,
 // whose target is the size.
@@ -63,7 +64,7 @@
 
 static const char *fail_sync, *no_space, *fail_reads, *lose_write, *lost, *disk, *other_files;
 static const char *hold_frees, *held, *gate, *slow_syncs, *dead, *read_only, *hang, *drive_sizes;
-static const char *bad_file, *no_more, *no_syncs;
+static const char *bad_file, *no_more, *no_syncs, *reported_free;
 static off_t disk_bytes;
 static _Thread_local off_t used_bytes;
 
@@ -112,9 +113,10 @@ static struct space space_of(int fd) {
 }
 
 static long describe_disk(int fd, struct statfs *answer) {
-    char path[PATH_MAX];
+    char path[PATH_MAX], size[32] = "";
     struct space space = space_of(fd);
     if (!space.total_bytes) return path_of(fd, path) > 0 && statfs(path, answer) == 0 ? 0 : -errno;
+    if (reported_free && readlink(reported_free, size, sizeof size - 1) > 0) space.free_bytes = atoll(size);
     *answer = (struct statfs){.f_bsize = 1, .f_frsize = 1, .f_blocks = space.total_bytes};
     answer->f_bfree = answer->f_bavail = space.free_bytes;
     return 0;
@@ -331,6 +333,7 @@ __attribute__((constructor)) static void install(void) {
     drive_sizes = getenv("SHIM_DRIVE_SIZES");
     disk = getenv("SHIM_DISK");
     other_files = getenv("SHIM_OTHER_FILES");
+    reported_free = getenv("SHIM_REPORTED_FREE");
     if (disk) disk_bytes = atoll(getenv("SHIM_DISK_BYTES"));
     struct sigaction action = {.sa_sigaction = on_call, .sa_flags = SA_SIGINFO};
     struct sock_filter rules[] = {

@@ -153,6 +153,15 @@ impl Shim {
         self.set_other_files(id, allowed_bytes.saturating_sub(used_bytes));
     }
 
+    /// Has a small disk report this much free space, whatever the server writes or removes.
+    pub fn hold_free_space(&self, id: usize, free_bytes: usize) {
+        symlink(free_bytes.to_string(), self.link(id, "reported-free")).unwrap();
+    }
+
+    pub fn release_free_space(&self, id: usize) {
+        fs::remove_file(self.link(id, "reported-free")).unwrap();
+    }
+
     /// Has other programs take this much of a small disk.
     pub fn set_other_files(&self, id: usize, bytes: u64) {
         let mut options = File::options();
@@ -187,6 +196,7 @@ impl Shim {
         }
         if let Some(bytes) = self.disk_bytes.filter(|_| cluster.set_of(id) == 0) {
             command.env("SHIM_OTHER_FILES", self.link(id, "other-files"));
+            command.env("SHIM_REPORTED_FREE", self.link(id, "reported-free"));
             command.env("SHIM_DISK", cluster.data_dir(id));
             command.env("SHIM_DISK_BYTES", bytes.to_string());
         }
