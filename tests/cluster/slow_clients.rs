@@ -11,7 +11,9 @@ use tokio::net::{TcpSocket, TcpStream};
 
 use crate::bad_input::signed_put;
 use crate::exhaustion::allow_many_sockets;
-use crate::harness::{BUCKET, Cluster, KIB, MIB, Request, UNCACHED, Value, eventually, long_key};
+use crate::harness::{
+    BUCKET, Cluster, KIB, MIB, Request, Shim, UNCACHED, Value, eventually, long_key,
+};
 
 async fn rest_of(mut download: Download) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
@@ -146,7 +148,12 @@ async fn admitted(address: &str, head: &[u8]) -> anyhow::Result<TcpStream> {
 
 #[tokio::test]
 async fn stalled_uploads_make_room_for_others_and_then_store_every_byte() {
-    let cluster = Cluster::tuned(3, &[("write_memory_bytes", 48 * MIB)]).await;
+    let mut cluster = Cluster::formatted(3).await;
+    let (shim, all) = (Shim::new(&cluster).await, cluster.all());
+    cluster.tune(&all, &[("write_memory_bytes", 48 * MIB)]);
+    // While a disk stalls, an upload may rightly be shed after the server has asked for its body.
+    shim.start_without_syncs(&mut cluster, &all);
+    cluster.open().await;
     let (server, value) = (cluster.at(0), Value::fresh(3 * MIB));
     let (request, mut stalled) = (signed_put(&cluster, value).await, Vec::new());
     let (head, body) = request.split_at(request.len() - value.len);
