@@ -182,8 +182,10 @@ async fn servers_far_behind_catch_up_by_snapshot_while_writes_go_on() {
     for id in behind {
         assert!(cluster.log(id).contains("installed a snapshot"), "server {id} needed none");
         assert_eq!(status.nodes[id].incarnation, 1);
-        assert!(cluster.at(id).read_log(everything).await.unwrap()[..log.len()] == log);
-        values.check(&cluster.at(id)).await;
+        // The majority is bare, so a server that is slow for a second has requests refused.
+        let server = cluster.client_of(&[id]);
+        assert!(server.read_log(everything).await.unwrap()[..log.len()] == log);
+        values.check(&server).await;
     }
 }
 
