@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use shardwright_client::{ListOptions, LogQuery};
+use shardwright_client::{ListOptions, LogQuery, Status};
 
 use crate::harness::monitoring::watch;
 use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, Values, eventually};
@@ -62,8 +62,11 @@ async fn with_thirteen_down_nothing_is_answered_until_one_returns() {
         }
     };
     join_all(spared.iter().copied().map(ask)).await;
-    let problem = cluster.until(spared[0], "a complaint", |status| status.problem.is_some()).await;
-    assert!(problem.problem.unwrap().contains("no majority: 12 of 25"));
+    // A server that is slow for a moment counts as down too.
+    let complains = |status: &Status| {
+        status.problem.as_ref().is_some_and(|it| it.contains("no majority: 12 of 25"))
+    };
+    cluster.until(spared[0], "a complaint", complains).await;
 
     cluster.start(&doomed[..1]);
     values.check(&cluster.client()).await;
