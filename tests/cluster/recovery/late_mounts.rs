@@ -194,8 +194,12 @@ async fn voters_on_the_originals_of_their_data_directories_lose_no_values_while_
     disks.iter().for_each(Unmounted::toggle);
     cluster.start(&cluster.all());
     cluster.recovered().await;
+    // The sound voter must then log this write, and so all before it. If it lacked an entry that the
+    // other two had committed, their going back would fork the history.
+    cluster.kill(&[2]);
+    cluster.client().delete(BUCKET, "absent").await.unwrap();
 
-    cluster.kill(&cluster.all());
+    cluster.kill(&[0, 1]);
     disks.iter().for_each(Unmounted::toggle);
     cluster.start(&cluster.all());
     // A value may be taken before the last server is there, if the sound one gets all of it.
