@@ -243,7 +243,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [The mirror skipped a value that had the MD5 of the one before](bug-mirror-trusts-md5.md)
 - [A recovery destroyed an intact value, by applying a write that never committed](bug-recovery-applies-dead-entry.md)
 - [A recovery can give a position to a second write](bug-recovery-reuses-positions.md) (open)
-- [A recovery loses values that were moved while its source was away](bug-recovery-loses-moved-values.md) (open)
+- [A recovery lost values that were moved while its source was away](bug-recovery-loses-moved-values.md)
 - [After a recovery, a repeated append was acknowledged although its bytes were gone](bug-recovery-acknowledges-dead-append.md)
 - [After a recovery, a balancer's copy of an undone write was acknowledged](bug-recovery-acknowledges-balancers-copy.md)
 - [A recovery passed over a voter whose disk gave a read error](bug-recovery-passes-over-unreadable-voter.md)

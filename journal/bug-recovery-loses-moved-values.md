@@ -1,16 +1,29 @@
-# A recovery loses values that were moved while its source was away
+# A recovery lost values that were moved while its source was away
 
-**This is open,** and no fix has been built. It takes the loss of more than F voters for good.
+It took the loss of more than F voters for good.
 
-**How it shows.** A voter is down or behind, and another set meanwhile merges or compacts some packs. The other voters' disks are then lost, and `cluster recover` goes on from that voter.
-Values that no client has touched get 503, and `lost` lists them, although every disk of their set is intact. In one drill 13 s of absence cost 27 values. No answer is wrong. By reading, a drain does the same.
+**How it showed.** A voter was down or behind, and a set meanwhile merged, compacted or drained some packs. The other voters' disks were then lost, and `cluster recover` went on from that voter.
+Values that no client had touched got 503, and `lost` listed them, although every disk of their set was intact. In one drill 13 s of absence cost 27 values. No answer was wrong.
+If such a value was one of the survivor's last writes, it was undone.
 
 **Cause.** A move is a write to the index, and the set frees the old pack once a majority has committed it. The survivor's index still names the old pack.
-The new one is kept, like [the shares of any lost write](../docs/operations.md#the-first-set-is-lost), until `cluster give-up`. But nothing looks for values in it.
+The new one was kept, like [the shares of any lost write](../docs/operations.md#the-first-set-is-lost), until `cluster give-up`. But nothing looked for values in it.
 
-**What could be tried.** A set could free a moved pack only once every voter has the move. Then one voter that is down would stop all reclaiming, which breaks promise 5.
-Or the recovery could search the kept packs' tables of contents for the lost values, and check each against the checksum in its row. That needs each pack's size and layout, which were in the lost index.
+**Fix.** A set could free a moved pack only once every voter has the move, but then one voter that is down would stop all reclaiming. So the leader searches instead, for as long as shares are kept (`node/src/maintenance/rescue`).
 
-**Cost.** None, since nothing has changed.
+- A kept pack has no row. But its fragments' length gives its own to within K−1 zeros, which is enough to decode it. Its table of contents is the one that ends there, and a pack of moves that has none is a single value.
+  Earlier builds wrote the same packs.
+- The names in the table are not used, since the lost history may have overwritten a key. A CRC is too weak as well: all values of one length that end in their own CRC have the same.
+  Bytes are taken only if they have the extent's length and CRC, and give the whole value the MD5 of its ETag.
+- They are written again by an ordinary move, which takes effect only if the row still names the old place. Nothing else is stored, so after a restart or an election the search begins again with what is left.
+- `give-up` is refused, and no doubtful write is undone, until a search has found nothing more to move, and has left out no pack that absent servers could supply.
 
-**Test.** `a_recovery_keeps_the_values_that_were_only_moved_while_its_source_was_away`, which is expected to fail.
+**Cost.** Nothing before a recovery, and no stored format has changed. There are three new requests between servers. After a recovery that has lost any value, the leader reads the index, and the sets read all their kept packs:
+once for every 262,144 lost extents, once more if some stay lost, and again under each new leader. What is found takes room twice until `give-up`.
+While a value is missing and a set is down, the search is repeated, and `give-up` and the undoing of writes wait.
+
+**What it does not find.** A value that was moved into a pack of the first set which went with the voters' disks. And a value of several extents, if different lost extents
+share both their length and their CRC: a few choices are tried, and the value stays lost if none has its MD5.
+
+**Tests.** `a_recovery_keeps_the_values_that_were_only_moved_while_its_source_was_away`, `a_recovery_keeps_the_values_that_were_compacted_while_its_source_was_away` and
+`a_recovery_finds_drained_values_of_every_kind_and_takes_no_other_bytes_for_them`.

@@ -394,7 +394,7 @@ A promise that a known issue breaks counts as broken. These runs broke only O12 
 | [A large tail on slow links](bug-large-tail-slows-failover.md) | B6 A3 |
 | [Paused leaders after a restart](bug-paused-leaders-after-a-restart.md) | A3 |
 | [A recovery reuses positions](bug-recovery-reuses-positions.md) | O12 |
-| [A recovery after a compaction](bug-recovery-loses-moved-values.md) | P5 |
+| [A recovery after a compaction](bug-recovery-loses-moved-values.md), since fixed | P5 |
 | [Another store's very late write](bug-mirror-complete-before-late-write.md) | R1 R2 |
 | [An old state directory](bug-mirror-old-state-hides-a-write.md) | R4, and I5 for the runbook of the restore |
 | [The restore misses a resumed source](bug-restore-misses-a-resumed-source.md) | I5, likewise |

@@ -22,6 +22,7 @@ use shardwright_runtime::errors;
 use shardwright_runtime::set_report;
 
 use crate::links;
+use crate::maintenance::rescue;
 use crate::node::Node;
 use crate::server::Server;
 use crate::telemetry::{status, survey};
@@ -96,6 +97,10 @@ impl Service for Node {
             if catalog.configured(bucket, setting.clone(), Some(&author))?.is_none() {
                 return Ok(());
             }
+        }
+        if let Change::GiveUpLostWrites = change {
+            self.serve(async |server| rescue::check_over(&self.context, &server.order).await)
+                .await?;
         }
         self.commit_and_catch_up(Action::Change(author, change)).await.map(drop)
     }

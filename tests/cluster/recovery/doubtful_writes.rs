@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
 use bytes::Bytes;
-use futures::future::join_all;
 use md5::{Digest, Md5};
 use shardwright_client::{LogOp, LogQuery};
 use tokio::task::JoinHandle;
@@ -15,7 +14,6 @@ use tokio::time::timeout;
 
 use super::disaster::{recover, with_dedicated_voters};
 use crate::faults::raft_log;
-use crate::harness::monitoring::total;
 use crate::harness::{
     BUCKET, Cluster, DriveFault, KIB, MIB, Shim, Value, eventually, expect_failure, files,
     shardwright, succeeds, within,
@@ -42,7 +40,7 @@ async fn freed(cluster: &Cluster, value: &Bytes) {
     .await
 }
 
-fn has_logged(cluster: &Cluster, id: usize, value: &Bytes) -> anyhow::Result<bool> {
+pub(super) fn has_logged(cluster: &Cluster, id: usize, value: &Bytes) -> anyhow::Result<bool> {
     let md5 = Md5::digest(value);
     let entries = raft_log::recover(cluster, id)?.entries;
     Ok(entries.iter().any(|entry| entry.data.windows(md5.len()).any(|it| it == &md5[..])))
@@ -185,36 +183,4 @@ async fn the_shares_of_lost_writes_are_kept_until_an_operator_gives_them_up() {
 
     succeeds(shardwright("cluster give-up --yes --cluster").arg(cluster.site.dir())).await;
     freed(&cluster, &lost).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_recovery_keeps_the_values_that_were_only_moved_while_its_source_was_away() {
-    let (mut cluster, mut values) = with_dedicated_voters(3).await;
-    // Each gets a pack of its own. They are many, since a few dead shares may stay on disk.
-    for _ in 0..120 {
-        values.write_more(&cluster.client(), [256 * KIB]).await;
-    }
-    let holders = cluster.set(1);
-    cluster.settled().await;
-    cluster.kill(&[&[0], &holders[..]].concat());
-    cluster.tune(&holders, &[("merge_after_ms", 0)]);
-    cluster.start(&holders);
-    cluster.recovered().await;
-    eventually("merging", async || {
-        let bytes = total(&cluster, &holders, "merged_bytes_total").await;
-        ensure!(bytes >= values.live_bytes() / 2, "{bytes} bytes have been merged");
-        Ok(())
-    })
-    .await;
-    cluster.settled().await;
-
-    recover_from(&mut cluster, 0).await;
-    let client = cluster.at(0);
-    let answers = join_all(values.keys().map(|key| values.read(&client, key))).await;
-    let refused = answers.iter().filter(|answer| answer.is_err()).count();
-    let verdict = match refused {
-        0 => Ok(()),
-        _ => Err(anyhow!("{refused} values that no client has touched cannot be read")),
-    };
-    expect_failure("recovery-loses-moved-values", verdict);
 }

@@ -17,6 +17,7 @@ mod hidden_logs;
 mod late_holders;
 mod late_mounts;
 mod late_volumes;
+mod moved_values;
 mod old_disks;
 mod old_indexes;
 #[cfg(target_os = "linux")]

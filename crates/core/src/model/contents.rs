@@ -9,6 +9,8 @@
 //! value has no table: a large value's packs are sent before its command is known, and a small
 //! value would have to be copied just to add the table.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Command, Name, Position, Step};
 use shardwright_erasure::Shape;
@@ -98,6 +100,43 @@ pub fn decode(bytes: &[u8]) -> Vec<Entry> {
     count.and_then(|_| postcard::from_bytes(bytes).ok()).unwrap_or_default()
 }
 
+/// Where the values may lie in a pack that has no row, so that it is not known where its table
+/// begins. Fewer than `threshold` zeros follow the pack. Any bytes can look like a table, so these
+/// are guesses; but they include every value of a pack that was written for moves.
+pub fn guess_values(padded: &[u8], threshold: usize) -> Vec<Range<usize>> {
+    /// Only keys that imitate a table can give more than one.
+    const MOST_TABLES: usize = 4;
+    let zeros = padded.iter().rev().take(threshold - 1).take_while(|&&byte| byte == 0).count();
+    let least_len = padded.len() - zeros;
+    let starts = least_len.saturating_sub(MAX_TABLE_BYTES as usize)..least_len;
+    let tables = starts.rev().filter_map(|start| listed_at(padded, start, least_len));
+    let whole = (least_len..=padded.len()).map(|len| 0..len);
+    let guesses = tables.take(MOST_TABLES).flatten().chain(whole);
+    guesses.filter(|range| (1..=MAX_PACK_BYTES as usize).contains(&range.len())).collect()
+}
+
+/// The values of a table that begins at `start`, lists all that precedes it, and ends its pack.
+fn listed_at(padded: &[u8], start: usize, least_len: usize) -> Option<Vec<Range<usize>>> {
+    let (count, mut rest) = postcard::take_from_bytes::<usize>(&padded[start..]).ok()?;
+    if !(2..=MAX_ENTRIES).contains(&count) {
+        return None;
+    }
+    let mut edges = Vec::new();
+    for _ in 0..count {
+        let window = &rest[..rest.len().min(MAX_TABLE_BYTES as usize / MAX_ENTRIES)];
+        let ((_, offset), left) = postcard::take_from_bytes::<Entry>(window).ok()?;
+        rest = &rest[window.len() - left.len()..];
+        let offset = offset as usize;
+        if offset >= start || edges.last().map_or(offset > 0, |&last| offset <= last) {
+            return None;
+        }
+        edges.push(offset);
+    }
+    edges.push(start);
+    let ends_pack = padded.len() - rest.len() >= least_len;
+    ends_pack.then(|| edges.windows(2).map(|pair| pair[0]..pair[1]).collect())
+}
+
 impl Unlisted {
     /// The values of a batch's pack that its table omits. The batch's writes take positions from
     /// `first` onwards.
@@ -120,6 +159,47 @@ fn spoil(entries: &mut Vec<Entry>) {
             0 => entries.clear(),
             1 => *last = first.clone(),
             _ => std::mem::swap(&mut first.0, &mut last.0),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardwright_api::Key;
+
+    use super::*;
+
+    const THRESHOLD: usize = 13;
+
+    fn guesses(pack: &[u8]) -> Vec<Range<usize>> {
+        let mut padded = pack.to_vec();
+        padded.resize(pack.len().next_multiple_of(THRESHOLD), 0);
+        guess_values(&padded, THRESHOLD)
+    }
+
+    #[test]
+    fn the_values_of_a_pack_are_found_without_its_row() {
+        let key = Key { bucket: "b".repeat(63), key: "k".repeat(1024) };
+        let names =
+            [Name::Key(key), Name::Position(Position(7)), Name::Part { upload: 2, number: 1 }];
+        for (count, len) in (2..=14).chain([MAX_ENTRIES]).flat_map(|it| [(it, 1), (it, 128)]) {
+            let ranges: Vec<_> = (0..count).map(|at| at * len..(at + 1) * len).collect();
+            let entry = |(range, name): (&Range<usize>, &Name)| (name.clone(), range.start as u32);
+            let entries: Vec<Entry> = ranges.iter().zip(names.iter().cycle()).map(entry).collect();
+            let pack = [vec![0; count * len], rows::encode(&entries)].concat();
+            let guesses = guesses(&pack);
+            assert!(ranges.iter().all(|range| guesses.contains(range)), "{count} of {len} bytes");
+        }
+    }
+
+    #[test]
+    fn a_value_that_is_alone_is_found_even_if_it_ends_in_zeros_or_in_a_table() {
+        let table: Vec<Entry> = [0, 1].map(|at| (Name::Position(Position(1)), at)).into();
+        for len in 1..40 {
+            for value in [vec![0; len], vec![9; len], [vec![9; len], rows::encode(&table)].concat()]
+            {
+                assert!(guesses(&value).contains(&(0..value.len())), "{value:?}");
+            }
         }
     }
 }

@@ -88,6 +88,24 @@ impl State {
         page(values, |extent| packs.contains(&extent.pack))
     }
 
+    /// One page of the values that have a wanted extent, from the row `from` onwards.
+    pub fn values_with(&self, is_wanted: impl Fn(&Extent) -> bool, from: &[u8]) -> Result<Values> {
+        let tables = rows::VALUES.into_iter().filter(|&(_, end)| from < end);
+        let (mut found, mut seen) = (Vec::new(), 0);
+        for row in tables.flat_map(|(start, end)| self.view.scan(start.max(from), end)) {
+            let (key, row) = row?;
+            if seen >= SEARCH_EXTENTS {
+                return Ok((found, Some(key.into())));
+            }
+            let value: Value = rows::decode(&row)?;
+            seen += value.extents.len().max(1);
+            if value.extents.iter().any(&is_wanted) {
+                found.push((rows::name_in(&key)?, value));
+            }
+        }
+        Ok((found, None))
+    }
+
     /// Whether each of these extents still belongs to its value.
     pub fn in_place(&self, live_extents: &[LiveExtent]) -> Result<Vec<bool>> {
         let is_in_place = |LiveExtent { name, extent, .. }: &LiveExtent| {
@@ -99,6 +117,8 @@ impl State {
 
 /// What one page of a search has found, and the row at which the next begins.
 type Page = (Vec<LiveExtent>, Option<Vec<u8>>);
+/// The same, with whole values.
+type Values = (Vec<(Name, Value)>, Option<Vec<u8>>);
 
 fn page(
     values: impl Iterator<Item = Result<Row>>,

@@ -13,21 +13,49 @@ use shardwright_core::model::set::Holding;
 use shardwright_core::model::watermarks::Watermarks;
 use shardwright_core::prune::planner::LocalShares;
 use shardwright_core::recovery::loss::{self, LostPack};
-use shardwright_runtime::rpc::message::{MAX_LISTED_PACKS, Reply, Request};
+use shardwright_runtime::rpc::message::{KeptShare, KeptShares, MAX_LISTED_PACKS, Reply, Request};
 
 use super::Holder;
 
 impl Holder {
     /// The level that this server holds of each pack.
     pub(crate) fn levels(&self, packs: &[PackId]) -> Reply {
-        let is_missing =
-            |it: &DriveStatus| matches!(it.state, DriveState::Opening | DriveState::Failed);
         Reply::Levels {
             incarnation: self.incarnation,
-            is_drive_missing: self.drive_statuses().iter().any(is_missing)
-                || self.shares.drives().iter().any(|drive| drive.is_outdated()),
+            is_drive_missing: self.is_drive_missing(),
             levels: packs.iter().map(|&pack| self.shares.level(pack)).collect(),
         }
+    }
+
+    fn is_drive_missing(&self) -> bool {
+        let is_missing =
+            |it: &DriveStatus| matches!(it.state, DriveState::Opening | DriveState::Failed);
+        self.drive_statuses().iter().any(is_missing)
+            || self.shares.drives().iter().any(|drive| drive.is_outdated())
+    }
+
+    /// One page of the shares that this server keeps only because of a recovery.
+    pub(crate) fn kept_shares(&self, from: PackId) -> Reply {
+        let is_drive_missing = self.is_drive_missing();
+        let mut ids = self.shares.packs_from(from, MAX_LISTED_PACKS + 1);
+        let planner = self.planner.lock();
+        let losses = &planner.set_view().losses;
+        if losses.recovered_at == 0 {
+            // It has yet to load the recovered pack table.
+            return Reply::Refused;
+        }
+        ids.retain(|&id| losses.keeps(id));
+        let next = if ids.len() > MAX_LISTED_PACKS { ids.pop() } else { None };
+        ids.retain(|&id| !planner.is_live(id));
+        drop(planner);
+        let describe = |pack| {
+            let store = self.shares.holding(pack)?;
+            let level = store.shares().level(pack)?;
+            Some(KeptShare { pack, level, fragment_len: store.shares().fragment_len(pack)? })
+        };
+        let shares = ids.into_iter().filter_map(describe).collect();
+        let is_drive_missing = is_drive_missing || self.is_drive_missing();
+        Reply::KeptShares(KeptShares { shares, next, is_drive_missing })
     }
 
     /// This server's current watermarks. Those in the log may date from before a loss.

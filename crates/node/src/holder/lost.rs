@@ -162,7 +162,7 @@ impl LossSearch {
     }
 
     /// `None` if no server of the set answers.
-    async fn ask_set(&self, set: SetId, query: LossQuery) -> Option<LostPacks> {
+    pub(crate) async fn ask_set(&self, set: SetId, query: LossQuery) -> Option<LostPacks> {
         if set == self.context.identity.set() {
             return Some(self.lost_packs(query).await);
         }

@@ -1,35 +1,37 @@
 //! After `cluster recover`: keeping each write of the source's uncommitted tail whose bytes can be
 //! read, and undoing each whose bytes are gone. While servers are absent that may be neither, and the
-//! write then waits. `shardwright_core::model::losses` says why.
+//! write then waits. `shardwright_core::model::losses` says why. Bytes may be gone only because they
+//! were moved, so no write is undone before the [rescue](super::rescue) has looked for them.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_api::Loss;
-use shardwright_consensus::voter::Voter;
 use shardwright_core::model::losses::Settlement;
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::Record;
 
-use crate::holder::LossSearch;
+use super::rescue::Rescue;
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// The most fallbacks that one record settles.
 const RECORD_FALLBACKS: usize = 256;
 
 /// Runs on every voter, and works on the leader.
-pub(crate) async fn run(search: LossSearch, voter: Arc<Voter>) {
+pub(crate) async fn run(rescue: &Rescue) {
+    let Rescue { search, voter, .. } = rescue;
     let env = &search.context.env;
     loop {
         voter.wait(|meta| (meta.additions.losses.fallbacks > 0).then_some(())).await;
         if voter.is_leader() {
-            settle(&search, &voter).await;
+            settle(rescue).await;
         }
         env.sleep(INTERVAL).await;
     }
 }
 
-async fn settle(search: &LossSearch, voter: &Voter) -> Option<()> {
+async fn settle(Rescue { search, voter, progress, .. }: &Rescue) -> Option<()> {
+    // This is taken first, so that the state has every move that the search has made.
+    let searched = progress.searched();
     let state = voter.current().await;
     let doubtful = voter.read(move || state.doubtful_writes()).await.ok()?;
     for writes in doubtful.chunks(RECORD_FALLBACKS) {
@@ -39,6 +41,11 @@ async fn settle(search: &LossSearch, voter: &Voter) -> Option<()> {
         for write in writes {
             let loss = write.packs.iter().filter_map(|(_, pack)| Some(lost.get(pack)?.loss)).max();
             if loss == Some(Loss::Gone) {
+                let mut missing = write.packs.iter().filter(|(_, pack)| lost.contains_key(pack));
+                if searched.as_ref().is_none_or(|it| missing.any(|(_, id)| !it.packs.contains(id)))
+                {
+                    continue;
+                }
                 let name = &write.name;
                 tracing::warn!(
                     event = "write_undone",

@@ -68,11 +68,15 @@ impl Reader {
         Some(self.fetch_stripes(&extent, range, self.background_rank()).await?.concat())
     }
 
-    fn background_rank(&self) -> Rank {
+    pub(crate) fn background_rank(&self) -> Rank {
         self.context.peers.rank(Lane::Background, 0)
     }
 
-    async fn read_in_steps(&self, extent: &Extent, whole: &Stripe) -> Result<Bytes, TooFew> {
+    pub(super) async fn read_in_steps(
+        &self,
+        extent: &Extent,
+        whole: &Stripe,
+    ) -> Result<Bytes, TooFew> {
         tracing::debug!("reading a volume in steps");
         let fragment_len = self.context.code.layer_len(extent.pack_len as usize, 0);
         let width = (self.context.settings.pack_bytes as usize).div_ceil(whole.pieces.len());

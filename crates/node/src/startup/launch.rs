@@ -17,6 +17,7 @@ use super::newcomer;
 use crate::holder::{FlashHistory, Holder, label};
 use crate::keyring::KeyringCache;
 use crate::maintenance::addresses::{self, Moves};
+use crate::maintenance::rescue::Rescue;
 use crate::maintenance::{compactor, expiry, fallbacks, miscoded, tasks};
 use crate::read::{Reader, Waiting};
 use crate::server::Server;
@@ -76,6 +77,7 @@ pub(crate) async fn launch(
         reader,
         waiting: Waiting::start(context, &order, keyring_cache),
         links: Default::default(),
+        rescue: Arc::default(),
         order,
     });
     context.peers.serve(Arc::downgrade(&server) as Weak<dyn Handler>);
@@ -94,7 +96,16 @@ pub(crate) async fn launch(
         server.gateway.clone(),
     ));
     if let Some(voter) = server.order.voter() {
-        context.env.spawn(fallbacks::run(server.loss_search(), voter.clone()));
+        let rescue = Rescue {
+            search: server.loss_search(),
+            voter: voter.clone(),
+            reader: server.reader.clone(),
+            gateway: server.gateway.clone(),
+            progress: server.rescue.clone(),
+        };
+        context.env.spawn(async move {
+            futures::future::join(fallbacks::run(&rescue), rescue.run()).await;
+        });
     }
     context.env.spawn(server.reader.clone().renew_leases());
     context.env.spawn(miscoded::run(server.clone()));

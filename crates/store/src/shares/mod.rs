@@ -282,6 +282,11 @@ impl ShareStore {
         self.index.lock().level(pack)
     }
 
+    /// The length of a pack's layer 0, if that is held. No I/O.
+    pub fn fragment_len(&self, pack: PackId) -> Option<u32> {
+        Some(self.index.lock().find(pack, 0)?.len)
+    }
+
     /// The highest quarantined layer of a pack. No I/O.
     pub fn highest_set_aside(&self, pack: PackId) -> Option<Level> {
         self.index.lock().quarantine.entries_of(pack).map(|entry| entry.top).max()

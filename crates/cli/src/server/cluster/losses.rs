@@ -12,6 +12,8 @@ use crate::client::connect::Connect;
 const POLL_PAUSE: Duration = Duration::from_millis(250);
 /// How long the servers may take to act on a reopening.
 const REOPEN_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long `give-up` waits for the search for moved values to end.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct ReopenArgs {
@@ -54,7 +56,13 @@ pub async fn give_up(GiveUpArgs { yes, connect }: GiveUpArgs) -> Result<()> {
         "this frees the shares of the writes that `cluster recover` lost, which a recovery from a \
          better disk could still use; if no such disk will be found, add --yes"
     );
-    connect.client()?.give_up_lost_writes().await.context("cannot give up the lost writes")?;
+    let (client, started) = (connect.client()?, Instant::now());
+    while let Err(error) = client.give_up_lost_writes().await {
+        if !error.is_transient() || started.elapsed() >= SEARCH_TIMEOUT {
+            return Err(error).context("cannot give up the lost writes");
+        }
+        sleep(POLL_PAUSE).await;
+    }
     say!("The servers now free the shares of the lost writes.");
     Ok(())
 }

@@ -3,6 +3,7 @@
 
 #![allow(missing_docs, reason = "a message's comment covers its fields")]
 
+mod kept;
 mod raft;
 mod relay;
 mod set_report;
@@ -36,6 +37,7 @@ use shardwright_core::voting::disk_budget::IndexRoom;
 use shardwright_env::{Frame, MAX_FRAME_BYTES};
 use shardwright_erasure::Level;
 
+pub use self::kept::{KeptShare, KeptShares, KeptValue, KeptValues};
 pub use self::raft::RaftMessage;
 pub use self::relay::{
     Changes, Follow, FollowReply, RelayReply, RelayRequest, RelayStatus, StaleRows, Update,
@@ -284,6 +286,12 @@ pub enum Request {
     CheckSetLinks(LinkCheck),
     /// Is the receiver still `up` once it has looked at its disks again?
     ConfirmDisks,
+    /// Which shares does the receiver keep because of a recovery, from this pack on?
+    KeptShares(PackId),
+    /// Which values are in the packs that the receiver's set keeps, from this one on?
+    KeptValues(PackId),
+    /// To the leader: have the kept packs been searched for every value that is lost?
+    AreKeptSearched,
 }
 
 /// Which links to try.
@@ -379,6 +387,8 @@ impl Request {
                 | Request::Echo
                 | Request::CheckSetLinks(_)
                 | Request::ConfirmDisks
+                | Request::KeptValues(_)
+                | Request::AreKeptSearched
         )
     }
 }
@@ -456,6 +466,9 @@ pub enum Reply {
     /// For each server that has tried its links, those that did not answer it.
     Silent(BTreeMap<ServerId, Vec<ServerId>>),
     ConfirmDisks(bool),
+    KeptShares(KeptShares),
+    KeptValues(KeptValues),
+    AreKeptSearched(bool),
 }
 
 impl Envelope {

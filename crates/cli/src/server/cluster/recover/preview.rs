@@ -69,8 +69,8 @@ What may be lost:
 - Every write after position {position}, in every set, even if it was acknowledged. No surviving disk
   says whether there were any. Their shares are kept until `shardwright cluster give-up`.
 - Any of the last few writes whose bytes are gone. Its key keeps the value that it had before.
-- Older values that those writes deleted, overwrote or moved. Their keys come back, but their bytes
-  may not.
+- Older values that those writes deleted or overwrote. Their keys come back, but their bytes may not.
+  Values that were only moved come back by themselves, if the set that they were moved to has them.
 - Changes to access keys and buckets made since then. Revoke again any key that was revoked.",
         plan.source
     );

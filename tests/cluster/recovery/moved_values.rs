@@ -1,0 +1,141 @@
+//! `cluster recover` from a voter that missed a merge, a compaction or a drain. Its index names packs
+//! that have been freed, and the values must be found in those that replaced them.
+
+use anyhow::ensure;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use futures::future::join_all;
+use shardwright_api::{LostValue, ValueName};
+use shardwright_client::{Condition, Status};
+use shardwright_core::model::seal::checksum;
+
+use super::SIZES;
+use super::disaster::with_dedicated_voters;
+use super::doubtful_writes::{has_logged, recover_from};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, UNCACHED, Value, Values, eventually};
+
+/// Kills voter 0 as soon as it has logged a last put, which it may not know to be committed.
+async fn kill_source(cluster: &mut Cluster) -> Bytes {
+    cluster.settled().await;
+    let last = Value::fresh(90 * KIB).bytes();
+    cluster.client().put(BUCKET, "last", last.clone()).await.unwrap();
+    eventually("the last put to be logged", async || {
+        ensure!(has_logged(cluster, 0, &last)?);
+        Ok(())
+    })
+    .await;
+    cluster.kill(&[0]);
+    last
+}
+
+async fn give_up(cluster: &Cluster) {
+    eventually("the search to end", async || Ok(cluster.client().give_up_lost_writes().await?))
+        .await;
+}
+
+async fn read(cluster: &Cluster, key: &str) -> Bytes {
+    cluster.client().get(BUCKET, key).await.unwrap().unwrap().bytes
+}
+
+/// All such values of one length have the same CRC.
+fn ending_in_its_checksum() -> Bytes {
+    let bytes = Value::fresh(300 * KIB).bytes();
+    [&bytes[..], &checksum(&bytes).to_le_bytes()].concat().into()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recovery_keeps_the_values_that_were_only_moved_while_its_source_was_away() {
+    let (mut cluster, mut values) = with_dedicated_voters(3).await;
+    // Each gets a pack of its own. They are many, since a few dead shares may stay on disk.
+    for _ in 0..120 {
+        values.write_more(&cluster.client(), [256 * KIB]).await;
+    }
+    let holders = cluster.set(1);
+    let last = kill_source(&mut cluster).await;
+    cluster.kill(&holders);
+    cluster.tune(&holders, &[("merge_after_ms", 0)]);
+    cluster.start(&holders);
+    cluster.recovered().await;
+    let has_merged = |status: &Status| status.sets.get(1).is_some_and(|set| set.packs <= 60);
+    cluster.until(1, "merging", has_merged).await;
+    cluster.settled().await;
+
+    recover_from(&mut cluster, 0).await;
+    give_up(&cluster).await;
+    cluster.settled().await;
+    values.check(&cluster.client()).await;
+    assert!(read(&cluster, "last").await == last);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recovery_keeps_the_values_that_were_compacted_while_its_source_was_away() {
+    let (mut cluster, mut values) = with_dedicated_voters(3).await;
+    let client = cluster.client_of(&cluster.set(1)[..1]);
+    values.write_more(&client, [64 * KIB; 256]).await;
+    kill_source(&mut cluster).await;
+    let doomed: Vec<_> = values.keys().step_by(2).map(str::to_owned).collect();
+    let delete = async || join_all(doomed.iter().map(|key| client.delete(BUCKET, key))).await;
+    assert!(delete().await.iter().all(Result::is_ok));
+    cluster.settled().await;
+
+    recover_from(&mut cluster, 0).await;
+    // The deletes were lost, so their keys are back, without their bytes.
+    assert!(delete().await.iter().all(Result::is_ok));
+    doomed.iter().for_each(|key| values.acknowledged(key, None));
+    give_up(&cluster).await;
+    cluster.settled().await;
+    values.check(&cluster.client()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recovery_finds_drained_values_of_every_kind_and_takes_no_other_bytes_for_them() {
+    let mut cluster = Cluster::formatted_sets(2, 3).await;
+    cluster.tune(&cluster.all(), &UNCACHED);
+    cluster.open().await;
+    let (client, holders) = (cluster.client_of(&cluster.set(0)), cluster.set(1));
+    let values = Values::write(&client, SIZES.into_iter().chain([9 * MIB])).await;
+    let [appended, first, second] =
+        [50 * KIB, 5 * MIB, 70 * KIB].map(|len| Value::fresh(len).bytes());
+    let position = client.append(appended.clone()).await.unwrap();
+    let upload = client.begin_upload(BUCKET, "parts", None).await.unwrap();
+    let parts = [
+        client.put_part(&upload, 1, first.clone()).await.unwrap(),
+        client.put_part(&upload, 2, second.clone()).await.unwrap(),
+    ];
+    client.complete_upload(&upload, &parts, Condition::Always).await.unwrap();
+    let overwritten = ending_in_its_checksum();
+    client.put(BUCKET, "overwritten", overwritten.clone()).await.unwrap();
+    let last = kill_source(&mut cluster).await;
+    cluster.client().put(BUCKET, "overwritten", ending_in_its_checksum()).await.unwrap();
+    cluster.client().drain_set(0).await.unwrap();
+    let is_drained = |status: &Status| status.sets.first().is_some_and(|set| set.live_bytes == 0);
+    cluster.until(1, "set 0 to hold nothing", is_drained).await;
+    cluster.settled().await;
+
+    cluster.kill(&holders);
+    recover_from(&mut cluster, 0).await;
+    let answer = cluster.at(0).give_up_lost_writes().await;
+    answer.expect_err("shares were given up that nobody could have searched");
+    cluster.start(&holders);
+    cluster.serving().await;
+    cluster.kill(&cluster.all());
+    cluster.start(&cluster.all());
+    give_up(&cluster).await;
+
+    // A server that is slow to answer may have more listed for a moment.
+    eventually("only the overwritten value to be lost", async || {
+        let lost: Vec<LostValue> = cluster.client().lost_values().try_collect().await?;
+        let is_it =
+            |name: &_| matches!(name, ValueName::Object { key, .. } if key == "overwritten");
+        ensure!(lost.iter().all(|value| is_it(&value.name)), "{lost:?}");
+        if lost.is_empty() {
+            assert!(read(&cluster, "overwritten").await == overwritten);
+        }
+        Ok(())
+    })
+    .await;
+    values.check(&cluster.client()).await;
+    assert!(cluster.client().value_at(position).await.unwrap() == appended);
+    assert!(read(&cluster, "parts").await == [first, second].concat());
+    assert!(read(&cluster, "last").await == last);
+}
