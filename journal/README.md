@@ -202,7 +202,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [The mirror copied a bucket onto itself through a proxy that had a key of its own](bug-mirror-onto-itself-with-another-key.md)
 - [The mirror followed old copies of the disks once their log had been trimmed](bug-mirror-trimmed-old-disks.md)
 - [The mirror followed a source whose voters had all been resumed from snapshots](bug-mirror-resumed-source.md)
-- [A pin that is made again can hide that the voters were resumed](bug-replayed-pin-hides-resumption.md) (open)
+- [A pin that was made again could hide that the voters were resumed](bug-replayed-pin-hides-resumption.md)
 - [A key that could only read could stop another's mirror](bug-reader-stops-mirror.md)
 - [A restore did not notice that a store went back while it ran](bug-restore-while-a-store-goes-back.md)
 - [A mirror that was given other buckets refused the next gap in the log](bug-mirror-forgets-its-mark.md)

@@ -15,7 +15,7 @@ So a history that has gone back to before a pin never reaches it, however long i
 | Delete nothing in a gap. | The copy would never be complete again, and overwrites would still destroy. |
 
 **Review.** Real servers were tried with a read-only key, a full disk, every voter wiped in turn, `cluster recover`, and state from both earlier versions. An idle source gets no pin, from repeated runs or a running mirror.
-But [another key could drive a pin out](bug-reader-stops-mirror.md).
+But [another key could drive a pin out](bug-reader-stops-mirror.md), and [a pin could be made again](bug-replayed-pin-hides-resumption.md).
 
 **Cost.** Each round of keys waits for one write without a value in the source, where it used to wait for a read. So a source that can commit nothing is not copied meanwhile. An idle source is only read.
 There is a new kind of write in the Raft log, and a new table of at most 2,048 rows. Old records have the effect that they had. Disks that lack a pin stop the mirror, even if they lack no write.

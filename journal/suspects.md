@@ -27,7 +27,7 @@ Things that were once seen, or found by reading, and what became of each.
 | Two copies of `prod/` give two sets one id. | [A bug](bug-two-sets-with-one-id.md), fixed. So was [their first starting at the same moment](bug-two-newcomers-at-once.md). |
 | A voter whose history was given up halts the kept side before that has a leader. | [A bug](bug-given-up-voter-returns-early.md), fixed. |
 | Readers that share the mirror's key drive out its pin. | 2,048 of them do. A running mirror then stops, and the next run goes on only if the log has its last line. Old disks were still refused, and the copy kept its values. |
-| A request for a pin is carried out again after the voters are resumed with their memory. | [A bug](bug-replayed-pin-hides-resumption.md), open. |
+| A request for a pin is carried out again after the voters are resumed with their memory. | [A bug](bug-replayed-pin-hides-resumption.md), fixed. |
 | The pin keeps the mirror from a source that is full, or for which it has a key that only reads. | Such a key works, and so does a source with no room for more keys. One with no room even for a delete is not copied until it has some, and the mirror says so. That is [the pin's cost](bug-mirror-resumed-source.md). |
 | Some key or header cannot be copied or restored. | None of 141 objects: keys with dots, slashes and control characters, headers at their limits, empty, repeated or not UTF-8, and odd uploads in parts. |
 | `cluster recover` destroys something if it is run twice, again after the survivor has failed, or from a better disk. | It did not, also after `give-up` with a server away. [The restore](bug-restore-after-a-better-disk.md) did. |

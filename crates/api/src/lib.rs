@@ -179,8 +179,14 @@ pub trait Service: Send + Sync + 'static {
     async fn history(&self, from: Option<Mark>) -> Result<History>;
 
     /// The same with a pinned mark, unless the history is not known to continue from `from`. That
-    /// may be the answer itself, if there has been no write since.
-    async fn pin_history(&self, _author: Author, from: Option<Mark>) -> Result<History> {
+    /// mark is `to`, from which it must continue too. Without `to` it is the history's end, or `from`
+    /// itself if there has been no write since.
+    async fn pin_history(
+        &self,
+        _author: Author,
+        from: Option<Mark>,
+        _to: Option<Mark>,
+    ) -> Result<History> {
         self.history(from).await
     }
 

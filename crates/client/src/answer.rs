@@ -22,6 +22,8 @@ pub struct Answer {
     endpoint: Endpoint,
     /// A download counts towards its server's load for as long as it lasts.
     pub(crate) routed: Option<Routed>,
+    /// An earlier attempt at this write has an unknown outcome.
+    pub(crate) is_of_repeat: bool,
 }
 
 impl Answer {
@@ -35,6 +37,7 @@ impl Answer {
             connection: Some(on),
             endpoint: from,
             routed: None,
+            is_of_repeat: false,
         }
     }
 

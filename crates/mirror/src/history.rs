@@ -14,9 +14,18 @@ use crate::stores::{Doubt, other_history};
 /// Returns a pinned mark of all the source's writes. It fails with a [`Doubt`] unless its history
 /// continues from `mark`.
 pub async fn confirm(source: &Client, mark: Option<Mark>) -> Result<Mark> {
-    let history = answered(source.pin_history(mark).await)?;
+    judge_source(mark, source.pin_history(mark).await)
+}
+
+/// Like [`confirm`], if no request for a pin has failed since this run was given `mark`.
+pub async fn confirm_next(source: &Client, mark: Option<Mark>) -> Result<Mark> {
+    judge_source(mark, source.advance_pin(mark).await)
+}
+
+fn judge_source(mark: Option<Mark>, history: Result<History, Error>) -> Result<Mark> {
+    let history = answered(history)?;
     match (mark, history.continues) {
-        (Some(mark), Some(false)) => Err(lacks_write(mark.position).into()),
+        (_, Some(false)) => Err(lacks_write(mark.unwrap_or(history.mark).position).into()),
         (Some(_), None) => Err(Doubt(format!("the source {FORGOTTEN}")).into()),
         _ => Ok(history.mark),
     }
@@ -91,7 +100,7 @@ pub async fn confirm_restored_copy(copy: &Client, mark: Mark) -> Result<()> {
 fn judge_copy(mark: Option<Mark>, history: Result<History, Error>) -> Result<Option<Mark>> {
     let history = history.context("asking for the destination's history")?;
     let why = match (mark, history.continues) {
-        (Some(_), Some(false)) => "has lost writes: its disks may be old copies",
+        (_, Some(false)) => "has lost writes: its disks may be old copies",
         (Some(_), None) => FORGOTTEN,
         _ => return Ok(Some(history.mark)),
     };

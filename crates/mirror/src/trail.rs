@@ -69,6 +69,8 @@ struct Writer {
     /// The newer file, and its length.
     file: (File, u64),
     mark: Option<Mark>,
+    /// This run has pinned a mark, and no request for another has gone unanswered since.
+    is_answered: bool,
     /// The last epoch that this run has listed.
     epoch: Option<u64>,
     /// The position in this run's last stage, if nothing has been noted since.
@@ -133,8 +135,9 @@ impl Trail {
         };
         let file = begin().with_context(|| self.cannot("write"))?;
         self.waiting.lock().reach = reach;
+        let dir = self.dir.clone();
         *self.writer.lock().await =
-            Some(Writer { dir: self.dir.clone(), file, mark, epoch: None, staged: None });
+            Some(Writer { dir, file, mark, is_answered: false, epoch: None, staged: None });
         Ok(())
     }
 
@@ -186,7 +189,8 @@ impl Trail {
     /// Commits every note that waits, unless another caller has committed that with this number.
     async fn commit_waiting(&self, source: &Client, number: u64) -> Result<()> {
         let mut turn = self.writer.clone().lock_owned().await;
-        let Some(&Writer { mark: earlier, epoch, .. }) = turn.as_ref() else { return Ok(()) };
+        let Some(writer) = turn.as_mut() else { return Ok(()) };
+        let Writer { mark: earlier, epoch, .. } = *writer;
         let (end, reach, mut lines) = {
             let waiting = self.waiting.lock();
             if !waiting.notes.contains_key(&number) {
@@ -195,7 +199,12 @@ impl Trail {
             (waiting.next, waiting.reach, Vec::from_iter(waiting.notes.values().flatten().cloned()))
         };
         // Each of these callers had its answer from the source before this question is put.
-        let mark = history::confirm(source, earlier).await?;
+        let was_answered = std::mem::take(&mut writer.is_answered);
+        let mark = match was_answered {
+            true => history::confirm_next(source, earlier).await?,
+            false => history::confirm(source, earlier).await?,
+        };
+        writer.is_answered = was_answered || earlier != Some(mark);
         let epochs = match epoch == Some(mark.epoch) {
             true => None,
             false => Some(history::epochs_up_to(source, mark).await?),

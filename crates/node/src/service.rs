@@ -207,12 +207,26 @@ impl Service for Node {
         self.serve(async |server| server.order.ask(HistoryFrom(from)).await).await
     }
 
-    async fn pin_history(&self, author: Author, from: Option<Mark>) -> Result<History> {
+    async fn pin_history(
+        &self,
+        author: Author,
+        from: Option<Mark>,
+        to: Option<Mark>,
+    ) -> Result<History> {
         // The mark is taken first, so every history that has the pin has all that the mark covers.
-        let history @ History { mark, continues, .. } = self.history(from).await?;
+        let history @ History { mark: end, continues, .. } = self.history(from).await?;
+        let mark = to.unwrap_or(end);
+        if mark != end {
+            let continues = self.history(Some(mark)).await?.continues;
+            if continues != Some(true) {
+                return Ok(History { continues, ..history });
+            }
+        }
         let (reader, pinned) = match from {
             Some(_) if continues != Some(true) => return Ok(history),
-            Some(from @ Mark { reader: Some(_), .. }) if from.position == mark.position => {
+            Some(from @ Mark { reader: Some(_), .. })
+                if to.is_none() && from.position == end.position =>
+            {
                 return Ok(History { mark: from, ..history });
             }
             Some(Mark { reader: Some(reader), index, .. }) => (reader, index),

@@ -165,7 +165,8 @@ impl Dispatcher {
                 Ok(reply::json(&history.map_err(from_service)?))
             }
             Operation::PinHistory => {
-                let history = service.pin_history(caller.author()?, query.parsed("from")?).await;
+                let (author, from) = (caller.author()?, query.parsed("from")?);
+                let history = service.pin_history(author, from, query.parsed("to")?).await;
                 Ok(reply::json(&history.map_err(from_service)?))
             }
             Operation::Status if let Some(name) = query.get("links") => {

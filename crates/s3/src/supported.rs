@@ -263,7 +263,7 @@ fn own_route(method: &str, path: &str) -> S3Result<Route> {
         ("GET", "log", _) => (Operation::ReadLog, &["from", "limit", "follow", "op"]),
         ("DELETE", "log", _) => (Operation::Trim, &["before"]),
         ("GET", "history", _) => (Operation::History, &["from"]),
-        ("POST", "history", _) => (Operation::PinHistory, &["from"]),
+        ("POST", "history", _) => (Operation::PinHistory, &["from", "to"]),
         ("GET", "status", _) => (Operation::Status, &["links", "disks"]),
         ("GET", "lost", _) => (Operation::ListLost, &["after"]),
         ("POST", "lost/give-up", _) => (Operation::Change(Change::GiveUpLostWrites), &[]),

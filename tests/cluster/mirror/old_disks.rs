@@ -6,15 +6,17 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use rustix::process::Signal;
-use shardwright_client::Mark;
+use shardwright_client::{Client, History, Mark};
 
 use super::lost_history::{go_back, keep_disk, source_with_an_old_disk};
-use super::proxy::withholding;
+use super::proxy::{Withheld, withholding};
 use super::restore::assert_holds;
 use super::{assert_copied, command, command_through, put, value};
 use crate::harness::drill::restore_as_documented;
 use crate::harness::mirror::{caught_up, start};
 use crate::harness::{BUCKET, Cluster, Shim, eventually, fails, succeeds};
+
+const PIN: &str = "POST /shardwright/history";
 
 async fn write_and_trim(source: &Cluster) {
     put(source, "later later later later later", "new").await;
@@ -56,8 +58,37 @@ async fn a_mirror_stops_for_old_copies_of_the_disks_although_their_log_has_been_
     assert_copied(&source, &copy).await;
 }
 
+/// Returns the ends of the lost history, and of the longer one that has taken its place.
+async fn grow_another_history(source: &mut Cluster) -> [Mark; 2] {
+    let lost = source.client().history(None).await.unwrap().mark;
+    go_back(source).await;
+    let mut end = Mark::default();
+    while end.index <= lost.index {
+        write_and_trim(source).await;
+        end = source.client().history(None).await.unwrap().mark;
+    }
+    [lost, end]
+}
+
+/// Passes on a request for a pin.
+async fn assert_continues(source: &Cluster, pin: &Withheld, continues: bool) {
+    let history: History = eventually("an answer to the pin", async || {
+        let answer = String::from_utf8(pin.request.send(source.endpoint(0)).await)?;
+        Ok(serde_json::from_str(answer.rsplit("\r\n\r\n").next().unwrap())?)
+    })
+    .await;
+    assert_eq!(history.continues, Some(continues));
+}
+
 /// No test can take a process back with its memory. But a mirror could tell that from old disks only
 /// by the cluster's new leader, so its mark is given that leader.
+async fn resume(source: &mut Cluster) {
+    let marks = grow_another_history(source).await;
+    let path = source.site.path("mirror/trail");
+    let [old, new] = marks.map(|mark| format!("{:016x}", mark.epoch));
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace(&old, &new)).unwrap();
+}
+
 #[tokio::test]
 async fn a_mirror_stops_for_a_source_that_has_gone_back_and_kept_its_leader() {
     let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
@@ -68,22 +99,88 @@ async fn a_mirror_stops_for_a_source_that_has_gone_back_and_kept_its_leader() {
     restart(&mut source).await;
     put(&source, "fresh overwritten", "new").await;
     succeeds(&mut command(&source, &copy, "--once")).await;
-    let lost = source.client().history(None).await.unwrap().mark;
 
-    go_back(&mut source).await;
-    let mut end = Mark::default();
-    while end.index <= lost.index {
-        write_and_trim(&source).await;
-        end = source.client().history(None).await.unwrap().mark;
-    }
-    let path = source.site.path("mirror/trail");
-    let [old, new] = [lost, end].map(|mark| format!("{:016x}", mark.epoch));
-    fs::write(&path, fs::read_to_string(&path).unwrap().replace(&old, &new)).unwrap();
+    resume(&mut source).await;
     let outcome = command(&source, &copy, "--once").output().unwrap();
     assert_holds(&copy, "fresh=new overwritten=new later").await;
     assert!(!outcome.status.success());
     succeeds(&mut command(&source, &copy, "--restore --overwrite")).await;
     assert_holds(&source, "fresh=new overwritten=new later=new").await;
+}
+
+/// The request is from before the snapshot, so the resumed server may carry it out.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_pin_that_is_made_again_after_a_resumption_vouches_for_no_lost_write() {
+    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "first", "old").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    put(&source, "second", "old").await;
+    let (proxy, mut withheld) = withholding(&source, PIN.into(), |answer| answer).await;
+    let mut mirror = start(&source, &mut command(&source, &copy, &format!("--endpoints {proxy}")));
+    let pin = withheld.recv().await.unwrap();
+    mirror.signal(Signal::KILL);
+    mirror.exit().await;
+    source.kill(&[0]);
+    keep_disk(&source, 0);
+    restart(&mut source).await;
+    put(&source, "fresh", "new").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+
+    resume(&mut source).await;
+    assert_continues(&source, &pin, true).await;
+    let outcome = command(&source, &copy, "--once").output().unwrap();
+    assert_holds(&copy, "fresh=new later").await;
+    assert!(!outcome.status.success());
+    let complaint = String::from_utf8_lossy(&outcome.stderr);
+    assert!(complaint.contains("does not have the history"), "{complaint}");
+}
+
+/// A request that is held up elsewhere may reach the resumed servers, although it is from after their
+/// snapshots. So it must not pin the mark that the mirror relies on.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_mirror_pins_a_later_mark_than_any_request_that_went_unanswered() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "key", "old").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    let mark_after = |text: &str, label: &str| -> Mark {
+        let rest = text.rsplit_once(label).expect(text).1;
+        rest.split([' ', '"']).next().unwrap().parse().unwrap()
+    };
+    let asked_for = |pin: &Withheld| mark_after(pin.request.head.lines().next().unwrap(), "to=");
+
+    put(&source, "key", "new").await;
+    let (proxy, mut withheld) = withholding(&source, PIN.into(), |answer| answer).await;
+    let mut mirror = start(&source, &mut command(&source, &copy, &format!("--endpoints {proxy}")));
+    let pin = withheld.recv().await.unwrap();
+    mirror.signal(Signal::KILL);
+    mirror.exit().await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    let trail = fs::read_to_string(source.site.path("mirror/trail")).unwrap();
+    let last = mark_after(&trail, "{\"mark\":\"");
+    assert!(last.index > asked_for(&pin).index);
+
+    // The same within a run, when the client repeats a request.
+    put(&source, "key", "newest").await;
+    let (proxy, mut withheld) = withholding(&source, PIN.into(), |answer| answer).await;
+    let client = Client::new(&[proxy], &source.credentials()).unwrap();
+    let refuse = async { asked_for(&withheld.recv().await.unwrap()) };
+    let (history, unanswered) = tokio::join!(client.advance_pin(Some(last)), refuse);
+    let History { mark, continues, .. } = history.unwrap();
+    assert_eq!((mark.reader, continues), (last.reader, Some(true)));
+    assert!(mark.index > unanswered.index);
+}
+
+#[tokio::test]
+async fn a_mark_of_another_history_is_not_pinned() {
+    let (mut source, _) = source_with_an_old_disk().await;
+    let (proxy, mut withheld) = withholding(&source, PIN.into(), |answer| answer).await;
+    let client = Client::new(&[proxy], &source.credentials()).unwrap();
+    let pin = tokio::select! {
+        pin = withheld.recv() => pin.unwrap(),
+        history = client.pin_history(None) => panic!("{history:?}"),
+    };
+    grow_another_history(&mut source).await;
+    assert_continues(&source, &pin, false).await;
 }
 
 #[tokio::test]

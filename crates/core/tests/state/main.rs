@@ -8,8 +8,6 @@ mod formats;
 #[path = "../common/index.rs"]
 mod index;
 mod keyring;
-#[path = "../../../../tests/harness/known_issue.rs"]
-mod known_issue;
 mod lifecycle;
 mod pins;
 mod planner;

@@ -5,7 +5,6 @@ use shardwright_api::{Mark, Refusal};
 use shardwright_core::model::record::{Action, Record};
 use shardwright_core::model::rows::{MOST_PINS, new_reader};
 
-use crate::known_issue::expect_failure;
 use crate::sets::act;
 use crate::story::{Story, put};
 
@@ -41,22 +40,22 @@ fn a_history_that_goes_back_under_one_leader_never_continues_from_a_later_pinned
     assert_eq!([&later_self, &resumed].map(|it| it.continues(common)), [Some(true); 2]);
 }
 
-/// The request had reached a server before the snapshot, so both histories carry it out.
+/// The request had reached a server before the snapshot, so both histories carry it out. Its mark is
+/// from before that too, so the reader needs another for what it reads later.
 #[test]
-fn a_pin_that_is_made_again_after_a_resumption_vouches_for_no_lost_write() {
+fn a_pin_that_both_histories_make_vouches_for_no_lost_write() {
     let (mut later_self, mut resumed) = (Story::new(), Story::new());
     let common = later_self.pin(1, None).unwrap();
     assert_eq!(resumed.pin(1, None), Ok(common));
+    let asked = Mark { reader: Some(1), ..later_self.state.history(None).unwrap().mark };
+    let request = || Action::Pin { reader: 1, from: common.index, to: asked.index };
     later_self.write([put("lost")]);
-    let last = later_self.pin(1, Some(common)).unwrap();
+    act(&mut later_self, request()).unwrap();
+    let last = later_self.pin(1, Some(asked)).unwrap();
 
-    resumed.write([put("other")]);
-    resumed.pin(1, Some(common)).unwrap();
-    let verdict = match resumed.continues(last) {
-        Some(true) => Err(anyhow::anyhow!("the history is said to have a write that it lost")),
-        _ => Ok(()),
-    };
-    expect_failure("replayed-pin-hides-resumption", verdict);
+    (0..5).for_each(|_| _ = resumed.write([put("other")]));
+    act(&mut resumed, request()).unwrap();
+    assert_eq!([asked, last].map(|mark| resumed.continues(mark)), [Some(true), Some(false)]);
 }
 
 #[test]
