@@ -6,6 +6,6 @@
 
 **Fix.** The leader also looks at the set's sessions. It waits while a guest has one, or a batch stays open.
 
-**Cost.** A drain ends up to a minute later. It waits no longer, or any client could keep a set for ever. So an upload that outlasts the drain by more than that still gets 503, and must be sent again.
+**Cost.** A drain ends later. At first it waited for a minute at most, so that no client could keep a set for ever. That [failed longer uploads](bug-drain-fails-long-uploads.md).
 
 **Test.** `a_drain_waits_for_an_upload_that_has_begun_in_its_set`.

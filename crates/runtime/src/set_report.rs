@@ -43,5 +43,7 @@ pub fn gather(context: &Context) -> SetReport {
     faults::blame_broken_links(&mut nodes, |from, to| unheard.contains(&(from, to)));
     let is_diskless = |&id: &ServerId| context.peers.stage_of(id) == Some(Stage::Diskless);
     let diskless = set.servers(context.identity.shape).filter(is_diskless).count();
-    SetReport { nodes, settled_at, caps, diskless, undecodable, tally }
+    // Pings do not tell of these.
+    let awaited_gateways = BTreeSet::new();
+    SetReport { nodes, settled_at, caps, diskless, undecodable, awaited_gateways, tally }
 }

@@ -34,8 +34,12 @@ const TURN_INTERVALS: u32 = 2;
 const CURRENT_WAIT: Duration = Duration::from_secs(2);
 /// A drained set is removed after this many intervals, so that reads from it can finish.
 const REMOVE_AFTER: u32 = 4;
-/// It waits for uploads whose first packs it holds, but no client can keep it for longer than this.
-const UPLOAD_INTERVALS: u32 = 120;
+/// It waits for uploads whose first packs it holds, until none has shown for this long that it is
+/// alive. A set that has lost its majority fences nobody, so a dead gateway's batch may stay open.
+const SILENT_INTERVALS: u32 = 120;
+/// A batch that has been open for this long is taken for an upload's. A stream of shorter writes
+/// must not keep a set for ever.
+const UPLOAD_INTERVALS: u32 = 20;
 
 /// Fences the set's silent gateways. In the first set that is the leader's job. In another it is that of
 /// every server that hears a majority, and so is not itself the one cut off. They wait in turn, so the
@@ -101,12 +105,16 @@ pub(crate) async fn trim(context: Arc<Context>, voter: Arc<Voter>) {
     }
 }
 
-/// For how many intervals each leaving set has been empty, or unused too, and each of its batches open.
+/// For how many intervals something has been so, in the leaving sets that are empty.
 #[derive(Default)]
 struct Drained {
-    empty: BTreeMap<SetId, u32>,
+    /// No upload in the set has shown that it is alive.
+    silent: BTreeMap<SetId, u32>,
     unused: BTreeMap<SetId, u32>,
+    /// A batch has been open.
     open: BTreeMap<(SetId, SessionId, u64), u32>,
+    /// A session has had the same next batch number.
+    unchanged: BTreeMap<(SetId, SessionId, u64), u32>,
 }
 
 impl Drained {
@@ -119,15 +127,23 @@ impl Drained {
             .collect();
         // Only an upload keeps a batch open for long. A guest may not have told of its own yet, but
         // closes its session when it has none.
-        let (mut batches, mut busy) = (Vec::new(), Vec::new());
+        let (mut batches, mut sessions, mut busy) = (Vec::new(), Vec::new(), Vec::new());
         for &set in &empty {
             for (&id, session) in meta.sets[&set].sessions.iter() {
                 batches.extend(session.released().except.iter().map(|&batch| (set, id, batch)));
+                sessions.push((set, id, session.released().below));
                 busy.extend((session.server.set(shape) != set).then_some(set));
             }
         }
         busy.extend(seen_for(&mut self.open, batches.into_iter(), 2).iter().map(|open| open.0));
-        let overdue = seen_for(&mut self.empty, empty.iter().copied(), UPLOAD_INTERVALS);
+        // A gateway that has an upload keeps changing its session.
+        let unchanged = seen_for(&mut self.unchanged, sessions.into_iter(), 2);
+        for (&(set, id, _), &intervals) in &self.open {
+            if intervals >= UPLOAD_INTERVALS && unchanged.iter().all(|it| it.1 != id) {
+                self.silent.remove(&set);
+            }
+        }
+        let overdue = seen_for(&mut self.silent, empty.iter().copied(), SILENT_INTERVALS);
         let unused = empty.into_iter().filter(|set| !busy.contains(set) || overdue.contains(set));
         seen_for(&mut self.unused, unused, REMOVE_AFTER)
     }

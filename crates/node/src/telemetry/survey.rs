@@ -13,7 +13,6 @@ use shardwright_env::Lane;
 use shardwright_erasure::Shape;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Reply, Request, SetReport};
-use shardwright_runtime::set_report;
 
 use super::status;
 use super::window::WINDOW;
@@ -89,10 +88,10 @@ async fn gather(server: &Server) -> Status {
     let sizes = order.sizes();
     let report_of_set = async |(&set, &phase): (&SetId, &Phase)| match phase {
         Phase::Removed => None,
-        _ if set == identity.set() => Some(set_report::gather(context)),
+        _ if set == identity.set() => Some(server.set_report()),
         _ => {
             let take = |reply| {
-                if let Reply::SetReport(set_report) = reply { Some(set_report) } else { None }
+                if let Reply::SetReport(set_report) = reply { Some(*set_report) } else { None }
             };
             let contacts = context.peers.contacts(set, None, order.leader());
             let asked = context.peers.ask_any(
@@ -206,7 +205,11 @@ fn all_problems(set_report: &SetReport, shape: Shape) -> Option<String> {
     let drain = servers_that(|node| node.cannot_drain).map(|servers| {
         format!("the drain is held up on these servers, which reach no set with room: {servers}")
     });
-    let problems = [old, of_servers, gone, unreachable, miscoded, drain];
+    let gateways = set_report.awaited_gateways.iter().map(|server| server.0.to_string());
+    let uploads = gateways
+        .reduce(|a, b| format!("{a}, {b}"))
+        .map(|servers| format!("the drain waits for uploads through these servers: {servers}"));
+    let problems = [old, of_servers, gone, unreachable, miscoded, drain, uploads];
     problems.into_iter().flatten().reduce(|a, b| format!("{a}; {b}"))
 }
 
@@ -245,6 +248,7 @@ fn silent_set(server: &Server, set: SetId) -> SetReport {
         caps: None,
         diskless: 0,
         undecodable: BTreeSet::new(),
+        awaited_gateways: BTreeSet::new(),
         tally: Box::default(),
     }
 }

@@ -20,6 +20,8 @@ use shardwright_runtime::watch::Watch;
 const INTERVAL: Duration = Duration::from_millis(250);
 /// A guest session is closed after this many intervals without a batch.
 const GUEST_IDLE: u32 = 8;
+/// In a set that is leaving, a resident session with an open batch changes once in this many intervals.
+const SIGN_OF_LIFE: u32 = 8;
 
 /// A guest session that is being opened: `None` until that is decided, and `Some(None)` if it
 /// failed.
@@ -143,9 +145,14 @@ impl Sessions {
     /// batch follows. It returns when the session has been closed.
     async fn release_until_closed(&self, resident: &Session) {
         let mut before = Release::default();
-        loop {
+        for interval in (0..SIGN_OF_LIFE).cycle() {
             self.context.env.tick(INTERVAL).await;
             let set_view = self.order.set_view();
+            if interval == 0 && set_view.catalog.is_leaving(resident.set) {
+                // Use up a batch number, as a guest does, so that the drain waits for the open ones.
+                let mut batches = resident.batches.lock();
+                batches.next += u64::from(!batches.open.is_empty());
+            }
             let release = resident.release();
             if set_view.is_closed(resident.id) || resident.batches.lock().is_over {
                 return;

@@ -204,7 +204,7 @@ function setCells(set) {
     ...["repair_bytes", "reclaim_bytes"].map(field => bytesOrDash(sum(running(nodes), field))),
     traffic.writes.requests ? `${bytes(rate(traffic, traffic.writes.bytes))}/s` : "–",
     wait(traffic.writes.p99_us),
-    set.problem ? el("span", "bad", set.lost_packs ? "data lost"
+    set.problem && !set.problem.startsWith("the drain") ? el("span", "bad", set.lost_packs ? "data lost"
       : set.problem.startsWith("no majority") ? "no majority" : set.unreachable_packs ? "data unreachable" : "disks lost")
       : set.phase === "draining" ? el("span", "warn", "draining")
       : set.phase === "voting" ? "votes, holds no values" : set.id === 0 ? "votes" : "",

@@ -7,6 +7,7 @@ mod brief_leaders;
 mod cache_owners;
 mod catching_up;
 mod downloads;
+mod drained_uploads;
 mod drives;
 mod expiry;
 mod found_disks;

@@ -448,7 +448,7 @@ pub enum Reply {
     Relay(RelayReply),
     Probe(Bytes),
     Fitness(Fitness),
-    SetReport(SetReport),
+    SetReport(Box<SetReport>),
     Levels {
         /// The incarnation that holds them.
         incarnation: Incarnation,

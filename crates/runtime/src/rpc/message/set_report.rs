@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{NodeState, NodeStatus, Tally};
-use shardwright_core::model::ids::PackId;
+use shardwright_core::model::ids::{PackId, ServerId};
 use shardwright_core::model::retained::Caps;
 use shardwright_core::model::set::SetView;
 use shardwright_erasure::Shape;
@@ -22,6 +22,8 @@ pub struct SetReport {
     pub diskless: usize,
     /// The packs that a live server has found [undecodable](crate::context::Context::undecodable).
     pub undecodable: BTreeSet<PackId>,
+    /// The gateways whose uploads keep the set from being removed, although it is drained.
+    pub awaited_gateways: BTreeSet<ServerId>,
     /// The requests that the live servers have answered in the last 10 s.
     pub tally: Box<Tally>,
 }
