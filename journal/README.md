@@ -244,6 +244,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A recovery destroyed an intact value, by applying a write that never committed](bug-recovery-applies-dead-entry.md)
 - [A recovery can give a position to a second write](bug-recovery-reuses-positions.md) (open)
 - [A recovery lost values that were moved while its source was away](bug-recovery-loses-moved-values.md)
+- [A recovery cannot put together a moved value whose extents have equal checksums](bug-recovery-confuses-equal-checksums.md) (open)
 - [After a recovery, a repeated append was acknowledged although its bytes were gone](bug-recovery-acknowledges-dead-append.md)
 - [After a recovery, a balancer's copy of an undone write was acknowledged](bug-recovery-acknowledges-balancers-copy.md)
 - [A recovery passed over a voter whose disk gave a read error](bug-recovery-passes-over-unreadable-voter.md)

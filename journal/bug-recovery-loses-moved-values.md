@@ -22,8 +22,8 @@ The new one was kept, like [the shares of any lost write](../docs/operations.md#
 once for every 262,144 lost extents, once more if some stay lost, and again under each new leader. What is found takes room twice until `give-up`.
 While a value is missing and a set is down, the search is repeated, and `give-up` and the undoing of writes wait.
 
-**What it does not find.** A value that was moved into a pack of the first set which went with the voters' disks. And a value of several extents, if different lost extents
-share both their length and their CRC: a few choices are tried, and the value stays lost if none has its MD5.
+**What it does not find.** A value that was moved into a pack of the first set which went with the voters' disks. And a value of several extents
+[that have the same length and CRC](bug-recovery-confuses-equal-checksums.md), which is still open.
 
 **Tests.** `a_recovery_keeps_the_values_that_were_only_moved_while_its_source_was_away`, `a_recovery_keeps_the_values_that_were_compacted_while_its_source_was_away` and
 `a_recovery_finds_drained_values_of_every_kind_and_takes_no_other_bytes_for_them`.

@@ -1,7 +1,7 @@
 //! `cluster recover` from a voter that missed a merge, a compaction or a drain. Its index names packs
 //! that have been freed, and the values must be found in those that replaced them.
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::future::join_all;
@@ -12,7 +12,9 @@ use shardwright_core::model::seal::checksum;
 use super::SIZES;
 use super::disaster::with_dedicated_voters;
 use super::doubtful_writes::{has_logged, recover_from};
-use crate::harness::{BUCKET, Cluster, KIB, MIB, UNCACHED, Value, Values, eventually};
+use crate::harness::{
+    BUCKET, Cluster, KIB, MIB, UNCACHED, Value, Values, eventually, expect_failure,
+};
 
 /// Kills voter 0 as soon as it has logged a last put, which it may not know to be committed.
 async fn kill_source(cluster: &mut Cluster) -> Bytes {
@@ -39,7 +41,7 @@ async fn read(cluster: &Cluster, key: &str) -> Bytes {
 
 /// All such values of one length have the same CRC.
 fn ending_in_its_checksum() -> Bytes {
-    let bytes = Value::fresh(300 * KIB).bytes();
+    let bytes = Value::fresh(256 * KIB - 4).bytes();
     [&bytes[..], &checksum(&bytes).to_le_bytes()].concat().into()
 }
 
@@ -103,6 +105,8 @@ async fn a_recovery_finds_drained_values_of_every_kind_and_takes_no_other_bytes_
         client.put_part(&upload, 2, second.clone()).await.unwrap(),
     ];
     client.complete_upload(&upload, &parts, Condition::Always).await.unwrap();
+    let pages = Vec::from_iter((0..64).map(|_| ending_in_its_checksum())).concat();
+    client.put(BUCKET, "pages", pages.clone()).await.unwrap();
     let overwritten = ending_in_its_checksum();
     client.put(BUCKET, "overwritten", overwritten.clone()).await.unwrap();
     let last = kill_source(&mut cluster).await;
@@ -123,17 +127,20 @@ async fn a_recovery_finds_drained_values_of_every_kind_and_takes_no_other_bytes_
     give_up(&cluster).await;
 
     // A server that is slow to answer may have more listed for a moment.
-    eventually("only the overwritten value to be lost", async || {
+    let lost = eventually("no other values to be lost", async || {
         let lost: Vec<LostValue> = cluster.client().lost_values().try_collect().await?;
-        let is_it =
-            |name: &_| matches!(name, ValueName::Object { key, .. } if key == "overwritten");
-        ensure!(lost.iter().all(|value| is_it(&value.name)), "{lost:?}");
-        if lost.is_empty() {
-            assert!(read(&cluster, "overwritten").await == overwritten);
-        }
-        Ok(())
+        let key_of = |value: LostValue| match value.name {
+            ValueName::Object { key, .. } if key == "overwritten" || key == "pages" => Ok(key),
+            name => Err(anyhow!("{name:?} is lost")),
+        };
+        lost.into_iter().map(key_of).collect::<anyhow::Result<Vec<_>>>()
     })
     .await;
+    let is_lost = |key: &str| lost.iter().any(|it| it == key);
+    assert!(is_lost("overwritten") || read(&cluster, "overwritten").await == overwritten);
+    assert!(is_lost("pages") || read(&cluster, "pages").await == pages);
+    let verdict = if is_lost("pages") { Err(anyhow!("\"pages\" is lost")) } else { Ok(()) };
+    expect_failure("recovery-confuses-equal-checksums", verdict);
     values.check(&cluster.client()).await;
     assert!(cluster.client().value_at(position).await.unwrap() == appended);
     assert!(read(&cluster, "parts").await == [first, second].concat());
