@@ -213,6 +213,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [The runbook for restoring put older values over newer ones](bug-restore-overwrites-newer.md)
 - [The restore did nothing for a cluster whose disks were old copies](bug-restore-after-old-disks.md)
 - [The restore trusted the lines that a recovery had been in doubt about](bug-restore-trusts-doubtful-lines.md)
+- [The restore passed over a repeated value among those lines](bug-restore-repeated-value-in-doubt.md)
 - [The restore guessed from the copy what the mirror had done](bug-restore-guesses-from-copy.md)
 - [After a recovery from another history, the restore put older values over newer ones](bug-restore-after-a-better-disk.md)
 - [The restore missed that two histories parted before the recovery](bug-restore-misses-an-early-parting.md)

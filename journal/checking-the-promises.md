@@ -433,7 +433,7 @@ The mirror was killed, a key was written, and the cluster was recovered from a v
 - The copy's object was from before the mirror, and had been kept, as it is without `--delete-extra`.
 - The object was in parts, in a store that has its own ETags for those and does not give their parts. `99182ef` does the same.
 
-In both, the copy's ETag is of no write in the log, and the restore takes that for a write that the cluster has lost (`judge_differing`, in `mirror/src/restore/evidence.rs`). That breaks B1 and I5.
+In both, the copy's ETag is of no write in the log, and the restore takes that for a write that the cluster has lost (`judge_differing`, in `mirror/src/restore/evidence/mod.rs`). That breaks B1 and I5.
 
 ### Each promise
 

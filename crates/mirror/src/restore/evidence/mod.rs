@@ -340,17 +340,24 @@ impl Evidence {
             };
         }
         let superseded = standing.iter().rev().skip(1).map(|(_, etag)| etag);
+        let noted = self.trail.last_writes.get(key).cloned().flatten();
+        let noted = noted.map(|(at, etag)| (at, Some(etag))).filter(|(_, etag)| *etag == copied);
+        let is_doubtful = |at| at > self.complete && self.doubtful_from.is_some_and(|it| at >= it);
         let is_copy_newer = match &copied {
             _ if is_unchanged => Some(true),
             _ if !superseded.chain(first).any(|etag| *etag == copied) => first.map(|_| true),
             // With one ETag the two differ in their headers, which the log does not have.
             _ if copied == held => None,
             // A lost write may have given the key a value that it had had before.
-            Some(etag) if self.is_recovered => self.is_from_lost_write(key, etag),
-            Some(etag) if !self.is_followed => {
-                let noted = self.trail.last_writes.get(key).cloned().flatten();
-                let write = noted.filter(|it| it.1 == *etag).map(|(at, etag)| (at, Some(etag)));
-                write.is_some_and(|write| standing.contains(&write)).then_some(false)
+            Some(etag) if self.is_recovered => match noted {
+                // It may be from before L, if the recovery has undone its line or has another there.
+                Some(write) if is_doubtful(write.0) && !standing.contains(&write) => {
+                    self.has_every_line.then_some(true)
+                }
+                _ => self.is_from_lost_write(key, etag),
+            },
+            Some(_) if !self.is_followed => {
+                noted.is_some_and(|write| standing.contains(&write)).then_some(false)
             }
             _ => Some(false),
         };
@@ -415,3 +422,6 @@ async fn read_log(
     }
     Ok(has_every_line && refused.is_none())
 }
+
+#[cfg(test)]
+mod tests;
