@@ -227,6 +227,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [The mirror stopped if only some buckets of its copy had ETags of their own](bug-mirror-stops-for-one-buckets-etags.md)
 - [The mirror stopped if only some objects of a bucket had ETags of their own](bug-mirror-stops-for-one-objects-etag.md)
 - [The mirror overwrote a lost write in a bucket that had shown nothing about its ETags](bug-mirror-overwrites-for-unknown-etags.md)
+- [The mirror overwrote a lost write that had replaced an object in parts](bug-mirror-overwrites-a-whole-object.md)
 - [Starting over for one bucket gave up the copies of the others](bug-mirror-starts-over-for-one-bucket.md)
 - [A bucket that was given two copies got one](bug-mirror-drops-a-second-name.md)
 - [The restore brought back a key whose delete had been trimmed from the log](bug-restore-revives-deleted.md)

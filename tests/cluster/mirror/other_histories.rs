@@ -214,11 +214,20 @@ async fn a_restore_does_not_pass_over_lost_writes_because_its_state_has_gone_bac
 pub(super) async fn go_back_with_the_state(
     source: &mut Cluster,
     to: (&str, &Cluster),
-    (key, lost): (&str, &'static str),
+    lost_write: (&str, &'static str),
 ) {
     put(source, "switch kept", "on").await;
     succeeds(&mut command_through(source, to, "--once")).await;
     put(source, "switch", "off").await;
+    go_back_after(source, to, lost_write).await;
+}
+
+/// Backs up the source's disk and the mirror's state, has one more write copied, and puts both back.
+pub(super) async fn go_back_after(
+    source: &mut Cluster,
+    to: (&str, &Cluster),
+    (key, lost): (&str, &'static str),
+) {
     let (state, old_state) = (source.site.path("mirror"), source.site.path("old-state"));
     files::copy(&state, &old_state);
     back_up_disk(source).await;

@@ -2,7 +2,7 @@
 
 use shardwright_client::Condition;
 
-use super::other_histories::go_back_with_the_state;
+use super::other_histories::{go_back_after, go_back_with_the_state};
 use super::proxy::{disguised, serve};
 use super::restore::assert_holds;
 use super::{assert_copied, command_through, put, put_in_one_part};
@@ -26,23 +26,28 @@ async fn etag_of(cluster: &Cluster, key: &str) -> String {
     cluster.client().head(BUCKET, key).await.unwrap().unwrap().etag
 }
 
+/// Returns its ETag.
+async fn put_in_two_parts(cluster: &Cluster, key: &str) -> String {
+    let client = cluster.client();
+    let upload = client.begin_upload(BUCKET, key, None).await.unwrap();
+    let first = client.put_part(&upload, 1, "a".repeat(5 * MIB)).await.unwrap();
+    let parts = [first, client.put_part(&upload, 2, "end").await.unwrap()];
+    client.complete_upload(&upload, &parts, Condition::Always).await.unwrap().etag
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_mirror_goes_on_although_only_some_objects_of_a_bucket_have_etags_of_their_own() {
     let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
     put(&source, "plain", "plain").await;
     put_in_one_part(&source, "plain-film", "plain").await;
     put(&source, "sealed deleted", "old").await;
-    let client = source.client();
-    let upload = client.begin_upload(BUCKET, "film", None).await.unwrap();
-    let first = client.put_part(&upload, 1, "a".repeat(5 * MIB)).await.unwrap();
-    let parts = [first, client.put_part(&upload, 2, "end").await.unwrap()];
-    let film = client.complete_upload(&upload, &parts, Condition::Always).await.unwrap().etag;
+    let film = put_in_two_parts(&source, "film").await;
     let proxy = hiding(&copy, vec![etag_of(&source, "sealed").await, film]).await;
     let mut mirror = command_through(&source, (&proxy, &copy), "--once");
     succeeds(&mut mirror).await;
 
     put(&source, "sealed film", "new").await;
-    client.delete(BUCKET, "deleted").await.unwrap();
+    source.client().delete(BUCKET, "deleted").await.unwrap();
     succeeds(&mut mirror).await;
     assert_copied(&source, &copy).await;
 
@@ -66,4 +71,18 @@ async fn an_old_state_destroys_no_new_value_although_no_key_has_shown_that_etags
     assert_holds(&copy, "switch=lost").await;
     let complaint = String::from_utf8_lossy(&outcome.stderr);
     assert!(!outcome.status.success() && complaint.contains("\"switch\""), "{complaint}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_old_state_destroys_no_whole_object_that_has_replaced_one_in_parts() {
+    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    let proxy = hiding(&copy, Vec::new()).await;
+    put_in_two_parts(&source, "film").await;
+    succeeds(&mut command_through(&source, (&proxy, &copy), "--once")).await;
+    put(&source, "film", "older").await;
+    go_back_after(&mut source, (&proxy, &copy), ("film", "lost")).await;
+    let outcome = command_through(&source, (&proxy, &copy), "--once").output().unwrap();
+    assert_holds(&copy, "film=lost").await;
+    let complaint = String::from_utf8_lossy(&outcome.stderr);
+    assert!(!outcome.status.success() && complaint.contains("\"film\""), "{complaint}");
 }

@@ -25,9 +25,14 @@ impl Copier {
             let size = destination.ask(|| client.part_size(bucket, key, number)).await;
             sizes.push(unless_refused(size)?.unwrap_or(0));
         }
-        // Some refuse every part, and some answer for the whole object.
-        if copy.size > 0 && (sizes.first() == Some(&0) || sizes.len() > 1 && sizes[0] >= copy.size)
-        {
+        // Some refuse every part, and some answer each for the whole object. One that refuses only
+        // the second part has an object without it.
+        let gives_no_parts = match sizes[..] {
+            [0, ..] => true,
+            [first, second, ..] => first.min(second) >= copy.size,
+            _ => false,
+        };
+        if copy.size > 0 && gives_no_parts {
             return Ok(None);
         }
         let read = || async {
