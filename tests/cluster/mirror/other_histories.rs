@@ -308,3 +308,18 @@ async fn start_over_for_one_bucket(lose_writes: impl AsyncFnOnce(&mut Cluster)) 
     assert!(!outcome.status.success());
     succeeds(&mut command(&source, &copy, &format!("{both} --start-over"))).await;
 }
+
+#[tokio::test]
+async fn a_restore_without_its_state_does_not_take_old_disks_for_a_cluster_just_recovered() {
+    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "ancient", "value").await;
+    recover(&mut source).await;
+    put(&source, "key unchanged", "old").await;
+    back_up_disk(&mut source).await;
+    put(&source, "key fresh", "lost").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    go_back(&mut source).await;
+    fs::remove_dir_all(source.site.path("mirror")).unwrap();
+    assert_cannot_tell(&source, &copy, "key").await;
+    assert_holds(&source, "key=old fresh=lost").await;
+}

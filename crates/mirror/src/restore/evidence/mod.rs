@@ -1,4 +1,5 @@
-//! Which is newer for a key: what the cluster holds, or what the copy does. No clock is used.
+//! Which is newer for a key: what the cluster holds, or what the copy does. A clock can only
+//! raise a doubt.
 //!
 //! The copy has each key as it was at the position P up to which it is complete, or later. A
 //! recovered cluster has each as it was before the position L from which writes were lost. So a key
@@ -24,7 +25,7 @@ use tracing::warn;
 
 use crate::copier::is_same;
 use crate::history::{Proof, has_line};
-use crate::ledger::Ledger;
+use crate::ledger::{CLOCK_SLACK_S, Ledger};
 use crate::schedule::Key;
 use crate::state::{Bucket, Known, Progress, generation_of};
 use crate::stores::{Doubt, Stores};
@@ -49,6 +50,8 @@ pub struct Evidence {
     complete: Position,
     /// The first generation whose writes came after the disaster.
     new_generation: u64,
+    /// The state is lost, so the last recovery may be from long before a disaster of old disks.
+    is_disaster_guessed: bool,
     /// The cluster has been recovered since P.
     is_recovered: bool,
     /// The copy has no write from after L.
@@ -134,6 +137,7 @@ impl Evidence {
         }
         evidence.buckets = known.buckets.clone();
         evidence.trail = recalled;
+        evidence.is_disaster_guessed = known.source_cluster.is_none() && complete.is_none();
         evidence.ledger = trail.read_ledger(known, progress)?;
         evidence.is_recovered = complete.is_some_and(|at| generation_of(at) < generation);
         evidence.is_followed = known.source_cluster == Some(cluster) && !has_gone_back;
@@ -271,7 +275,12 @@ impl Evidence {
             return Verdict::Restore;
         }
         if position.is_some_and(|at| generation_of(at) >= self.new_generation) {
-            return Verdict::Keep;
+            let times =
+                held.zip(copied).map(|(held, copy)| held.0.modified_s.zip(copy.0.modified_s));
+            let may_be_older =
+                times.is_some_and(|it| it.is_none_or(|(held, copy)| held <= copy + CLOCK_SLACK_S));
+            let is_unsure = self.is_disaster_guessed && !is_alike && may_be_older;
+            return if is_unsure { Verdict::Unsure } else { Verdict::Keep };
         }
         if is_alike {
             // Two values can be made to have one MD5.

@@ -51,3 +51,19 @@ fn a_repeated_value_is_not_restored_if_the_cluster_has_its_write_and_a_later_one
     let trimmed = Evidence { has_every_line: false, ..with_last_lines() };
     assert_eq!(verdict(trimmed, 23, 21), Verdict::Unsure);
 }
+
+#[test]
+fn without_a_state_a_put_after_a_recovery_is_newer_only_if_no_clock_can_be_that_wrong() {
+    let object = |position, etag: &str, time_s| {
+        let (etag, modified_s) = (etag.into(), Some(time_s));
+        (Info { position, etag, size: 0, content_type: None, modified_s }, Metadata::default())
+    };
+    let verdict = |is_disaster_guessed, put_s| {
+        let evidence = Evidence { is_disaster_guessed, new_generation: 1, ..Evidence::default() };
+        let held = object(Some(Position::MAX), "held", put_s);
+        evidence.judge(&key(), Some(&held), Some(&object(None, "copied", 0)))
+    };
+    assert_eq!(verdict(true, CLOCK_SLACK_S), Verdict::Unsure);
+    assert_eq!(verdict(true, CLOCK_SLACK_S + 1), Verdict::Keep);
+    assert_eq!(verdict(false, 0), Verdict::Keep);
+}
