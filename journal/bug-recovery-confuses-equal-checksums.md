@@ -8,7 +8,7 @@ That is so if it consists of pages that each end in their own CRC-32C, and its e
 **Cause.** The index has only a CRC for each extent, and an MD5 for the whole value. A table of contents names a piece's value, but not its place in it. So only a whole choice of pieces can be checked.
 
 **What was tried.** The search tries the first match for every extent, then the second, up to the fourth. That gets past a stray match, but not past extents that match each other, which have n! orders.
-The order of the pieces in the kept packs would often be the right one, but that has not been built.
+The order of the pieces in the kept packs is not the value's, since the servers divide the packs to be moved among them, and each writes its own.
 
 **Cost.** None.
 

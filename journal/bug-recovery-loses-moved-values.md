@@ -17,6 +17,9 @@ The new one was kept, like [the shares of any lost write](../docs/operations.md#
   Bytes are taken only if they have the extent's length and CRC, and give the whole value the MD5 of its ETag.
 - They are written again by an ordinary move, which takes effect only if the row still names the old place. Nothing else is stored, so after a restart or an election the search begins again with what is left.
 - `give-up` is refused, and no doubtful write is undone, until a search has found nothing more to move, and has left out no pack that absent servers could supply.
+- A search sees only the values in the index, so it holds only until a doubtful write is settled. At first it held a moment longer, and of two doubtful writes of one key the earlier could be undone unsearched.
+  Nor does a write wait for a search if an earlier build has already given up the kept packs.
+- `status` and `lost` say that values which seem lost may yet be found.
 
 **Cost.** Nothing before a recovery, and no stored format has changed. There are three new requests between servers. After a recovery that has lost any value, the leader reads the index, and the sets read all their kept packs:
 once for every 262,144 lost extents, once more if some stay lost, and again under each new leader. What is found takes room twice until `give-up`.
@@ -27,3 +30,4 @@ While a value is missing and a set is down, the search is repeated, and `give-up
 
 **Tests.** `a_recovery_keeps_the_values_that_were_only_moved_while_its_source_was_away`, `a_recovery_keeps_the_values_that_were_compacted_while_its_source_was_away` and
 `a_recovery_finds_drained_values_of_every_kind_and_takes_no_other_bytes_for_them`.
+Unit tests: `a_search_says_nothing_of_a_value_that_an_undone_write_has_uncovered` and `no_write_waits_for_a_search_of_packs_that_have_been_given_up`.

@@ -12,6 +12,10 @@ use super::connect::Connect;
 use super::units::bytes;
 use crate::terminal::printable;
 
+/// What an operator must know for as long as shares are kept after a recovery.
+pub(super) const KEPT_ADVICE: &str = "the leader searches them for values that seem lost, which needs \
+    every set's servers, and room; delete no such value until it has logged `kept_searched`";
+
 #[derive(Args)]
 pub struct Lost {
     /// Print one JSON object for each value instead.
@@ -45,6 +49,8 @@ impl Lost {
         }
         if gone + unreachable == 0 {
             eprintln!("Every value can be rebuilt.");
+        } else if client.status().await.is_ok_and(|status| status.keeps_lost_writes) {
+            eprintln!("Shares are kept since a recovery: {KEPT_ADVICE}.");
         }
         Ok(())
     }

@@ -13,6 +13,7 @@ use shardwright_client::{
 };
 
 use super::connect::Connect;
+use super::lost::KEPT_ADVICE;
 use super::units::bytes;
 use super::wait::{self, Goal};
 
@@ -392,6 +393,7 @@ impl fmt::Display for Overview<'_> {
                 f,
                 "          the shares of the writes that a recovery lost are kept; {advice}"
             )?;
+            writeln!(f, "          {KEPT_ADVICE}")?;
         }
         if self.status.capacity_bytes > 0 {
             let (free, total) = (bytes(self.status.free_bytes), bytes(self.status.capacity_bytes));

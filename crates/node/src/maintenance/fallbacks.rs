@@ -33,6 +33,7 @@ async fn settle(Rescue { search, voter, progress, .. }: &Rescue) -> Option<()> {
     // This is taken first, so that the state has every move that the search has made.
     let searched = progress.searched();
     let state = voter.current().await;
+    let meta = state.meta.clone();
     let doubtful = voter.read(move || state.doubtful_writes()).await.ok()?;
     for writes in doubtful.chunks(RECORD_FALLBACKS) {
         let packs = writes.iter().flat_map(|write| &write.packs).collect();
@@ -41,9 +42,9 @@ async fn settle(Rescue { search, voter, progress, .. }: &Rescue) -> Option<()> {
         for write in writes {
             let loss = write.packs.iter().filter_map(|(_, pack)| Some(lost.get(pack)?.loss)).max();
             if loss == Some(Loss::Gone) {
-                let mut missing = write.packs.iter().filter(|(_, pack)| lost.contains_key(pack));
-                if searched.as_ref().is_none_or(|it| missing.any(|(_, id)| !it.packs.contains(id)))
-                {
+                let packs = write.packs.iter().map(|&(_, pack)| pack);
+                let missing: Vec<_> = packs.filter(|pack| lost.contains_key(pack)).collect();
+                if !searched.rules_out(&missing, &meta) {
                     continue;
                 }
                 let name = &write.name;

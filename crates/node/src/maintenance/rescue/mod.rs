@@ -52,8 +52,8 @@ const NOT_OVER: &str = "the kept shares may hold values that were only moved, an
 
 /// What cannot be read.
 #[derive(Default)]
-pub(super) struct Missing {
-    pub(super) packs: BTreeSet<PackId>,
+struct Missing {
+    packs: BTreeSet<PackId>,
     /// Those of them that no absent server could bring back.
     gone: BTreeSet<PackId>,
     /// The sets of which no server has answered.
@@ -76,7 +76,7 @@ impl Missing {
 
 /// What a search holds for. A write that is undone puts another value in the index, and a server or a
 /// set that joins may bring more shares.
-#[derive(Default, PartialEq)]
+#[derive(Clone, Default, PartialEq)]
 struct Circumstances {
     fallbacks: u64,
     members: BTreeMap<SetId, Vec<Incarnation>>,
@@ -91,16 +91,33 @@ impl Circumstances {
     }
 }
 
+/// What a whole search has found no copies of.
+#[derive(Default)]
+pub(super) struct Searched {
+    missing: Arc<Missing>,
+    circumstances: Circumstances,
+}
+
+impl Searched {
+    /// Whether the values that are now in these packs are not to be found. A search sees only what is in
+    /// the index, so it says nothing of the value that a write which has since been undone had replaced.
+    pub(super) fn rules_out(&self, packs: &[PackId], meta: &ClusterMeta) -> bool {
+        // Earlier builds could give up the kept packs while writes were still in doubt.
+        meta.additions.losses.recovered_at == 0
+            || self.circumstances == Circumstances::of(meta)
+                && packs.iter().all(|pack| self.missing.packs.contains(pack))
+    }
+}
+
 /// How far this server's search has got.
 #[derive(Default)]
 pub(crate) struct Progress {
-    searched: Mutex<Option<Arc<Missing>>>,
+    searched: Mutex<Arc<Searched>>,
     is_over: AtomicBool,
 }
 
 impl Progress {
-    /// What a whole search has found no copies of.
-    pub(super) fn searched(&self) -> Option<Arc<Missing>> {
+    pub(super) fn searched(&self) -> Arc<Searched> {
         self.searched.lock().clone()
     }
 
@@ -175,7 +192,7 @@ impl Rescue {
         let set_over = |is_over| progress.is_over.store(is_over, Ordering::Relaxed);
         let now = Circumstances::of(&self.voter.current().await.meta);
         if *circumstances != now {
-            (*circumstances, *progress.searched.lock()) = (now, None);
+            (*circumstances, *progress.searched.lock()) = (now, Arc::default());
             set_over(false);
         }
         let is_patient = absent_since.is_none_or(|since| env.since(since) < PATIENCE);
@@ -187,15 +204,15 @@ impl Rescue {
         if missing.is_all_gone() {
             *absent_since = None;
         }
-        let searched = progress.searched().unwrap_or_default();
-        if !missing.is_within(&searched) {
+        if !missing.is_within(&progress.searched().missing) {
             set_over(false);
             let missing = Arc::new(missing);
             let outcome = self.search_for(&missing, circumstances).await;
             if outcome != Some(Outcome::Exhausted) {
                 return outcome.or(Some(Outcome::Hindered));
             }
-            *progress.searched.lock() = Some(missing);
+            let circumstances = circumstances.clone();
+            *progress.searched.lock() = Arc::new(Searched { missing, circumstances });
         }
         if circumstances.fallbacks == 0 && !progress.is_over() {
             tracing::info!(event = "kept_searched", "the kept packs hold no value that is lost");
@@ -323,5 +340,36 @@ impl Rescue {
             from = page.next;
         }
         is_complete
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardwright_erasure::Shape;
+
+    use super::*;
+
+    const GONE: [PackId; 1] = [PackId::FIRST];
+
+    fn meta(recovered_at: u64, fallbacks: u64) -> ClusterMeta {
+        let mut meta = ClusterMeta::genesis(Shape::new(3).unwrap());
+        let losses = Arc::make_mut(&mut meta.additions.losses);
+        (losses.recovered_at, losses.fallbacks) = (recovered_at, fallbacks);
+        meta
+    }
+
+    #[test]
+    fn a_search_says_nothing_of_a_value_that_an_undone_write_has_uncovered() {
+        let missing = Arc::new(Missing { packs: GONE.into(), ..Missing::default() });
+        let searched = Searched { missing, circumstances: Circumstances::of(&meta(9, 2)) };
+        assert!(searched.rules_out(&GONE, &meta(9, 2)));
+        assert!(!searched.rules_out(&[PackId::END], &meta(9, 2)));
+        assert!(!searched.rules_out(&GONE, &meta(9, 1)));
+    }
+
+    #[test]
+    fn no_write_waits_for_a_search_of_packs_that_have_been_given_up() {
+        assert!(!Searched::default().rules_out(&GONE, &meta(9, 1)));
+        assert!(Searched::default().rules_out(&GONE, &meta(0, 1)));
     }
 }
