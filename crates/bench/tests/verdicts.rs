@@ -27,22 +27,17 @@ fn run(store: &Store, arguments: &str) -> Report {
     shardwright_bench::run(&target, &Cli::parse_from(line.split(' ')).workload).unwrap()
 }
 
-/// A window of fixed length holds too little work if the machine stalls. So this waits for a run in
-/// which the store has received the requests that a test is about. The report has no say in that, and
-/// every run must be correct and clean up.
-fn run_until(
-    behaviour: Behaviour,
-    arguments: &str,
-    has_received: fn(&Store, f64) -> bool,
-) -> Report {
+/// A window of fixed length holds too little work if the machine stalls. So `judge` checks a run's report
+/// against what the store has received, however little that is, and says whether it was enough to
+/// complete the test. Every run is judged, and one that fails is never repeated.
+fn judge_runs(behaviour: Behaviour, arguments: &str, judge: fn(&Store, &Report) -> bool) {
     let deadline = Instant::now() + Duration::from_secs(120);
     loop {
         let store = Store::start(&[behaviour]);
         let report = run(&store, arguments);
         assert!(report.is_correct() && store.live_bytes() == 0, "{report}");
-        let window_end = report.began_unix + report.seconds;
-        if has_received(&store, window_end) {
-            return report;
+        if judge(&store, &report) {
+            return;
         }
         assert!(Instant::now() < deadline, "the requests never came in time: {report}");
     }
@@ -168,16 +163,23 @@ fn the_mix_reads_each_value_3_3_times_through_other_servers_and_deletes_it() {
 #[test]
 fn the_largest_segments_are_timed_apart_and_still_count_among_all() {
     let arguments = "live --rate 12 --warmup 0 --duration 2 --attempt-timeout 30";
-    // A read is due only once its segment is written, and is timed only if that is within the window.
-    // The first GET may be an early poll instead.
-    let report = run_until(SlowWhenLarge, arguments, |store, window_end| {
-        store.arrivals("GET", "/6/000000.ts").get(1).is_some_and(|&time| time < window_end)
+    judge_runs(SlowWhenLarge, arguments, |store, report| {
+        // A read is due only once its segment is written, and is timed only if that is within the
+        // window. The first GET may be an early poll instead.
+        let window_end = report.began_unix + report.seconds;
+        let was_read =
+            store.arrivals("GET", "/6/000000.ts").get(1).is_some_and(|&at| at < window_end);
+        let classes = &report.to_json()["classes"];
+        let is_timed = |&(_, largest): &(&str, &str)| {
+            largest == "put_4m" || was_read || !classes[largest].is_null()
+        };
+        for (all, largest) in [("put", "put_4m"), ("get", "get_4m")].into_iter().filter(is_timed) {
+            let (all, largest) = (&classes[all], &classes[largest]);
+            assert!(largest["p50_ms"].as_f64().unwrap() >= 300.0, "{report}");
+            assert!(all["max_ms"].as_f64() >= largest["max_ms"].as_f64(), "{report}");
+        }
+        was_read
     });
-    let classes = &report.to_json()["classes"];
-    for (all, largest) in [("put", "put_4m"), ("get", "get_4m")] {
-        assert!(classes[largest]["p50_ms"].as_f64().unwrap() >= 300.0, "{report}");
-        assert!(classes[all]["max_ms"].as_f64() >= classes[largest]["max_ms"].as_f64(), "{report}");
-    }
 }
 
 #[test]
@@ -199,15 +201,23 @@ const LIVE_IMPORT: &str = "live-import --rate 2 --warmup 0 --duration 2 --attemp
 
 #[test]
 fn an_import_is_reported_apart_from_live_video_and_read_back() {
-    // These are the writers' third objects, so each has finished two within the window.
-    let report = run_until(SlowWhenLarge, LIVE_IMPORT, |store, _| {
-        ["/0000000004", "/0000000005"].iter().all(|key| !store.arrivals("PUT", key).is_empty())
+    judge_runs(SlowWhenLarge, LIVE_IMPORT, |store, report| {
+        // The two writers number their objects in turn. Each begins one only within the window, so it
+        // has finished all but its last by then.
+        let has_come = |index: &u32| !store.arrivals("PUT", &format!("/{index:010}")).is_empty();
+        let begun = [0, 1].map(|first| (first..).step_by(2).take_while(has_come).count() as u64);
+        let total = |of: fn(u64) -> u64| begun.map(of).iter().sum::<u64>();
+        let json = report.to_json();
+        let figure = |of: &str, name: &str| json[of][name].as_f64().unwrap();
+        let counted = figure("import", "mb_per_s") * report.seconds * 1e6 / f64::from(4 << 20);
+        let possible = total(|count| count.saturating_sub(1))..=total(|count| count);
+        assert!(possible.contains(&(counted.round() as u64)), "{begun:?} were begun: {report}");
+        assert_eq!(report.read_back, total(|count| count.min(2)), "{report}");
+        assert!(figure("figure", "mb_per_s") <= 2.5, "{report}");
+        assert!(begun == [0, 0] || figure("import", "longest_wait_s") >= 0.3, "{report}");
+        // That makes over 8 MB/s, and four objects to read back.
+        begun.iter().all(|&count| count >= 3)
     });
-    assert!(report.is_correct() && report.read_back == 4, "{report}");
-    let json = report.to_json();
-    assert!(json["figure"]["mb_per_s"].as_f64().unwrap() <= 2.5, "{report}");
-    assert!(json["import"]["mb_per_s"].as_f64().unwrap() >= 8.0, "{report}");
-    assert!(json["import"]["longest_wait_s"].as_f64().unwrap() >= 0.3, "{report}");
 }
 
 #[test]
