@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::{TryStreamExt, stream};
 use shardwright_client::{ListOptions, LogQuery, Status};
 
 use crate::harness::monitoring::watch;
@@ -185,10 +186,15 @@ async fn servers_far_behind_catch_up_by_snapshot_while_writes_go_on() {
     for id in behind {
         assert!(cluster.log(id).contains("installed a snapshot"), "server {id} needed none");
         assert_eq!(status.nodes[id].incarnation, 1);
-        // The majority is bare, so a server that is slow for a second has requests refused.
-        let server = cluster.client_of(&[id]);
-        assert!(server.read_log(everything).await.unwrap()[..log.len()] == log);
-        values.check(&server).await;
+        // The majority is bare, so a server that is slow for a second has requests refused. All the
+        // reads then begin again, since this server must answer every one of them in a row.
+        let (server, values) = (&cluster.at(id), &values);
+        eventually("every read to be answered", async || {
+            assert!(server.read_log(everything).await?[..log.len()] == log);
+            let keys = stream::iter(values.keys().map(Ok));
+            Ok(keys.try_for_each_concurrent(32, |key| values.read(server, key)).await?)
+        })
+        .await;
     }
 }
 
