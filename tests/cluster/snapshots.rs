@@ -74,12 +74,15 @@ impl Refill {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn one_copy_is_enough_though_its_leader_its_receiver_and_its_source_are_killed() {
     let mut refill = Refill::begin().await;
-    let earlier_leader = refill.cluster.leader().await;
+    let mut leader = refill.cluster.leader().await;
     let SnapshotProgress { source, .. } = refill.reach(3).await;
-    // On a busy machine the leader may have changed, before the source was chosen or after.
-    let leaders = [refill.cluster.leader().await, earlier_leader];
-    let leader = leaders.into_iter().find(|&id| id != usize::from(source));
-    refill.cluster.kill(&[leader.expect("the leader has been chosen as the source")]);
+    // On a busy machine the leader may have changed before the source was chosen. Asking takes time
+    // while the copy goes on, so it is done only then.
+    if usize::from(source) == leader {
+        leader = refill.cluster.leader().await;
+    }
+    assert_ne!(usize::from(source), leader);
+    refill.cluster.kill(&[leader]);
     refill.reach(5).await;
     refill.restart(refill.receiver);
     let resumed = refill.reach(0).await;
