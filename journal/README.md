@@ -402,6 +402,13 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A test assumed that every voter halts at a fork](bug-test-assumed-every-voter-halts.md)
 - [A test's fault struck a note instead of the Raft log](bug-test-fault-spent-on-a-note.md)
 - [A test damaged tables that were about to go](bug-test-damage-compacted-away.md)
+- [A test took an earlier refusal for word of a shortage](bug-test-stale-word-of-shortage.md)
+- [The benchmark's tests needed luck within two seconds](bug-test-bench-window-too-empty.md)
+- [Tests of admission blamed the server for a stalled disk](bug-test-real-disk-stalls.md)
+- [Tests assumed that no server is slow for a second](bug-test-slow-server-counts-as-down.md)
+- [A test forked the history that it meant to keep](bug-test-forked-its-own-history.md)
+- [The shim crashed a server that synced a file in memory](bug-test-shim-crashed.md)
+- [Three checks misread a sign that something had ended](bug-test-misread-signs.md)
 
 ## History
 

@@ -797,3 +797,23 @@ Records are now kept small beside that room.
 | Stalled connections are tested with few places for uploads | As strict, since they may now borrow those. The first must be cut sooner, and a key keeps an upload as well as a delete. |
 | A receiver may give up a snapshot's source that took over 3 s to restart | **Weaker in such runs,** but the test was wrong: a receiver waits only 5 s, which a busy machine can exceed. It must still install one snapshot and have every value. The simulator restarts a source with no such excuse. |
 | The allowance for dead bytes with four down is 5 in 1,000, not 20 | It follows the server, and is the tighter figure. |
+
+### Tests that changed since `4ab1a5b`
+
+In each case the test was wrong, and not the servers. Changes that only moved code into a helper are left out.
+
+| change | verdict |
+|---|---|
+| Full voters [must all have measured the shortage](bug-test-stale-word-of-shortage.md) | As strict: the same writes must be refused at the first attempt. Once each voter reports no room, no later measurement can find any. |
+| The benchmark [runs until its window has held enough](bug-test-bench-window-too-empty.md) | Was weaker, since the reports of the other runs went unchecked. Each must now agree with the store's record, which bounds the import's rate from above too. Two planted flaws are caught. **The importer need reach 8 MB/s in only one run,** since a slow one looks like a stalled machine. |
+| The fake store refuses each large write in both ways | As strict. It removes a coin toss. |
+| Reads through a bare majority [may be refused](bug-test-slow-server-counts-as-down.md) | Was weaker, since each read was repeated by itself. All must now be answered in a row, and a server that refuses one in 1,000 is caught. **A passing refusal is forgiven,** as the promises allow. |
+| A minority's complaint is waited for, and the leader is asked for again | As strict. The words are the same, and a source that leads still fails the test. |
+| Four tests of admission [skip their syncs](bug-test-real-disk-stalls.md) | As strict about the network and the clients, which are their subjects. They no longer show anything about a real disk. |
+| The sound voter [logs everything first](bug-test-forked-its-own-history.md) | As strict. It fails if voters take their labels for checked. |
+| A running index is damaged [between compactions](bug-test-damage-compacted-away.md) | As strict. The damage is done once, and must be found. |
+| A fault that strikes once [spares the note `raft-births`](bug-test-fault-spent-on-a-note.md) | Stricter: it always strikes the log. |
+| The example, the cut connections and the reason for an exit [wait for the right sign](bug-test-misread-signs.md) | As strict. The checks are the same. |
+| The shim [lets a sync in memory pass](bug-test-shim-crashed.md) | No check has changed. |
+| The replayed pin is no longer expected to fail | The state machine is unchanged, so its test only shows what the fix relies on. The old schedule now has a real mirror and server, and loses its write on `4ab1a5b`. |
+| Moved values are no longer expected to be lost | Stricter about loss: they are read after the kept shares have been given up, with one more put. They need not be readable during the search. On `4ab1a5b` it fails with 123 packs lost. |
