@@ -13,6 +13,6 @@ We did not let an upload go on in another set. One record orders all its packs, 
 **Cost.** A client that may write, and keeps an earlier upload trickling, holds the drain until the operator restarts the server that `status` names. One that falls silent is dropped after 30 s, as ever.
 The report that a set gives for `status` has one more field. Nothing stored has changed.
 
-**What it does not cover.** The drain waits for uploads into the set, not for those that its servers pass to other sets. Clients can begin those at any time, so the drain might never end. They fail when the servers exit.
+**What it does not cover.** The drain waits for uploads into the set, not for those that its servers pass to other sets. Clients can begin those at any time, so the drain might never end. They [fail when the servers exit](bug-drained-server-drops-requests.md).
 
 **Tests.** In the simulator: `a_drain_waits_for_an_upload_of_several_minutes_and_says_so`, `a_drain_ends_when_the_upload_that_held_it_is_abandoned` and `a_drain_does_not_wait_for_the_upload_of_a_set_that_has_died`.

@@ -19,6 +19,8 @@ const HEALTH_TIMEOUT: Duration = Duration::from_secs(3);
 const REQUESTS_AT_ONCE: usize = 64;
 /// More servers than this are counted instead of named.
 const NAMED: usize = 8;
+/// A set's problems end with this notice, so one that begins with it has nothing wrong.
+const AWAITS_UPLOADS: &str = "the drain waits for uploads";
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Goal {
@@ -92,7 +94,10 @@ fn describe(node: &NodeStatus) -> String {
 fn obstacle(goal: Goal, status: &Status) -> Option<String> {
     let away = status.nodes.iter().filter(|node| node.state != NodeState::Up);
     let away: Vec<_> = away.map(describe).collect();
-    let of_set = |set: &SetStatus| Some(format!("set {}: {}", set.id, set.problem.as_ref()?));
+    let matters = |problem: &&String| goal == Goal::Settled || !problem.starts_with(AWAITS_UPLOADS);
+    let of_set = |set: &SetStatus| {
+        Some(format!("set {}: {}", set.id, set.problem.as_ref().filter(matters)?))
+    };
     if let Some(problem) = &status.problem {
         Some(problem.clone())
     } else if status.lost_packs > 0 {
@@ -111,5 +116,31 @@ fn obstacle(goal: Goal, status: &Status) -> Option<String> {
         Some(format!("still settling, with {repair} to repair and {prune} to prune"))
     } else {
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_drain_that_waits_for_uploads_holds_up_no_restart() {
+        let with = |problems: &[&str]| {
+            let set = |(id, problem): (u16, &&str)| SetStatus {
+                id,
+                problem: Some(problem.to_string()),
+                ..SetStatus::default()
+            };
+            let sets = (1..).zip(problems).map(set).collect();
+            Status { leader: Some(0), sets, ..Status::default() }
+        };
+        let notice = "the drain waits for uploads through these servers: 3";
+        assert_eq!(obstacle(Goal::Up, &with(&[notice])), None);
+        assert_eq!(obstacle(Goal::Settled, &with(&[notice])), Some(format!("set 1: {notice}")));
+        assert_eq!(
+            obstacle(Goal::Up, &with(&[notice, "no majority"])).unwrap(),
+            "set 2: no majority"
+        );
+        assert!(obstacle(Goal::Up, &with(&[&format!("no majority; {notice}")])).is_some());
     }
 }

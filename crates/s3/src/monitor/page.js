@@ -100,12 +100,14 @@ function drawVerdict(status, sets) {
     ...["recovering", "down"].map(state => inState(nodes, state) && `${inState(nodes, state)} ${state}`),
     ...["full", "slow"].map(flag => sum(running(nodes), flag) && `${sum(running(nodes), flag)} ${flag}`),
   ]);
-  const problem = status.problem ?? status.refusing ?? sets.find(set => set.problem)?.problem;
+  const ofSets = present(sets.map(set => set.problem));
+  const problem = status.problem ?? status.refusing ?? ofSets.find(it => !it.startsWith("the drain waits for uploads"));
+  const said = problem ?? ofSets[0];
   $("verdict").className = problem ? "bad" : tone(spare, nodes);
   $("verdict").replaceChildren(
     el("b", "", spare < 0 ? "!" : `${spare}`),
     el("div", "", el("strong", "", headline), el("p", "", servers.join(", ")),
-      status.tolerance.map(tolerance => el("p", "", describeTolerance(tolerance))), problem && el("div", "", problem)));
+      status.tolerance.map(tolerance => el("p", "", describeTolerance(tolerance))), said && el("div", "", said)));
   document.title = `${spare < 0 || problem ? "!" : spare} · Shardwright`;
 }
 

@@ -9,7 +9,7 @@ use shardwright_api::{SetStatus, Upload};
 use shardwright_node::Settings;
 
 use super::lasting::{end_disk_stalls, play_all};
-use super::until;
+use super::{expect_failure, until};
 use crate::client::PERMANENT_BUCKET;
 use crate::cluster::{Cluster, End};
 use crate::history::Value;
@@ -60,7 +60,9 @@ fn a_drain_waits_for_an_upload_of_several_minutes_and_says_so() {
             }
             for asked in [1, 4] {
                 let said = second_set(&cluster, asked).await.problem.unwrap_or_default();
-                assert!(said.ends_with(&format!("uploads through these servers: {gateway}")));
+                // `status --wait-up` and the monitor page know this notice by its first words.
+                let notice = "the drain waits for uploads through these servers";
+                assert_eq!(said, format!("{notice}: {gateway}"));
             }
             let key = Key { bucket: PERMANENT_BUCKET.into(), key: "film".into() };
             let (attributes, condition) = (FILM.attributes(), Condition::Always);
@@ -97,5 +99,29 @@ fn a_drain_does_not_wait_for_the_upload_of_a_set_that_has_died() {
         (3..6).for_each(|id| cluster.stop(id, End::Kill));
         cluster.sleep(Duration::from_secs(70)).await;
         assert_eq!(second_set(&cluster, 1).await.phase, Phase::Removed);
+    });
+}
+
+/// The upload has no pack in the set, so nothing in the log tells of it.
+#[test]
+fn a_drained_server_finishes_the_upload_that_it_is_receiving() {
+    expect_failure("drained-server-drops-requests", "has exited", || {
+        run(|cluster| async move {
+            end_disk_stalls(&cluster);
+            check::recovers(&cluster).await;
+            let node = cluster.process(3).expect("it runs").1;
+            let mut upload = node.upload(Default::default(), None).await.unwrap();
+            upload.push(FILM.bytes().slice(..100)).await.unwrap();
+            assert!(operator::change(&cluster, 0, Change::Drain { set: 1 }).await);
+            cluster.sleep(Duration::from_secs(8)).await;
+            assert!(!cluster.server(3).retired, "the server has exited during the upload");
+
+            upload.push(FILM.bytes().slice(100..)).await.expect("the upload goes on");
+            let key = Key { bucket: PERMANENT_BUCKET.into(), key: "film".into() };
+            let (attributes, condition) = (FILM.attributes(), Condition::Always);
+            let put = Command::Put { key, attributes, condition };
+            upload.finish(put).await.expect("it is acknowledged");
+            until(&cluster, || (3..6).all(|id| cluster.server(id).retired)).await;
+        });
     });
 }
