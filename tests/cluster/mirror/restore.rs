@@ -3,6 +3,7 @@
 use std::fs;
 
 use anyhow::ensure;
+use bytes::Bytes;
 use rustix::process::Signal;
 
 use super::proxy::{disguised, refusal, refusing, serve};
@@ -10,6 +11,7 @@ use super::{assert_copied, command, command_through, put, put_in_one_part, value
 use crate::harness::drill::{drill, restore_as_documented};
 use crate::harness::mirror::{caught_up, progress, put_with_headers, start, tags};
 use crate::harness::{BUCKET, Cluster, eventually, fails, shardwright, succeeds};
+use crate::recovery::doubtful_writes::has_logged;
 
 /// A cluster whose values are in its second set, so that they outlive the voters' disks.
 pub(super) async fn with_dedicated_voters() -> Cluster {
@@ -25,6 +27,14 @@ pub(super) async fn stop_the_survivor(cluster: &mut Cluster) {
     let end = cluster.client().append("").await.unwrap();
     cluster.until(0, "voter 0 to have every write", |status| status.position >= end).await;
     cluster.until(0, "set 0 to hold nothing", |status| status.sets[0].live_bytes == 0).await;
+    // It may apply a write that the others have committed before its own log has that.
+    let marker = "after every write".into();
+    eventually("voter 0 to log every write", async || {
+        cluster.client().append(Bytes::clone(&marker)).await?;
+        ensure!(has_logged(cluster, 0, &marker)?);
+        Ok(())
+    })
+    .await;
     cluster.kill(&[0]);
 }
 
@@ -188,6 +198,7 @@ async fn a_restore_keeps_a_newer_value_although_the_store_has_its_own_etags_and_
     put(&source, "film", "newer").await;
     stop_the_survivor(&mut source).await;
     recover(&mut source).await;
+    assert_holds(&source, "film=newer").await;
 
     // It may keep the key, or name it as one that it cannot judge.
     let outcome = command_through(&source, (&proxy, &copy), "--restore").output().unwrap();
@@ -207,6 +218,7 @@ async fn a_restore_does_not_take_an_object_from_before_the_mirror_for_a_lost_wri
     source.client().delete(BUCKET, "deleted").await.unwrap();
     stop_the_survivor(&mut source).await;
     recover(&mut source).await;
+    assert_holds(&source, "key=newer deleted").await;
 
     let outcome = command(&source, &copy, "--restore").output().unwrap();
     let complaint = String::from_utf8_lossy(&outcome.stderr);

@@ -40,7 +40,7 @@ async fn freed(cluster: &Cluster, value: &Bytes) {
     .await
 }
 
-pub(super) fn has_logged(cluster: &Cluster, id: usize, value: &Bytes) -> anyhow::Result<bool> {
+pub fn has_logged(cluster: &Cluster, id: usize, value: &Bytes) -> anyhow::Result<bool> {
     let md5 = Md5::digest(value);
     let entries = raft_log::recover(cluster, id)?.entries;
     Ok(entries.iter().any(|entry| entry.data.windows(md5.len()).any(|it| it == &md5[..])))
