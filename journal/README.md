@@ -411,6 +411,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A test forked the history that it meant to keep](bug-test-forked-its-own-history.md)
 - [The shim crashed a server that synced a file in memory](bug-test-shim-crashed.md)
 - [Three checks misread a sign that something had ended](bug-test-misread-signs.md)
+- [A test stopped a voter that had applied writes, but not logged them](bug-test-survivor-had-not-logged.md)
 
 ## History
 

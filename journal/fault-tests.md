@@ -810,7 +810,8 @@ In each case the test was wrong, and not the servers. Changes that only moved co
 | Reads through a bare majority [may be refused](bug-test-slow-server-counts-as-down.md) | Was weaker, since each read was repeated by itself. All must now be answered in a row, and a server that refuses one in 1,000 is caught. **A passing refusal is forgiven,** as the promises allow. |
 | A minority's complaint is waited for, and the leader is asked for again | As strict. The words are the same, and a source that leads still fails the test. |
 | Four tests of admission [skip their syncs](bug-test-real-disk-stalls.md) | As strict about the network and the clients, which are their subjects. They no longer show anything about a real disk. |
-| The sound voter [logs everything first](bug-test-forked-its-own-history.md) | As strict. It fails if voters take their labels for checked. |
+| The sound voter [logs everything first](bug-test-forked-its-own-history.md) | As strict. It still finds a lost value if voters take their labels for checked. |
+| A recovery's survivor [is stopped once it has logged every write](bug-test-survivor-had-not-logged.md) | As strict. Two tests now also check what was recovered. |
 | A running index is damaged [between compactions](bug-test-damage-compacted-away.md) | As strict. The damage is done once, and must be found. |
 | A fault that strikes once [spares the note `raft-births`](bug-test-fault-spent-on-a-note.md) | Stricter: it always strikes the log. |
 | The example, the cut connections and the reason for an exit [wait for the right sign](bug-test-misread-signs.md) | As strict. The checks are the same. |
