@@ -10,7 +10,9 @@ use super::proxy::{disguised, withholding};
 use super::restore::assert_holds;
 use super::{command, command_through, put, value};
 use crate::harness::drill::restore_as_documented;
-use crate::harness::{BUCKET, Cluster, expect_failure, fails, files, shardwright, succeeds};
+use crate::harness::{
+    BUCKET, Clocks, Cluster, expect_failure, fails, files, shardwright, succeeds,
+};
 
 async fn back_up_disk(source: &mut Cluster) {
     source.kill(&[0]);
@@ -322,4 +324,66 @@ async fn a_restore_without_its_state_does_not_take_old_disks_for_a_cluster_just_
     fs::remove_dir_all(source.site.path("mirror")).unwrap();
     assert_cannot_tell(&source, &copy, "key").await;
     assert_holds(&source, "key=old fresh=lost").await;
+}
+
+#[tokio::test]
+async fn a_restore_does_not_trust_a_state_that_was_begun_again_on_old_disks() {
+    for was_recovered in [false, true] {
+        let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+        put(&source, "switch", "on").await;
+        if was_recovered {
+            recover(&mut source).await;
+        }
+        put(&source, "switch", "off").await;
+        back_up_disk(&mut source).await;
+        put(&source, "switch", "on").await;
+        succeeds(&mut command(&source, &copy, "--once")).await;
+        go_back(&mut source).await;
+        fs::remove_dir_all(source.site.path("mirror")).unwrap();
+        let complaint = fails(&mut command(&source, &copy, "--once --start-over")).await;
+        assert!(complaint.contains("\"switch\""), "{complaint}");
+        assert_cannot_tell(&source, &copy, "switch").await;
+    }
+}
+
+/// Restarts a cluster of one server with its clock this far ahead. Signatures allow for 900 s.
+async fn shift_clock(cluster: &mut Cluster, seconds: i64) {
+    let clocks = Clocks::new(&cluster.site).await;
+    clocks.set(0, seconds);
+    cluster.kill(&[0]);
+    let mut server = cluster.command("node", 0);
+    clocks.give(0, &mut server);
+    cluster.start_with(0, &mut server);
+    cluster.serving().await;
+}
+
+#[tokio::test]
+async fn a_restore_does_not_take_an_earlier_cluster_that_has_come_back_for_a_new_one() {
+    let (earlier, later) = (Cluster::new(1).await, Cluster::new(1).await);
+    let mut copy = Cluster::new(1).await;
+    put(&earlier, "key", "old").await;
+    // Ten minutes pass.
+    shift_clock(&mut copy, 600).await;
+    put(&later, "key", "newer").await;
+    succeeds(&mut command(&later, &copy, "--once")).await;
+    fs::rename(later.site.path("mirror"), earlier.site.path("mirror")).unwrap();
+    assert_cannot_tell(&earlier, &copy, "key").await;
+}
+
+#[tokio::test]
+async fn a_restore_without_its_state_passes_over_no_lost_write_although_the_clocks_are_wrong() {
+    let (mut source, mut copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "ancient", "value").await;
+    recover(&mut source).await;
+    shift_clock(&mut source, 800).await;
+    shift_clock(&mut copy, -800).await;
+    put(&source, "key", "old").await;
+    back_up_disk(&mut source).await;
+    put(&source, "key", "lost").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    go_back(&mut source).await;
+    fs::remove_dir_all(source.site.path("mirror")).unwrap();
+    let has_failed = !command(&source, &copy, "--restore").output().unwrap().status.success();
+    let verdict = if has_failed { Ok(()) } else { Err(anyhow!("the key is not named")) };
+    expect_failure("restore-trusts-clocks", verdict);
 }

@@ -50,8 +50,11 @@ pub struct Evidence {
     complete: Position,
     /// The first generation whose writes came after the disaster.
     new_generation: u64,
-    /// The state is lost, so the last recovery may be from long before a disaster of old disks.
+    /// The state is lost, or has been begun again since. So the last recovery may be from long before
+    /// a disaster of old disks.
     is_disaster_guessed: bool,
+    /// The state is of another cluster. This one may be new, or be an earlier one that has come back.
+    is_another: bool,
     /// The cluster has been recovered since P.
     is_recovered: bool,
     /// The copy has no write from after L.
@@ -60,7 +63,7 @@ pub struct Evidence {
     lost_from: Option<Position>,
     /// The first position at which the recovered history may differ from the lost one.
     doubtful_from: Option<Position>,
-    /// The mirror has begun to follow the cluster as it is now, so it has copied no lost write.
+    /// The copy has been complete for the cluster as it is now, so it has no lost write.
     is_followed: bool,
     /// The log has every line since P.
     has_every_line: bool,
@@ -137,10 +140,14 @@ impl Evidence {
         }
         evidence.buckets = known.buckets.clone();
         evidence.trail = recalled;
-        evidence.is_disaster_guessed = known.source_cluster.is_none() && complete.is_none();
+        // A mirror that lost its state names the cluster again before it has compared any key.
+        let is_named = known.source_cluster == Some(cluster) && !has_gone_back;
+        evidence.is_disaster_guessed =
+            (known.source_cluster.is_none() || is_named) && complete.is_none();
+        evidence.is_another = is_another;
         evidence.ledger = trail.read_ledger(known, progress)?;
         evidence.is_recovered = complete.is_some_and(|at| generation_of(at) < generation);
-        evidence.is_followed = known.source_cluster == Some(cluster) && !has_gone_back;
+        evidence.is_followed = is_named && complete.is_some();
         let is_before_loss = !lacks_line
             && known.reach.is_some()
             && evidence.lost_from.is_some_and(|from| seen < from);
@@ -279,7 +286,10 @@ impl Evidence {
                 held.zip(copied).map(|(held, copy)| held.0.modified_s.zip(copy.0.modified_s));
             let may_be_older =
                 times.is_some_and(|it| it.is_none_or(|(held, copy)| held <= copy + CLOCK_SLACK_S));
-            let is_unsure = self.is_disaster_guessed && !is_alike && may_be_older;
+            // Dates are whole seconds.
+            let seems_older = times.flatten().is_some_and(|(held, copy)| held + 1 < copy);
+            let is_unsure = !is_alike
+                && (self.is_disaster_guessed && may_be_older || self.is_another && seems_older);
             return if is_unsure { Verdict::Unsure } else { Verdict::Keep };
         }
         if is_alike {

@@ -67,3 +67,19 @@ fn without_a_state_a_put_after_a_recovery_is_newer_only_if_no_clock_can_be_that_
     assert_eq!(verdict(true, CLOCK_SLACK_S + 1), Verdict::Keep);
     assert_eq!(verdict(false, 0), Verdict::Keep);
 }
+
+#[test]
+fn another_cluster_is_not_taken_for_a_new_one_if_its_value_is_dated_before_the_copy() {
+    let object = |position, etag: &str, time_s| {
+        let (etag, modified_s) = (etag.into(), Some(time_s));
+        (Info { position, etag, size: 0, content_type: None, modified_s }, Metadata::default())
+    };
+    let verdict = |etag, put_s| {
+        let evidence = Evidence { is_another: true, ..Evidence::default() };
+        let held = object(Some(1), etag, put_s);
+        evidence.judge(&key(), Some(&held), Some(&object(None, "copied", 100)))
+    };
+    assert_eq!(verdict("held", 98), Verdict::Unsure);
+    assert_eq!(verdict("held", 99), Verdict::Keep);
+    assert_eq!(verdict("copied", 0), Verdict::Keep);
+}
