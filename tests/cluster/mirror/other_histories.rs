@@ -387,3 +387,26 @@ async fn a_restore_without_its_state_passes_over_no_lost_write_although_the_cloc
     let verdict = if has_failed { Ok(()) } else { Err(anyhow!("the key is not named")) };
     expect_failure("restore-trusts-clocks", verdict);
 }
+
+#[tokio::test]
+async fn a_restore_does_not_pass_over_a_bucket_that_its_old_state_does_not_know() {
+    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "key", "old").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    let (state, old_state) = (source.site.path("mirror"), source.site.path("old-state"));
+    files::copy(&state, &old_state);
+    source.client().create_bucket("later").await.unwrap();
+    back_up_disk(&mut source).await;
+    source.client().put("later", "key", "lost").await.unwrap();
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    put_disk_back(&mut source, 0);
+    recover(&mut source).await;
+    fs::remove_dir_all(&state).unwrap();
+    fs::rename(old_state, state).unwrap();
+
+    let outcome = command(&source, &copy, "--restore").output().unwrap();
+    let complaint = String::from_utf8_lossy(&outcome.stderr);
+    let is_named = !outcome.status.success() && complaint.contains("\"key\" of bucket later");
+    let is_restored = source.client().head("later", "key").await.unwrap().is_some();
+    assert!(is_named || is_restored, "{complaint}");
+}

@@ -19,6 +19,7 @@ use crate::copier::{Copied, Copier};
 use crate::destination::Destination;
 use crate::listing::{self, Page, Pair};
 use crate::schedule::Key;
+use crate::state::Known;
 use crate::stores::{Doubt, Stores};
 use crate::{Mirror, STOP_TIMEOUT, history, is_other_cluster};
 
@@ -63,15 +64,15 @@ pub async fn run(mirror: &Mirror) -> Result<()> {
     mirror.shared.leases.offer(true);
     let copier = |_| Copier::new(&stores.destination, &stores.source, &mirror.shared);
     let copiers = (0..options.workers).map(copier).collect::<Result<Vec<_>>>()?;
+    let cluster = stores.source.client()?;
     let mut buckets = options.buckets.clone();
     if buckets.is_empty() {
         let names = match progress.complete {
-            Some(_) => known.buckets.keys().cloned().collect(),
+            Some(_) => copied_buckets(&known, &cluster, &copiers[0].source).await?,
             None => copiers[0].source.buckets().await.context("listing the copy's buckets")?,
         };
         buckets = names.into_iter().map(|name| (name.clone(), name)).collect();
     }
-    let cluster = stores.source.client()?;
     let mark = history::confirm(&cluster, None).await?;
     let evidence = Evidence::gather(&stores, &known, &progress, &mirror.shared.trail).await?;
     let mut restore =
@@ -83,6 +84,20 @@ pub async fn run(mirror: &Mirror) -> Result<()> {
     // The guide's next command deletes whatever the cluster lacks from the copy.
     let ending = history::confirm(&restore.cluster, Some(restore.mark)).await;
     ending.map(drop).map_err(|error| advise(error, again))
+}
+
+/// The state may be too old to know a bucket, whose copy the guide's next command would overwrite.
+async fn copied_buckets(known: &Known, cluster: &Client, copy: &Client) -> Result<Vec<String>> {
+    let mut names = Vec::from_iter(known.buckets.keys().cloned());
+    let held = cluster.buckets().await.context("listing the cluster's buckets")?;
+    for name in held.into_iter().filter(|name| !known.buckets.contains_key(name)) {
+        match copy.has_bucket(&name).await {
+            // The name is not valid there, or is somebody else's.
+            Err(error) if matches!(error.status(), Some(301 | 400 | 403)) => {}
+            found => names.extend(found.context("reading the copy")?.then_some(name)),
+        }
+    }
+    Ok(names)
 }
 
 /// Replaces the advice of a [`Doubt`], which is for a mirror.
