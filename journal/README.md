@@ -215,7 +215,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [Without its state, the restore took old disks for a cluster that had just been recovered](bug-restore-guesses-the-disaster.md)
 - [The restore trusted a state that had been begun again after the disaster](bug-restore-trusts-a-fresh-state.md)
 - [The restore took an earlier cluster that had come back for a new one](bug-restore-into-an-earlier-cluster.md)
-- [Without a state of the cluster, wrong clocks can hide a lost write from the restore](bug-restore-trusts-clocks.md) (open)
+- [Wrong clocks can hide from the restore that an earlier cluster has come back](bug-restore-trusts-clocks.md) (open)
 - [The restore passed over a bucket that its old state did not know](bug-restore-skips-a-bucket.md)
 - [The restore trusted the lines that a recovery had been in doubt about](bug-restore-trusts-doubtful-lines.md)
 - [The restore passed over a repeated value among those lines](bug-restore-repeated-value-in-doubt.md)

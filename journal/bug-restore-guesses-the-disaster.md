@@ -5,8 +5,9 @@ The restore kept the old value of each key that the lost writes had overwritten,
 
 **Cause.** With no state, the restore took the last recovery for the disaster, and so every value since then for newer than the copy.
 
-**Fix.** With no state, such a value is taken for newer only if it was put over 20 minutes after its copy was written, which allows for clocks that differ. Any other key that differs is named and left alone, as in a cluster that was never recovered.
+**Fix.** With no state, a key whose value differs from its copy is named and left alone, as in a cluster that was never recovered.
+At first a value that was dated over 20 minutes after its copy was still kept. Clocks that were 800 s ahead and 800 s behind defeated that, so no date counts now.
 
-**Cost.** With no state, a key that was put after a recovery and within 20 minutes of its last copy needs an operator's decision.
+**Cost.** With no state, a key that was put after a recovery, and has another value in the copy, needs an operator's decision.
 
-**Test.** `a_restore_without_its_state_does_not_take_old_disks_for_a_cluster_just_recovered` and `without_a_state_a_put_after_a_recovery_is_newer_only_if_no_clock_can_be_that_wrong`.
+**Test.** `a_restore_without_its_state_does_not_take_old_disks_for_a_cluster_just_recovered`, `a_restore_without_its_state_passes_over_no_lost_write_although_the_clocks_are_wrong` and `without_a_state_no_date_shows_that_a_put_after_a_recovery_is_newer`.

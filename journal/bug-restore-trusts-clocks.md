@@ -1,18 +1,15 @@
-# Without a state of the cluster, wrong clocks can hide a lost write from the restore
+# Wrong clocks can hide from the restore that an earlier cluster has come back
 
 **This is open.**
 
-**How it shows.** The restore keeps an old value and exits with 0, and the guide's next command overwrites the newer copy, if:
+**How it shows.** [An earlier cluster has come back](bug-restore-into-an-earlier-cluster.md), and one of its old values is not dated before the newer copy. The restore keeps that value and exits with 0, and the guide's next command overwrites the copy.
+So the cluster's clocks must have been ahead of the store's by about the time between the two writes, or more.
 
-- a cluster that was once recovered has [gone back to old disks, and the state is lost](bug-restore-guesses-the-disaster.md), and the old value is dated over 20 minutes after the newer copy;
-- or [an earlier cluster has come back](bug-restore-into-an-earlier-cluster.md), and the old value is not dated before the newer copy.
+**Cause.** Only the dates tell this from a key that was put in a new cluster. The guide says that such a key keeps the cluster's value.
 
-So the cluster's clocks must have been ahead of the store's by more than the time between the two writes.
-
-**Cause.** Only the dates tell these cases from a key that was put after a recovery, or in a new cluster. The guide says that such a key keeps the cluster's value.
-
-**What was tried.** Comparing the dates, which covers right clocks. Naming every key that differs would cover the rest, but would leave each such put to the operator.
+**What was tried.** Comparing the dates, which covers right clocks. Naming every key that differs would cover the rest, but would break that promise of the guide.
+The state could remember the clusters that it has followed before. That has not been built, and would not help if the later cluster was mirrored with a new state directory.
 
 **Cost.** None, since nothing has changed.
 
-**Test.** `a_restore_without_its_state_passes_over_no_lost_write_although_the_clocks_are_wrong`, an expected failure.
+**Test.** `a_restore_does_not_take_an_earlier_cluster_for_a_new_one_although_its_clock_was_ahead`, an expected failure.

@@ -14,7 +14,7 @@ use crate::schedule::Key;
 use crate::state::{Known, Progress};
 
 /// A store refuses signed requests if its clock and ours are 15 minutes apart.
-pub const CLOCK_SLACK_S: i64 = 20 * 60;
+const CLOCK_SLACK_S: i64 = 20 * 60;
 /// A mirror that never catches up gives up the ledger at this size.
 const MAX_KEYS: usize = 4_000_000;
 

@@ -383,7 +383,19 @@ async fn a_restore_without_its_state_passes_over_no_lost_write_although_the_cloc
     succeeds(&mut command(&source, &copy, "--once")).await;
     go_back(&mut source).await;
     fs::remove_dir_all(source.site.path("mirror")).unwrap();
-    let has_failed = !command(&source, &copy, "--restore").output().unwrap().status.success();
+    assert_cannot_tell(&source, &copy, "key").await;
+}
+
+#[tokio::test]
+async fn a_restore_does_not_take_an_earlier_cluster_for_a_new_one_although_its_clock_was_ahead() {
+    let (mut earlier, later) = (Cluster::new(1).await, Cluster::new(1).await);
+    let copy = Cluster::new(1).await;
+    shift_clock(&mut earlier, 600).await;
+    put(&earlier, "key", "old").await;
+    put(&later, "key", "newer").await;
+    succeeds(&mut command(&later, &copy, "--once")).await;
+    fs::rename(later.site.path("mirror"), earlier.site.path("mirror")).unwrap();
+    let has_failed = !command(&earlier, &copy, "--restore").output().unwrap().status.success();
     let verdict = if has_failed { Ok(()) } else { Err(anyhow!("the key is not named")) };
     expect_failure("restore-trusts-clocks", verdict);
 }

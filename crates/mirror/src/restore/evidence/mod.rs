@@ -25,7 +25,7 @@ use tracing::warn;
 
 use crate::copier::is_same;
 use crate::history::{Proof, has_line};
-use crate::ledger::{CLOCK_SLACK_S, Ledger};
+use crate::ledger::Ledger;
 use crate::schedule::Key;
 use crate::state::{Bucket, Known, Progress, generation_of};
 use crate::stores::{Doubt, Stores};
@@ -283,13 +283,11 @@ impl Evidence {
         }
         if position.is_some_and(|at| generation_of(at) >= self.new_generation) {
             let times =
-                held.zip(copied).map(|(held, copy)| held.0.modified_s.zip(copy.0.modified_s));
-            let may_be_older =
-                times.is_some_and(|it| it.is_none_or(|(held, copy)| held <= copy + CLOCK_SLACK_S));
+                held.zip(copied).and_then(|(held, copy)| held.0.modified_s.zip(copy.0.modified_s));
             // Dates are whole seconds.
-            let seems_older = times.flatten().is_some_and(|(held, copy)| held + 1 < copy);
+            let seems_older = times.is_some_and(|(held, copy)| held + 1 < copy);
             let is_unsure = !is_alike
-                && (self.is_disaster_guessed && may_be_older || self.is_another && seems_older);
+                && (self.is_disaster_guessed && copied.is_some() || self.is_another && seems_older);
             return if is_unsure { Verdict::Unsure } else { Verdict::Keep };
         }
         if is_alike {

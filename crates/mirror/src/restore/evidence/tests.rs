@@ -53,7 +53,7 @@ fn a_repeated_value_is_not_restored_if_the_cluster_has_its_write_and_a_later_one
 }
 
 #[test]
-fn without_a_state_a_put_after_a_recovery_is_newer_only_if_no_clock_can_be_that_wrong() {
+fn without_a_state_no_date_shows_that_a_put_after_a_recovery_is_newer() {
     let object = |position, etag: &str, time_s| {
         let (etag, modified_s) = (etag.into(), Some(time_s));
         (Info { position, etag, size: 0, content_type: None, modified_s }, Metadata::default())
@@ -63,8 +63,8 @@ fn without_a_state_a_put_after_a_recovery_is_newer_only_if_no_clock_can_be_that_
         let held = object(Some(Position::MAX), "held", put_s);
         evidence.judge(&key(), Some(&held), Some(&object(None, "copied", 0)))
     };
-    assert_eq!(verdict(true, CLOCK_SLACK_S), Verdict::Unsure);
-    assert_eq!(verdict(true, CLOCK_SLACK_S + 1), Verdict::Keep);
+    assert_eq!(verdict(true, 0), Verdict::Unsure);
+    assert_eq!(verdict(true, 86_400), Verdict::Unsure);
     assert_eq!(verdict(false, 0), Verdict::Keep);
 }
 
