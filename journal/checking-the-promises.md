@@ -2,8 +2,8 @@
 
 Three checks in a row passed while data could be lost, because they lacked the right request or fault. So [the promises](../tests/blackbox/PROMISES.md) were listed afresh and frozen, and the black-box
 checker gained conditional reads and 27 [drills](../tests/blackbox/PROMISES.md#drills), by someone who wrote none of the server. Another 16 drills came later. This entry has what it found, with every server as its own process.
-All runs were on four to eight cores of a very busy machine, so the load was light. `678a4b7`, `ef2b930`, `286cfd6`, `a704e79`, `1255b2b`, `99182ef`, `074a208` and `4ab1a5b` were release builds, and those between had assertions on.
-[The latest check](#the-check-of-4ab1a5b) comes last.
+All runs were on four to eight cores of a very busy machine, so the load was light. `678a4b7`, `ef2b930`, `286cfd6`, `a704e79`, `1255b2b`, `99182ef`, `074a208`, `4ab1a5b` and `7aac312` were release builds, and those between had assertions on.
+[The latest check](#the-check-of-7aac312) comes last.
 
 ## Random faults
 
@@ -444,3 +444,36 @@ A promise that a known issue breaks counts as broken. These runs broke only B1, 
 | held | 99 | all others; P12 only for unknown versions |
 | **broken** | 27 | those of `074a208`, and X4, for [a token while no majority of clocks agrees](bug-token-outlasts-its-time-in-doubt.md) |
 | not checked | 7 | D13 P6 P11 I1 I2 I3 I4. Nor were the first cases repeated, or I5's clients and other runbooks. |
+
+## The check of `7aac312`
+
+Every seed was new, and each run was made once, on eight cores of a busy machine. No run lost data within the bound. The changes to the restore from `c82357e` on came too late for them.
+
+| checker | seed | servers | faults | requests | violations |
+|---|---|---|---|---|---|
+| `run` | 11801 | 25, with drives and 12 down | those of seed 4102, by the same command; it settled at 1.978 times its 2.8 GB | 149,789 | none |
+| the second recorder | 11803 | 3 in each of 3 sets, with sets added and drained | wrong clocks, kills, pauses, empty disks, rot, cut and lossy links, over F down | 46,736 | none |
+| the 43 drills | 11802 | 3 or 5 in a set | | 331,405 | O12, [as known](bug-recovery-reuses-positions.md) |
+| `record` | 11806 | 5 | a rotation of the CA, and a renewal; the only 503s were for 11 copies whose source had changed | 33,854 | none |
+| the mixer | 11807 | 2 sets of 5 | extreme and unequal `[tuning]`, lost disks, a drain, a power cut; it was stopped before its last checks | 8,173 | none |
+
+**The mixer's cluster took 138 s to settle.** With no clients, four servers kept writing and dropping shares of 1.7 MB, until that ended by itself. The cause was not found. It may be a merge that
+kept timing out, since one server's `request_timeout_ms` was 300 and two had a `link_mbit` of 100.
+
+Of the 74 cases that first showed the bugs, 54 were run, and passed; there was no time for the others. The same 254 core tests of ceph/s3-tests pass.
+The last check's attacks on the mirror now fail. It goes on with mixed ETags, and stops for the old state directory. In both cases the restore keeps the newer value, names its key and exits with 1.
+
+| promise | what was done | what was not |
+|---|---|---|
+| P6 | Without `--yes` no file changed. It was killed at 6 of its 15 renames, run again, and everything was read. Two old voters of three, with their old configurations, served nothing, and the one whose log was read knew why. | The form for separate hosts was not interrupted. |
+| P11 | After `retire`, a server refused the old CA's certificate. | |
+| I1, I2 | The tour ran as printed, with Ctrl-C and a second `cluster up`. | `cargo run` did not build the program. |
+| I4 | The package was installed, installed again beside its running server, and purged, with a stand-in for `systemctl`. | The image was built, but not run. |
+
+A promise that a known issue breaks counts as broken. These runs broke only O12; the rest is by reading each issue.
+
+| verdict | count | promises |
+|---|---|---|
+| held | 105 | all others; D13 on that one run; P6, I1 and I4 in part, as above; P12 only for unknown versions |
+| **broken** | 27 | those of `4ab1a5b`; P5 now only for [extents with equal checksums](bug-recovery-confuses-equal-checksums.md) |
+| not checked | 1 | I3, for which the whole suite must run. Nor were I5's clients and most runbooks tried again. |
