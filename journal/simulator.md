@@ -180,6 +180,9 @@ in `5e17623b`. With only that commit's changes to the server, the run is the sam
 At `e24a6906`, which has the last change to a rule of safety, 50,500 seeds from 6,000,000 upwards all passed. That is half of the 100,000 that such a change calls for, and most were of the cheapest shapes.
 5,500 chose their own. One set had 3 servers in 25,000, and 5 in 10,000. Sets of three ran with `--drives` in 5,000, `--fill` in 500, and `--defer-frees --spoil-tables` in 4,500.
 
+The same mix passed 25,500 more seeds from 7,000,000 at `9a8b359a`, and 35,000 from 7,100,000 at `7aac3125`, which has the last change to the servers. Those builds add the drain's wait for uploads and the search after a recovery.
+That makes 111,000 seeds since the canvass, but on three builds.
+
 The same mix of 23,000 seeds at `b9c54ba2` had no loss and one stall. Seed 5009584, with `--servers 3 --defer-frees --spoil-tables`, never settled. A merge moved only the values that a wrong table listed, a search moved the rest into a small pack,
 and that was merged again. Each round wrote another wrong table, since that option spoils them for ever. The servers were left as they are, because the cycle needs every new table to be wrong.
 
