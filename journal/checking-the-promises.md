@@ -460,7 +460,7 @@ Every seed was new, and each run was made once, on eight cores of a busy machine
 **The mixer's cluster took 138 s to settle.** With no clients, four servers kept writing and dropping shares of 1.7 MB, until that ended by itself. The cause was not found. It may be a merge that
 kept timing out, since one server's `request_timeout_ms` was 300 and two had a `link_mbit` of 100.
 
-Of the 74 cases that first showed the bugs, 54 were run, and passed; there was no time for the others. The same 254 core tests of ceph/s3-tests pass.
+Of the 74 cases that first showed the bugs, 54 were run, and passed. The other 20, and those of the mirror, passed at `5ffdf94e`, which has three later fixes to the restore. The same 254 core tests of ceph/s3-tests pass.
 The last check's attacks on the mirror now fail. It goes on with mixed ETags, and stops for the old state directory. In both cases the restore keeps the newer value, names its key and exits with 1.
 
 | promise | what was done | what was not |
