@@ -254,7 +254,7 @@ async fn an_encoders_last_write_is_made_though_it_has_left_an_earlier_answer_unr
     let segment = eventually("a read", async || Ok(read("2.ts").await?)).await;
     let verdict = sent.context("the kernel did not take the segment");
     let verdict = verdict.and_then(|_| segment.map(drop).context("the last segment is lost"));
-    expect_failure("unread-answer-cuts-last-write", verdict);
+    expect_failure("unread-answer-cuts-last-write", "the last segment is lost", verdict);
 }
 
 /// A playlist of N bytes is the Nth version, and names the segments up to `N.ts`.

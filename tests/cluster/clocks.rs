@@ -135,7 +135,7 @@ async fn a_token_ends_in_time_while_no_majority_of_clocks_agrees() {
             403 => Ok(()),
             _ => Err(anyhow!("with a clock off by {shift_s} s, a token for 1 s works after 3 s")),
         };
-        expect_failure("token-outlasts-its-time-in-doubt", verdict);
+        expect_failure("token-outlasts-its-time-in-doubt", "works after 3 s", verdict);
     };
     tokio::join!(try_with(600), try_with(-600));
 }

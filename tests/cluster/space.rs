@@ -257,5 +257,5 @@ async fn disk_stays_under_the_promise_with_four_servers_away_and_long_keys() {
         Ok(())
     })
     .await;
-    expect_failure("long-keys-with-four-down", verdict.await);
+    expect_failure("long-keys-with-four-down", "shares take", verdict.await);
 }

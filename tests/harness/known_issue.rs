@@ -3,13 +3,17 @@
 use std::io::Write;
 
 /// Takes the verdict of the one check that shows the bug in `journal/bug-{name}.md`, and reports it
-/// without failing the test. Whatever else goes wrong in the test, such as its set-up, still fails it.
+/// without failing the test, if its message has the `symptom`. Any other error fails the test.
 ///
 /// A bug may show only in some runs, so a check that passes is reported too, and is no failure.
 #[allow(dead_code, reason = "there may be no known issue")]
-pub fn expect_failure(name: &str, verdict: anyhow::Result<()>) {
-    let report = match verdict {
-        Err(error) => format!("expected failure, journal/bug-{name}.md: {error:#}"),
+#[track_caller]
+pub fn expect_failure(name: &str, symptom: &str, verdict: anyhow::Result<()>) {
+    let report = match verdict.map_err(|error| format!("{error:#}")) {
+        Err(error) if error.contains(symptom) => {
+            format!("expected failure, journal/bug-{name}.md: {error}")
+        }
+        Err(error) => panic!("journal/bug-{name}.md shows as {symptom:?}, but this is: {error}"),
         Ok(()) => format!("UNEXPECTED PASS, journal/bug-{name}.md: is it fixed?"),
     };
     // Unlike `eprintln!`, this is shown although the test passes.

@@ -58,7 +58,7 @@ async fn a_write_that_reaches_another_store_after_the_copy_is_complete_is_undone
         Some(_) => Err(anyhow!("the copy is called complete, and has a key that was deleted")),
         None => Ok(()),
     };
-    expect_failure("mirror-complete-before-late-write", verdict);
+    expect_failure("mirror-complete-before-late-write", "a key that was deleted", verdict);
     succeeds(command_through(&source, (&proxy, &copy), "").arg("--once")).await;
     assert_copied(&source, &copy).await;
 

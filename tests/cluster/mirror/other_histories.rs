@@ -153,7 +153,7 @@ async fn a_restore_keeps_the_writes_of_voters_that_were_resumed_and_then_recover
     command(&source, &copy, "--restore").output().unwrap();
     let held = value(&source, "key").await.unwrap();
     let verdict = if held == "newer" { Ok(()) } else { Err(anyhow!("the key has {held:?}")) };
-    expect_failure("restore-misses-a-resumed-source", verdict);
+    expect_failure("restore-misses-a-resumed-source", "the key has", verdict);
 }
 
 #[tokio::test]
@@ -277,7 +277,7 @@ async fn a_mirror_with_an_old_state_replaces_no_repeated_value_in_another_kind_o
     command_through(&source, (&proxy, &copy), "--once").output().unwrap();
     let held = value(&copy, "switch").await.unwrap();
     let verdict = if held == "on" { Ok(()) } else { Err(anyhow!("the copy has {held:?}")) };
-    expect_failure("mirror-old-state-hides-a-write", verdict);
+    expect_failure("mirror-old-state-hides-a-write", "the copy has", verdict);
 }
 
 #[tokio::test]
@@ -397,7 +397,7 @@ async fn a_restore_does_not_take_an_earlier_cluster_for_a_new_one_although_its_c
     fs::rename(later.site.path("mirror"), earlier.site.path("mirror")).unwrap();
     let has_failed = !command(&earlier, &copy, "--restore").output().unwrap().status.success();
     let verdict = if has_failed { Ok(()) } else { Err(anyhow!("the key is not named")) };
-    expect_failure("restore-trusts-clocks", verdict);
+    expect_failure("restore-trusts-clocks", "is not named", verdict);
 }
 
 #[tokio::test]

@@ -144,7 +144,7 @@ async fn a_recovery_tells_the_logs_readers_from_which_position_its_lines_may_hav
     } else {
         Ok(())
     };
-    expect_failure("recovery-reuses-positions", verdict);
+    expect_failure("recovery-reuses-positions", "the lost write's position", verdict);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -140,7 +140,7 @@ async fn a_recovery_finds_drained_values_of_every_kind_and_takes_no_other_bytes_
     assert!(is_lost("overwritten") || read(&cluster, "overwritten").await == overwritten);
     assert!(is_lost("pages") || read(&cluster, "pages").await == pages);
     let verdict = if is_lost("pages") { Err(anyhow!("\"pages\" is lost")) } else { Ok(()) };
-    expect_failure("recovery-confuses-equal-checksums", verdict);
+    expect_failure("recovery-confuses-equal-checksums", "is lost", verdict);
     values.check(&cluster.client()).await;
     assert!(cluster.client().value_at(position).await.unwrap() == appended);
     assert!(read(&cluster, "parts").await == [first, second].concat());

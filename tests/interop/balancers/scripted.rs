@@ -265,7 +265,7 @@ async fn pipelined_writes_are_passed_on_though_their_encoder_has_hung_up(program
     };
     eventually("the first write", async || have_arrived(1).await).await;
     let verdict = within(Duration::from_secs(3), async || have_arrived(WRITES).await).await;
-    expect_failure("balancer-drops-pipelined-writes", verdict);
+    expect_failure("balancer-drops-pipelined-writes", "have reached a server", verdict);
 }
 
 async fn a_write_that_is_cut_short_reaches_no_server_as_a_whole_one(program: Program) {
@@ -326,7 +326,7 @@ async fn haproxy_repeats_a_write_whose_server_fails_during_a_graceful_stop() {
         ensure!(sent(2) == paths.len(), "{} writes were sent, and {} again", sent(1), sent(2));
         Ok(())
     });
-    expect_failure("stopping-haproxy-skips-retry", verdict.await);
+    expect_failure("stopping-haproxy-skips-retry", "writes were sent", verdict.await);
 }
 
 /// A DASH encoder always has a write open.
