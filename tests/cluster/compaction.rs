@@ -6,7 +6,7 @@ use std::iter::repeat_n;
 use futures::future::join_all;
 use shardwright_client::Status;
 
-use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, Value, Values};
+use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, Value, Values, random};
 
 /// Values that reach a server while it has a pack in flight all wait, and share the next pack.
 const SHARED_PACKS: (&str, usize) = ("pack_wait_ms", 1000);
@@ -52,7 +52,7 @@ async fn zipf_overwrites_of_five_times_the_live_bytes_leave_disk_under_the_promi
     let mut values = Values::write(&client, repeat_n(size, KEYS)).await;
     let keys: Vec<String> = values.keys().map(Into::into).collect();
     // A rank whose logarithm is uniform is drawn with a chance of about 1/rank, as in Zipf's law.
-    let rank = || (KEYS as f64).powf(rand::random()) as usize - 1;
+    let rank = || (KEYS as f64).powf(random::any()) as usize - 1;
     let mut overwritten = 0;
     while overwritten < 5 * KEYS {
         let ranks: BTreeSet<usize> = (0..200).map(|_| rank()).collect();

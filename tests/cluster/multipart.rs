@@ -6,7 +6,8 @@ use futures::future::join_all;
 use shardwright_client::{Client, ClusterFile, Condition, Part, Phase, Span, Status, Upload};
 
 use crate::harness::{
-    BUCKET, Cluster, KIB, MIB, UNCACHED, Value, Values, fails, refusal, shardwright, succeeds,
+    BUCKET, Cluster, KIB, MIB, UNCACHED, Value, Values, fails, random, refusal, shardwright,
+    succeeds,
 };
 
 const KEY: &str = "film";
@@ -37,8 +38,8 @@ impl Film {
     async fn check(&self, client: &Client, key: &str) {
         assert!(client.get(BUCKET, key).await.unwrap().unwrap().bytes == self.bytes);
         for _ in 0..5 {
-            let first = rand::random_range(0..self.bytes.len());
-            let last = rand::random_range(first..self.bytes.len());
+            let first = random::within(0..self.bytes.len());
+            let last = random::within(first..self.bytes.len());
             let span = Span::From { first: first as u64, last: Some(last as u64) };
             let found = client.get_range(BUCKET, key, span).await.unwrap().unwrap();
             assert!(found.bytes == self.bytes[first..=last], "bytes {first}-{last} differ");

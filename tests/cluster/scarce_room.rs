@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use shardwright_client::{Client, Expiry, Status};
 
 use crate::harness::monitoring::total;
-use crate::harness::{BUCKET, Cluster, KIB, MIB, Shim, Value, Values, eventually};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, Shim, Value, Values, eventually, random};
 
 const DISK_BYTES: usize = 48 * MIB;
 const VALUE_BYTES: usize = 32 * KIB;
@@ -37,8 +37,7 @@ async fn give_lifetimes(client: &Client) {
 /// Writes values under all the prefixes at once, so that they share packs. Some may find no room.
 async fn write_mixed(client: &Client, values: &mut Values) {
     let put = async |prefix: &&str| {
-        let (key, value) =
-            (format!("{prefix}{}", rand::random::<u64>()), Value::fresh(VALUE_BYTES));
+        let (key, value) = (format!("{prefix}{}", random::any::<u64>()), Value::fresh(VALUE_BYTES));
         let written = client.put(BUCKET, &key, value.bytes()).await;
         if let Err(error) = &written {
             assert_eq!(error.status(), Some(507), "cannot write {key}: {error}");
@@ -202,7 +201,7 @@ async fn packs_that_are_not_worth_moving_do_not_hide_those_that_are() {
         bytes: usize,
     ) -> Values {
         let put = async |_| {
-            let (key, value) = (rand::random::<u64>().to_string(), Value::fresh(bytes));
+            let (key, value) = (random::any::<u64>().to_string(), Value::fresh(bytes));
             let position = client.put(BUCKET, &key, value.bytes()).await.unwrap().position;
             (key, Some(value).filter(|_| position.unwrap() % per_pack as u64 > 0))
         };

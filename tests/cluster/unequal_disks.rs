@@ -8,7 +8,7 @@ use futures::future::join_all;
 use shardwright_client::{Client, NodeState, NodeStatus, Status};
 
 use crate::harness::monitoring::total;
-use crate::harness::{BUCKET, Cluster, KIB, MIB, PATIENCE, Value, Values, eventually};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, PATIENCE, Value, Values, eventually, random};
 
 const VALUE_BYTES: usize = 64 * KIB;
 /// The values that reach one server together share a pack, and sparse packs are rewritten at once.
@@ -28,7 +28,7 @@ async fn unequal_set(servers: usize, large_bytes: usize) -> (Cluster, Vec<usize>
 /// Writes some values at once, so that they share packs. Returns whether all of them found room.
 async fn write_some(client: &Client, values: &mut Values) -> bool {
     let put = async |_| {
-        let (key, value) = (rand::random::<u64>().to_string(), Value::fresh(VALUE_BYTES));
+        let (key, value) = (random::any::<u64>().to_string(), Value::fresh(VALUE_BYTES));
         let error = client.put(BUCKET, &key, value.bytes()).await.err();
         assert!(error.as_ref().is_none_or(|error| error.status() == Some(507)), "{error:?}");
         (key, error.is_none().then_some(value))

@@ -14,7 +14,7 @@ use shardwright_client::SingleClient;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::{BUCKET, Cluster, KIB, Value, Values, eventually};
+use super::{BUCKET, Cluster, KIB, Value, Values, eventually, random};
 
 const WORKERS: usize = 16;
 /// Few keys and modest values, because with 12 servers down each byte is stored 13 times.
@@ -74,12 +74,12 @@ impl Load {
 }
 
 async fn work(shared: Arc<Shared>) -> Values {
-    let new_key = || format!("load/{:016x}", rand::random::<u64>());
+    let new_key = || format!("load/{:016x}", random::any::<u64>());
     let mut keys: Vec<_> = (0..KEYS_PER_WORKER).map(|_| new_key()).collect();
     let mut values = Values::default();
     while !shared.finishing.load(Ordering::Relaxed) {
-        let key = &mut keys[rand::random_range(0..KEYS_PER_WORKER)];
-        let value = (!rand::random_bool(DELETES)).then(|| Value::fresh(*any(&SIZES)));
+        let key = &mut keys[random::within(0..KEYS_PER_WORKER)];
+        let value = (!random::chance(DELETES)).then(|| Value::fresh(*any(&SIZES)));
         let server = any(&shared.servers);
         let outcome = match value {
             Some(value) => server.put(BUCKET, key, value.bytes()).await.map(drop),
@@ -99,8 +99,8 @@ async fn work(shared: Arc<Shared>) -> Values {
         // Reading the key just written is likeliest to show a stale value, and any other to show a
         // loss.
         let known: Vec<_> = values.keys().collect();
-        let recent = known.iter().find(|known| *known == key && rand::random());
-        if let Some(key) = recent.or_else(|| known.choose(&mut rand::rng())) {
+        let recent = known.iter().find(|known| *known == key && random::any());
+        if let Some(key) = recent.or_else(|| known.choose(&mut random::Seeded)) {
             let _unanswered = values.read(any(&shared.servers), key).await;
         }
         sleep(REST).await;
@@ -109,5 +109,5 @@ async fn work(shared: Arc<Shared>) -> Values {
 }
 
 fn any<T>(choices: &[T]) -> &T {
-    &choices[rand::random_range(0..choices.len())]
+    &choices[random::within(0..choices.len())]
 }

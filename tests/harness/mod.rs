@@ -16,6 +16,7 @@ mod load;
 pub mod mirror;
 pub mod monitoring;
 mod process;
+pub mod random;
 #[cfg(target_os = "linux")]
 mod shim;
 mod site;

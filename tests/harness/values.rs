@@ -8,13 +8,15 @@ use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use shardwright_client::{Client, Route};
 
+use super::random;
+
 /// The bucket that every [`Cluster`](super::Cluster) starts with.
 pub const BUCKET: &str = "test";
 const IN_FLIGHT: usize = 32;
 
 /// A key that does not compress, so that whatever is kept of it shows on the disks.
 pub fn long_key(bytes: usize) -> String {
-    (0..bytes).map(|_| char::from(rand::random_range(b'a'..=b'z'))).collect()
+    (0..bytes).map(|_| char::from(random::within(b'a'..=b'z'))).collect()
 }
 
 /// Incompressible bytes that need not be kept, because they can be made again.
@@ -26,7 +28,7 @@ pub struct Value {
 
 impl Value {
     pub fn fresh(len: usize) -> Value {
-        Value { seed: rand::random(), len }
+        Value { seed: random::any(), len }
     }
 
     pub fn bytes(self) -> Bytes {
@@ -50,7 +52,7 @@ impl Values {
     }
 
     pub async fn write_more(&mut self, client: &Client, sizes: impl IntoIterator<Item = usize>) {
-        let keyed = |size| (format!("{:016x}", rand::random::<u64>()), size);
+        let keyed = |size| (format!("{:016x}", random::any::<u64>()), size);
         self.overwrite(client, sizes.into_iter().map(keyed)).await;
     }
 
@@ -81,7 +83,7 @@ impl Values {
             client.delete(BUCKET, key).await.unwrap();
             *possible = vec![None];
         };
-        let doomed = self.0.iter_mut().filter(|_| rand::random_bool(chance));
+        let doomed = self.0.iter_mut().filter(|_| random::chance(chance));
         stream::iter(doomed).for_each_concurrent(IN_FLIGHT, delete).await;
     }
 

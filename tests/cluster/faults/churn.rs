@@ -10,7 +10,7 @@ use rand::seq::SliceRandom;
 
 use super::proxy::{Link, Proxy, both_ways, one_way};
 use super::{FAULTS, SERVERS, allow_open_files, conclude, is_long, some_of, wait_ms};
-use crate::harness::{Cluster, KIB};
+use crate::harness::{Cluster, KIB, random};
 use crate::history::{Mix, Operation, Recorder, Traffic};
 
 const LONG_FORM: Duration = Duration::from_secs(600);
@@ -69,7 +69,7 @@ async fn histories_stay_linearizable_through_crashes_pauses_and_partitions() {
     let (started, mut faults, mut at_leaders) = (Instant::now(), 0, 0);
     while faults == 0 || (is_long() && started.elapsed() < LONG_FORM) {
         let mut kinds = KINDS;
-        kinds.shuffle(&mut rand::rng());
+        kinds.shuffle(&mut random::Seeded);
         for kind in kinds {
             scene.recorder.advance(100).await;
             let (victims, hits_leader) = scene.choose_victims().await;
@@ -99,9 +99,9 @@ impl Scene {
     /// Chooses one server, 12, or some number between. Three times in four the leader is among
     /// them.
     async fn choose_victims(&mut self) -> (Vec<usize>, bool) {
-        let count = [1, FAULTS, rand::random_range(1..=FAULTS)][rand::random_range(0..3)];
+        let count = [1, FAULTS, random::within(1..=FAULTS)][random::within(0..3)];
         let mut victims = self.cluster.leader_and_others(count + 1).await;
-        let hits_leader = rand::random_bool(0.75);
+        let hits_leader = random::chance(0.75);
         victims.remove(if hits_leader { count } else { 0 });
         (victims, hits_leader)
     }
@@ -123,7 +123,7 @@ impl Scene {
             Fault::CannotReceive => self.cut(one_way(&others, victims)).await,
             Fault::CannotSend => self.cut(one_way(victims, &others)).await,
             Fault::PartialPartition => {
-                let far = some_of(&others, rand::random_range(1..=FAULTS));
+                let far = some_of(&others, random::within(1..=FAULTS));
                 self.cut(both_ways(victims, &far)).await;
             }
             Fault::CrashAndPause => {
@@ -147,7 +147,7 @@ impl Scene {
     /// Lets a fault last for a while, sometimes until the victims' sessions are closed, and
     /// requires that writes are acknowledged meanwhile.
     async fn endure(&self) {
-        wait_ms(if is_long() && rand::random_bool(0.2) { 6000..9000 } else { 500..2500 }).await;
+        wait_ms(if is_long() && random::chance(0.2) { 6000..9000 } else { 500..2500 }).await;
         self.recorder.advance(20).await;
     }
 }

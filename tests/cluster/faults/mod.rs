@@ -22,7 +22,7 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, random};
 use crate::history::{Recorder, Tally};
 
 const SERVERS: usize = 25;
@@ -33,11 +33,11 @@ pub fn is_long() -> bool {
 }
 
 pub fn some_of(ids: &[usize], count: usize) -> Vec<usize> {
-    ids.choose_multiple(&mut rand::rng(), count).copied().collect()
+    ids.choose_multiple(&mut random::Seeded, count).copied().collect()
 }
 
 pub async fn wait_ms(range: std::ops::Range<u64>) {
-    tokio::time::sleep(Duration::from_millis(rand::random_range(range))).await;
+    tokio::time::sleep(Duration::from_millis(random::within(range))).await;
 }
 
 pub fn allow_open_files(needed: usize) {

@@ -16,7 +16,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 
 use super::{FAULTS, SERVERS, allow_open_files, conclude, is_long, raft_log, some_of, wait_ms};
-use crate::harness::{Cluster, KIB, MIB, SHARES, Shim, UNCACHED, eventually, files};
+use crate::harness::{Cluster, KIB, MIB, SHARES, Shim, UNCACHED, eventually, files, random};
 use crate::history::{Mix, Name, Recorder, Traffic};
 
 /// A group of stragglers is larger than a write's slack of 2, so writes cannot just leave it out.
@@ -64,13 +64,13 @@ async fn race(rounds: usize, mixes: &[Mix], file_bytes: usize, run_up: Duration)
         cluster.serving().await;
         tokio::time::sleep(run_up).await;
         let first_fault = recorder.now();
-        let stragglers = some_of(&all, rand::random_range(STRAGGLERS));
+        let stragglers = some_of(&all, random::within(STRAGGLERS));
         let stall = shim.stall(&stragglers, SHARES);
         let level = await_surplus(&cluster, &recorder, stragglers.len()).await;
         drop(stall);
 
         await_pruning(&cluster).await;
-        let stragglers = some_of(&all, rand::random_range(STRAGGLERS));
+        let stragglers = some_of(&all, random::within(STRAGGLERS));
         let stall = shim.stall(&stragglers, SHARES);
         wait_ms(0..700).await;
         let victims = some_of(&cluster.all_but(&stragglers), FAULTS);

@@ -14,7 +14,7 @@ use rand::seq::IndexedRandom;
 use shardwright_client::{Condition, Error, LogLine, LogOp, LogQuery, Position, SingleClient};
 
 use super::{Answer, Digest, Name, Operation, Request, positions, registers};
-use crate::harness::{BUCKET, Cluster, Value, eventually};
+use crate::harness::{BUCKET, Cluster, Value, eventually, random};
 
 const READS_IN_FLIGHT: usize = 32;
 
@@ -60,7 +60,7 @@ impl Recorder {
     }
 
     pub fn any_server(&self) -> usize {
-        rand::random_range(0..self.servers.len())
+        random::within(0..self.servers.len())
     }
 
     /// The time on the history's clock.
@@ -173,7 +173,7 @@ impl Recorder {
         let names: Vec<_> = self.live(servers[0]).await.into_iter().map(|(name, _)| name).collect();
         let read = async |name| {
             eventually("a value to be read", async || {
-                let server = *servers.choose(&mut rand::rng()).context("there is no server")?;
+                let server = *servers.choose(&mut random::Seeded).context("there is no server")?;
                 let answer = self.get(server, name).await;
                 let is_answered = !matches!(answer, Answer::Unknown | Answer::Declined);
                 ensure!(is_answered, "server {server} gives no answer for {name:?}");

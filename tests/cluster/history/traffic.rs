@@ -10,6 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::{Answer, Name, Recorder};
+use crate::harness::random;
 
 const SMALLEST_BYTES: usize = 32;
 const SMALL_BYTES: usize = 2048;
@@ -62,7 +63,7 @@ impl Traffic {
 async fn run(shared: Arc<Shared>) {
     let (mix, mut segments) = (shared.mix, VecDeque::new());
     while !shared.finishing.load(Ordering::Relaxed) {
-        let answer = match rand::random_bool(mix.segment_share) {
+        let answer = match random::chance(mix.segment_share) {
             true => shared.write_segment(&mut segments).await,
             false => shared.do_something_else(&segments).await,
         };
@@ -82,8 +83,8 @@ impl Shared {
             segments.pop_front_if(|_| matches!(answer, Answer::Written(_)));
             return answer;
         }
-        let key = format!("segment/{:016x}", rand::random::<u64>());
-        let len = rand::random_range(SMALLEST_BYTES..=self.mix.segment_bytes);
+        let key = format!("segment/{:016x}", random::any::<u64>());
+        let len = random::within(SMALLEST_BYTES..=self.mix.segment_bytes);
         let answer = recorder.put(recorder.any_server(), &key, len, Condition::Always).await;
         segments.extend((answer != Answer::Declined).then_some(key));
         answer
@@ -92,9 +93,9 @@ impl Shared {
     async fn do_something_else(&self, segments: &VecDeque<String>) -> Answer {
         let (recorder, server) = (&self.recorder, self.recorder.any_server());
         let generation = self.uses.fetch_add(1, Ordering::Relaxed) / USES_PER_GENERATION;
-        let key = format!("playlist/{generation}/{}", rand::random_range(0..CONTENDED_KEYS));
-        let len = rand::random_range(SMALLEST_BYTES..=SMALL_BYTES);
-        match rand::random_range(0..10) {
+        let key = format!("playlist/{generation}/{}", random::within(0..CONTENDED_KEYS));
+        let len = random::within(SMALLEST_BYTES..=SMALL_BYTES);
+        match random::within(0..10) {
             0 => recorder.append(server, len).await,
             1 => recorder.delete(server, &key).await,
             2 => recorder.put(server, &key, len, Condition::Always).await,
@@ -106,7 +107,7 @@ impl Shared {
                 recorder.put(recorder.any_server(), &key, len, condition).await
             }
             5 | 6 if !segments.is_empty() => {
-                let segment = segments[rand::random_range(0..segments.len())].clone();
+                let segment = segments[random::within(0..segments.len())].clone();
                 recorder.get(server, &Name::Key(segment)).await
             }
             _ => recorder.get(server, &Name::Key(key)).await,

@@ -31,7 +31,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use crate::harness::{BUCKET, Cluster, KIB, UNCACHED, Value, Values, files};
+use crate::harness::{BUCKET, Cluster, KIB, UNCACHED, Value, Values, files, random};
 
 const SIZES: [usize; 4] = [0, 1, 4 * KIB, 100_003];
 
@@ -108,7 +108,7 @@ async fn write_in_turn(cluster: &Cluster, id: usize, values: &mut Values, count:
     let client = cluster.client_of(&[id]);
     let mut position = 0;
     for _ in 0..count {
-        let key = format!("{:016x}", rand::random::<u64>());
+        let key = format!("{:016x}", random::any::<u64>());
         let value = Value::fresh(KIB);
         position = client.put(BUCKET, &key, value.bytes()).await.unwrap().position.unwrap();
         values.acknowledged(&key, Some(value));

@@ -20,7 +20,7 @@ use futures::{StreamExt, stream};
 use shardwright_client::Condition;
 
 use crate::faults::some_of;
-use crate::harness::{BUCKET, Cluster, KIB, PATIENCE, eventually};
+use crate::harness::{BUCKET, Cluster, KIB, PATIENCE, eventually, random};
 use crate::history::{Answer, Mix, Name, Recorder, Traffic};
 
 const SETS: usize = 3;
@@ -68,7 +68,7 @@ impl Scene {
 
     /// Writes a new key through one server, however many attempts that takes.
     async fn put(&self, server: usize, len: usize) -> Name {
-        let key = format!("lasting/{:016x}", rand::random::<u64>());
+        let key = format!("lasting/{:016x}", random::any::<u64>());
         eventually(&format!("server {server} to take a write"), async || {
             let answer = self.recorder.put(server, &key, len, Condition::Always).await;
             ensure!(matches!(answer, Answer::Written(_)), "{answer:?}");

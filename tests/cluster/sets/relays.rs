@@ -10,7 +10,7 @@ use rand::seq::SliceRandom;
 use super::{FAULTS, MIX, SERVERS, SETS, Scene};
 use crate::faults::proxy::{Link, Proxy, both_ways, one_way};
 use crate::faults::{allow_open_files, is_long, some_of, wait_ms};
-use crate::harness::Cluster;
+use crate::harness::{Cluster, random};
 
 const LONG_FORM: Duration = Duration::from_secs(300);
 
@@ -38,7 +38,7 @@ async fn subscribers_stay_linearizable_while_relays_and_leaders_crash_pause_and_
     let mut deck: Vec<_> = kinds.iter().flat_map(|&kind| [(kind, false), (kind, true)]).collect();
     let started = Instant::now();
     loop {
-        deck.shuffle(&mut rand::rng());
+        deck.shuffle(&mut random::Seeded);
         for &(fault, hits_leader) in &deck {
             scene.cluster.serving().await;
             let (leader, mut voters) = (scene.cluster.leader().await, scene.cluster.set(0));
@@ -87,6 +87,6 @@ async fn inflict(scene: &mut Scene, proxy: &Proxy, fault: Fault, victims: &[usiz
 
 async fn endure(scene: &Scene, subscribers: &[usize]) {
     scene.all_serve(subscribers).await;
-    wait_ms(if is_long() && rand::random_bool(0.2) { 6000..9000 } else { 0..1000 }).await;
+    wait_ms(if is_long() && random::chance(0.2) { 6000..9000 } else { 0..1000 }).await;
     scene.recorder.advance(20).await;
 }

@@ -11,7 +11,7 @@ use rand::seq::SliceRandom;
 use shardwright_client::{Client, ClusterFile, Config, Retries, SingleClient};
 use shardwright_core::model::ids::{Owner, ServerId};
 
-use super::{BUCKET, PATIENCE, Process, Site, UNCACHED, files, shardwright, succeeds};
+use super::{BUCKET, PATIENCE, Process, Site, UNCACHED, files, random, shardwright, succeeds};
 
 /// Servers are named by their ids, from 0.
 pub struct Cluster {
@@ -162,7 +162,7 @@ impl Cluster {
     /// The leader, and then other running servers at random: `count` in all.
     pub async fn leader_and_others(&mut self, count: usize) -> Vec<usize> {
         let (leader, mut ids) = (self.leader().await, self.running());
-        ids.shuffle(&mut rand::rng());
+        ids.shuffle(&mut random::Seeded);
         ids.sort_by_key(|&id| id != leader);
         ids[..count].to_vec()
     }
