@@ -29,6 +29,7 @@ mod foreign_shares;
 mod full_voters;
 #[cfg(target_os = "linux")]
 mod idle_servers;
+mod ingest;
 mod large_sets;
 mod layouts;
 mod log;

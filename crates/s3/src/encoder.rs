@@ -20,7 +20,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use hyper::header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE, HeaderValue};
-use hyper::{HeaderMap, Method, Request};
+use hyper::{HeaderMap, Method, Request, Uri};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use tokio::sync::watch;
@@ -28,6 +28,7 @@ use tokio::time::timeout;
 
 use crate::arrivals::{Arrival, Arrivals, Turn};
 use crate::auth::token;
+use crate::head::{self, RESERVED};
 use crate::query;
 use crate::reply::Reply;
 
@@ -62,8 +63,19 @@ fn media(path: &str) -> Option<(&'static str, &'static str)> {
 
 /// Whether a request is a write with a token, which has not been verified yet.
 pub fn is_writing<B>(request: &Request<B>) -> bool {
-    matches!(*request.method(), Method::PUT | Method::DELETE)
-        && token::presented(request.headers()).is_some()
+    let is_write = match *request.method() {
+        Method::PUT | Method::DELETE => true,
+        Method::POST => posts_value(request.uri()),
+        _ => false,
+    };
+    is_write && token::presented(request.headers()).is_some()
+}
+
+/// Whether a POST to this target stands for a PUT.
+fn posts_value(uri: &Uri) -> bool {
+    let mut parameters = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
+    query::decode(uri.path()).is_ok_and(|path| head::split(&path).0 != RESERVED)
+        && !parameters.any(|(name, _)| matches!(&*name, "uploads" | "uploadId" | "delete"))
 }
 
 /// A token's hash, and the number that one of its writes [arrived](crate::arrivals) with.

@@ -16,6 +16,7 @@
 //! The service is asked to write only after every check has passed, so a 4xx answer means that
 //! nothing was written. `docs/http.md` describes the routes.
 
+mod agent;
 mod aliases;
 mod arrivals;
 mod auth;

@@ -4,14 +4,14 @@
 //! `DELETE /bucket`, and a PUT may ask for encryption. A request for a feature that we lack gets
 //! NotImplemented. Anything that means nothing to S3, such as a CDN's token, is ignored.
 
+use hyper::header::CONTENT_TYPE;
 use hyper::http::request::Parts;
-use hyper::{Method, StatusCode};
+use hyper::{HeaderMap, Method, StatusCode};
 use s3s::path::{ParseS3PathError, S3Path, parse_path_style};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{Change, Key, LEASE_HEADER, Name};
 
 use crate::auth::keys::KeyOperation;
-use crate::checksum;
 use crate::copy::Copy;
 use crate::head::RESERVED;
 use crate::multipart::Verb;
@@ -19,6 +19,7 @@ use crate::query::Query;
 use crate::reply::error::custom;
 use crate::request::{COPY_SOURCE, Request, copy_source};
 use crate::version::check_version;
+use crate::{agent, checksum};
 
 /// The prefixes of the headers that request an S3 feature. A request with one is refused unless its
 /// operation supports that feature. Any other `x-amz-*` header is ignored, as it is by S3.
@@ -88,6 +89,15 @@ impl Operation {
         let Parts { method, headers, .. } = request.head;
         let query = &request.query;
         let (operation, parameters) = route(method, parse_path(request.path)?, query)?;
+        if method == Method::POST && matches!(operation, Operation::Put(_)) && is_form(headers) {
+            return Err(s3_error!(NotImplemented, "uploads from forms are not supported"));
+        }
+        if agent::has_dropped_body(request.head) {
+            return Err(s3_error!(
+                IncompleteBody,
+                "the body was not sent again after the challenge"
+            ));
+        }
         let operation = operation.with_source(copy_source(headers)?);
         if let Some(name) = query.beyond(parameters) {
             return Err(s3_error!(NotImplemented, "the parameter {name:?} is not supported here"));
@@ -165,6 +175,12 @@ impl Operation {
     }
 }
 
+/// A form wraps its file in other fields, which must not be stored as the value.
+fn is_form(headers: &HeaderMap) -> bool {
+    let mut types = headers.get_all(CONTENT_TYPE).iter();
+    types.any(|given| given.as_bytes().to_ascii_lowercase().starts_with(b"multipart/form-data"))
+}
+
 /// Some SDKs name the operation in `x-id`, and send it even if its caller has left out an argument. It
 /// would then be routed to another: an abort with no `uploadId` would delete the object.
 fn check_named_operation(Request { head, key, query, .. }: &Request) -> S3Result<()> {
@@ -216,7 +232,8 @@ fn object_route(method: &str, key: Key, query: &Query) -> S3Result<Route> {
         "GET" | "PUT" if has("acl") => (Operation::Xml, &["acl", "versionId"]),
         "GET" if has("tagging") => (Operation::Xml, &["tagging", "versionId"]),
         "GET" if has("attributes") => (Operation::Attributes(key), &["attributes", "versionId"]),
-        "PUT" => (Operation::Put(key), &[]),
+        // S3 has no such POST. DASH-IF ingest allows it, and several encoders use it by default.
+        "PUT" | "POST" => (Operation::Put(key), &[]),
         "GET" | "HEAD" => (Operation::Read(Name::Key(key)), READ),
         "DELETE" => (Operation::Delete(key), &["versionId"]),
         _ => return Err(unknown()),

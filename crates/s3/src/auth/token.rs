@@ -10,11 +10,12 @@ use std::borrow::Cow;
 use hmac::{Hmac, KeyInit, Mac};
 use hyper::header::{AUTHORIZATION, EXPECT, HeaderValue, TRANSFER_ENCODING, WWW_AUTHENTICATE};
 use hyper::http::request::Parts;
-use hyper::{HeaderMap, StatusCode};
+use hyper::{HeaderMap, Method, StatusCode};
 use sha2::Sha256;
 use shardwright_api::{Keyring, Secret, Terms, TokenSerial, token_id, token_serial};
 use subtle::ConstantTimeEq;
 
+use crate::agent::{SOUP_SINK, is_agent};
 use crate::head::credentials;
 use crate::reply::Reply;
 
@@ -81,21 +82,25 @@ pub fn password(headers: &HeaderMap) -> Option<String> {
     Some(String::from_utf8(pair).ok()?.split_once(':')?.1.to_owned())
 }
 
-/// Turns a 403 into a 401 if its client may have a password that it sends only when challenged.
+/// Whether a request's client may have a password that it sends only when it is challenged.
 ///
-/// ffmpeg is such a client. It begins each write without the password, as a chunked request with
-/// `Expect: 100-continue`, and gives up at a 403. S3 clients must still get S3's 403. They differ in
-/// that they state a body's length or `x-amz-content-sha256`. A browser cannot send `Expect`, so no
-/// viewer is ever asked for a password.
-pub fn challenge(head: &Parts, reply: &mut Reply) {
+/// Such encoders give up at a 403, which S3 clients must still get. ffmpeg and GStreamer's
+/// `curlhttpsink` begin each write with `Expect: 100-continue`, and either chunks or a POST, whereas
+/// S3 clients put a stated length or `x-amz-content-sha256`. `souphttpclientsink` differs from those
+/// only by its name. A browser does neither, so no viewer is ever asked for a password.
+pub fn awaits_challenge(head: &Parts) -> bool {
     let has = |name: &str| head.headers.contains_key(name);
-    if reply.status() == StatusCode::FORBIDDEN
-        && has(EXPECT.as_str())
-        && has(TRANSFER_ENCODING.as_str())
+    let asks_first =
+        has(EXPECT.as_str()) && (has(TRANSFER_ENCODING.as_str()) || head.method == Method::POST);
+    (asks_first || head.method == Method::PUT && is_agent(&head.headers, SOUP_SINK))
         && !has(AUTHORIZATION.as_str())
         && !has("x-amz-content-sha256")
         && head.uri.query().is_none()
-    {
+}
+
+/// Turns a 403 into a 401 if its client [may be waiting for that](awaits_challenge).
+pub fn challenge(head: &Parts, reply: &mut Reply) {
+    if reply.status() == StatusCode::FORBIDDEN && awaits_challenge(head) {
         *reply.status_mut() = StatusCode::UNAUTHORIZED;
         let scheme = HeaderValue::from_static("Basic realm=\"Shardwright token\"");
         reply.headers_mut().insert(WWW_AUTHENTICATE, scheme);

@@ -42,10 +42,10 @@ pub fn annotate(service: &dyn Service, request: &Parts, path: &str, reply: &mut 
 /// Whether a request to a key reads or writes a whole object, and not some step of an upload.
 fn shows_object(request: &Parts, path: &str) -> bool {
     let query = Query::parse(request, split(path));
-    let is_of_upload = query.is_ok_and(|query| query.has("uploadId"));
+    let has = |name| query.as_ref().is_ok_and(|query| query.has(name));
     match request.method {
-        Method::GET | Method::HEAD | Method::PUT => !is_of_upload,
-        Method::POST => is_of_upload,
+        Method::GET | Method::HEAD | Method::PUT => !has("uploadId"),
+        Method::POST => !has("uploads"),
         _ => false,
     }
 }

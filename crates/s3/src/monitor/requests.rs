@@ -78,7 +78,7 @@ impl Kind {
             (_, "", "POST") if has("delete") => Kind::Delete,
             (_, "", "GET") => Kind::List,
             (_, "", _) => Kind::Bucket,
-            (.., "PUT") => Kind::Put,
+            (.., "PUT" | "POST") => Kind::Put,
             (.., "GET") => Kind::Get,
             (.., "HEAD") => Kind::Head,
             (.., "DELETE") => Kind::Delete,

@@ -1,0 +1,50 @@
+//! What encoders other than S3 clients send: a POST for a PUT, and a password only when challenged.
+
+use shardwright_client::LogQuery;
+
+use crate::harness::{BUCKET, Up};
+
+const SOUP_SINK: &str = "User-Agent: GStreamer souphttpclientsink libsoup/3.2.3";
+
+#[tokio::test]
+async fn a_post_to_a_key_is_a_put_unless_it_is_a_form_or_names_a_subresource() {
+    let up = Up::new(1, "").await;
+    let token = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
+    let token = format!("Authorization: Bearer {token}");
+    let post = |key: &str| up.request("POST", 0, &format!("/{BUCKET}/{key}")).chunked("frames");
+    assert_eq!(post("live/1.m4s").header(&token).send().await.0, 200);
+    assert_eq!(post("signed").signed(&up.founding_key()).send().await.0, 200);
+    for _ in 0..2 {
+        let copy = post("live/once").header(&token).header("Shardwright-Write-Id: 5 balancer 1");
+        assert_eq!(copy.send().await.0, 200);
+    }
+
+    let form = "Content-Type: Multipart/Form-Data; boundary=x";
+    assert_eq!(post("live/form").header(&token).header(form).send().await.0, 501);
+    assert_eq!(post("live/other?restore").header(&token).send().await.0, 501);
+    assert_eq!(post("live/1.m4s").header(&token).header("If-None-Match: *").send().await.0, 412);
+    assert_eq!(post("outside").header(&token).send().await.0, 403);
+
+    let lines = up.client().read_log(LogQuery::from(1)).await.unwrap();
+    let keys = Vec::from_iter(lines.into_iter().filter_map(|line| line.key));
+    assert_eq!(keys, ["live/1.m4s", "signed", "live/once"]);
+    let segment = up.client().get(BUCKET, "live/1.m4s").await.unwrap().unwrap();
+    assert_eq!(segment.bytes, "frames");
+    assert_eq!(segment.info.content_type.unwrap(), "video/iso.segment");
+}
+
+#[tokio::test]
+async fn only_encoders_are_challenged_for_a_password() {
+    let up = Up::new(1, "").await;
+    for (method, header, status) in [
+        ("PUT", SOUP_SINK, 401),
+        ("POST", "Expect: 100-continue", 401),
+        ("GET", SOUP_SINK, 403),
+        ("PUT", "Expect: 100-continue", 403),
+        ("PUT", "User-Agent: Boto3/1.35", 403),
+        ("POST", "User-Agent: Mozilla/5.0", 403),
+    ] {
+        let request = up.request(method, 0, &format!("/{BUCKET}/key")).header(header);
+        assert_eq!(request.send().await.0, status, "{method} with {header}");
+    }
+}
