@@ -1,4 +1,4 @@
-//! Keeps the server's crates free of import cycles between their components.
+//! Rules for the source that the compiler cannot check: no import cycles, and no unseeded tests.
 //!
 //! The compiler forbids a cycle between crates, but not one between the modules of a crate. The files
 //! of one subdirectory may import each other, as those of `node/src/read` do. No other cycle is allowed.
@@ -29,6 +29,20 @@ fn no_cycle_of_imports_leaves_its_directory() {
                     are_one_component || !reachable(&imports, other).contains(file),
                     "{file:?} imports {other:?}, whose imports lead back to it"
                 );
+            }
+        }
+    }
+}
+
+#[test]
+fn tests_draw_their_randomness_from_the_printed_seed() {
+    let tests = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests");
+    for path in WalkDir::new(tests).into_iter().map(|entry| entry.unwrap().into_path()) {
+        let is_exempt = path.ends_with("harness/random.rs") || path.ends_with(file!());
+        if path.extension() == Some("rs".as_ref()) && !is_exempt {
+            let source = fs::read_to_string(&path).unwrap();
+            for unseeded in ["rand::random", "rand::rng(", "rand::fill", "from_os_rng"] {
+                assert!(!source.contains(unseeded), "{path:?} has {unseeded}: use harness::random");
             }
         }
     }

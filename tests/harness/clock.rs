@@ -5,6 +5,7 @@ use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::process::Command;
 
+use super::process::preload;
 use super::{Cluster, Site, succeeds};
 
 /// Sets the clocks of a cluster's servers, until they are restarted.
@@ -24,7 +25,7 @@ impl Clocks {
 
     /// Gives a program the clock with this id.
     pub fn give(&self, id: usize, command: &mut Command) {
-        command.env("LD_PRELOAD", &self.library).env("SHIM_CLOCK", self.link(id));
+        preload(command, &self.library).env("SHIM_CLOCK", self.link(id));
     }
 
     /// Opens a formatted cluster, whose clocks are right to begin with.

@@ -23,6 +23,7 @@ mod site;
 pub mod tls;
 mod up;
 mod values;
+pub mod weight;
 
 use std::time::Duration;
 

@@ -8,13 +8,19 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use anyhow::Context;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
-use super::{PATIENCE, binary, eventually};
+use super::{PATIENCE, binary, eventually, weight};
 
 /// The binary under test, with these space-separated arguments.
 pub fn shardwright(arguments: &str) -> Command {
     let mut command = Command::new(binary());
     command.args(arguments.split_whitespace()).env_remove("SHARDWRIGHT_CLUSTER");
     command
+}
+
+/// Has a command load this library, after the one with which `scripts/test stress` stalls syncs.
+pub fn preload<'a>(command: &'a mut Command, library: &Path) -> &'a mut Command {
+    let inherited = std::env::var("LD_PRELOAD").unwrap_or_default();
+    command.env("LD_PRELOAD", format!("{inherited} {}", library.display()).trim_start())
 }
 
 /// Runs a command that must succeed, and returns its standard output.
@@ -56,6 +62,7 @@ impl Process {
     }
 
     pub fn spawn(command: &mut Command) -> Process {
+        weight::declare(0);
         let guard = Guard::new();
         let child = command.process_group(guard.0.id() as i32).spawn().unwrap_or_else(|error| {
             let program = command.get_program().display();

@@ -5,6 +5,7 @@ use std::os::unix::fs::{FileExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use super::process::preload;
 use super::{Cluster, UNCACHED, files, succeeds};
 
 /// The parts of a data directory whose syncs [`Shim::stall`] can hold up.
@@ -63,7 +64,7 @@ impl Shim {
 
     /// Has [`Shim::stall`] treat any program as it does this server.
     pub fn preload<'a>(&self, command: &'a mut Command, id: usize) -> &'a mut Command {
-        command.env("LD_PRELOAD", &self.library).env("SHIM_GATE", self.gate(id, ""))
+        preload(command, &self.library).env("SHIM_GATE", self.gate(id, ""))
     }
 }
 

@@ -1,19 +1,15 @@
 //! What one test's servers need: a directory, free ports, and a turn on the machine.
 
-use std::cell::RefCell;
+use std::hash::{BuildHasher, RandomState};
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, LazyLock, Weak};
 use std::{fs, thread};
 
 use tempfile::TempDir;
-use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::files;
+use super::weight::{Turn, turn};
 
-/// The machine admits at least this many servers at once, however few cores it has.
-const USUAL_CLUSTER: usize = 25;
-const SERVERS_PER_CORE: usize = 3;
 const LOG_LINES_SHOWN: usize = 15;
 /// Log lines about peers that come and go are not shown, since they would crowd out the rest.
 const CHATTER: &str = "INFO shardwright_net";
@@ -22,46 +18,28 @@ const CHATTER: &str = "INFO shardwright_net";
 /// that a killed server finds its own still free.
 const FIRST_PORT: u16 = 12_000;
 const BLOCK_PORTS: u16 = 64;
-const BLOCKS: u16 = 100;
+const BLOCKS: u16 = 300;
 /// From here on there is one port for each block. A test reserves a block by listening on that.
 const FIRST_CLAIM: u16 = FIRST_PORT + BLOCKS * BLOCK_PORTS;
-
-static MACHINE: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(machine_servers()));
-
-thread_local! {
-    /// The permit that this thread's test holds. A test with two clusters waits only once: if it
-    /// queued again behind a test that needs the whole machine, each would wait for the other.
-    static TESTS_SHARE: RefCell<Weak<SemaphorePermit<'static>>> = RefCell::default();
-}
-
-fn machine_servers() -> usize {
-    let cores = thread::available_parallelism().map_or(1, usize::from);
-    USUAL_CLUSTER.max(SERVERS_PER_CORE * cores)
-}
 
 pub struct Site {
     dir: TempDir,
     first_port: u16,
     /// A port for each block. Holding it keeps other tests, in any process, out of that block.
     claims: Vec<TcpListener>,
-    _share: Arc<SemaphorePermit<'static>>,
+    _turn: Turn,
 }
 
 impl Site {
     /// Waits until the machine has room for this many more servers.
     pub async fn new(servers: usize) -> Site {
-        let _share = match TESTS_SHARE.with_borrow(Weak::upgrade) {
-            Some(share) => share,
-            None => {
-                Arc::new(MACHINE.acquire_many(servers.min(machine_servers()) as u32).await.unwrap())
-            }
-        };
-        TESTS_SHARE.set(Arc::downgrade(&_share));
+        let _turn = turn(servers).await;
         // The system's temporary directory is often in memory, so it would not test a real disk.
         let dir =
             tempfile::tempdir_in(fs::canonicalize(env!("CARGO_TARGET_TMPDIR")).unwrap()).unwrap();
-        let (start, count) =
-            (rand::random_range(0..BLOCKS), (2 * servers as u16 + 1).div_ceil(BLOCK_PORTS));
+        // Each site begins its search elsewhere, so that a block rests between its users.
+        let start = RandomState::new().hash_one(dir.path()) as u16 % BLOCKS;
+        let count = (2 * servers as u16 + 1).div_ceil(BLOCK_PORTS);
         let claim_from = |first: u16| {
             let claims = (first..first + count).map(claim).collect::<Option<_>>()?;
             Some((FIRST_PORT + first * BLOCK_PORTS, claims))
@@ -69,7 +47,7 @@ impl Site {
         let found =
             (start..start + BLOCKS).find_map(|block| claim_from(block % (BLOCKS + 1 - count)));
         let (first_port, claims) = found.expect("no block of ports is free");
-        Site { dir, first_port, claims, _share }
+        Site { dir, first_port, claims, _turn }
     }
 
     pub fn dir(&self) -> &Path {

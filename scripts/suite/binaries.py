@@ -1,0 +1,84 @@
+"""Building the tests, and asking those with real servers how many they want."""
+
+import json
+import os
+import re
+import subprocess
+from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from jobs import CORES, ROOT, Job
+
+WEIGHING_LIMIT_S = 600
+
+
+@dataclass(frozen=True)
+class Test:
+    binary_id: str
+    name: str
+
+    def filter(self) -> str:
+        return f"(binary_id(={self.binary_id}) & test(={self.name}))"
+
+    def __str__(self) -> str:
+        return f"{self.binary_id} {self.name}"
+
+
+@dataclass(frozen=True)
+class Suite:
+    """A test binary that uses the harness. `source` is its main file."""
+
+    name: str
+    source: Path
+
+    @property
+    def binary_id(self) -> str:
+        return f"shardwright::{self.name}"
+
+
+def suites() -> list[Suite]:
+    tests = ROOT / "tests"
+    found = [Suite(path.stem, path) for path in tests.glob("*.rs")]
+    found += [Suite(path.parent.name, path) for path in tests.glob("*/main.rs")]
+    return [suite for suite in found if "mod harness;" in suite.source.read_text()]
+
+
+def selecting(names: Iterable[str]) -> list[str]:
+    # Without `--workspace`, dependencies would get other features, and be built again.
+    return ["--workspace", *(f"--test={name}" for name in sorted(set(names)))]
+
+
+def build(job: Job, selection: Sequence[str]) -> dict[Test, Path]:
+    """Builds test binaries. Returns the tests that use the harness, each with its binary."""
+    messages = job.log.with_suffix(".json")
+    options = ["--locked", "--no-run", "--message-format=json-render-diagnostics"]
+    job.run("cargo", "test", *options, *selection, stdout=messages)
+    by_source = {suite.source: suite for suite in suites()}
+    tests = {}
+    for message in map(json.loads, messages.read_text().splitlines()):
+        binary = message.get("executable")
+        if binary and (suite := by_source.get(Path(message["target"]["src_path"]).resolve())):
+            listing = subprocess.check_output([binary, "--list", "--format=terse"], text=True)
+            for name in re.findall(r"^(.+): test$", listing, re.MULTILINE):
+                tests[Test(suite.binary_id, name)] = Path(binary)
+    return tests
+
+
+def count_servers(tests: dict[Test, Path]) -> dict[Test, int]:
+    """Starts each test so that it only says how many it wants: see tests/harness/weight.rs."""
+
+    def count(test: Test) -> int:
+        said = subprocess.run(
+            [tests[test], "--exact", test.name, "--nocapture"],
+            env={**os.environ, "SHARDWRIGHT_WEIGH": "1"},
+            capture_output=True,
+            timeout=WEIGHING_LIMIT_S,
+            check=False,
+        )
+        servers = re.search(rb"^servers: (\d+)$", said.stdout, re.MULTILINE)
+        return int(servers[1]) if servers else 0
+
+    with ThreadPoolExecutor(CORES) as pool:
+        return dict(zip(tests, pool.map(count, tests), strict=True))

@@ -1,0 +1,109 @@
+"""Installing cargo-nextest, running tests with it, and reading its results."""
+
+import functools
+import json
+import re
+import subprocess
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from xml.etree import ElementTree
+
+import weights
+from binaries import Test
+from jobs import HERE, OUT, TARGET, Failed, Job
+
+VERSION = "0.9.148"
+HOME = TARGET / f"nextest-{VERSION}"
+PROGRAM = HOME / "bin/cargo-nextest"
+RUN_ONE = HERE / "run-one"
+WORKSPACE = OUT / "workspace.json"
+
+
+@dataclass(frozen=True)
+class Result:
+    test: Test
+    passed: bool
+    wall_s: float
+    output: str
+
+    @property
+    def cost(self) -> weights.Cost:
+        times = re.search(r"processor seconds: (\S+) \+ (\S+)", self.output)
+        cpu_s = sum(float(it.replace(",", ".")) for it in times.groups()) if times else 0
+        return weights.Cost(self.wall_s, cpu_s)
+
+
+def install(job: Job) -> None:
+    if not PROGRAM.exists():
+        # It only starts processes, so it need not be optimized.
+        options = ["--locked", "--debug", "--no-default-features", f"--root={HOME}"]
+        env = {"CARGO_PROFILE_DEV_DEBUG": "0", "CARGO_INCREMENTAL": "0"}
+        job.run("cargo", "install", f"cargo-nextest@{VERSION}", *options, env=env)
+
+
+@functools.cache
+def test_environment() -> dict[str, str]:
+    """For `run-one` and the harness. Only root may make namespaces; others share the ports."""
+    isolated = ["env", "SHARDWRIGHT_ISOLATE=1", str(RUN_ONE), "true"]
+    may_isolate = subprocess.run(isolated, capture_output=True, check=False).returncode == 0
+    return {"SHARDWRIGHT_WEIGHED": "1", "SHARDWRIGHT_ISOLATE": "1" if may_isolate else ""}
+
+
+def list_binaries(job: Job, selection: Sequence[str]) -> Path:
+    """Notes which binaries are built, so that running them will not wait for Cargo's lock."""
+    path = job.log.with_suffix(".binaries.json")
+    options = ["--locked", "--list-type=binaries-only", "--message-format=json"]
+    job.run(PROGRAM, "nextest", "list", *options, *selection, stdout=path)
+    return path
+
+
+def run(
+    job: Job, binaries: Path, which: str, servers: Mapping[Test, int], results: list[Result]
+) -> None:
+    """Runs the tests that the filter `which` selects, and adds to `results`."""
+    config, report = job.log.with_suffix(".toml"), job.log.with_suffix(".xml")
+    config.write_text(profile(report, servers))
+    report.unlink(missing_ok=True)
+    options = [
+        f"--binaries-metadata={binaries}",
+        f"--cargo-metadata={WORKSPACE}",
+        f"--tool-config-file=suite:{config}",
+        "--profile=weighed",
+        "--retries=0",
+        f"--filterset={which}",
+    ]
+    status = job.status(PROGRAM, "nextest", "run", *options, env=test_environment())
+    if report.exists():
+        results.extend(map(result_of, ElementTree.parse(report).iter("testcase")))
+    if status:
+        raise Failed(f"nextest ended with status {status}")
+
+
+def profile(report: Path, servers: Mapping[Test, int]) -> str:
+    lines = [
+        "[profile.weighed]",
+        f"test-threads = {weights.SLOTS}",
+        f"threads-required = {weights.SLOTS_PER_CORE}",
+        f"junit = {{ path = {json.dumps(str(report))}, store-success-output = true }}",
+    ]
+    costs = weights.read_costs()
+    for test in {**servers, **costs}:
+        # A test without the harness is given a core.
+        known = servers.get(test, weights.SLOTS_PER_CORE), costs.get(test)
+        lines += [
+            "[[profile.weighed.overrides]]",
+            # Without the binary, since nextest refuses the name of one that no longer exists.
+            f'filter = "test(={test.name})"',
+            f"threads-required = {weights.slots(*known)}",
+            f"priority = {weights.priority(*known)}",
+        ]
+    return "\n".join(lines)
+
+
+def result_of(case: ElementTree.Element) -> Result:
+    faults = [*case.iter("failure"), *case.iter("error")]
+    parts = [case.findtext(stream, "") for stream in ["system-out", "system-err"]]
+    output = "\n".join(parts + [fault.get("type", "") for fault in faults])
+    test = Test(case.attrib["classname"], case.attrib["name"])
+    return Result(test, not faults, float(case.attrib["time"]), output)
