@@ -68,9 +68,12 @@ pub struct Rm {
     /// What to delete. A bucket must be empty.
     #[arg(value_name = "BUCKET[/KEY]")]
     name: Name,
-    /// Treat KEY as a prefix, and delete every object under it. The bucket stays.
+    /// Delete KEY and every object under KEY/, as in a directory. The bucket stays.
     #[arg(long, short)]
     recursive: bool,
+    /// With --recursive: delete every key that starts with KEY, so ch1 covers ch10/ too.
+    #[arg(long, requires = "recursive")]
+    prefix: bool,
     #[command(flatten)]
     connect: Connect,
 }
@@ -166,7 +169,7 @@ impl Rm {
     pub async fn run(self) -> Result<()> {
         let (client, Name { bucket, key, has_slash }) = (self.connect.client()?, &self.name);
         if self.recursive {
-            let count = delete_all(&client, bucket, key).await?;
+            let count = self.delete_tree(&client).await?;
             return Ok(writeln!(io::stdout(), "deleted {count} objects from {}", self.name)?);
         }
         let deleted = match key.is_empty() {
@@ -177,6 +180,29 @@ impl Rm {
             false => client.delete(bucket, key).await,
         };
         Ok(writeln!(io::stdout(), "deleted {}{}", self.name, at(deleted.map_err(write_failed)?))?)
+    }
+
+    async fn delete_tree(&self, client: &Client) -> Result<u64> {
+        let Name { bucket, key, .. } = &self.name;
+        if self.prefix || key.is_empty() || key.ends_with('/') {
+            return delete_all(client, bucket, key).await;
+        }
+        let options = ListOptions { prefix: key.clone(), limit: Some(1), ..ListOptions::default() };
+        let first = client.list(bucket, &options).await?.objects.pop();
+        let count = delete_all(client, bucket, &format!("{key}/")).await?;
+        match first {
+            Some(first) if first.key == *key => {
+                client.delete(bucket, key).await.map_err(write_failed)?;
+                Ok(count + 1)
+            }
+            Some(first) if count == 0 => bail!(
+                "{} is neither an object nor a directory; to delete the keys that only start like it, \
+                 such as {}, add --prefix",
+                self.name,
+                printable(&first.key)
+            ),
+            _ => Ok(count),
+        }
     }
 }
 
