@@ -6,6 +6,4 @@
 
 **Fix.** The request's signature has a time too. If the later bound is over 15 minutes past that, the token's life is counted from the signature, or from the earlier bound if that is later.
 
-**Cost.** While no majority of clocks agrees, a token can [still last up to 15 minutes too long](bug-token-outlasts-its-time-in-doubt.md), since a client's clock may be that slow.
-
-**Test.** `a_fast_clock_beside_a_dead_server_does_not_lengthen_a_token`.
+**Replaced.** A token could still last up to 15 minutes too long, since a client's clock may be that slow. Now [none with an expiry is issued in doubt](bug-token-outlasts-its-time-in-doubt.md), and that entry's test has this case.

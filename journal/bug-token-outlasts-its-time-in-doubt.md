@@ -1,17 +1,20 @@
-# A token can outlast its time while no majority of clocks agrees
+# A token outlasted its time while no majority of clocks agreed
 
-**This is open.**
+**How it showed.** Two servers of three were restarted while the third was dead, and one of the two had a wrong clock. A token for 1 s then went on working, and so did a presigned URL.
+A fast clock lengthened a token that was issued meanwhile, by up to 15 minutes. A slow one lengthened every token by its whole error.
 
-**How it shows.** Two servers of three are restarted while the third is dead, and one of the two has a wrong clock. A token for 1 s then goes on working.
+**Cause.** The two servers cannot tell which clock is right. So [a token began by the later and ended by the earlier](bug-wrong-clock-ends-tokens.md).
 
-- If that clock is fast, a token that is issued meanwhile lasts longer by the clock's error, up to 15 minutes. A larger error [has no effect](bug-fast-clock-lengthens-token.md).
-- If it is slow, every token lasts longer by its error, but only until a majority of clocks agrees again.
+**A wrong guess.** We left this open because any rule that ends a token in time beside a slow clock ends it early beside a fast one. That holds only if the answer must be yes or no.
 
-**Cause.** The two servers cannot tell which clock is right. So [a token begins by the later and ends by the earlier](bug-wrong-clock-ends-tokens.md), and never ends early.
+**Fix.** A token or URL is good if it ends after the later bound, gets 403 if it ends before the earlier, and gets 503 in between. No token with an expiry is issued while the bounds are over 2 s apart.
+That replaces [letting the client's signature outvote a fast clock](bug-fast-clock-lengthens-token.md).
 
-**Why it stays.** A fast clock beside a right one looks just like a right one beside a slow one. Any rule that ends a token in time in one case ends it early in the other, and an encoder then loses its stream.
-The client's clock could break the tie when a token is issued, but a signature may be 15 minutes off, and a token's own requests bear no time. To refuse tokens while in doubt would stop encoders although a majority runs.
+| other options | why not |
+|---|---|
+| Refuse all tokens while in doubt | It stops encoders whose tokens surely have hours left. |
+| Begin a new token by the earlier bound | Beside a slow clock it is dead as soon as the clocks agree, and gets a definite 403. |
 
-**Cost.** None, since nothing has changed.
+**Cost.** A clock that is fast by more than a token has left stops that token with 503, if the servers that could outvote it have been down since a restart. Tokens without an expiry, and keys, go on working.
 
-**Test.** `a_token_ends_in_time_while_no_majority_of_clocks_agrees`, an expected failure.
+**Test.** `no_token_or_url_outlasts_its_time_or_ends_early_while_no_majority_of_clocks_agrees`. It replaces two tests that issued their tokens in doubt, which is now refused.

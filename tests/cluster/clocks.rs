@@ -2,13 +2,11 @@
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::{anyhow, ensure};
-use shardwright_client::{CredentialKind, Grant, IssuedCredential, NewCredential, Right};
+use anyhow::ensure;
+use shardwright_client::{Config, CredentialKind, Grant, IssuedCredential, NewCredential, Right};
 use tokio::time::sleep;
 
-use crate::harness::{
-    BUCKET, Clocks, Cluster, Request, eventually, expect_failure, shardwright, succeeds,
-};
+use crate::harness::{BUCKET, Clocks, Cluster, Request, eventually, shardwright, succeeds};
 
 const DAY_S: i64 = 86_400;
 
@@ -18,14 +16,21 @@ async fn start(sets: usize) -> (Cluster, Clocks) {
     (cluster, clocks)
 }
 
-async fn issue_token(cluster: &Cluster, through: usize, expires_in_s: u32) -> IssuedCredential {
+fn new_token(expires_in_s: Option<u32>) -> NewCredential {
     let grant = Grant {
         right: Right::Write,
         buckets: Some([BUCKET.into()].into()),
         prefix: Some("live/".into()),
     };
-    let expires_in_s = Some(expires_in_s);
-    let wanted = NewCredential { expires_in_s, ..NewCredential::new(CredentialKind::Token, grant) };
+    NewCredential { expires_in_s, ..NewCredential::new(CredentialKind::Token, grant) }
+}
+
+async fn issue_token(
+    cluster: &Cluster,
+    through: usize,
+    expires_in_s: impl Into<Option<u32>>,
+) -> IssuedCredential {
+    let wanted = new_token(expires_in_s.into());
     eventually("a token", async || Ok(cluster.at(through).create_credential(&wanted).await?)).await
 }
 
@@ -110,8 +115,7 @@ async fn a_wrong_clock_ends_no_token_early_and_keeps_none_alive() {
 }
 
 /// No majority of clocks agrees, since the third server has not been heard since the start.
-async fn in_doubt(shift_s: i64) -> (Cluster, Clocks) {
-    let (mut cluster, clocks) = start(1).await;
+async fn put_in_doubt(cluster: &mut Cluster, clocks: &Clocks, shift_s: i64) {
     cluster.settled().await;
     cluster.kill(&cluster.all());
     clocks.set(0, shift_s);
@@ -120,40 +124,77 @@ async fn in_doubt(shift_s: i64) -> (Cluster, Clocks) {
         clocks.give(id, &mut command);
         cluster.start_with(id, &mut command);
     }
-    (cluster, clocks)
+}
+
+/// The status of a read, once it is definite or only the time is in doubt.
+async fn verdict(request: impl Fn() -> Request) -> u16 {
+    eventually("a verdict", async || {
+        let (status, answer) = request().send().await;
+        ensure!(status < 500 || answer.contains("time in doubt"), "{answer}");
+        Ok(status)
+    })
+    .await
 }
 
 #[tokio::test]
-async fn a_token_ends_in_time_while_no_majority_of_clocks_agrees() {
-    let try_with = async |shift_s| {
-        let (cluster, _clocks) = in_doubt(shift_s).await;
-        // The first token waits for a leader, and so for pings.
-        issue_token(&cluster, 1, 3600).await;
-        let brief = issue_token(&cluster, 1, 1).await;
-        sleep(Duration::from_secs(3)).await;
-        let verdict = match send(cluster.endpoint(1), &brief, "GET", "key", &[]).await {
-            403 => Ok(()),
-            _ => Err(anyhow!("with a clock off by {shift_s} s, a token for 1 s works after 3 s")),
-        };
-        expect_failure("token-outlasts-its-time-in-doubt", "works after 3 s", verdict);
+async fn no_token_or_url_outlasts_its_time_or_ends_early_while_no_majority_of_clocks_agrees() {
+    let try_with = async |shift_s: i64| {
+        let (mut cluster, clocks) = start(1).await;
+        let urls = [0, 1].map(|id| format!("http://{}/{BUCKET}/live/key", cluster.endpoint(id)));
+        let (brief, lasting) =
+            (issue_token(&cluster, 1, 1).await, issue_token(&cluster, 1, 3600).await);
+        let presigned = urls.each_ref().map(|url| {
+            [1, 3600].map(|s| {
+                Request::get(url).presigned(&cluster.credentials(), Duration::from_secs(s))
+            })
+        });
+        tokio::join!(put_in_doubt(&mut cluster, &clocks, shift_s), sleep(Duration::from_secs(3)));
+
+        for (id, (url, presigned)) in urls.iter().zip(presigned).enumerate() {
+            // This waits for a leader, and so for pings.
+            let endless = issue_token(&cluster, id, None).await;
+            assert_eq!(send(cluster.endpoint(id), &endless, "GET", "key", &[]).await, 404);
+            let expected =
+                [if shift_s < 0 { 503 } else { 403 }, if shift_s > 3600 { 503 } else { 404 }];
+            for ((token, presigned), status) in
+                [&brief, &lasting].iter().zip(presigned).zip(expected)
+            {
+                let bearer = format!("Authorization: Bearer {}", token.secret.0);
+                assert_eq!(
+                    verdict(|| Request::get(url).header(&bearer)).await,
+                    status,
+                    "{shift_s}"
+                );
+                assert_eq!(verdict(|| Request::get(&presigned)).await, status, "{shift_s}");
+            }
+            let refused = cluster.at(id).create_credential(&new_token(Some(1))).await;
+            let why = refused.err().expect("a token's life has begun in doubt").to_string();
+            assert!(why.contains("time in doubt") && why.contains("503"), "{why}");
+        }
     };
-    tokio::join!(try_with(600), try_with(-600));
+    tokio::join!(try_with(600), try_with(-600), try_with(40 * DAY_S));
 }
 
 #[tokio::test]
-async fn a_fast_clock_beside_a_dead_server_does_not_lengthen_a_token() {
-    let (cluster, _clocks) = in_doubt(40 * DAY_S).await;
-    for through in [0, 1] {
-        // The first token waits for a leader, and so for pings.
-        let lasting = issue_token(&cluster, through, 3600).await;
-        let (brief, at) = (issue_token(&cluster, through, 1).await, cluster.endpoint(through));
-        eventually("the token to expire", async || {
-            ensure!(send(at, &brief, "GET", "key", &[]).await == 403);
-            Ok(())
-        })
-        .await;
-        assert_eq!(send(at, &lasting, "GET", "key", &[]).await, 404);
-    }
+async fn a_leap_of_one_servers_clocks_gets_no_good_request_refused() {
+    let (mut cluster, clocks) = start(1).await;
+    cluster.kill(&[0]);
+    let mut command = cluster.command("node", 0);
+    clocks.give(0, &mut command);
+    cluster.start_with(0, command.env("SHIM_STEADY", "1"));
+    cluster.recovered().await;
+    let token = issue_token(&cluster, 0, 1800).await;
+    // So that no ping puts the time right before the requests come.
+    cluster.pause(&[1, 2]);
+    clocks.set(0, 3600);
+    let request = || Request::get(&format!("http://{}/{BUCKET}/live/key", cluster.endpoint(0)));
+    let bearer = format!("Authorization: Bearer {}", token.secret.0);
+    let (status, answer) = request().header(&bearer).send().await;
+    assert!(status == 503 && answer.contains("time in doubt"), "{answer}");
+    // The time is checked before the secret, and this needs no peer.
+    let guessed = Config::new(&cluster.credentials().access_key, "guessed");
+    let (_, answer) = request().signed(&guessed).send().await;
+    assert!(answer.contains("SignatureDoesNotMatch"), "{answer}");
 }
 
 #[tokio::test]
@@ -220,9 +261,9 @@ async fn a_machine_that_was_suspended_beside_a_dead_server_does_not_outvote_the_
     cluster.resume(&[0]);
 
     // The first token waits for a leader, and so for pings.
-    issue_token(&cluster, 0, 3600).await;
+    issue_token(&cluster, 0, None).await;
     let asked_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
-    let id = issue_token(&cluster, 0, 3600).await.id;
+    let id = issue_token(&cluster, 0, None).await.id;
     let listed = eventually("a list", async || Ok(cluster.at(1).credentials().await?)).await;
     let created_ms = listed.iter().find(|it| it.id == id).unwrap().created_ms.unwrap();
     assert!(created_ms + 2000 > asked_ms, "it is dated {} ms early", asked_ms - created_ms);

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 /// clocks disagree, and too few can be heard to say which are right.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Time {
-    /// A majority says that it is at least this late. Whatever ends, ends by this.
+    /// A majority says that it is at least this late. Only by this has anything surely ended.
     pub earliest_ms: u64,
     /// A majority says that it is no later than this. Whatever begins, begins at this.
     pub latest_ms: u64,

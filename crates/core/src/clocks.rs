@@ -6,6 +6,7 @@
 //! Every ping brings a reading, which is carried forward by this server's monotonic clock. It goes on
 //! counting after its sender dies only if a majority agreed with it. A wrong clock may since have been
 //! put right or turned off, and must not side with the next that goes wrong.
+//! That clock may leap, so after a silence it does not carry the lower bound any further.
 //! Deleting needs stronger evidence, which [`Clocks::passed_ms`] gives.
 
 use std::collections::BTreeMap;
@@ -94,6 +95,8 @@ pub struct Clocks {
     /// Until this moment, the bounds give way only to others on which F+1 clocks agree too. When
     /// clocks are set, it takes a round of pings to tell which are right.
     agreed_until_ms: u64,
+    /// When the last reading arrived.
+    heard_ms: u64,
     /// The current period's number, and the least offset of a passed time in it and in the last.
     lowest: (u64, [i64; 2]),
 }
@@ -103,11 +106,23 @@ impl Clocks {
     pub fn new(shape: Shape) -> Clocks {
         let lowest = (0, [i64::MAX; 2]);
         let faults = shape.faults().into();
-        Clocks { faults, peers: BTreeMap::new(), bounds: None, agreed_until_ms: 0, lowest }
+        Clocks {
+            faults,
+            peers: BTreeMap::new(),
+            bounds: None,
+            agreed_until_ms: 0,
+            heard_ms: 0,
+            lowest,
+        }
     }
 
     /// Takes a peer's reading, which is at most `trip_ms` old.
     pub fn hear(&mut self, peer: ServerId, wall_ms: u64, trip_ms: u64, now: Now) {
+        let leap_ms = self.possible_leap_ms(now);
+        let carried = self.peers.values_mut().map(|peer| &mut peer.offset);
+        carried.chain(self.bounds.iter_mut().flatten()).for_each(|it| it.least -= leap_ms);
+        self.heard_ms = now.steady_ms;
+
         let last = Now { wall_ms, ..now };
         let least = Offset::exactly(last).least;
         let new = Offset { least, most: least + signed(trip_ms) };
@@ -144,6 +159,13 @@ impl Clocks {
         self.passed_ms(now);
     }
 
+    /// How much of the time since the last reading may never have passed. Pings come far more often, so
+    /// either this server was paused or cut off, or its monotonic clock has leapt.
+    fn possible_leap_ms(&self, now: Now) -> i64 {
+        let silence_ms = now.steady_ms.saturating_sub(self.heard_ms);
+        if silence_ms > FRESH_MS { signed(silence_ms) } else { 0 }
+    }
+
     /// Lets all readings so far bound the time only from below. This machine may have been suspended,
     /// with its monotonic clock, and they would then be as slow as its own time of day.
     pub fn doubt(&mut self) {
@@ -155,7 +177,10 @@ impl Clocks {
     pub fn time(&self, now: Now) -> Time {
         let Some([lower, upper]) = self.bounds else { return Time::exactly(now.wall_ms) };
         let own = Offset::exactly(now).least;
-        let earliest = if lower.admits(own) { own } else { lower.least };
+        let least = lower.least - self.possible_leap_ms(now);
+        // Vague readings vouch for nothing, since the time of day may have leapt too.
+        let is_confirmed = lower.admits(own) && own - least <= signed(FRESH_MS);
+        let earliest = if is_confirmed { own } else { least };
         let latest = if upper.admits(own) { own } else { upper.most };
         let [earliest_ms, latest_ms] = [earliest.min(latest), latest]
             .map(|offset| now.steady_ms.saturating_add_signed(offset));
@@ -309,6 +334,25 @@ mod tests {
             hear(&mut clocks, now(steady_ms, 0), &[0; 24]);
         }
         assert_eq!(clocks.time(now(500, 0)), Time::exactly(TRUE_MS + 500));
+    }
+
+    #[test]
+    fn the_time_stays_within_its_bounds_through_a_leap_and_is_exact_after_two_rounds() {
+        // The time of day may leap along with the monotonic clock.
+        for error_ms in [0, DAY_MS] {
+            let mut clocks = Clocks::new(Shape::new(5).unwrap());
+            hear(&mut clocks, now(0, 0), &[0; 4]);
+            let own = Now { steady_ms: DAY_MS as u64, ..now(0, error_ms) };
+            // The first echoes are of pings from before the leap. The fourth peer is dead.
+            for (trip_ms, id) in
+                [own.steady_ms, 0].iter().flat_map(|&ms| [1, 2, 3].map(|id| (ms, id)))
+            {
+                let time = clocks.time(own);
+                assert!((time.earliest_ms..=time.latest_ms).contains(&TRUE_MS), "{time:?}");
+                clocks.hear(ServerId(id), TRUE_MS, trip_ms, own);
+            }
+            assert_eq!(clocks.time(own), Time::exactly(TRUE_MS));
+        }
     }
 
     #[test]

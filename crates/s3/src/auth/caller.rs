@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use s3s::{S3Error, S3Request, S3Result, s3_error};
+use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 use shardwright_api::{
     Author, Credential, Grant, HeldKeyring, Keyring, Right, Secret, Service, Time, WriteClass,
 };
 
+use crate::auth::expiry;
 use crate::auth::sigv4::{Claim, Signature, Verifier};
 use crate::auth::token::{self, Token};
 use crate::raw_body::RawBody;
@@ -86,14 +87,17 @@ impl Caller {
             Caller::Anonymous => true,
             Caller::FoundingKey(founder) => !keyring.retired.contains(&founder.id),
             Caller::Key(key) => keyring.holds(&key.id, key.created_ms),
-            Caller::Token(token) => {
-                if token.terms.expires_ms.is_some_and(|expires_ms| expires_ms <= now.earliest_ms) {
-                    return Err(s3_error!(AccessDenied, "the token has expired"));
-                }
-                token.stands_in(keyring)
-            }
+            Caller::Token(token) => token.stands_in(keyring),
         };
-        stands.then_some(()).ok_or_else(unknown)
+        let lasts = match self {
+            Caller::Token(token) if let Some(end_ms) = token.terms.expires_ms => {
+                expiry::check("token", end_ms, now)
+            }
+            _ => Ok(()),
+        };
+        // An expired token is revoked in time too, but its holder should hear that it has expired.
+        let has_expired = lasts.as_ref().is_err_and(|it| *it.code() == S3ErrorCode::AccessDenied);
+        if stands || has_expired { lasts } else { Err(unknown()) }
     }
 
     /// Fails if the credential has been revoked. It uses the local keyring if that was confirmed in

@@ -13,7 +13,7 @@ use shardwright_api::{
     token_serial,
 };
 
-use crate::auth::{sigv4, token};
+use crate::auth::{expiry, token};
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
@@ -40,10 +40,7 @@ pub async fn answer(
     document: &[u8],
 ) -> S3Result<Reply> {
     match operation {
-        KeyOperation::Create => {
-            let created_ms = sigv4::latest_ms(request, service.time());
-            create(service, founder, author, created_ms, document).await
-        }
+        KeyOperation::Create => create(service, founder, author, document).await,
         KeyOperation::List => list(service, founder, &author, request.query.get("after")).await,
         KeyOperation::Revoke(id) => {
             let change = match token_serial(&id) {
@@ -60,15 +57,17 @@ async fn create(
     service: &dyn Service,
     founder: &Credential,
     author: Author,
-    created_ms: u64,
     document: &[u8],
 ) -> S3Result<Reply> {
     let asked = serde_json::from_slice(document);
     let asked: NewCredential = asked.map_err(|error| s3_error!(InvalidArgument, "{error}"))?;
     check(&asked).map_err(|why| s3_error!(InvalidArgument, "{why}"))?;
+    let now = service.time();
+    let created_ms = now.latest_ms;
+    let expires_ms = asked.expires_in_s.map(|seconds| expiry::after(seconds, now)).transpose()?;
     let issued = match asked.kind {
         CredentialKind::Key => issue_key(service, founder, author, created_ms, asked).await,
-        CredentialKind::Token => issue_token(service, author, created_ms, asked).await,
+        CredentialKind::Token => issue_token(service, author, created_ms, expires_ms, asked).await,
     };
     let mut reply = reply::json(&issued.map_err(from_service)?);
     reply.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
@@ -100,9 +99,9 @@ async fn issue_token(
     service: &dyn Service,
     author: Author,
     created_ms: u64,
-    NewCredential { label, grant, class, expires_in_s, .. }: NewCredential,
+    expires_ms: Option<u64>,
+    NewCredential { label, grant, class, .. }: NewCredential,
 ) -> shardwright_api::Result<IssuedCredential> {
-    let expires_ms = expires_in_s.map(|seconds| created_ms + 1000 * u64::from(seconds));
     let terms = Terms { grant, class, expires_ms };
     let record =
         TokenRecord { label, created_ms, issuer: author.id().into(), terms: terms.clone() };

@@ -5,6 +5,7 @@
 
 pub mod access;
 pub mod caller;
+mod expiry;
 pub mod keys;
 pub mod sigv4;
 pub mod token;

@@ -23,6 +23,7 @@ use time::format_description::well_known::Rfc2822;
 use time::macros::format_description;
 use time::{Duration, OffsetDateTime, PrimitiveDateTime};
 
+use crate::auth::expiry;
 use crate::head::header;
 use crate::hoisted;
 use crate::query::{ESCAPED, ESCAPED_IN_PATH, Query};
@@ -202,6 +203,13 @@ impl<'a> Signature<'a> {
         })
     }
 
+    /// The first moment at which a presigned URL is no longer good.
+    fn end_ms(&self) -> Option<u64> {
+        let lifetime_s = self.lifetime?.whole_seconds();
+        let signed = PrimitiveDateTime::parse(&self.time, TIME_FORMAT).ok()?.assume_utc();
+        Some(u64::try_from(signed.unix_timestamp() + lifetime_s).unwrap_or(0) * 1000 + 1)
+    }
+
     fn check_time(&self, now: Time) -> S3Result<()> {
         let signed = PrimitiveDateTime::parse(&self.time, TIME_FORMAT)
             .map_err(|_| malformed("x-amz-date must look like 20270131T235959Z"))?;
@@ -209,7 +217,11 @@ impl<'a> Signature<'a> {
         if day != self.time.get(..8) || !self.scope.ends_with("/s3/aws4_request") {
             return Err(malformed("the scope must be DAY/REGION/s3/aws4_request"));
         }
-        // While the time is in doubt, the signature gets the benefit.
+        if self.lifetime.is_some_and(|lifetime| lifetime > MAX_LIFETIME) {
+            return Err(s3_error!(AccessDenied, "a URL lasts 7 days at most"));
+        }
+        UrlExpiry(self.end_ms()).check(now)?;
+        // While the time is in doubt, the client's clock gets the benefit.
         let signed = signed.assume_utc();
         let [earliest, latest] = [now.earliest_ms, now.latest_ms].map(|ms| {
             OffsetDateTime::from(reply::time(ms)) + Duration::milliseconds((ms % 1000) as i64)
@@ -217,10 +229,6 @@ impl<'a> Signature<'a> {
         let now = signed.max(earliest).min(latest);
         let age = now - signed;
         match self.lifetime {
-            Some(lifetime) if lifetime > MAX_LIFETIME => {
-                Err(s3_error!(AccessDenied, "a URL lasts 7 days at most"))
-            }
-            Some(lifetime) if age > lifetime => Err(s3_error!(AccessDenied, "the URL has expired")),
             Some(_) if age >= -MAX_SKEW => Ok(()),
             None if age.abs() <= MAX_SKEW => Ok(()),
             _ => Err(s3_error!(RequestTimeTooSkewed, "the cluster's clocks say {now}")),
@@ -310,45 +318,20 @@ impl<'a> Signature<'a> {
     }
 }
 
-/// The latest that the time can be. If that is too late for the request's signature, the signature
-/// was accepted only because the clocks disagree, and its client has then outvoted the fast ones.
-pub fn latest_ms(request: &Request, now: Time) -> u64 {
-    let signed = signing_time(&request.head.headers).ok().flatten();
-    let signed = signed.and_then(|time| PrimitiveDateTime::parse(&time, TIME_FORMAT).ok());
-    let is_presigned = !request.head.headers.contains_key(AUTHORIZATION);
-    match signed.filter(|_| !is_presigned).map(PrimitiveDateTime::assume_utc) {
-        Some(signed) if OffsetDateTime::from(reply::time(now.latest_ms)) - signed > MAX_SKEW => {
-            // A signature's time is cut to a whole second.
-            let signed_ms = u64::try_from(signed.unix_timestamp() + 1).unwrap_or(0) * 1000;
-            signed_ms.max(now.earliest_ms)
-        }
-        _ => now.latest_ms,
-    }
-}
-
 /// When a request's presigned URL expires, if it has one. It is for reads that go on finding new data.
 #[derive(Clone, Copy)]
-pub struct UrlExpiry(Option<i64>);
+pub struct UrlExpiry(Option<u64>);
 
 impl UrlExpiry {
     pub fn of(request: &Request) -> UrlExpiry {
-        let end_ms = |signature: Signature| {
-            let signed = PrimitiveDateTime::parse(&signature.time, TIME_FORMAT).ok()?;
-            Some(
-                (signed.assume_utc().unix_timestamp() + signature.lifetime?.whole_seconds()) * 1000,
-            )
-        };
         let is_presigned = !request.head.headers.contains_key(AUTHORIZATION);
-        UrlExpiry(Signature::in_query(&request.query).filter(|_| is_presigned).and_then(end_ms))
+        UrlExpiry(
+            Signature::in_query(&request.query).filter(|_| is_presigned).and_then(|it| it.end_ms()),
+        )
     }
 
     pub fn check(self, now: Time) -> S3Result<()> {
-        match self.0 {
-            Some(end_ms) if now.earliest_ms as i64 > end_ms => {
-                Err(s3_error!(AccessDenied, "the URL has expired"))
-            }
-            _ => Ok(()),
-        }
+        self.0.map_or(Ok(()), |end_ms| expiry::check("URL", end_ms, now))
     }
 }
 
