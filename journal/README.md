@@ -282,7 +282,12 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A slow clock made an overwrite "not modified"](bug-overwrite-not-modified.md)
 - [One wrong clock ended tokens early, or kept them alive](bug-wrong-clock-ends-tokens.md)
 - [A fast clock beside a dead server made a token last 40 days](bug-fast-clock-lengthens-token.md)
-- [A token can outlast its time while no majority of clocks agrees](bug-token-outlasts-its-time-in-doubt.md) (open)
+- [A token outlasted its time while no majority of clocks agreed](bug-token-outlasts-its-time-in-doubt.md)
+- [A leap of the monotonic clock got good requests refused](bug-monotonic-leap-gives-403.md)
+- [A copy read the wrong key, and a listing missed keys](bug-keys-misread-in-copies-and-listings.md)
+- [`rm -r dvr/ch1` also removed `ch10/`](bug-rm-removes-neighbours.md)
+- [The access log counted bytes that were never sent](bug-access-log-counts-unsent-bytes.md)
+- [Some SDKs' requests were refused, or their answers lacked a field](bug-sdks-refused.md)
 - [Behind a balancer, an older playlist could replace a newer one](bug-balancer-reorders-playlists.md)
 - [Behind a balancer, an encoder's newest playlist was refused, or replaced by an older one](bug-balancer-refuses-newest-playlist.md)
 - [One balancer's wrong clock got all of a token's writes refused](bug-balancer-clock-shuts-out-token.md)

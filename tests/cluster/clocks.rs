@@ -168,7 +168,7 @@ async fn no_token_or_url_outlasts_its_time_or_ends_early_while_no_majority_of_cl
                 assert_eq!(verdict(|| Request::get(&presigned)).await, status, "{shift_s}");
             }
             let refused = cluster.at(id).create_credential(&new_token(Some(1))).await;
-            let why = refused.err().expect("a token's life has begun in doubt").to_string();
+            let why = refused.expect_err("a token's life has begun in doubt").to_string();
             assert!(why.contains("time in doubt") && why.contains("503"), "{why}");
         }
     };

@@ -7,6 +7,7 @@
 mod harness;
 mod history;
 
+mod answers;
 mod bad_input;
 mod bounds;
 mod buckets;

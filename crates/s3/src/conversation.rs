@@ -151,7 +151,10 @@ impl Conversation<'_> {
                     }
                 }
                 Ok(Pause::Download(head, download)) => {
-                    match download.send(head, &mut socket, connection).await {
+                    match download
+                        .send(head, &mut socket, connection, &router.requests.sent_bytes)
+                        .await
+                    {
                         Ok(true) => {}
                         Ok(false) => break socket.shutdown().await,
                         Err(error) => break Err(error),

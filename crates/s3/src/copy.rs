@@ -84,10 +84,11 @@ impl Copy {
         let is_onto_itself = self.source == self.target;
         let kept = &source.attributes.headers;
         let asked = Algorithm::asked_by(request)?;
+        let changes_more = asked.is_some() || request.contains_key("x-amz-storage-class");
         let headers = match header(request, "x-amz-metadata-directive")?.unwrap_or("COPY") {
             "REPLACE" => stored::encode(request)?,
-            "COPY" if is_onto_itself && asked.is_none() => {
-                let hint = "a copy onto itself must replace the metadata or the checksum";
+            "COPY" if is_onto_itself && !changes_more => {
+                let hint = "a copy onto itself must set the metadata, checksum or storage class";
                 return Err(s3_error!(InvalidRequest, "{hint}"));
             }
             "COPY" => stored::without_checksums(kept)?,
@@ -193,6 +194,8 @@ async fn transfer(
     // A large copy can outlast the 5 s within which a revocation must hold, so check the key again.
     caller.confirm(&*service).await?;
     let verified = checksums.verify(&[])?;
+    let is_object = matches!(target, Target::Object { .. });
+    let checksum_type = verified.checksums.first().filter(|_| is_object).map(|sum| sum.kind());
     let position = match target {
         Target::Part(slot) => upload.finish(slot.fill(&verified)).await.map(|_| None),
         Target::Object { key, headers, condition, .. } => {
@@ -204,7 +207,8 @@ async fn transfer(
             }
         }
     };
-    Ok((position.map_err(from_service)?, describe(&verified, service.time().latest_ms)))
+    let document = describe(&verified, service.time().latest_ms);
+    Ok((position.map_err(from_service)?, document.text_if("ChecksumType", checksum_type)))
 }
 
 fn describe(verified: &Verified, now_ms: u64) -> Document {

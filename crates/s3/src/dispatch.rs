@@ -20,7 +20,7 @@ use crate::query::SIGNATURE_PARAMETERS;
 
 use crate::budget::documents::{self, ENTRY_BYTES, PAGE_BYTES, PAGE_ENTRIES, STATUS_BYTES};
 use crate::budget::pool::{Reservation, UNCOUNTED_BYTES};
-use crate::document::with_returns_escaped;
+use crate::document::with_controls_escaped;
 use crate::limits::Limits;
 use crate::multipart::{self, Verb};
 use crate::object::attributes;
@@ -289,7 +289,7 @@ async fn delegate(
         *reply.body_mut() = cut.into();
     }
     let xml = reply.body().bytes().filter(|_| !is_policy);
-    if let Some(escaped) = xml.and_then(|xml| with_returns_escaped(&xml)) {
+    if let Some(escaped) = xml.and_then(|xml| with_controls_escaped(&xml)) {
         *reply.body_mut() = escaped.into();
     }
     Ok(reply)

@@ -53,7 +53,13 @@ impl Document {
         let start = format!("<{name} xmlns=\"{NAMESPACE}\">");
         let end = format!("</{name}>");
         let root = [start.as_bytes(), &self.0, end.as_bytes()].concat();
-        with_returns_escaped(&root).unwrap_or(root)
+        with_controls_escaped(&root).unwrap_or(root)
+    }
+
+    /// The body of a failure. Its root has no namespace, or some clients would not find its fields.
+    pub fn error(self) -> Reply {
+        let xml = [DECLARATION.as_bytes(), &Document::default().each("Error", [self]).0].concat();
+        reply::typed(CONTENT_TYPE, with_controls_escaped(&xml).unwrap_or(xml).into())
     }
 
     pub fn reply(self, root: &str) -> Reply {
@@ -61,9 +67,22 @@ impl Document {
     }
 }
 
-/// The same XML with each carriage return as a reference, or `None` if it has none. `s3s` writes
-/// them as they are, and a parser would read line feeds.
-pub fn with_returns_escaped(xml: &[u8]) -> Option<Vec<u8>> {
-    let pieces = || xml.split(|&byte| byte == b'\r').collect::<Vec<_>>();
-    xml.contains(&b'\r').then(|| pieces().join(&b"&#13;"[..]))
+/// Whether a parser reads this character back if it is written as it is. It would take a carriage
+/// return for a line feed, and refuse the others.
+pub fn xml_carries(character: char) -> bool {
+    matches!(character, '\t' | '\n' | ' '..='\u{fffd}' | '\u{10000}'..)
+}
+
+/// The same XML with a reference for each character that it cannot carry, as S3 writes them, or `None`
+/// if it has none. `s3s` writes them as they are.
+pub fn with_controls_escaped(xml: &[u8]) -> Option<Vec<u8>> {
+    let xml = str::from_utf8(xml).ok().filter(|xml| !xml.chars().all(xml_carries))?;
+    let mut escaped = String::with_capacity(xml.len());
+    for character in xml.chars() {
+        match xml_carries(character) {
+            true => escaped.push(character),
+            false => escaped += &format!("&#{};", u32::from(character)),
+        }
+    }
+    Some(escaped.into())
 }

@@ -7,15 +7,18 @@
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use hyper::body::Body;
 use hyper::header::CONTENT_LENGTH;
+use prometheus::IntCounter;
 use shardwright_api::UNCOUNTED_PIECE_BYTES;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
 use crate::connections::Connection;
+use crate::monitor::PendingLine;
 use crate::reply::Reply;
 use crate::resumable::Resumable;
 
@@ -28,6 +31,19 @@ pub struct Download {
     /// It is `None` while a body of unknown length has not ended.
     owed_bytes: Option<u64>,
     is_chunked: bool,
+    log_line: Option<Arc<PendingLine>>,
+}
+
+/// Bytes to send: of the body itself, or of the head and the framing around it.
+struct Piece {
+    bytes: Bytes,
+    is_content: bool,
+}
+
+impl Piece {
+    fn framing(bytes: impl Into<Bytes>) -> Piece {
+        Piece { bytes: bytes.into(), is_content: false }
+    }
 }
 
 impl Download {
@@ -40,7 +56,8 @@ impl Download {
             Some(length) => Some(length.to_str().ok()?.parse().ok().filter(|&bytes| bytes > 0)?),
             None => None,
         };
-        Some(Download { body: std::mem::take(reply.body_mut()), owed_bytes, is_chunked: false })
+        let (body, log_line) = (std::mem::take(reply.body_mut()), reply.extensions_mut().remove());
+        Some(Download { body, owed_bytes, is_chunked: false, log_line })
     }
 
     /// Sends the head that `hyper` has made, and the body. Returns whether the connection can carry
@@ -50,18 +67,24 @@ impl Download {
         head: Vec<u8>,
         socket: &mut Resumable<'_, S>,
         connection: &Connection,
+        values_sent: &IntCounter,
     ) -> io::Result<bool> {
+        let (is_value, log_line) = (self.owed_bytes.is_some(), self.log_line.take());
+        let count = |bytes| {
+            values_sent.inc_by(if is_value { bytes } else { 0 });
+            log_line.iter().for_each(|line| line.count_sent(bytes));
+        };
         self.is_chunked = has_line(&head, b"transfer-encoding: chunked");
         // HTTP/1.0 has no chunks, so there only the end of the connection can end such a body.
         let stays_open = stays_open(&head) && (self.is_chunked || self.owed_bytes.is_some());
-        let mut pieces = vec![Bytes::from(head)];
+        let mut pieces = vec![Piece::framing(head)];
         while !self.has_ended() {
             poll_fn(|cx| match self.poll_gather(cx, &mut pieces) {
                 Poll::Pending => socket.poll_hang_up(cx).map(Err),
                 gathered => gathered,
             })
             .await?;
-            write_all(socket, &pieces).await?;
+            write_all(socket, &pieces, &count).await?;
             if self.has_ended() {
                 connection.note_answered();
             }
@@ -77,7 +100,7 @@ impl Download {
     }
 
     /// Adds the pieces that are ready, and waits only if there are none at all.
-    fn poll_gather(&mut self, cx: &mut Context, pieces: &mut Vec<Bytes>) -> Poll<io::Result<()>> {
+    fn poll_gather(&mut self, cx: &mut Context, pieces: &mut Vec<Piece>) -> Poll<io::Result<()>> {
         let (mut bytes, mut uncounted_bytes) = (0, 0);
         while !self.has_ended() && bytes < WRITE_BYTES && uncounted_bytes < UNCOUNTED_PIECE_BYTES {
             let piece = match Pin::new(&mut self.body).poll_frame(cx) {
@@ -108,10 +131,15 @@ impl Download {
     }
 
     /// Adds a piece with its framing. An empty chunk ends the body.
-    fn add(&self, piece: Bytes, pieces: &mut Vec<Bytes>) {
+    fn add(&self, piece: Bytes, pieces: &mut Vec<Piece>) {
+        let (length, piece) = (piece.len(), Piece { bytes: piece, is_content: true });
         if self.is_chunked {
-            pieces.extend([format!("{:X}\r\n", piece.len()).into(), piece, "\r\n".into()]);
-        } else if !piece.is_empty() {
+            pieces.extend([
+                Piece::framing(format!("{length:X}\r\n")),
+                piece,
+                Piece::framing("\r\n"),
+            ]);
+        } else if length > 0 {
             pieces.push(piece);
         }
     }
@@ -131,14 +159,25 @@ fn has_line(head: &[u8], line: &[u8]) -> bool {
     head.split(|&byte| byte == b'\n').any(|found| found.strip_suffix(b"\r") == Some(line))
 }
 
-async fn write_all(socket: &mut (impl AsyncWrite + Unpin), pieces: &[Bytes]) -> io::Result<()> {
-    let mut slices = Vec::from_iter(pieces.iter().map(|piece| IoSlice::new(piece)));
+/// Tells `count` of the content as the socket takes it, so also of the part before a failure.
+async fn write_all(
+    socket: &mut (impl AsyncWrite + Unpin),
+    pieces: &[Piece],
+    count: impl Fn(u64),
+) -> io::Result<()> {
+    let mut slices = Vec::from_iter(pieces.iter().map(|piece| IoSlice::new(&piece.bytes)));
+    let content_in = |rest: &[IoSlice]| -> usize {
+        let paired = rest.iter().rev().zip(pieces.iter().rev());
+        paired.filter(|(_, piece)| piece.is_content).map(|(slice, _)| slice.len()).sum()
+    };
     let mut rest = &mut slices[..];
     while !rest.is_empty() {
+        let unsent = content_in(rest);
         match socket.write_vectored(rest).await? {
             0 => return Err(io::ErrorKind::WriteZero.into()),
             written => IoSlice::advance_slices(&mut rest, written),
         }
+        count((unsent - content_in(rest)) as u64);
     }
     Ok(())
 }

@@ -1,11 +1,26 @@
 //! Reading single facts from a request's head: its method, its path, or one header.
 
+use hyper::header::HeaderValue;
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method};
 use s3s::{S3Result, s3_error};
 
 /// The bucket name under which our own routes live.
 pub const RESERVED: &str = "shardwright";
+/// The headers that are read here, and whose values are lists.
+const LISTS: &[&str] = &[
+    "access-control-request-headers",
+    "cache-control",
+    "content-encoding",
+    "content-language",
+    "if-match",
+    "if-none-match",
+    "prefer",
+    "x-amz-copy-source-if-match",
+    "x-amz-copy-source-if-none-match",
+    "x-amz-object-attributes",
+    "x-amz-trailer",
+];
 
 /// Whether a request is a GET or a HEAD.
 pub fn reads(head: &Parts) -> bool {
@@ -18,16 +33,30 @@ pub fn split(path: &str) -> (&str, &str) {
     path.split_once('/').unwrap_or((path, ""))
 }
 
-/// A header that must be text and may appear once. `name` is in lower case.
+/// A header that must be text, and may be repeated only with the same value. `name` is in lower case.
 ///
 /// A request has a handful of headers, and we look up about twenty, most of them absent. Comparing
 /// names costs far less than having the map parse and hash each.
 pub fn header<'a>(headers: &'a HeaderMap, name: &str) -> S3Result<Option<&'a str>> {
     let Some(found) = headers.keys().find(|known| known.as_str() == name) else { return Ok(None) };
     let mut values = headers.get_all(found).iter();
-    match (values.next().map(|value| value.to_str()), values.next()) {
-        (Some(Ok(value)), None) => Ok(Some(value)),
-        _ => Err(s3_error!(InvalidArgument, "the header {name} must be ASCII and appear once")),
+    match values.next().map(HeaderValue::to_str) {
+        Some(Ok(text)) if values.all(|value| value == text) => Ok(Some(text)),
+        _ => Err(s3_error!(InvalidArgument, "the header {name} must have one value, in ASCII")),
+    }
+}
+
+/// Joins the lines of each header that is a list with commas, which to HTTP and to a signature means
+/// the same. S3 does that to metadata too.
+pub fn join_lists(headers: &mut HeaderMap) {
+    if headers.len() == headers.keys_len() {
+        return;
+    }
+    let is_list = |name: &str| LISTS.contains(&name) || name.starts_with("x-amz-meta-");
+    for name in Vec::from_iter(headers.keys().filter(|name| is_list(name.as_str())).cloned()) {
+        let lines = Vec::from_iter(headers.get_all(&name).iter().map(HeaderValue::as_bytes));
+        let joined = lines.join(&b',').try_into().expect("each line is a valid value");
+        headers.insert(name, joined);
     }
 }
 

@@ -33,6 +33,7 @@ mod document;
 mod download;
 mod encoder;
 mod eviction;
+mod failure;
 mod gathered;
 mod head;
 mod hoisted;

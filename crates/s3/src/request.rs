@@ -38,7 +38,9 @@ impl<'a> Request<'a> {
 /// The object that a request copies, if it is a copy. Authorisation and the copy itself both call
 /// this, so they cannot differ.
 pub fn copy_source(request: &HeaderMap) -> S3Result<Option<Key>> {
-    match header(request, COPY_SOURCE)?.map(CopySource::parse) {
+    // S3 reads a plus here as a space, and some clients write spaces that way.
+    let parse = |source: &str| CopySource::parse(&source.replace('+', "%20"));
+    match header(request, COPY_SOURCE)?.map(parse) {
         None => Ok(None),
         Some(Ok(CopySource::Bucket { bucket, key, version_id })) => {
             check_version(version_id.as_deref())?;

@@ -15,7 +15,7 @@ use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method};
 use s3s::{S3Result, s3_error};
 use serde_json::json;
-use shardwright_api::{ClusterIdentity, Right, Service};
+use shardwright_api::{ClusterIdentity, Right, Service, Time};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -37,17 +37,17 @@ use crate::head;
 use crate::limits::Limits;
 use crate::options::Options;
 use crate::proxies::TrustedProxies;
-use crate::reply::error;
 use crate::reply::{self, Reply};
 use crate::request::Request;
 use crate::supported::Operation;
 use crate::suspension::{self, WaitingRead};
 use crate::waiting::{self, Wait};
-use crate::{hoisted, query, virtual_hosts, write_id};
+use crate::{failure, hoisted, query, virtual_hosts, write_id};
 
 pub struct Router {
     service: Arc<dyn Service>,
     domains: Vec<String>,
+    region: Option<HeaderValue>,
     authenticator: Authenticator,
     dispatcher: Dispatcher,
     pub budgets: Arc<Budgets>,
@@ -91,11 +91,13 @@ impl Router {
         let authenticator = Authenticator::new(&options.access_key, &options.secret_key);
         let founder = authenticator.founder();
         let is_closing = Arc::<AtomicBool>::default();
+        let region = options.region.parse().ok();
         let dispatcher =
             Dispatcher::new(service.clone(), options.region, founder, is_closing.clone(), limits);
         Router {
             service,
             domains: options.domains,
+            region,
             authenticator,
             dispatcher,
             budgets: Arc::new(Budgets::new(limits)),
@@ -228,20 +230,29 @@ impl Router {
         let mut reply = outcome.unwrap_or_else(|failure| {
             counted.refused(&failure);
             entry.refused(&failure);
-            let mut reply = error::answer(&head, &path, failure);
+            let mut reply = failure::answer(&head, &path, failure);
             token::challenge(&head, &mut reply);
             reply
         });
         config::annotate(&*self.service, &head, &path, &mut reply);
-        // Caches judge an answer's age by this, and clients send it back in conditions.
-        reply.headers_mut().insert(DATE, reply::date(self.service.time().earliest_ms));
+        // Caches judge an answer's age by this, and clients send it back in conditions. But the earlier
+        // bound stands still on a server that hears nobody, and SDKs set their clocks by its 503.
+        let Time { earliest_ms, latest_ms } = self.service.time();
+        let date_ms = if reply.status().is_server_error() { latest_ms } else { earliest_ms };
+        reply.headers_mut().insert(DATE, reply::date(date_ms));
+        let new_id = || reply::text(reply::new_request_id());
+        reply.headers_mut().entry(reply::REQUEST_ID).or_insert_with(new_id);
+        // SDKs find a bucket's region with an unsigned HEAD, and take it from the refusal.
+        if let (Some(region), (_, "")) = (&self.region, head::split(&path)) {
+            reply.headers_mut().insert("x-amz-bucket-region", region.clone());
+        }
         // Asked last, so that an answer from after a recovery never has the earlier generation.
         let cluster = reply::text(self.service.cluster_identity().to_string());
         reply.headers_mut().insert(ClusterIdentity::HEADER, cluster);
         // A browser that guessed the type could run an upload as a script or a style sheet.
         reply.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
         counted.answered(&reply, raw_body.sent_bytes());
-        entry.answered(&reply, raw_body.sent_bytes());
+        entry.answered(&mut reply, raw_body.sent_bytes());
         if !raw_body.drain().await || self.is_closing.load(Ordering::Relaxed) {
             reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
@@ -264,6 +275,7 @@ impl Router {
         entry: &mut Entry<'_>,
     ) -> S3Result<Reply> {
         let service = &*self.service;
+        head::join_lists(&mut head.headers);
         hoisted::restore(head)?;
 
         // Load balancers and browsers ask these without any credential.

@@ -182,7 +182,12 @@ impl Writer {
     }
 
     fn start(&mut self, tag: &BytesStart) -> Result<(), Malformed> {
-        let found = tag.name().0;
+        // Some SDKs have named a root after its type in their own model, and S3 takes that.
+        let found = match tag.name().0 {
+            "CompletedMultipartUpload" | "MultipartUpload" => "CompleteMultipartUpload",
+            "BucketLifecycleConfiguration" => "LifecycleConfiguration",
+            name => name,
+        };
         let known = match self.content() {
             Content::Elements(names) => names.iter().find(|&&name| name == found),
             Content::Integer | Content::Text => None,

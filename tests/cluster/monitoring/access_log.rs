@@ -1,7 +1,7 @@
 //! The access log, and the warnings about uploads that fail.
 
 use std::fs::{self, OpenOptions};
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use serde_json::{Value as Json, json};
 
 use crate::harness::monitoring::total;
 use crate::harness::{
-    BUCKET, Cluster, KIB, Request, Value, eventually, refusal, shardwright, succeeds,
+    BUCKET, Cluster, KIB, MIB, Request, Value, eventually, refusal, shardwright, succeeds,
 };
 
 /// One server, whose access log is the file `access.log` of its site.
@@ -102,6 +102,30 @@ async fn the_access_log_has_each_requests_caller_key_outcome_and_time_but_no_sec
     let host = format!("Host: {BUCKET}.localhost");
     Request::get(&format!("http://{}/rotated", cluster.endpoint(0))).header(&host).send().await;
     logged(&cluster, json!({"bucket": BUCKET, "key": "rotated"})).await;
+}
+
+#[tokio::test]
+async fn a_download_is_logged_and_counted_with_the_bytes_that_were_really_sent() {
+    let mut cluster = with_access_log().await;
+    cluster.open().await;
+    cluster.client().put(BUCKET, "film", vec![7; 48 * MIB]).await.unwrap();
+    let request = |path: &str| {
+        Request::get(&format!("http://{}/{path}", cluster.endpoint(0)))
+            .signed(&cluster.credentials())
+    };
+    let mut stream = TcpStream::connect(cluster.endpoint(0)).unwrap();
+    socket2::SockRef::from(&stream).set_recv_buffer_size(64 * KIB).unwrap();
+    stream.write_all(request(&format!("{BUCKET}/film")).head(0).as_bytes()).unwrap();
+    stream.read_exact(&mut [0; 2 * KIB]).unwrap();
+    drop(stream);
+    let line = logged(&cluster, json!({"operation": "get", "key": "film"})).await;
+    let sent_bytes = line["sent_bytes"].as_u64().unwrap() as usize;
+    // What the kernel has taken counts as sent.
+    assert!((KIB..24 * MIB).contains(&sent_bytes), "{line}");
+    assert_eq!(total(&cluster, &[0], "sent_bytes_total").await as usize, sent_bytes);
+
+    let (_, lines) = request("shardwright/log?follow=true&limit=2").send().await;
+    logged(&cluster, json!({"key": "log", "sent_bytes": lines.len()})).await;
 }
 
 #[cfg(target_os = "linux")]

@@ -9,6 +9,7 @@ use s3s::{S3Result, s3_error};
 use shardwright_api::{Error, Key, ListRequest, Listing, Name, Refusal, Service};
 
 use crate::bucket::owner::owner;
+use crate::document::xml_carries;
 use crate::query::ESCAPED_IN_PATH;
 use crate::reply;
 use crate::reply::error::from_service;
@@ -21,8 +22,9 @@ pub async fn v1(service: &dyn Service, input: ListObjectsInput) -> S3Result<List
     let request = request(bucket, prefix, delimiter, marker, max_keys)?;
     let encode = encoder(encoding_type.as_ref().map(EncodingType::as_str))?;
     let page = Page::fetch(service, &request, encode, Some(owner())).await?;
-    // Clients do not decode this one field, so it is encoded only if XML cannot carry it.
-    let is_plain = request.prefix.chars().all(|c| c >= ' ' || c == '\n' || c == '\t');
+    // Some clients decode this one field, and others do not. So it is left as it is wherever that
+    // is right for both.
+    let is_plain = request.prefix.chars().all(|c| !matches!(c, '%' | '+') && xml_carries(c));
     Ok(ListObjectsOutput {
         name: Some(request.bucket),
         prefix: Some(if is_plain { request.prefix } else { encode(request.prefix) }),

@@ -24,7 +24,7 @@ use shardwright_api::{Service, Status};
 use subtle::ConstantTimeEq;
 
 pub use self::access_log::AccessLog;
-pub use self::request_log::{Entry, RequestLog};
+pub use self::request_log::{Entry, PendingLine, RequestLog};
 pub use self::requests::{Counted, Kind, Requests};
 use crate::auth::token;
 use crate::reply::{self, Reply};

@@ -5,8 +5,11 @@
 //! once its credential has been verified, since a mistaken client may send its secret as its id.
 
 use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
+use hyper::body::Body;
 use hyper::{Method, Uri};
 use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
@@ -17,7 +20,7 @@ use time::macros::format_description;
 use tokio::time::Instant;
 
 use super::access_log::AccessLog;
-use super::requests::{ABANDONED, Kind, declared_bytes};
+use super::requests::{ABANDONED, Kind};
 use crate::auth::caller::Caller;
 use crate::head;
 use crate::redact;
@@ -76,7 +79,7 @@ impl RequestLog {
             status: ABANDONED,
             failure: None,
             received_bytes: 0,
-            sent_bytes: 0,
+            is_answered: false,
         }
     }
 }
@@ -94,23 +97,45 @@ pub struct Entry<'a> {
     /// The error's code and its message.
     failure: Option<Box<(String, String)>>,
     received_bytes: u64,
-    sent_bytes: u64,
+    is_answered: bool,
 }
 
 #[derive(Serialize)]
-struct Line<'a> {
-    time: &'a str,
+struct Line {
+    time: String,
+    id: Option<String>,
     client: IpAddr,
-    caller: Option<&'a str>,
-    method: &'a str,
-    operation: &'a str,
-    bucket: &'a str,
-    key: &'a str,
+    caller: Option<String>,
+    method: String,
+    operation: &'static str,
+    bucket: String,
+    key: String,
     status: u16,
-    error: Option<&'a str>,
+    error: Option<String>,
     received_bytes: u64,
-    sent_bytes: u64,
+    sent_bytes: AtomicU64,
     duration_ms: f64,
+}
+
+/// A line of the access log, which is written when this is dropped. A streamed answer carries it as an
+/// extension, so that whoever sends the body can count it.
+pub struct PendingLine {
+    line: Line,
+    file: AccessLog,
+}
+
+impl PendingLine {
+    pub fn count_sent(&self, bytes: u64) {
+        self.line.sent_bytes.fetch_add(bytes, Ordering::Relaxed);
+    }
+}
+
+impl Drop for PendingLine {
+    fn drop(&mut self) {
+        let mut text = Vec::with_capacity(256);
+        reply::push_json_line(&mut text, &self.line);
+        self.file.push(text);
+    }
 }
 
 impl Entry<'_> {
@@ -135,10 +160,16 @@ impl Entry<'_> {
         }
     }
 
-    pub fn answered(mut self, reply: &Reply, received_bytes: u64) {
+    pub fn answered(mut self, reply: &mut Reply, received_bytes: u64) {
         (self.status, self.received_bytes) = (reply.status().as_u16(), received_bytes);
-        if self.log.file.is_some() && self.kind == Kind::Get {
-            self.sent_bytes = declared_bytes(reply).unwrap_or(0);
+        self.is_answered = true;
+        let Some(mut pending) = self.line() else { return };
+        let id = reply.headers().get(reply::REQUEST_ID).and_then(|id| id.to_str().ok());
+        pending.line.id = id.map(Into::into);
+        match reply.body().size_hint().exact() {
+            _ if pending.line.method == "HEAD" => {}
+            Some(bytes) => pending.count_sent(bytes),
+            None => drop(reply.extensions_mut().insert(Arc::new(pending))),
         }
     }
 
@@ -172,7 +203,9 @@ impl Entry<'_> {
         );
     }
 
-    fn line(&self, method: &Method, uri: &Uri) -> Vec<u8> {
+    /// Its line, if the access log is on.
+    fn line(&self) -> Option<PendingLine> {
+        let (file, (method, uri)) = (self.log.file.clone()?, self.target.as_ref()?);
         let format = format_description!(
             "[year]-[month]-[day]T[hour]:[minute]:[second].[subsecond digits:3]Z"
         );
@@ -180,30 +213,29 @@ impl Entry<'_> {
         let path = percent_decode_str(uri.path()).decode_utf8_lossy();
         let (bucket, key) = head::split(without_secrets(&path));
         let line = Line {
-            time: &time,
+            time,
+            id: None,
             client: self.client,
-            caller: self.caller.id(),
-            method: start_of(method.as_str(), MAX_METHOD_BYTES),
+            caller: self.caller.id().map(Into::into),
+            method: start_of(method.as_str(), MAX_METHOD_BYTES).into(),
             operation: self.kind.name(),
-            bucket,
-            key,
+            bucket: bucket.into(),
+            key: key.into(),
             status: self.status,
-            error: self.failure.as_deref().map(|(code, _)| code.as_str()),
+            error: self.failure.as_deref().map(|(code, _)| code.clone()),
             received_bytes: self.received_bytes,
-            sent_bytes: self.sent_bytes,
+            sent_bytes: AtomicU64::new(0),
             duration_ms: self.began.elapsed().as_micros() as f64 / 1000.0,
         };
-        let mut text = Vec::with_capacity(256);
-        reply::push_json_line(&mut text, &line);
-        text
+        Some(PendingLine { line, file })
     }
 }
 
 impl Drop for Entry<'_> {
     fn drop(&mut self) {
         let Some((method, uri)) = &self.target else { return };
-        if let Some(file) = &self.log.file {
-            file.push(self.line(method, uri));
+        if !self.is_answered {
+            drop(self.line());
         }
         if self.is_failed_upload(method) {
             self.warn(uri);

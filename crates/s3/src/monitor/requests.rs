@@ -104,7 +104,8 @@ pub struct Requests {
     answers: IntCounterVec,
     by_kind: [Series; KINDS.len()],
     received_bytes: IntCounter,
-    sent_bytes: IntCounter,
+    /// Whoever sends a value counts its bytes here.
+    pub sent_bytes: IntCounter,
     slow_downs: IntCounter,
     in_flight: IntGauge,
     waiting: IntGauge,
@@ -232,16 +233,16 @@ impl Counted<'_> {
         let (requests, wait) = (self.requests, self.began.elapsed());
         requests.by_kind[self.kind as usize].wait.observe(wait.as_secs_f64());
         let Some(counters) = self.kind.counters(self.meter) else { return };
-        let (counter, bytes) = match self.kind {
-            Kind::Get => (&requests.sent_bytes, declared_bytes(reply).unwrap_or(0)),
-            _ => (&requests.received_bytes, body_bytes),
-        };
-        counter.inc_by(bytes);
-        counters.served(bytes, wait);
+        if self.kind == Kind::Get {
+            counters.served(declared_bytes(reply).unwrap_or(0), wait);
+        } else {
+            requests.received_bytes.inc_by(body_bytes);
+            counters.served(body_bytes, wait);
+        }
     }
 }
 
-pub(super) fn declared_bytes(reply: &Reply) -> Option<u64> {
+fn declared_bytes(reply: &Reply) -> Option<u64> {
     reply.headers().get(hyper::header::CONTENT_LENGTH)?.to_str().ok()?.parse().ok()
 }
 

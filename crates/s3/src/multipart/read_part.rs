@@ -52,16 +52,18 @@ pub async fn read(
 fn narrow(request: &Parts, number: u16, found: &ObjectParts) -> S3Result<Parts> {
     let mut narrowed = request.clone();
     narrowed.headers.remove("if-range");
-    match found.parts.first() {
-        // HTTP has no empty range.
-        Some((range, _)) if range.is_empty() => narrowed.method = Method::HEAD,
-        Some((range, _)) => {
-            let range = format!("bytes={}-{}", range.start, range.end - 1);
-            narrowed.headers.insert(RANGE, reply::text(range));
-        }
+    let range = match found.parts.first() {
+        Some((range, _)) => range.clone(),
         // An object that was put whole is its own first part.
-        None if number == 1 => {}
+        None if number == 1 => 0..found.info.size,
         None => return Err(s3_error!(InvalidPart, "the object has no part {number}")),
+    };
+    if range.is_empty() {
+        // HTTP has no empty range.
+        narrowed.method = Method::HEAD;
+    } else {
+        let range = format!("bytes={}-{}", range.start, range.end - 1);
+        narrowed.headers.insert(RANGE, reply::text(range));
     }
     Ok(narrowed)
 }
@@ -71,10 +73,10 @@ fn describe(
     request: &Parts,
     reply: &mut Reply,
 ) -> S3Result<()> {
+    let headers = reply.headers_mut();
     let Some((range, part)) = parts.first() else {
         return Ok(());
     };
-    let headers = reply.headers_mut();
     headers.insert("x-amz-mp-parts-count", info.attributes.etag.parts.into());
     headers.insert(CONTENT_LENGTH, (range.end - range.start).into());
     Algorithm::all().for_each(|algorithm| drop(headers.remove(algorithm.header())));

@@ -69,5 +69,6 @@ fn parts(ObjectParts { info, parts }: &ObjectParts, after: u16, most: u16) -> S3
 
 fn number(request: &HeaderMap, name: &str) -> S3Result<Option<u16>> {
     let invalid = |_| s3_error!(InvalidArgument, "{name} is not a valid number");
-    header(request, name)?.map(str::parse).transpose().map_err(invalid)
+    let number = header(request, name)?.map(str::parse::<u32>).transpose().map_err(invalid)?;
+    Ok(number.map(|number| number.try_into().unwrap_or(u16::MAX)))
 }

@@ -139,7 +139,10 @@ impl<'a> Read<'a> {
     /// matches, since a key can be written twice within a second.
     pub fn range_of(&self, info: &Info) -> S3Result<Option<Range<u64>>> {
         let same = self.if_range.is_none_or(|tag| parse_tag(tag) == Some(info.attributes.etag));
-        let range = self.span.filter(|_| same).map(|span| span.within(info.size));
+        // The last bytes of an empty value are all of it, and HTTP has no empty range.
+        let is_all = |span: &Span| info.size == 0 && matches!(span, Span::Suffix { length: 1.. });
+        let range =
+            self.span.filter(|span| same && !is_all(span)).map(|span| span.within(info.size));
         range.transpose().map_err(|refusal| from_service(refusal.into()))
     }
 

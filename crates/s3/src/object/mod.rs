@@ -118,7 +118,8 @@ fn describe(
     if let Some(Range { start, end }) = range {
         let text = format!("bytes {start}-{}/{}", end - 1, info.size);
         headers.insert(header::CONTENT_RANGE, reply::text(text));
-    } else if checksum::is_wanted(&request.headers) {
+    }
+    if length == info.size && checksum::is_wanted(&request.headers) {
         checksum::announce(&stored::checksums(&info.attributes.headers)?, headers);
     }
     Ok(reply)

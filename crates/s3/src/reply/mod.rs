@@ -20,6 +20,7 @@ use crate::date;
 pub type Reply = hyper::Response<Body>;
 
 pub const POSITION: HeaderName = HeaderName::from_static("x-shardwright-position");
+pub const REQUEST_ID: HeaderName = HeaderName::from_static("x-amz-request-id");
 
 /// What the outcome of a read shows of the store.
 pub enum Finding {
@@ -45,6 +46,10 @@ impl Finding {
             _ => Finding::Other,
         }
     }
+}
+
+pub fn new_request_id() -> String {
+    format!("{:016X}", rand::random::<u64>())
 }
 
 pub fn empty(status: StatusCode) -> Reply {

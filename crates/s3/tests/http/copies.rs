@@ -119,7 +119,7 @@ fn a_second_condition_of_the_same_name_on_the_source_is_not_dropped() {
     let mut connection = server.connect();
     connection
         .write(one_line.replace("\"another\",", &format!("\"another\"\r\n{name}: ")).as_bytes());
-    connection.answer(false).expect_error(400, "InvalidArgument");
+    connection.answer(false).expect_error(412, "PreconditionFailed");
 }
 
 #[test]

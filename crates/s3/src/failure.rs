@@ -1,0 +1,89 @@
+//! Failures as HTTP answers: XML for S3, and JSON with the same codes for our own routes.
+
+use hyper::StatusCode;
+use hyper::header::CONTENT_RANGE;
+use hyper::http::request::Parts;
+use s3s::S3Error;
+use serde_json::json;
+use shardwright_api::Refusal;
+
+use crate::document::{Document, xml_carries};
+use crate::head::{self, RESERVED};
+use crate::redact::without_secrets;
+use crate::reply::{self, Reply};
+use crate::request::COPY_SOURCE;
+
+/// A message may quote a request, and must not make an answer or a log line as long as that.
+const MAX_QUOTED_BYTES: usize = 1024;
+const KEYS_PATH: &str = "/shardwright/keys";
+
+fn refusal(error: &S3Error) -> Option<Refusal> {
+    error.source()?.downcast_ref().copied()
+}
+
+/// Logs a failure under a new request id, and formats it: as JSON for our own routes, else as XML.
+pub fn answer(request: &Parts, path: &str, mut failure: S3Error) -> Reply {
+    let id = reply::new_request_id();
+    failure.set_request_id(&id);
+    if let Some(message) = failure.message().filter(|message| quotable(message) != *message) {
+        failure.set_message(format!("{}…", quotable(message)));
+    }
+    // A secret key has no mark, but it is in requests about keys that somebody may put one.
+    let (logged_path, reason) = match path.starts_with(KEYS_PATH) {
+        true => (KEYS_PATH, None),
+        false => (quotable(path), failure.message()),
+    };
+    let (method, error) = (quotable(request.method.as_str()), failure.code().as_str());
+    tracing::debug!(id, method, path = logged_path, error, reason, "refused");
+
+    let refusal = refusal(&failure);
+    let mut reply = match head::split(path) {
+        (RESERVED, route) if !route.is_empty() => as_json(&failure, refusal),
+        target => as_xml(&failure, refusal, request, target),
+    };
+    *reply.status_mut() = failure.status_code().unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+    reply.headers_mut().insert(reply::REQUEST_ID, reply::text(id));
+    if let Some(Refusal::BadRange { size }) = refusal {
+        reply.headers_mut().insert(CONTENT_RANGE, reply::text(format!("bytes */{size}")));
+    }
+    reply
+}
+
+fn quotable(text: &str) -> &str {
+    without_secrets(&text[..text.floor_char_boundary(MAX_QUOTED_BYTES)])
+}
+
+fn as_xml(
+    error: &S3Error,
+    refusal: Option<Refusal>,
+    request: &Parts,
+    (bucket, key): (&str, &str),
+) -> Reply {
+    let document =
+        Document::default().text("Code", error.code().as_str()).text_if("Message", error.message());
+    // A name that XML cannot carry is left out, since a client could then not even read the code.
+    let name = |text| Some(quotable(text)).filter(|text| text.chars().all(xml_carries));
+    let range = head::header(&request.headers, "range").ok().flatten();
+    let document = match refusal {
+        // It may be the source that is missing.
+        _ if request.headers.contains_key(COPY_SOURCE) => document,
+        Some(Refusal::NoSuchKey) => document.text_if("Key", name(key)),
+        Some(Refusal::NoSuchBucket | Refusal::BucketNotEmpty | Refusal::BucketExists) => {
+            document.text_if("BucketName", name(bucket))
+        }
+        // Clients that download in ranges recognise an empty object by this.
+        Some(Refusal::BadRange { size }) => {
+            document.text_if("RangeRequested", range.and_then(name)).text("ActualObjectSize", size)
+        }
+        _ => document,
+    };
+    document.text_if("RequestId", error.request_id()).error()
+}
+
+fn as_json(error: &S3Error, refusal: Option<Refusal>) -> Reply {
+    let mut body = json!({ "code": error.code().as_str(), "message": error.message() });
+    if let Some(Refusal::Trimmed { oldest }) = refusal {
+        body["oldest"] = oldest.0.into();
+    }
+    reply::json(&body)
+}
