@@ -21,7 +21,8 @@ use std::{fs, process, thread};
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use serde::Deserialize;
-use shardwright_api::Phase;
+use shardwright_api::{Phase, Position};
+use shardwright_core::model::catalog::BucketEntry;
 use shardwright_core::model::ids::{Owner, Serial, ServerId, SetId};
 use shardwright_core::model::index::{Change, Index};
 use shardwright_core::model::meta::ClusterMeta;
@@ -38,6 +39,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// More Raft entries than any voter can have logged since its last checkpoint.
 const SKIPPED_ENTRIES: u64 = 10_000_000;
+const BUCKET_ENTRY: BucketEntry =
+    BucketEntry { created_at: Position(0), created_ms: segments::FIRST_MS };
 
 /// Fills a stopped cluster's index with video segments, and prints a summary as JSON.
 #[derive(Parser)]
@@ -213,7 +216,7 @@ fn advance(meta: &mut ClusterMeta, segments: &Segments) -> Result<()> {
     meta.retained.history_from = meta.position + 1;
     let catalog = Arc::make_mut(&mut meta.catalog);
     catalog.changed_at = meta.applied;
-    let is_new = catalog.buckets.insert(segments.bucket.clone(), segments::FIRST_MS).is_none();
+    let is_new = catalog.buckets.insert(segments.bucket.clone(), BUCKET_ENTRY).is_none();
     ensure!(is_new, "the bucket {} exists", segments.bucket);
     Ok(())
 }
@@ -231,6 +234,6 @@ fn enter_packs(meta: &mut ClusterMeta, packs: &Packs) -> Result<()> {
     meta.retained.history_from = meta.position + 1;
     let catalog = Arc::make_mut(&mut meta.catalog);
     catalog.phases.insert(packs.set, Phase::Active);
-    catalog.buckets.insert(packs::BUCKET.into(), segments::FIRST_MS);
+    catalog.buckets.insert(packs::BUCKET.into(), BUCKET_ENTRY);
     Ok(())
 }

@@ -115,6 +115,7 @@ fn extent(turn: u64) -> Extent {
     let (pack, random) = (turn / per_pack, xxh3_64(&turn.to_le_bytes()));
     let batch = BatchId { session: SessionId(1_000_000 + pack % 1000), sequence: pack / 1000 };
     Extent {
+        hash: None,
         set: SetId::FIRST,
         pack: PackId { batch, number: 0 },
         pack_len: MAX_PACK_BYTES - xxh3_64(&pack.to_be_bytes()) as u32 % 4096,

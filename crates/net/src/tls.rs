@@ -31,7 +31,7 @@ pub(crate) const LANES: [Lane; 4] = [Lane::Order, Lane::Write, Lane::Read, Lane:
 
 /// The version of the wire format. It also covers the effect of applying a record, since all voters
 /// must agree on that.
-const VERSION: u32 = 10;
+const VERSION: u32 = 11;
 
 /// Why a handshake failed.
 #[derive(Debug, thiserror::Error)]

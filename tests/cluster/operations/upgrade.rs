@@ -84,7 +84,7 @@ async fn directories_are_adopted(version: u8) {
     cluster.settled().await;
     cluster.kill(&cluster.all());
     let disk = OsDisk::open(cluster.data_dir(1)).unwrap();
-    assert_eq!(note::load(&disk, cluster.owner(1), "version"), Ok(Some(10u8)));
+    assert_eq!(note::load(&disk, cluster.owner(1), "version"), Ok(Some(11u8)));
     drop(disk);
     cluster.wipe(&[0, 3]);
     cluster.start(&cluster.all());

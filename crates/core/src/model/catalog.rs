@@ -9,8 +9,7 @@ use shardwright_api::{
 };
 
 use crate::model::ids::{Generation, ServerId, SetId};
-
-use crate::model::rows;
+use crate::model::stored;
 
 // Configuration is limited, because every server is sent the whole catalog whenever it changes.
 const BUCKET_CONFIG_BYTES: usize = 64 << 10;
@@ -24,8 +23,8 @@ const KEY_CONFIG_BYTES: usize = ALL_CONFIG_BYTES / 8;
 pub struct Catalog {
     /// The Raft index of its last change.
     pub changed_at: u64,
-    /// Each bucket's name, and when it was created, in milliseconds since 1970.
-    pub buckets: BTreeMap<String, u64>,
+    /// The buckets, by name.
+    pub buckets: BTreeMap<String, BucketEntry>,
     /// The configuration of those buckets that have any.
     pub configs: BTreeMap<String, Arc<BucketConfig>>,
     /// The phase of every set, including those that have been removed.
@@ -36,6 +35,16 @@ pub struct Catalog {
     pub keyring: Arc<Keyring>,
     /// The runs of `cluster recover` that this history has been through, oldest first.
     pub recoveries: Vec<Recovery>,
+}
+
+/// A bucket that exists.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketEntry {
+    /// The position at which it was created. That is its identity, which no later bucket of its name
+    /// shares. It is 0 for one from before format 11.
+    pub created_at: Position,
+    /// When it was created, in milliseconds since 1970.
+    pub created_ms: u64,
 }
 
 /// One run of `cluster recover`, as the replicated state remembers it.
@@ -124,7 +133,7 @@ impl Catalog {
     /// All buckets, by name.
     pub fn buckets(&self) -> Vec<Bucket> {
         let buckets = self.buckets.iter();
-        buckets.map(|(name, &created_ms)| Bucket { name: name.clone(), created_ms }).collect()
+        buckets.map(|(name, it)| Bucket { name: name.clone(), created_ms: it.created_ms }).collect()
     }
 
     /// A bucket's configuration as it would be with this setting, or `None` if that changes
@@ -190,5 +199,5 @@ impl Catalog {
 
 /// The bytes that a bucket's configuration adds to the catalog. The default one is not stored.
 fn config_bytes(bucket: &str, config: &BucketConfig) -> usize {
-    if *config == BucketConfig::default() { 0 } else { rows::encode(&(bucket, config)).len() }
+    if *config == BucketConfig::default() { 0 } else { stored::unmarked(&(bucket, config)).len() }
 }

@@ -18,7 +18,8 @@ use shardwright_erasure::Shape;
 use crate::flaws;
 
 use crate::model::record::{Action, Write};
-use crate::model::rows::{self, Extent, MAX_PACK_BYTES, Pack, Unlisted};
+use crate::model::rows::{Extent, MAX_PACK_BYTES, Pack, Unlisted};
+use crate::model::stored;
 
 /// The most values in a pack. One record moves all of a volume's values, and clients' writes wait
 /// while it is applied.
@@ -89,7 +90,7 @@ pub fn encode(writes: &[Write]) -> Vec<u8> {
     if flaws::spoils_tables() {
         spoil(&mut entries);
     }
-    Some(rows::encode(&entries))
+    Some(stored::unmarked(&entries))
         .filter(|it| it.len() <= MAX_TABLE_BYTES as usize)
         .unwrap_or_default()
 }
@@ -186,7 +187,7 @@ mod tests {
             let ranges: Vec<_> = (0..count).map(|at| at * len..(at + 1) * len).collect();
             let entry = |(range, name): (&Range<usize>, &Name)| (name.clone(), range.start as u32);
             let entries: Vec<Entry> = ranges.iter().zip(names.iter().cycle()).map(entry).collect();
-            let pack = [vec![0; count * len], rows::encode(&entries)].concat();
+            let pack = [vec![0; count * len], stored::unmarked(&entries)].concat();
             let guesses = guesses(&pack);
             assert!(ranges.iter().all(|range| guesses.contains(range)), "{count} of {len} bytes");
         }
@@ -196,7 +197,8 @@ mod tests {
     fn a_value_that_is_alone_is_found_even_if_it_ends_in_zeros_or_in_a_table() {
         let table: Vec<Entry> = [0, 1].map(|at| (Name::Position(Position(1)), at)).into();
         for len in 1..40 {
-            for value in [vec![0; len], vec![9; len], [vec![9; len], rows::encode(&table)].concat()]
+            for value in
+                [vec![0; len], vec![9; len], [vec![9; len], stored::unmarked(&table)].concat()]
             {
                 assert!(guesses(&value).contains(&(0..value.len())), "{value:?}");
             }

@@ -13,24 +13,21 @@ use shardwright_erasure::Shape;
 
 use crate::model::catalog::Catalog;
 use crate::model::ids::{COUNTER_LIMIT, Generation, Incarnation, ServerId, SetId};
-use crate::model::index::{IndexError, Result};
+use crate::model::index::Result;
 use crate::model::labels::Labels;
 use crate::model::lineage::Lineage;
 use crate::model::losses::Losses;
 use crate::model::membership::{Membership, RaftId, raft_id};
 use crate::model::retained::Retained;
-use crate::model::rows;
 use crate::model::set::{Member, Set, SetView, Size};
-
-/// The version of the row without [`Additions`], which is still written while they are all unused.
-const PLAIN_VERSION: u8 = 6;
-/// The version of the row without labels, which is still written while there are none.
-const UNLABELLED_VERSION: u8 = 7;
-const VERSION: u8 = 8;
+use crate::model::stored::{self, Format};
 
 /// All the replicated state that does not grow with the data.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMeta {
+    /// The latest format of any record so far, whose rules are in force. It rises at the same entry on
+    /// every voter, whenever each was upgraded.
+    pub format: Format,
     /// The size of each set.
     pub shape: Shape,
     /// The index of the last Raft entry applied.
@@ -59,15 +56,13 @@ pub struct ClusterMeta {
     pub changed_at: u64,
     /// Counters for the tokens in the index.
     pub tokens: Tokens,
-    /// What version 7 of the row has after all the above.
-    #[serde(skip)]
+    /// Counters for dates and writes' ids, and what remains of losses.
     pub additions: Additions,
-    /// What version 8 has after that: the newest labels of each set's servers.
-    #[serde(skip)]
+    /// The newest labels of each set's servers.
     pub labels: BTreeMap<SetId, Arc<Labels>>,
 }
 
-/// The state that version 6 of the row lacks. It starts at its default.
+/// Counters for dates and writes' ids, and what remains of losses.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Additions {
     /// The latest time that a majority of the voters' clocks is known to have passed. No later write
@@ -112,6 +107,7 @@ impl ClusterMeta {
         let phases = [(SetId::FIRST, Phase::Active)].into();
         let voters = SetId::FIRST.servers(shape).map(|server| raft_id(server, Incarnation::FIRST));
         ClusterMeta {
+            format: Format::V10,
             shape,
             applied: 0,
             term: 0,
@@ -140,27 +136,14 @@ impl ClusterMeta {
         }
     }
 
-    /// The value of its row in the index, which starts with the format's version.
+    /// The value of its row in the index.
     pub fn encode(&self) -> Vec<u8> {
-        match (self.labels.is_empty(), self.additions == Additions::default()) {
-            (true, true) => rows::encode(&(PLAIN_VERSION, self)),
-            (true, false) => rows::encode(&(UNLABELLED_VERSION, self, &self.additions)),
-            (false, _) => rows::encode(&(VERSION, self, &self.additions, &self.labels)),
-        }
+        stored::encode(self)
     }
 
     /// The reverse of [`ClusterMeta::encode`].
     pub fn decode(bytes: &[u8]) -> Result<ClusterMeta> {
-        match bytes {
-            [PLAIN_VERSION, rest @ ..] => rows::decode(rest),
-            [UNLABELLED_VERSION, rest @ ..] => {
-                rows::decode(rest).map(|(meta, additions)| ClusterMeta { additions, ..meta })
-            }
-            [VERSION, rest @ ..] => rows::decode(rest)
-                .map(|(meta, additions, labels)| ClusterMeta { additions, labels, ..meta }),
-            [found, ..] => Err(IndexError::Unsupported(format!("version {found}, not {VERSION}"))),
-            [] => Err(IndexError::Invalid("the cluster metadata is empty".into())),
-        }
+        stored::decode(bytes)
     }
 
     /// The part of this state that the servers of one set need, if that set exists.

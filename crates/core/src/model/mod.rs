@@ -1,4 +1,5 @@
-//! The data that servers store and exchange. Changing a serialized type here changes a format.
+//! The data that servers store and exchange. Changing a serialized type here changes a format:
+//! see [`stored`], and `migration/mod.rs` for how.
 //!
 //! The replicated state has a small part in memory and a large part on disk.
 //!
@@ -24,6 +25,7 @@ pub mod lineage;
 pub mod losses;
 pub mod membership;
 pub mod meta;
+mod migration;
 pub mod record;
 pub mod retained;
 pub mod rows;
@@ -31,5 +33,6 @@ pub mod schedule;
 pub mod seal;
 pub mod session;
 pub mod set;
-pub(crate) mod validate;
+pub mod stored;
+pub mod validate;
 pub mod watermarks;

@@ -10,12 +10,11 @@ use shardwright_erasure::Level;
 use crate::model::ids::{BatchId, Incarnation, PackId, Place, ServerId, SessionId, SetId};
 use crate::model::losses::Settlement;
 use crate::model::retained::Caps;
-use crate::model::rows::{MAX_PACK_BYTES, MAX_VOLUME_BYTES};
+use crate::model::rows::{Hash, MAX_PACK_BYTES, MAX_VOLUME_BYTES};
 use crate::model::schedule::ExpiryRule;
 use crate::model::session::Release;
+use crate::model::stored;
 use crate::model::watermarks::Watermarks;
-
-const VERSION: u8 = 6;
 
 /// About the most extents that one record frees, so that applying it never takes long.
 pub(crate) const RECORD_EXTENTS: usize = 4096;
@@ -224,6 +223,8 @@ pub struct Slice {
     pub len: u32,
     /// The checksum of its bytes.
     pub checksum: u32,
+    /// Their hash. What was written before format 11 has none.
+    pub hash: Option<Hash>,
 }
 
 /// A request to become a server's next incarnation.
@@ -300,7 +301,7 @@ impl Record {
 
     /// The bytes of its Raft entry.
     pub fn encode(&self) -> Vec<u8> {
-        let bytes = postcard::to_extend(self, vec![VERSION]).expect("a record serializes");
+        let bytes = stored::encode(self);
         match self {
             Record::Batch(Batch { ordered: Some(time), .. }) => Record::date(bytes, *time),
             _ => bytes,
@@ -315,16 +316,16 @@ impl Record {
     /// The nonce in a Raft entry, if it holds a [`Record::Lead`]. Entries too long for that are not
     /// decoded.
     pub fn leader_nonce(bytes: &[u8]) -> Option<u64> {
-        const LONGEST_BYTES: usize = 12;
+        const LONGEST_BYTES: usize = 13;
         match (bytes.len() <= LONGEST_BYTES).then(|| Record::decode(bytes))?? {
             Record::Lead(nonce) => Some(nonce),
             _ => None,
         }
     }
 
-    /// The record in a Raft entry, unless it is malformed or has another version.
+    /// The record in a Raft entry, unless it is malformed or of a later format.
     pub fn decode(bytes: &[u8]) -> Option<Record> {
-        let (mut record, rest) = postcard::take_from_bytes(bytes.strip_prefix(&[VERSION])?).ok()?;
+        let (mut record, rest) = stored::take(bytes).ok()?;
         if let (Record::Batch(batch), [_, ..]) = (&mut record, rest) {
             batch.ordered = Some(postcard::from_bytes(rest).ok()?);
         }

@@ -25,13 +25,12 @@
 //! | `u` bucket, 0, key, 0, upload | a [`Pending`](shardwright_api::Pending) upload |
 //! | `w` set | nothing: its id has been reserved |
 //! | `x` time of expiry, serial number | nothing: the tokens that expire, by time |
-//! | `z` | a version and the [`ClusterMeta`](super::meta::ClusterMeta), as of the last checkpoint |
+//! | `z` | the [`ClusterMeta`](super::meta::ClusterMeta), as of the last checkpoint |
 //!
-//! Numbers in keys are big-endian, so that rows sort by them. Values are postcard.
+//! Numbers in keys are big-endian, so that rows sort by them. Values are [`stored`](super::stored).
 
 use std::ops::Range;
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Info, Key, Layout, Name, Position, TokenSerial, UploadId, WriteId};
 use shardwright_erasure::{Level, Shape};
@@ -39,6 +38,7 @@ use shardwright_erasure::{Level, Shape};
 use crate::model::ids::{PackId, Serial, ServerId, SetId};
 use crate::model::index::{IndexError, Result};
 use crate::model::seal::checksum;
+pub use crate::model::stored::{decode, encode};
 
 /// The key of the cluster metadata. It sorts after every other.
 pub const META: &[u8] = b"z";
@@ -103,6 +103,25 @@ pub struct Extent {
     pub len: u32,
     /// The checksum of its bytes.
     pub checksum: u32,
+    /// Their hash. What was written before format 11 has none.
+    pub hash: Option<Hash>,
+}
+
+/// The first 128 bits of a BLAKE3 hash. Unlike a checksum, it tells any two runs of bytes apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Hash(pub [u8; 16]);
+
+impl Hash {
+    /// The hash of some bytes.
+    pub fn of(bytes: &[u8]) -> Hash {
+        blake3::hash(bytes).into()
+    }
+}
+
+impl From<blake3::Hash> for Hash {
+    fn from(hash: blake3::Hash) -> Hash {
+        Hash(*hash.as_bytes().first_chunk().expect("it has 32 bytes"))
+    }
 }
 
 /// A row of the pack table: a committed pack with at least one live value.
@@ -167,7 +186,8 @@ impl Pack {
 
     /// The extent of the whole pack.
     pub fn extent(&self, set: SetId, pack: PackId) -> Extent {
-        Extent { set, pack, pack_len: self.len, offset: 0, len: self.len, checksum: self.checksum }
+        let Pack { len, checksum, .. } = *self;
+        Extent { set, pack, pack_len: len, offset: 0, len, checksum, hash: None }
     }
 }
 
@@ -392,15 +412,6 @@ pub(crate) fn pack_in(key: &[u8]) -> Result<PackId> {
 pub(crate) fn after_all(prefix: &[u8]) -> Vec<u8> {
     let last = prefix.iter().rposition(|&byte| byte != 0xff).expect("keys start with a letter");
     [&prefix[..last], &[prefix[last] + 1]].concat()
-}
-
-/// Serializes the value of a row.
-pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(value, Vec::with_capacity(96)).expect("a row serializes")
-}
-
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    postcard::from_bytes(bytes).map_err(|error| IndexError::Invalid(format!("a row: {error}")))
 }
 
 fn tail<const N: usize>(key: &[u8]) -> Result<[u8; N]> {

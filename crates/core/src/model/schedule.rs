@@ -11,6 +11,7 @@ use shardwright_api::{BucketConfig, LifecycleRule, Lifetime};
 use crate::model::catalog::Catalog;
 use crate::model::index::{IndexError, Result, Row, View};
 use crate::model::rows;
+use crate::model::stored;
 
 const BY_KEY: u8 = b'e';
 const BY_TIME: u8 = b'f';
@@ -92,7 +93,7 @@ pub(crate) struct Schedule {
 
 impl Schedule {
     pub(crate) fn of(rule: &ExpiryRule) -> Schedule {
-        Schedule { name: rows::encode(rule) }
+        Schedule { name: stored::unmarked(rule) }
     }
 
     /// The key of the row that holds a run's time.

@@ -64,10 +64,10 @@ pub struct Session {
     pub server: ServerId,
     /// The nonce of the record that opened it.
     pub nonce: u64,
-    released: Release,
+    pub(super) released: Release,
     /// The outcomes that have not been released, by sequence number. A vector is used because there
     /// are few, and every voter copies them in each round that changes one.
-    outcomes: Vec<(u64, Outcome)>,
+    pub(super) outcomes: Vec<(u64, Outcome)>,
 }
 
 impl Session {

@@ -1,54 +1,59 @@
-//! Checks the form of rows that come from another server, before they enter the index.
+//! Which type each table's rows have. Rows that come from another server are checked against that,
+//! before they enter the index.
 
-use serde::de::DeserializeOwned;
+use std::borrow::Cow;
+
+use serde::Serialize;
 use shardwright_api::{Etag, Op, Pending, Position, Refusal, Sent, TokenRecord, UploadId, WriteId};
 
 use crate::model::forgotten::Forgotten;
 use crate::model::ids::SetId;
 use crate::model::losses::Fallback;
+use crate::model::meta::ClusterMeta;
 use crate::model::rows::{self, Pack, PartGc, Unlisted, Usage, Value};
 use crate::model::schedule;
+use crate::model::stored::{self, Format, Stored};
 
-/// Whether a row has the key and the value that its table calls for. The cluster metadata is
-/// checked separately.
-pub(crate) fn is_well_formed(key: &[u8], row: &[u8]) -> bool {
-    fn exactly<T: DeserializeOwned>(row: &[u8]) -> Option<T> {
-        let (value, rest) = postcard::take_from_bytes(row).ok()?;
-        rest.is_empty().then_some(value)
+/// A row as this program would write it, if it has the key and the value that its table calls for.
+/// Voters that were upgraded at different entries have rows that are equal only in this form.
+pub fn in_current_format<'a>(key: &[u8], row: &'a [u8]) -> Option<Cow<'a, [u8]>> {
+    fn exactly<T: Stored + Serialize>(row: &[u8]) -> Option<Cow<'_, [u8]>> {
+        let (value, rest) = stored::take::<T>(row).ok()?;
+        let is_current = Format::of(row).0 == T::SINCE;
+        rest.is_empty().then(|| if is_current { row.into() } else { stored::encode(&value).into() })
     }
-    let Some((&table, name)) = key.split_first() else { return false };
+    let (&table, name) = key.split_first()?;
     let is_number = name.len() == size_of::<u64>();
     match table {
-        b'a' => is_number && exactly::<Value>(row).is_some(),
-        b'b' => is_number && exactly::<Fallback>(row).is_some(),
-        b'c' => exactly::<Usage>(row).is_some(),
-        b'd' => exactly::<u64>(row).is_some(),
-        b'e' | b'f' => schedule::is_well_formed(key, row),
-        b'g' => name.len() > size_of::<u64>() && row.is_empty(),
-        b'h' => is_number && exactly::<Vec<Op>>(row).is_some(),
-        b'i' => exactly::<(Position, Etag)>(row).is_some(),
-        b'j' => is_number && exactly::<String>(row).is_some(),
-        b'k' => is_number && exactly::<Forgotten>(row).is_some(),
-        b'l' => exactly::<Sent>(row).is_some(),
-        b'm' => {
-            name.len() == size_of::<UploadId>() + size_of::<u16>()
-                && exactly::<Value>(row).is_some()
-        }
-        b'n' => is_number && exactly::<u64>(row).is_some(),
-        b'o' => name.contains(&0) && exactly::<Value>(row).is_some(),
-        b'p' => {
-            let is_named =
-                rows::pack_in(key).is_ok_and(|id| rows::pack(SetId::FIRST, id).len() == key.len());
-            let adds_up = |pack: Pack| [pack.live_bytes, pack.value_bytes, pack.len].is_sorted();
-            is_named && exactly::<(Pack, Unlisted)>(row).is_some_and(|(pack, _)| adds_up(pack))
-        }
-        b'q' => is_number && exactly::<(WriteId, u64)>(row).is_some(),
-        b'r' => exactly::<(Result<Position, Refusal>, Option<Etag>)>(row).is_some(),
-        b's' => is_number && exactly::<PartGc>(row).is_some(),
-        b't' => is_number && exactly::<TokenRecord>(row).is_some(),
-        b'w' => name.len() == size_of::<u16>() && row.is_empty(),
-        b'x' => name.len() == 2 * size_of::<u64>() && row.is_empty(),
-        b'u' => name.len() >= 2 + size_of::<UploadId>() && exactly::<Pending>(row).is_some(),
-        _ => false,
+        b'a' if is_number => exactly::<Value>(row),
+        b'b' if is_number => exactly::<Fallback>(row),
+        b'c' => exactly::<Usage>(row),
+        b'd' => exactly::<u64>(row),
+        b'e' | b'f' if schedule::is_well_formed(key, row) => Some(row.into()),
+        b'g' if name.len() > size_of::<u64>() => exactly::<()>(row),
+        b'h' if is_number => exactly::<Vec<Op>>(row),
+        b'i' => exactly::<(Position, Etag)>(row),
+        b'j' if is_number => exactly::<String>(row),
+        b'k' if is_number => exactly::<Forgotten>(row),
+        b'l' => exactly::<Sent>(row),
+        b'm' if name.len() == size_of::<UploadId>() + size_of::<u16>() => exactly::<Value>(row),
+        b'n' if is_number => exactly::<u64>(row),
+        b'o' if name.contains(&0) => exactly::<Value>(row),
+        b'p' if is_pack(key, row) => exactly::<(Pack, Unlisted)>(row),
+        b'q' if is_number => exactly::<(WriteId, u64)>(row),
+        b'r' => exactly::<(Result<Position, Refusal>, Option<Etag>)>(row),
+        b's' if is_number => exactly::<PartGc>(row),
+        b't' if is_number => exactly::<TokenRecord>(row),
+        b'u' if name.len() >= 2 + size_of::<UploadId>() => exactly::<Pending>(row),
+        b'w' if name.len() == size_of::<u16>() => exactly::<()>(row),
+        b'x' if name.len() == 2 * size_of::<u64>() => exactly::<()>(row),
+        _ if key == rows::META => exactly::<ClusterMeta>(row),
+        _ => None,
     }
+}
+
+fn is_pack(key: &[u8], row: &[u8]) -> bool {
+    let adds_up = |pack: Pack| [pack.live_bytes, pack.value_bytes, pack.len].is_sorted();
+    rows::pack_in(key).is_ok_and(|id| rows::pack(SetId::FIRST, id).len() == key.len())
+        && rows::decode(row).is_ok_and(adds_up)
 }

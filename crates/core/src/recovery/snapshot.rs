@@ -18,7 +18,7 @@ use crate::model::index::TableInfo;
 use crate::model::membership::{Membership, RaftId};
 use crate::model::meta::ClusterMeta;
 use crate::model::seal::checksum;
-use crate::model::{rows, validate};
+use crate::model::{rows, stored, validate};
 
 /// The longest key accepted, since the index keeps some keys in memory. No client can cause one
 /// this long.
@@ -56,7 +56,7 @@ pub struct Summary {
 impl Summary {
     /// Sums up the tables of the checkpoint after entry `applied`.
     pub fn of(applied: u64, tables: &[TableInfo]) -> Summary {
-        let sum = checksum(&rows::encode(&(applied, tables)));
+        let sum = checksum(&stored::unmarked(&(applied, tables)));
         Summary { applied, tables: tables.len() as u32, sum }
     }
 }
@@ -105,14 +105,15 @@ impl Listing {
 /// The checksum of a chunk of a table. It covers the table's id and the offset, in case the request
 /// was garbled.
 pub fn chunk_sum(table_id: u64, offset: u64, bytes: &[u8]) -> u32 {
-    checksum(&rows::encode(&(table_id, offset, checksum(bytes))))
+    checksum(&stored::unmarked(&(table_id, offset, checksum(bytes))))
 }
 
 /// Whether a table may hold this row, or this tombstone. Old versions of the cluster metadata are
 /// never read, so only the newest is checked, by [`check_meta`].
 pub fn is_valid_row(key: &[u8], row: Option<&[u8]>) -> bool {
     key == rows::META
-        || key.len() <= MAX_KEY_BYTES && row.is_none_or(|row| validate::is_well_formed(key, row))
+        || key.len() <= MAX_KEY_BYTES
+            && row.is_none_or(|row| validate::in_current_format(key, row).is_some())
 }
 
 /// Decodes the cluster metadata of a snapshot that claims to be of the state after entry `applied`.
@@ -251,7 +252,7 @@ mod tests {
 
     #[test]
     fn a_row_may_not_be_padded() {
-        let (key, row) = (ByPosition::IdempotencyKeys.key(Position(3)), rows::encode(&"key"));
+        let (key, row) = (ByPosition::IdempotencyKeys.key(Position(3)), stored::unmarked(&"key"));
         assert!(is_valid_row(&key, Some(&row)) && is_valid_row(&key, None));
         assert!(!is_valid_row(&key, Some(&[&row, &[0; 100][..]].concat())));
     }

@@ -16,7 +16,8 @@ use shardwright_api::{
 use crate::model::contents::{Entry, LiveExtent, LiveExtents};
 use crate::model::ids::{PackId, SetId};
 use crate::model::index::Result;
-use crate::model::rows::{self, Value};
+use crate::model::rows::Value;
+use crate::model::stored;
 use crate::state::lost_values::Suspects;
 use crate::state::read::{Answer, State};
 
@@ -119,7 +120,7 @@ macro_rules! queries {
             /// Its answer or refusal, in postcard.
             pub fn answer(&self, state: &State) -> Result<Vec<u8>> {
                 match self {
-                    $(Self::$query(query) => Ok(rows::encode(&query.answer(state)?)),)*
+                    $(Self::$query(query) => Ok(stored::unmarked(&query.answer(state)?)),)*
                 }
             }
         }

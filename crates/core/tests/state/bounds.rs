@@ -57,7 +57,7 @@ fn large_objects_that_go_in_one_record_are_freed_a_few_to_a_record() {
             }
             story.apply(Record::Trim(ROOMY));
         }
-        assert_eq!(story.state.meta.live_bytes(), left_bytes.into());
+        assert_eq!(story.state.meta.live_bytes(), u64::from(left_bytes));
         assert_eq!(story.live_packs().len(), usize::from(left_bytes > 0));
     }
 }

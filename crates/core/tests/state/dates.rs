@@ -12,7 +12,7 @@ const HOUR_MS: u64 = 3_600_000;
 fn dated(story: &mut Story, time: Time, name: &str) -> u64 {
     write(story, time, put(name));
     let row = story.state.view().get(&rows::object(&key(name))).unwrap().unwrap();
-    postcard::from_bytes::<Value>(&row).unwrap().info.modified_ms
+    rows::decode::<Value>(&row).unwrap().info.modified_ms
 }
 
 fn write(story: &mut Story, time: Time, command: Command) {
@@ -65,7 +65,7 @@ fn a_batch_of_an_earlier_build_is_dated_by_its_gateway_alone() {
     story.write_at(NOW_MS, [put("k"), put("j"), delete("j")]);
     story.write_at(5, [put("k")]);
     let row = story.state.view().get(&rows::object(&key("k"))).unwrap().unwrap();
-    assert_eq!(postcard::from_bytes::<Value>(&row).unwrap().info.modified_ms, 5);
+    assert_eq!(rows::decode::<Value>(&row).unwrap().info.modified_ms, 5);
     assert_eq!(story.state.meta.additions, Default::default());
 }
 

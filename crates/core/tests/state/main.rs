@@ -9,6 +9,7 @@ mod formats;
 mod index;
 mod keyring;
 mod lifecycle;
+mod migration;
 mod pins;
 mod planner;
 mod queries;

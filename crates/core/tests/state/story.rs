@@ -67,7 +67,7 @@ impl Story {
         let mut write = |command: Command| {
             let has_value = matches!(command.plain(), Command::Put { .. } | Command::Append { .. })
                 || matches!(&command, Command::Multipart { step, .. } if matches!(**step, Step::Part { .. }));
-            let slice = Slice { number: 0, offset: len, len: VALUE_BYTES, checksum: 0 };
+            let slice = Slice { number: 0, offset: len, len: VALUE_BYTES, checksum: 0, hash: None };
             len += VALUE_BYTES * u32::from(has_value);
             Write {
                 action: Action::Client(command),

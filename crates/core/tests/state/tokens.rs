@@ -10,7 +10,7 @@ use shardwright_api::{
 };
 use shardwright_core::model::ids::{Generation, Incarnation, ServerId};
 use shardwright_core::model::record::Action;
-use shardwright_core::model::rows;
+use shardwright_core::model::stored;
 use shardwright_core::recovery::disaster::Plan;
 
 use crate::sets::change;
@@ -70,7 +70,7 @@ fn whatever_is_issued_revoked_or_expires_the_ranges_are_exact_and_fewer_than_the
             assert!(!ranges.contains(expiries.len() as u64 + 1));
             assert_eq!(story.state.meta.tokens.count, listed.len() as u64);
             assert!(ranges.ranges() <= listed.len() + 1, "{ranges:?} for {listed:?}");
-            assert_eq!(postcard::from_bytes(&rows::encode(ranges)).as_ref(), Ok(ranges));
+            assert_eq!(postcard::from_bytes(&stored::unmarked(ranges)).as_ref(), Ok(ranges));
         }
     }
 }
@@ -132,11 +132,11 @@ fn the_number_of_tokens_is_bounded_but_expired_ones_make_room() {
 #[test]
 fn tokens_are_encoded_as_they_always_were() {
     let issued = b"\x05\x01l\x01\x01f\x00\x00\x00\x00\x01\x02\x05key 1";
-    assert_eq!(rows::encode(&new_token(1, Some(2))), issued);
-    assert_eq!(rows::encode(&Change::RevokeToken(7)), [6, 7]);
+    assert_eq!(stored::unmarked(&new_token(1, Some(2))), issued);
+    assert_eq!(stored::unmarked(&Change::RevokeToken(7)), [6, 7]);
     let mut revoked = RevokedTokens::default();
     [9..10, 2..4].into_iter().for_each(|range| revoked.insert(range));
-    assert_eq!(rows::encode(&revoked), [4, 2, 2, 5, 1]);
+    assert_eq!(stored::unmarked(&revoked), [4, 2, 2, 5, 1]);
     for unsound in [&[1, 2][..], &[2, 2, 0]] {
         assert!(postcard::from_bytes::<RevokedTokens>(unsound).is_err());
     }

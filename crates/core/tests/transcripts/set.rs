@@ -169,7 +169,7 @@ impl Set {
         let mut writes = Vec::new();
         for (key, action, value) in values {
             let (offset, len) = (bytes.len() as u32, value.len() as u32);
-            let slices = vec![Slice { number: 0, offset, len, checksum: 0 }];
+            let slices = vec![Slice { number: 0, offset, len, checksum: 0, hash: None }];
             writes.push((key, Write { action, slices }));
             bytes.extend(value);
         }

@@ -117,8 +117,13 @@ fn any_key_change(random: &mut StdRng) -> Change {
 fn any_batch(random: &mut StdRng, meta: &ClusterMeta, set: SetId, session: SessionId) -> Batch {
     let ordered = random.random::<bool>().then(|| Time::exactly(random.random()));
     let mut write = |number| {
-        let slice =
-            Slice { number: 0, offset: number * VALUE_BYTES, len: VALUE_BYTES, checksum: 0 };
+        let slice = Slice {
+            number: 0,
+            offset: number * VALUE_BYTES,
+            len: VALUE_BYTES,
+            checksum: 0,
+            hash: None,
+        };
         let action = if random.random_ratio(1, 5) {
             let batch = BatchId {
                 session,

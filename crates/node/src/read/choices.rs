@@ -237,6 +237,7 @@ mod tests {
             let offset = rng.random_range(0..pack.len());
             let right = pack.slice(offset..=rng.random_range(offset..pack.len()));
             let extent = Extent {
+                hash: None,
                 set: SetId(0),
                 pack: PackId::from_bytes([0; 20]),
                 pack_len: pack.len() as u32,

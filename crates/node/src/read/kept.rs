@@ -107,8 +107,15 @@ impl Reader {
         let identity = self.context.identity;
         let threshold = identity.shape.threshold();
         let len = fragment_len.checked_mul(threshold as u32)?;
-        let whole =
-            Extent { set: identity.set(), pack, pack_len: len, offset: 0, len, checksum: 0 };
+        let whole = Extent {
+            set: identity.set(),
+            pack,
+            pack_len: len,
+            offset: 0,
+            len,
+            checksum: 0,
+            hash: None,
+        };
         if !whole.is_valid(identity.shape) {
             return None;
         }

@@ -14,6 +14,7 @@ use shardwright_consensus::voter::VoterStorage;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::model::ids::{Generation, Incarnation};
 use shardwright_core::model::index::IndexError;
+use shardwright_core::model::stored::Format;
 use shardwright_core::recovery::disaster::predates;
 use shardwright_core::state::machine::Machine;
 use shardwright_env::Disk;
@@ -29,7 +30,7 @@ use crate::holder::label::Unlabelled;
 
 pub(super) const IDENTITY: &str = "identity";
 /// The directory's format version. It is raised whenever any stored format or rule changes.
-const VERSION: u8 = 10;
+const VERSION: u8 = Format::CURRENT.0;
 /// A directory of this version or a later one is read too, and is marked as [`VERSION`] at its first
 /// start. Only this one has no label on its shares.
 const OLDEST_VERSION: u8 = 7;

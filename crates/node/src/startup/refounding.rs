@@ -165,9 +165,11 @@ fn replay(identity: Identity, disk: &dyn Disk, index: &dyn IndexDir) -> Result<R
         let mut payload = Payload::Empty;
         if let Some(bytes) = record_bytes(&entry) {
             let unknown = format!("Raft entry {} was written by a newer version", entry.index);
-            payload = Payload::Record(Record::decode(bytes).ok_or(Stop::Fatal(unknown))?);
+            payload = Payload::decode(bytes).ok_or(Stop::Fatal(unknown))?;
         }
-        if let Payload::Record(Record::Batch(batch)) = &payload {
+        if let Payload::Record(Record::Batch(batch)) | Payload::Earlier(_, Record::Batch(batch)) =
+            &payload
+        {
             written_ms = Some(batch.ordered.map_or(batch.time_ms, |time| time.latest_ms));
         }
         if entry.index > log.hard_state.commit {

@@ -42,7 +42,7 @@ impl Packed {
         let mut values: Vec<Bytes> = pending.iter().map(|pending| pending.value.clone()).collect();
         let mut offset = 0;
         let write = |PendingWrite { action, value, checksum }| {
-            let slice = Slice { number: 0, offset, len: value.len() as u32, checksum };
+            let slice = Slice { number: 0, offset, len: value.len() as u32, checksum, hash: None };
             offset += slice.len;
             Write { action, slices: (slice.len > 0).then_some(slice).into_iter().collect() }
         };

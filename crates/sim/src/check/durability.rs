@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use shardwright_core::model::contents;
 use shardwright_core::model::ids::{PackId, ServerId};
-use shardwright_core::model::rows::{self, Extent};
+use shardwright_core::model::rows::Extent;
+use shardwright_core::model::stored;
 use shardwright_env::MemoryDisk;
 use shardwright_erasure::{Code, Level};
 use shardwright_store::{ShareOptions, ShareStore};
@@ -46,7 +47,7 @@ impl Holdings {
 /// The bytes after a pack's values are not counted as dead, so they must be nothing but a table of
 /// contents.
 fn assert_is_table(rest: &[u8]) {
-    let is_table = rest.is_empty() || rows::encode(&contents::decode(rest)) == rest;
+    let is_table = rest.is_empty() || stored::unmarked(&contents::decode(rest)) == rest;
     assert!(is_table, "wasted: a pack ends with {} bytes that nothing accounts for", rest.len());
 }
 

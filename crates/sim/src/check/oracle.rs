@@ -64,12 +64,12 @@ impl Oracle {
         }
         for (key, row) in changes {
             if let ([b'm', ..], Some(row)) = (&key[..], row) {
-                let part: rows::Value = postcard::from_bytes(row).expect("a part's row");
+                let part: rows::Value = rows::decode(row).expect("a part's row");
                 self.has_uploads |= !part.extents.is_empty();
             }
             if let ([b'h', last @ ..], Some(row)) = (&key[..], row) {
                 let last = Position(u64::from_be_bytes(last.try_into().expect("a position")));
-                let ops: Vec<Op> = postcard::from_bytes(row).expect("a row of history");
+                let ops: Vec<Op> = rows::decode(row).expect("a row of history");
                 self.history_rows.entry(last).or_insert(row.len() as u64);
                 (last + 1 - ops.len() as u64)
                     .onwards()
@@ -121,7 +121,7 @@ impl Oracle {
     fn learn(&mut self, key: &[u8], row: Option<&[u8]>) {
         match (key, row) {
             ([b'a' | b'o', ..], Some(row)) => {
-                let value: rows::Value = postcard::from_bytes(row).expect("a value's row");
+                let value: rows::Value = rows::decode(row).expect("a value's row");
                 if let Some(layout) = value.layout {
                     let upload = layout.upload;
                     self.layouts.insert(upload, (value.info.position, *layout));
@@ -139,11 +139,11 @@ impl Oracle {
             }
             ([b'm', upload @ .., high, low], Some(row)) => {
                 let upload = UploadId::from_be_bytes(upload.try_into().expect("an upload's id"));
-                let part = postcard::from_bytes(row).expect("a part's row");
+                let part = rows::decode(row).expect("a part's row");
                 self.observe_part(upload, u16::from_be_bytes([*high, *low]), part);
             }
             ([b'p', _, _, id @ ..], Some(row)) => {
-                let pack: rows::Pack = postcard::from_bytes(row).expect("a pack's row");
+                let pack: rows::Pack = rows::decode(row).expect("a pack's row");
                 let id = PackId::from_bytes(id.try_into().expect("a pack's id"));
                 if !self.value_bytes.contains_key(&id) && pack.is_volume {
                     count("check: volumes written");
@@ -217,7 +217,7 @@ impl Oracle {
             .collect();
         let counted = index.0.iter().filter(|(key, _)| key.starts_with(b"c"));
         let counted: Vec<_> = counted
-            .map(|(key, row)| (key.to_vec(), postcard::from_bytes(row).expect("a bucket's usage")))
+            .map(|(key, row)| (key.to_vec(), rows::decode(row).expect("a bucket's usage")))
             .collect();
         assert!(counted == expected, "wrong usage: {counted:?} at {position}, not {expected:?}");
         count("check: buckets' usage at a checkpoint");
@@ -266,7 +266,7 @@ mod tests {
             modified_ms: 0,
             attributes: Attributes::default(),
         };
-        let row = postcard::to_allocvec(&rows::Value {
+        let row = rows::encode(&rows::Value {
             info,
             extents: Vec::new(),
             layout: None,
@@ -275,7 +275,7 @@ mod tests {
         let mut meta = ClusterMeta::genesis(Shape::new(1).unwrap());
         meta.applied = 1;
         let mut oracle = Oracle::default();
-        oracle.observe(&[(b"a".to_vec(), row.ok())]);
+        oracle.observe(&[(b"a".to_vec(), Some(row))]);
         oracle.observe_snapshot(&Arc::default());
         oracle.end_round(Some(&meta));
         assert!(oracle.extents.is_empty());

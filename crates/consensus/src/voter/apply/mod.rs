@@ -17,7 +17,6 @@ use shardwright_core::model::ids::{Incarnation, SetId};
 use shardwright_core::model::index::{IndexError, Staged};
 use shardwright_core::model::membership::{Membership, raft_id};
 use shardwright_core::model::meta::ClusterMeta;
-use shardwright_core::model::record::Record;
 use shardwright_core::state::audit;
 use shardwright_core::state::machine::{Machine, Payload};
 use shardwright_core::state::read::State;
@@ -198,8 +197,7 @@ impl Applier {
         let unknown = || Stop::Fatal(format!("Raft entry {index} was written by a newer version"));
         let payload = match membership {
             Some(membership) => Payload::Membership(membership),
-            None if data.is_empty() => Payload::Empty,
-            None => Payload::Record(Record::decode(&data).ok_or_else(unknown)?),
+            None => Payload::decode(&data).ok_or_else(unknown)?,
         };
         self.dirty.get_or_insert_with(|| (0, self.shared.context.env.now())).0 += data.len() as u64;
         self.machine.apply(index, term, payload)?;

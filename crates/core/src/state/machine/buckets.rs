@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use shardwright_api::{Author, BucketConfig, BucketSetting, Op, Refusal};
+use shardwright_api::{Author, BucketConfig, BucketSetting, Op, Position, Refusal};
 
 use super::Machine;
 use super::writes::Verdict;
-use crate::model::catalog::Catalog;
+use crate::model::catalog::{BucketEntry, Catalog};
 use crate::model::index::Result;
 use crate::model::rows::{self, Usage};
+use crate::model::stored::Format;
 
 // Buckets are limited, because every server is sent the whole catalog whenever it changes.
 const MOST_BUCKETS: usize = 10_000;
@@ -37,7 +38,11 @@ impl Machine {
         if buckets.len() >= MOST_BUCKETS {
             return Verdict::Refused(Refusal::TooManyBuckets);
         }
-        self.catalog().buckets.insert(bucket.clone(), time_ms);
+        let has_identity = self.meta.format >= Format::V11;
+        let created_at = if has_identity { self.meta.position + 1 } else { Position(0) };
+        self.catalog()
+            .buckets
+            .insert(bucket.clone(), BucketEntry { created_at, created_ms: time_ms });
         if is_public
             && let Err(refusal) = self.configure(bucket.clone(), BucketSetting::Public(true), None)
         {

@@ -7,10 +7,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use crate::model::index::{Index, Result, View};
 use crate::model::rows;
+use crate::model::stored::Stored;
 
 pub(super) struct WriteBuffer {
     view: Arc<dyn View>,
@@ -22,14 +22,14 @@ impl WriteBuffer {
         WriteBuffer { view, changes: HashMap::new() }
     }
 
-    pub(super) fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
+    pub(super) fn get<T: Stored>(&self, key: &[u8]) -> Result<Option<T>> {
         match self.changes.get(key) {
             Some(change) => change.as_deref().map(rows::decode).transpose(),
             None => self.view.get(key)?.as_deref().map(rows::decode).transpose(),
         }
     }
 
-    pub(super) fn put(&mut self, key: Vec<u8>, value: &impl Serialize) {
+    pub(super) fn put(&mut self, key: Vec<u8>, value: &(impl Stored + Serialize)) {
         self.put_bytes(key, rows::encode(value));
     }
 

@@ -67,7 +67,7 @@ impl Machine {
             Some(doubtful_from) => Op::RecoverInDoubt { lost_from, doubtful_from },
             None => Op::Recover { lost_from },
         };
-        self.add_history(&[line]);
+        self.add_history(&vec![line]);
     }
 
     /// Lets the servers free the shares that they have kept since a recovery. Returns whether there

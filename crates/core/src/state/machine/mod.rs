@@ -48,6 +48,7 @@ use crate::model::record::{Batch, Record, Rejoin};
 use crate::model::rows::{self, Pack};
 use crate::model::session::Outcome;
 use crate::model::set::{Member, Set};
+use crate::model::stored::Format;
 use crate::model::watermarks::Watermarks;
 use crate::state::audit::Event;
 use crate::state::read::State;
@@ -59,10 +60,23 @@ pub type PackChanges = BTreeMap<(SetId, PackId), Option<Pack>>;
 pub enum Payload {
     /// Nothing: a new leader's first entry.
     Empty,
-    /// A record.
+    /// A record of the current format.
     Record(Record),
+    /// A record of an earlier format, whose rules it is applied by.
+    Earlier(Format, Record),
     /// Raft's new configuration.
     Membership(Membership),
+}
+
+impl Payload {
+    /// What an entry with these bytes holds, unless they are malformed or of a later format.
+    pub fn decode(bytes: &[u8]) -> Option<Payload> {
+        Some(match Format::of(bytes).0 {
+            _ if bytes.is_empty() => Payload::Empty,
+            Format::CURRENT => Payload::Record(Record::decode(bytes)?),
+            earlier => Payload::Earlier(earlier, Record::decode(bytes)?),
+        })
+    }
 }
 
 /// Applies committed entries to the cluster metadata and the index.
@@ -119,21 +133,26 @@ impl Machine {
         assert!(term >= self.meta.term, "terms never fall along the log");
         self.meta.applied = index;
         self.meta.term = term;
-        let nonce =
-            if let Payload::Record(Record::Lead(nonce)) = payload { Some(nonce) } else { None };
+        let (format, record) = match payload {
+            Payload::Record(record) => (Format::CURRENT, Some(record)),
+            Payload::Earlier(format, record) => (format, Some(record)),
+            Payload::Empty => (self.meta.format, None),
+            Payload::Membership(membership) => {
+                self.meta.membership = Arc::new(membership);
+                (self.meta.format, None)
+            }
+        };
+        self.meta.format = self.meta.format.max(format);
+        let nonce = if let Some(Record::Lead(nonce)) = record { Some(nonce) } else { None };
         self.meta.lineage.extend(term, nonce);
-        if !matches!(&payload, Payload::Record(Record::Expire(expiry)) if expiry.keys.is_empty()) {
+        if !matches!(&record, Some(Record::Expire(expiry)) if expiry.keys.is_empty()) {
             self.meta.changed_at = index;
         }
         self.freed_extents = 0;
         self.is_batch_timed =
-            matches!(&payload, Payload::Record(Record::Batch(batch)) if batch.ordered.is_some());
+            matches!(&record, Some(Record::Batch(batch)) if batch.ordered.is_some());
         self.last_writes.clear();
-        match payload {
-            Payload::Empty => {}
-            Payload::Membership(membership) => self.meta.membership = Arc::new(membership),
-            Payload::Record(record) => self.apply_record(record)?,
-        }
+        record.map_or(Ok(()), |record| self.apply_record(record))?;
         self.save_usage()
     }
 

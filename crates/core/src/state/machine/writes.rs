@@ -50,9 +50,9 @@ impl Machine {
         // are then freed like deleted ones.
         let extent = |slice: &Slice| {
             let pack = &batch.packs[slice.number as usize];
-            let Slice { number, offset, len, checksum } = *slice;
+            let Slice { number, offset, len, checksum, hash } = *slice;
             let id = PackId { batch: batch.id, number };
-            Extent { set: batch.set, pack: id, pack_len: pack.len, offset, len, checksum }
+            Extent { set: batch.set, pack: id, pack_len: pack.len, offset, len, checksum, hash }
         };
         let first_position = self.meta.position;
         self.add_packs(&batch);
@@ -109,9 +109,9 @@ impl Machine {
     }
 
     /// Adds to history the writes that took the last positions.
-    pub(super) fn add_history(&mut self, ops: &[Op]) {
+    pub(super) fn add_history(&mut self, ops: &Vec<Op>) {
         if !ops.is_empty() {
-            let row = rows::encode(&ops);
+            let row = rows::encode(ops);
             self.meta.retained.history_bytes += row.len() as u64;
             self.buffer.put_bytes(ByPosition::History.key(self.meta.position), row);
         }

@@ -1,0 +1,72 @@
+//! Reading what earlier formats stored. No other code knows how they encoded rows and records.
+//!
+//! An upgrade rewrites neither the index nor the Raft log, so it needs no time and no room, and a
+//! crash cannot leave it half done. Old bytes stay until they are overwritten, travel in snapshots
+//! and appends as they are, and are converted each time that they are decoded.
+//!
+//! **Voters upgrade at different entries.** So applying an old entry must leave the same state as the
+//! old program left, once that is converted. A new rule therefore holds only from the first record
+//! of its format, which [`ClusterMeta::format`] shows. `tests/state/migration.rs` checks this.
+//!
+//! To change a stored type, other than by adding a variant at the end:
+//!
+//! 1. Copy it as it was into the file of the previous format, with [`frozen!`], unless it is there.
+//!    Do the same for each type that contains it. A type that has no copy has not changed.
+//! 2. Give its new fields their values for old data, after `with`.
+//! 3. In the table below, list the row as `since` this format, `from` its copy. If it was listed so
+//!    before, that line now describes the copy: conversions form a chain.
+
+mod convert;
+mod v10;
+
+use shardwright_api::{Etag, Info, Op, Pending, Position, Refusal, Sent, TokenRecord, WriteId};
+
+use self::convert::Upgrade;
+use crate::model::forgotten::Forgotten;
+use crate::model::losses::Fallback;
+use crate::model::meta::ClusterMeta;
+use crate::model::record::Record;
+use crate::model::rows::{Pack, PartGc, Unlisted, Usage, Value};
+use crate::model::stored::{Format, Stored};
+
+macro_rules! stored {
+    ($($row:ty $(: since $since:ident $(from $previous:ty)?)?;)*) => {$(
+        impl Stored for $row {$(
+            const SINCE: Format = Format::$since;
+            $(
+                fn take_earlier(format: Format, body: &[u8]) -> Option<(Self, &[u8])> {
+                    <$previous>::take(format, body).map(|(old, rest)| (old.upgrade(), rest))
+                }
+            )?
+        )?}
+    )*};
+}
+
+// A record's mark also says which rules apply to it, so `Record` changes with every format. `Info` and
+// `Pack` are read from the start of the row above them, and so change with it.
+stored! {
+    Record: since V11 from v10::Record;
+    ClusterMeta: since V11 from v10::ClusterMeta;
+    Value: since V11 from v10::Value;
+    Info: since V11 from v10::Info;
+    Fallback: since V11 from v10::Fallback;
+    (Pack, Unlisted);
+    Pack;
+    Vec<Op>;
+    Usage;
+    Pending;
+    PartGc;
+    TokenRecord;
+    Forgotten;
+    Sent;
+    (Position, Etag);
+    (WriteId, u64);
+    (Result<Position, Refusal>, Option<Etag>);
+    String;
+    u64;
+    ();
+
+    v10::Value;
+    v10::Info;
+    v10::Fallback;
+}

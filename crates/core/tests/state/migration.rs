@@ -1,0 +1,104 @@
+//! Voters upgrade at different entries, and must still agree.
+//!
+//! `tests/fixtures/version-10/steps` has entries of every kind, each with the rows that the program of
+//! format 10 had before it, and those that it changed. If this program makes the same of each, it does
+//! not matter at which entry it takes over.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::Deserialize;
+use shardwright_core::model::index::{Index, Row};
+use shardwright_core::model::meta::ClusterMeta;
+use shardwright_core::model::record::Record;
+use shardwright_core::model::rows;
+use shardwright_core::model::stored::Format;
+use shardwright_core::model::validate::in_current_format;
+use shardwright_core::state::machine::{Machine, Payload};
+use shardwright_core::state::read::State;
+use shardwright_erasure::Shape;
+
+use crate::index::MemoryIndex;
+
+#[derive(Deserialize)]
+struct Step {
+    before: Vec<Row>,
+    term: u64,
+    entry: Vec<u8>,
+    removed: Vec<Vec<u8>>,
+    added: Vec<Row>,
+}
+
+fn steps() -> Vec<Step> {
+    let mut bytes = &include_bytes!("../../../../tests/fixtures/version-10/steps")[..];
+    let mut steps = Vec::new();
+    while !bytes.is_empty() {
+        let step;
+        (step, bytes) = postcard::take_from_bytes(bytes).unwrap();
+        steps.push(step);
+    }
+    steps
+}
+
+impl Step {
+    /// The state that this program reaches, if it finds the rows from before and applies an entry.
+    fn apply(&self, entry: &[u8]) -> State {
+        let index = Arc::new(MemoryIndex::default());
+        index.write(
+            self.before.iter().map(|(key, row)| (key.to_vec(), Some(row.to_vec()))).collect(),
+        );
+        let mut machine = Machine::open(index, Shape::new(5).unwrap()).unwrap();
+        let next = machine.publish().0.meta.applied + 1;
+        machine.apply(next, self.term, Payload::decode(entry).unwrap()).unwrap();
+        machine.publish().0
+    }
+
+    fn after(&self) -> Vec<Row> {
+        let kept = self.before.iter().filter(|(key, _)| !self.removed.contains(&key.to_vec()));
+        kept.chain(&self.added).cloned().collect()
+    }
+}
+
+fn converted(all: &[Row]) -> BTreeMap<&[u8], Vec<u8>> {
+    let convert = |key, row| in_current_format(key, row).unwrap_or_else(|| panic!("row {key:?}"));
+    all.iter().map(|(key, row)| (&key[..], convert(key, row).into())).collect()
+}
+
+#[test]
+fn an_old_entry_leaves_the_state_that_the_old_program_left() {
+    for step in steps() {
+        let (state, after, record) =
+            (step.apply(&step.entry), step.after(), Record::decode(&step.entry));
+        let expected = converted(&after);
+        assert_eq!(*state.meta, ClusterMeta::decode(&expected[rows::META]).unwrap(), "{record:?}");
+        assert_eq!(converted(&state.all_rows().unwrap()), expected, "{record:?}");
+    }
+}
+
+#[test]
+fn the_steps_have_every_old_record_and_table_and_each_old_form_of_the_metadata() {
+    let steps = steps();
+    let records = BTreeSet::from_iter(steps.iter().map(|step| step.entry[1]));
+    assert_eq!(records, (0..20).collect());
+    let all = || steps.iter().flat_map(|step| step.before.iter().chain(&step.added));
+    let tables = BTreeSet::from_iter(all().map(|(key, _)| char::from(key[0])));
+    assert_eq!(String::from_iter(tables), "abcdefghijklmnopqrstuwxz");
+    let metas = all().filter(|(key, _)| key == rows::META);
+    assert_eq!(BTreeSet::from_iter(metas.map(|(_, row)| row[0])), [6, 7, 8].into());
+}
+
+#[test]
+fn the_rules_of_a_format_begin_with_its_first_record() {
+    let step = &steps()[0];
+    assert_eq!(step.apply(&[]).meta.format, Format::V10);
+    assert_eq!(step.apply(&Record::Lead(1).encode()).meta.format, Format::CURRENT);
+}
+
+/// The lineage is made of these, so it is the same whichever program read them.
+#[test]
+fn a_leaders_nonce_is_found_in_either_format() {
+    let old = postcard::to_extend(&u64::MAX, vec![6, 11]).unwrap();
+    for entry in [old, Record::Lead(u64::MAX).encode()] {
+        assert_eq!(Record::leader_nonce(&entry), Some(u64::MAX));
+    }
+}
