@@ -201,6 +201,7 @@ tests:
       - {series: 'shardwright_disk_free_bytes{job="shardwright", set="0", server="3"}', values: 0 39-1x39}
       - {series: 'shardwright_disk_full{job="shardwright", set="0", server="3"}', values: 0x35 1x4}
       - {series: 'shardwright_damaged_shares_total{job="shardwright", set="0", server="3"}', values: 0x19 2x20}
+      - {series: 'shardwright_memory_errors_total{job="shardwright", set="0", server="3"}', values: 0x19 1x20}
       - {series: 'shardwright_miscoded_reads_total{job="shardwright", set="0", server="3"}', values: 0x19 2x20}
       - {series: 'shardwright_unreadable_files{job="shardwright", set="0", server="3"}', values: 0x19 1x20}
     alert_rule_test:
@@ -220,6 +221,14 @@ tests:
             exp_annotations:
               summary: "Set 0 has servers that refuse new shares: 1."
               runbook: docs/operations.md#a-disk-is-full
+      - {alertname: ShardwrightFaultyMemory, eval_time: 19m}
+      - alertname: ShardwrightFaultyMemory
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {job: shardwright, set: 0, server: 3, severity: ticket}
+            exp_annotations:
+              summary: "Bytes have changed in the memory of server 3 in the last hour."
+              runbook: docs/operations.md#faulty-memory
       - {alertname: ShardwrightMiscodedShares, eval_time: 19m}
       - alertname: ShardwrightMiscodedShares
         eval_time: 21m

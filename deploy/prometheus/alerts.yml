@@ -131,6 +131,13 @@ groups:
           summary: "Server {{ $labels.server }} has found damaged shares in the last hour."
           runbook: docs/operations.md#damaged-shares
 
+      - alert: ShardwrightFaultyMemory
+        expr: increase(shardwright_memory_errors_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Bytes have changed in the memory of server {{ $labels.server }} in the last hour."
+          runbook: docs/operations.md#faulty-memory
+
       - alert: ShardwrightMiscodedShares
         expr: increase(shardwright_miscoded_reads_total[1h]) > 0
         labels: {severity: ticket}

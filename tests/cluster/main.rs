@@ -9,6 +9,7 @@ mod history;
 
 mod answers;
 mod bad_input;
+mod bit_flips;
 mod bounds;
 mod buckets;
 mod catching_up;

@@ -13,6 +13,7 @@ pub mod files;
 mod http;
 mod known_issue;
 mod load;
+pub mod memory;
 pub mod mirror;
 pub mod monitoring;
 mod process;

@@ -11,7 +11,7 @@ use shardwright_api::{Attributes, Etag, Info, Key, Position};
 use shardwright_core::model::ids::{BatchId, Owner, PackId, Place, Serial, SessionId, SetId};
 use shardwright_core::model::index::{Change, Row};
 use shardwright_core::model::rows::{self, Pack, Unlisted, Value};
-use shardwright_core::model::seal::{Sealed, checksum, seal_layers};
+use shardwright_core::model::seal::{Label, Sealed, checksum};
 use shardwright_erasure::{Code, Level};
 use shardwright_store::{Delivery, ImportedLevel, RowRange, ShareStore};
 
@@ -98,7 +98,8 @@ impl Packs {
         let shape = self.code.shape();
         let row = id(turn).row(shape, owner.server.place(shape));
         let share = self.code.encode_row(&content(turn), row, self.level);
-        seal_layers(id(turn), owner, &share, 0..=self.level)
+        let seal = |(bytes, layer)| Sealed::new(Label { pack: id(turn), owner, layer }, bytes);
+        share.into_iter().zip(0..).map(seal).collect()
     }
 
     fn pack(&self, turn: u64) -> Pack {

@@ -42,6 +42,9 @@ pub enum Error {
         "the voters have no room to record so many deletes at once: send fewer in each request"
     )]
     TooManyDeletes,
+    /// A value's bytes changed in this server's memory. Nothing happened; send it again.
+    #[error("the value was damaged in this server's memory, and was not stored: send it again")]
+    Corrupted,
 }
 
 impl From<Refusal> for Error {

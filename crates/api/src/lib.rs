@@ -6,6 +6,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod access;
+mod checksummed;
 mod command;
 mod config;
 mod error;
@@ -22,6 +23,7 @@ mod time;
 mod token;
 mod traffic;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +34,7 @@ pub use access::{
     Author, Credential, CredentialKind, Grant, HeldKeyring, IssuedCredential, Keyring,
     ListedCredential, MAX_KEYS, NewCredential, Right, Secret, WriteClass,
 };
+pub use checksummed::{Checksummed, checksum};
 pub use command::{
     Attributes, Change, Command, Condition, Etag, ExpectedFields, Key, LEASE_HEADER, LEASE_KEY,
     MAX_STORED_HEADERS, Sent, WriteId, seal, unseal,
@@ -144,6 +147,10 @@ pub trait Service: Send + Sync + 'static {
         select: Select<'_>,
     ) -> Result<Download>;
 
+    /// The [`checksum`] of a range of a value as it was written at `position`, to check a copy
+    /// against. It is refused if the value has been replaced since.
+    async fn checksum(&self, name: &Name, position: Position, range: Range<u64>) -> Result<u32>;
+
     /// Begins to watch a key for puts, on behalf of a read that waits for one.
     fn watch(&self, key: &Key) -> Result<Box<dyn KeyWatch>>;
 
@@ -238,7 +245,15 @@ pub trait KeyWatch: Send {
 #[async_trait]
 pub trait Upload: Send {
     /// Adds the next bytes. Waits while earlier ones are dispersed, so memory stays bounded.
-    async fn push(&mut self, bytes: Bytes) -> Result<()>;
+    async fn push_checksummed(&mut self, bytes: Checksummed) -> Result<()>;
+
+    /// The same, for a caller that computes no digest of them.
+    async fn push(&mut self, bytes: Bytes) -> Result<()> {
+        self.push_checksummed(Checksummed::new(bytes)).await
+    }
+
+    /// Fails unless all the bytes that have been pushed have this [`checksum`].
+    fn verify(&self, checksum: u32) -> Result<()>;
 
     /// Reports that the client has stalled. Call it a few times a second while waiting for bytes,
     /// so that the upload can give up its memory. Returns the bytes that it still holds, which are

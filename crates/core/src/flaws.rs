@@ -61,6 +61,12 @@ pub enum Flaw {
     FreeUnreadable,
     /// A read of a range checks its blocks' checksums, and not that of the value as it was written.
     TrustBlocksOfRanges,
+    /// Shares are sent as the coder made them, without a check.
+    TrustCoder,
+    /// A move commits on its own server's word that the new pack is right.
+    TrustMover,
+    /// A cached value is served without a check.
+    TrustCachedValue,
     /// A restart believes the cached bytes of a file of shares, though their sync may have failed.
     TrustCache,
     /// One copy of a share is dropped because the index in memory has another, which is not read.
@@ -150,7 +156,7 @@ pub(crate) fn spoils_tables() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 43] = [
+    pub const ALL: [Flaw; 46] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -174,6 +180,9 @@ impl Flaw {
         Flaw::KeepIdleGuests,
         Flaw::FreeUnreadable,
         Flaw::TrustBlocksOfRanges,
+        Flaw::TrustCoder,
+        Flaw::TrustMover,
+        Flaw::TrustCachedValue,
         Flaw::TrustCache,
         Flaw::TrustSecondCopy,
         Flaw::SkipRecovery,

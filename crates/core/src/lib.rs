@@ -27,6 +27,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+pub mod bit_flips;
 pub mod clocks;
 pub mod dense;
 pub mod flaws;

@@ -3,14 +3,15 @@
 //! `cargo run --release -p shardwright-erasure --example speed [SERVERS]`
 //!
 //! Rates are in GB of pack a second, and include allocating the results. Decoding is from the
-//! last K−L rows, which hold the fewest plain fragments. The single row is the last one.
+//! last K−L rows, which hold the fewest plain fragments. The single row is the last one. Comparing
+//! includes taking the fingerprints of all N shares.
 
 use std::error::Error;
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use shardwright_erasure::{Code, CodeRow, Level, Shape};
+use shardwright_erasure::{Code, CodeRow, Fingerprint, Level, Shape};
 
 const PACK_LENS: [usize; 2] = [64 << 10, 1 << 20];
 const TRIALS: usize = 9;
@@ -22,7 +23,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     for pack_len in PACK_LENS {
         let pack: Bytes = rand::random_iter().take(pack_len).collect();
         println!("\n{servers} servers, a pack of {} KiB", pack_len >> 10);
-        println!("level  share bytes  N shares/pack  N-L shares/pack  encode  encode_row  decode");
+        println!(
+            "level  share bytes  N shares/pack  N-L shares/pack  encode  encode_row  decode  compare"
+        );
         for level in 0..=code.shape().faults() {
             print_level(&code, &pack, level);
         }
@@ -43,7 +46,15 @@ fn print_level(code: &Code, pack: &Bytes, level: Level) {
     let encode = gb_per_s(pack, || code.encode(pack, level));
     let row = gb_per_s(pack, || code.encode_row(pack, CodeRow(shape.servers() - 1), level));
     let decode = gb_per_s(pack, || code.decode(pack.len(), &survivors));
-    println!("{level:5}{share_len:13}{sent:15.4}{kept:17.4}{encode:8.2}{row:12.2}{decode:8.2}");
+    let shares = code.encode(pack, level);
+    let prints = |layer: usize| {
+        shape.rows().zip(shares.iter().map(|share| Fingerprint::of(&share[layer]))).collect()
+    };
+    let layers = || Vec::from_iter((0..=level.into()).map(prints));
+    let compare = gb_per_s(pack, || code.compare(pack.len(), &layers()));
+    println!(
+        "{level:5}{share_len:13}{sent:15.4}{kept:17.4}{encode:8.2}{row:12.2}{decode:8.2}{compare:9.2}"
+    );
 }
 
 /// The best of several short trials, because other programs can only slow one down.

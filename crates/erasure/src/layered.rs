@@ -39,6 +39,14 @@ pub struct Code {
     layers: Vec<ReedSolomon>,
 }
 
+/// Some rows of a coded pack, with what they were coded from.
+pub struct Coded {
+    /// The share of each row that was asked for.
+    pub shares: Vec<Vec<Bytes>>,
+    /// The plain pieces of each layer. Those of layer 0 are the pack and its padding.
+    pub plain: Vec<Vec<Bytes>>,
+}
+
 impl Code {
     /// The code for sets of this shape.
     pub fn new(shape: Shape) -> Code {
@@ -68,7 +76,7 @@ impl Code {
     /// # Panics
     /// If `pack` is empty or `level` is beyond F.
     pub fn encode(&self, pack: &Bytes, level: Level) -> Vec<Vec<Bytes>> {
-        self.encode_rows(pack, 0..self.shape.servers(), level)
+        self.encode_rows(pack, 0..self.shape.servers(), level).shares
     }
 
     /// One row of [`encode`](Self::encode), at a fraction of the cost.
@@ -76,8 +84,7 @@ impl Code {
     /// # Panics
     /// If `pack` is empty, `level` is beyond F, or there is no such row.
     pub fn encode_row(&self, pack: &Bytes, CodeRow(row): CodeRow, level: Level) -> Vec<Bytes> {
-        assert!(row < self.shape.servers(), "{:?} has no row {row}", self.shape);
-        self.encode_rows(pack, row..row + 1, level).remove(0)
+        self.encode_rows(pack, row..row + 1, level).shares.remove(0)
     }
 
     /// The pack, from rows and their shares. The levels may differ, and the lowest that is enough
@@ -167,7 +174,13 @@ impl Code {
         }
     }
 
-    fn encode_rows(&self, pack: &Bytes, rows: Range<usize>, level: Level) -> Vec<Vec<Bytes>> {
+    /// Some rows of [`encode`](Self::encode), with the pieces that they can be
+    /// [compared](Self::compare) with.
+    ///
+    /// # Panics
+    /// If `pack` is empty, `level` is beyond F, or there are no such rows.
+    pub fn encode_rows(&self, pack: &Bytes, rows: Range<usize>, level: Level) -> Coded {
+        assert!(rows.end <= self.shape.servers(), "{:?} has no row {}", self.shape, rows.end - 1);
         assert!(!pack.is_empty(), "a pack is never empty");
         assert!(level <= self.shape.faults(), "{:?} has no level {level}", self.shape);
         let level = usize::from(level);
@@ -177,46 +190,47 @@ impl Code {
             .map(|layer| vec![0; self.layers[layer].threshold() * spans[layer].len()])
             .collect();
         let mut shares: Vec<_> = rows.clone().map(|_| Vec::with_capacity(level + 1)).collect();
+        let mut plain = Vec::with_capacity(level + 1);
         for (layer, span) in spans.iter().enumerate() {
             let message = if layer == 0 { pack.clone() } else { stand_ins.remove(0).into() };
             let above = stand_ins.iter_mut().map(|share| &mut share[span.clone()]).collect();
-            let pieces = self.encode_layer(layer, &message, rows.clone(), above);
+            plain.push(self.layers[layer].split(&message));
+            let pieces = self.encode_layer(layer, &plain[layer], rows.clone(), above);
             for (share, piece) in shares.iter_mut().zip(pieces) {
                 share.push(piece);
             }
         }
-        shares
+        Coded { shares, plain }
     }
 
-    /// Codes `message` as `layer`. Returns the pieces of `rows`, and writes those of the stand-ins
+    /// Codes `plain` as `layer`. Returns the pieces of `rows`, and writes those of the stand-ins
     /// `above` it in place.
     fn encode_layer(
         &self,
         layer: usize,
-        message: &Bytes,
+        plain: &[Bytes],
         rows: Range<usize>,
         above: Vec<&mut [u8]>,
     ) -> Vec<Bytes> {
         let code = &self.layers[layer];
         if code.threshold() == 1 {
-            return vec![message.clone(); rows.len()];
+            return vec![plain[0].clone(); rows.len()];
         }
-        let plain = code.split(message);
         let piece_len = plain[0].len();
         let parity_rows = rows.start.max(plain.len())..rows.end;
         let stand_in_rows = (self.stand_in_row(layer + 1)..).take(above.len());
 
         let mut parity = vec![0; parity_rows.len() * piece_len];
         let mut outputs: Vec<_> = parity.chunks_exact_mut(piece_len).chain(above).collect();
-        code.parity(&plain, parity_rows.chain(stand_in_rows), &mut outputs);
+        code.parity(plain, parity_rows.chain(stand_in_rows), &mut outputs);
 
         let parity = Bytes::from(parity);
         let parity = parity.chunks_exact(piece_len).map(|piece| parity.slice_ref(piece));
-        plain.into_iter().take(rows.end).skip(rows.start).chain(parity).collect()
+        plain.iter().take(rows.end).skip(rows.start).cloned().chain(parity).collect()
     }
 
     /// Where each layer lies in a share whose layers are put end to end.
-    fn spans(&self, pack_len: usize) -> impl Iterator<Item = Range<usize>> {
+    pub(crate) fn spans(&self, pack_len: usize) -> impl Iterator<Item = Range<usize>> {
         // The length may come from a peer. Capping it keeps the sums from overflowing, and no real
         // share matches the capped length.
         let mut message_len = pack_len.min(usize::MAX / 4);
@@ -230,7 +244,7 @@ impl Code {
     }
 
     /// The row of the stand-in that `layer` codes.
-    fn stand_in_row(&self, layer: usize) -> usize {
+    pub(crate) fn stand_in_row(&self, layer: usize) -> usize {
         self.shape.servers() + layer - 1
     }
 }

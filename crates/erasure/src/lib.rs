@@ -25,13 +25,15 @@
 //! ```
 //!
 //! The crate does no I/O and has no checksum of its own: callers verify layers before they decode them. If
-//! the result is wrong all the same, a [`Dispute`] finds the right fragments.
+//! the result is wrong all the same, a [`Dispute`] finds the right fragments. [`Fingerprint`]s show
+//! whether shares were coded correctly.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod check;
 mod dispute;
 mod field;
+mod fingerprint;
 mod kernel;
 mod layered;
 mod range;
@@ -40,5 +42,6 @@ mod shape;
 
 pub use check::DecodeError;
 pub use dispute::{Columns, Dispute, Verdict};
-pub use layered::Code;
+pub use fingerprint::{Consistency, Fingerprint};
+pub use layered::{Code, Coded};
 pub use shape::{BadShape, CodeRow, Level, Shape};

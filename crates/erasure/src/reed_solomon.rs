@@ -94,6 +94,19 @@ pub(crate) fn decode(known: &[Piece]) -> Bytes {
     message.into()
 }
 
+/// The pieces of these `rows`, as exactly K `known` ones imply them.
+pub(crate) fn implied(known: &[Piece], rows: &[usize]) -> Vec<Vec<u8>> {
+    let given = |row: usize| known.iter().find(|piece| piece.0 == row).map(|piece| piece.1);
+    let missing: Vec<_> = rows.iter().copied().filter(|&row| given(row).is_none()).collect();
+    let mut rebuilt = vec![vec![0; known[0].1.len()]; missing.len()];
+    let mut outputs: Vec<_> = rebuilt.iter_mut().map(Vec::as_mut_slice).collect();
+    recover(known, &missing, &mut outputs);
+    let mut rebuilt = rebuilt.into_iter();
+    rows.iter()
+        .filter_map(|&row| given(row).map(<[u8]>::to_vec).or_else(|| rebuilt.next()))
+        .collect()
+}
+
 /// Writes the `wanted` pieces, none of them known, given exactly k distinct others.
 pub(crate) fn recover(known: &[Piece], wanted: &[usize], outputs: &mut [&mut [u8]]) {
     if !wanted.is_empty() {

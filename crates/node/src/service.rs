@@ -1,6 +1,7 @@
 //! The entry point for clients' requests. A write continues in [`crate::write`], and a read of a
 //! value in [`crate::read`]. Every read is linearizable, unless its method says otherwise.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -162,6 +163,10 @@ impl Service for Node {
             }
             result => result,
         }
+    }
+
+    async fn checksum(&self, name: &Name, position: Position, range: Range<u64>) -> Result<u32> {
+        self.serve(async |server| server.reader.checksum(name, position, range).await).await
     }
 
     fn watch(&self, key: &Key) -> Result<Box<dyn KeyWatch>> {

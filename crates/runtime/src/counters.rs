@@ -39,6 +39,8 @@ pub struct Counters {
     pub column_decodes: IntCounter,
     pub share_decodes: IntCounter,
     pub miscoded_reads: IntCounter,
+    pub memory_errors: IntCounter,
+    pub verified_moves: IntCounter,
     pub peer_reads: ByCause,
     pub share_read_bytes: ByCause,
     pub elections: IntCounter,
@@ -159,6 +161,14 @@ impl Counters {
             miscoded_reads: all.counter(
                 "miscoded_reads_total",
                 "Reads whose fragments all passed their checksums, but gave a value that failed its own.",
+            ),
+            memory_errors: all.counter(
+                "memory_errors_total",
+                "Times that bytes had changed in this server's memory, or were coded wrongly. None was stored or served.",
+            ),
+            verified_moves: all.counter(
+                "verified_moves_total",
+                "New packs whose shares this server found right, before values were moved into them.",
             ),
             peer_reads: all.by_cause(
                 "peer_reads_total",

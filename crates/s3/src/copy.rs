@@ -13,8 +13,8 @@ use hyper::HeaderMap;
 use s3s::xml::Serializer;
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
-    Client, Command, Condition, Download, Error, Info, Key, Name, Position, Refusal, Service, Span,
-    WriteClass,
+    Checksummed, Client, Command, Condition, Download, Error, Info, Key, Name, Position, Refusal,
+    Service, Span, WriteClass,
 };
 use tokio::time::timeout;
 
@@ -176,21 +176,33 @@ async fn transfer(
     Download { info, range, mut body }: Download,
     target: Target,
 ) -> Copied {
-    let mut checksums = Checksums::default();
-    checksums.also_compute(match &target {
+    let algorithm = match &target {
         Target::Object { algorithm, .. } => *algorithm,
         Target::Part(slot) => slot.algorithm,
-    });
+    };
     let size = range.end - range.start;
     let class = caller.class().or((size >= BULK_COPY_BYTES).then_some(WriteClass::Bulk));
-    let mut upload = service.upload_as(client, Some(size), class).await.map_err(from_service)?;
-    while let Some(bytes) = body.try_next().await.map_err(source_failed)? {
-        checksums.update(&bytes);
-        upload.push(bytes).await.map_err(from_service)?;
-    }
-    if service.head(&source).await.map_err(source_failed)?.position != info.position {
-        return Err(source_changed());
-    }
+    let mut may_repeat = true;
+    let (upload, checksums) = loop {
+        let mut checksums = Checksums::default();
+        checksums.also_compute(algorithm);
+        let mut upload =
+            service.upload_as(client, Some(size), class).await.map_err(from_service)?;
+        while let Some(bytes) = body.try_next().await.map_err(source_failed)? {
+            let read = Checksummed::new(bytes);
+            checksums.update(&read.bytes);
+            upload.push_checksummed(read).await.map_err(from_service)?;
+        }
+        // The bytes may have changed in memory between their reading and their checksum.
+        let written = service.checksum(&source, info.position, range.clone()).await;
+        match upload.verify(written.map_err(source_failed)?) {
+            Ok(()) => break (upload, checksums),
+            Err(_) if std::mem::take(&mut may_repeat) => drop(upload),
+            Err(error) => return Err(from_service(error)),
+        }
+        let same = |now: &Info| if now.position == info.position { range.clone() } else { 0..0 };
+        body = service.get_selected(client, &source, &same).await.map_err(source_failed)?.body;
+    };
     // A large copy can outlast the 5 s within which a revocation must hold, so check the key again.
     caller.confirm(&*service).await?;
     let verified = checksums.verify(&[])?;

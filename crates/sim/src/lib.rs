@@ -64,6 +64,8 @@ pub struct Options {
     pub defer_frees: bool,
     /// Whether packs get wrong tables of contents.
     pub spoil_tables: bool,
+    /// Whether bits flip in the servers' memory.
+    pub flip_bits: bool,
     /// Whether peers also send garbled frames. Only a panic in a server then counts as a failure.
     pub garble: bool,
     /// Whether every run ends with voters that fill.
@@ -80,7 +82,7 @@ impl Options {
     /// Whether these options change the servers' code, which only a build with the `flaws` feature
     /// can do.
     pub fn needs_flaws(&self) -> bool {
-        self.flaw.is_some() || self.defer_frees || self.spoil_tables
+        self.flaw.is_some() || self.defer_frees || self.spoil_tables || self.flip_bits
     }
 }
 
@@ -119,7 +121,7 @@ where
     F: Future<Output = ()> + Send + 'static,
 {
     trace::begin(options.verbose);
-    plant(options);
+    plant(seed, options);
     let mut rng = SimRng::new(seed);
     let plan = RunPlan::random(&mut rng, options);
     let world = World::new(rng);
@@ -143,14 +145,15 @@ where
 }
 
 #[cfg(feature = "flaws")]
-fn plant(options: Options) {
+fn plant(seed: u64, options: Options) {
+    shardwright_core::bit_flips::choose_by(options.flip_bits.then(|| faults::memory::flips(seed)));
     shardwright_core::flaws::plant(options.flaw);
     shardwright_core::flaws::defer_frees(options.defer_frees);
     shardwright_core::flaws::spoil_tables(options.spoil_tables);
 }
 
 #[cfg(not(feature = "flaws"))]
-fn plant(options: Options) {
+fn plant(_seed: u64, options: Options) {
     assert!(!options.needs_flaws(), "these options need `--features flaws`: {options:?}");
 }
 

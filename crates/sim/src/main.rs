@@ -38,6 +38,9 @@ struct Arguments {
     /// Gives packs wrong tables of contents.
     #[arg(long)]
     spoil_tables: bool,
+    /// Flips bits in the servers' memory: in uploads, coders, merges, repairs and caches.
+    #[arg(long)]
+    flip_bits: bool,
     /// Has peers send garbled frames too. Only a panic in a server then counts as a failure.
     #[arg(long)]
     garble: bool,
@@ -74,12 +77,13 @@ impl Arguments {
         let flaw = self.flaw.map(|flaw| format!(" --flaw {flaw:?}"));
         let defer_frees = self.defer_frees.then(|| " --defer-frees".into());
         let spoil = self.spoil_tables.then(|| " --spoil-tables".into());
+        let flips = self.flip_bits.then(|| " --flip-bits".into());
         let garble = self.garble.then(|| " --garble".into());
         let fill = self.fill.then(|| " --fill".into());
         let drives = self.drives.then(|| " --drives".into());
         let schedule = self.schedule.map(|schedule| format!(" --schedule {schedule:?}"));
         let options: String =
-            [servers, sets, flaw, defer_frees, spoil, garble, fill, drives, schedule]
+            [servers, sets, flaw, defer_frees, spoil, flips, garble, fill, drives, schedule]
                 .into_iter()
                 .flatten()
                 .collect();
@@ -100,6 +104,7 @@ fn main() -> ExitCode {
         flaw: arguments.flaw,
         defer_frees: arguments.defer_frees,
         spoil_tables: arguments.spoil_tables,
+        flip_bits: arguments.flip_bits,
         garble: arguments.garble,
         fill: arguments.fill,
         drives: arguments.drives,

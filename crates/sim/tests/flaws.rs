@@ -23,6 +23,21 @@ fn seeds_pass_when_tables_of_contents_are_wrong() {
     passes_and_reaches(150, options, &[search, "stop: removed"]);
 }
 
+#[test]
+fn seeds_pass_when_bits_flip_in_memory() {
+    let reached = [
+        "fault: bit flipped in an upload",
+        "fault: bit flipped in a joined pack",
+        "fault: bit flipped in a forwarded pack",
+        "fault: bit flipped in a repair",
+        "fault: bit flipped in a coder",
+        "fault: bit flipped in a move, unnoticed by its server",
+        "fault: bit flipped in a cache",
+        "server: verified the new pack of a move",
+    ];
+    passes_and_reaches(100, Options { flip_bits: true, ..Options::default() }, &reached);
+}
+
 /// Some seed must fail in the way that the flaw threatens; a mere stall does not count. The same
 /// seed must pass without the flaw.
 fn is_caught(flaw: Flaw, kind: &str) {
@@ -172,6 +187,25 @@ fn freeing_a_share_that_cannot_be_read_is_caught() {
 #[test]
 fn trusting_the_blocks_of_a_range_is_caught() {
     is_caught_by(Schedule::MiscodedRange, Flaw::TrustBlocksOfRanges, "altered");
+}
+
+fn is_caught_by_bit_flips(flaw: Flaw) {
+    is_caught_within(500, Options { flip_bits: true, ..sets_of_three(1) }, flaw, "altered");
+}
+
+#[test]
+fn trusting_the_coder_is_caught() {
+    is_caught_by_bit_flips(Flaw::TrustCoder);
+}
+
+#[test]
+fn trusting_the_server_that_moves_values_is_caught() {
+    is_caught_by_bit_flips(Flaw::TrustMover);
+}
+
+#[test]
+fn trusting_a_cached_value_is_caught() {
+    is_caught_by_bit_flips(Flaw::TrustCachedValue);
 }
 
 #[test]

@@ -5,22 +5,18 @@
 //! that land in the wrong place, are caught wherever it happened. The only way from [`Sealed`] to
 //! usable bytes is [`Sealed::open`].
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 
 use bytes::Bytes;
-use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
+use crc_fast::{CrcAlgorithm, Digest};
 use serde::{Deserialize, Serialize};
+pub use shardwright_api::checksum;
 use shardwright_erasure::Level;
 
 use crate::model::ids::{Owner, PackId};
 
 /// The bytes under one checksum. A layer's last block may be shorter.
 pub const BLOCK_BYTES: usize = 4096;
-
-/// CRC-32C.
-pub fn checksum(bytes: &[u8]) -> u32 {
-    crc32_iscsi(bytes)
-}
 
 /// The [`checksum`] of the concatenation of some pieces.
 pub fn checksum_of(pieces: &[Bytes]) -> u32 {
@@ -33,24 +29,26 @@ pub fn checksum_of(pieces: &[Bytes]) -> u32 {
 /// of the second. `crc_fast` can do this too, but rebuilds its matrices at every call.
 pub fn extend_checksum(first: u32, second: u32, second_len: u32) -> u32 {
     // A checksum is a polynomial, and each byte that follows multiplies it by x^8.
-    let mut shifted = first;
-    let mut power = 1 << (31 - 8);
-    for bit in 0..u32::BITS - second_len.leading_zeros() {
-        if second_len >> bit & 1 == 1 {
-            shifted = multiply(shifted, power);
+    const POWERS: [u32; 32] = {
+        let (mut powers, mut bit) = ([1 << (31 - 8); 32], 1);
+        while bit < 32 {
+            powers[bit] = multiply(powers[bit - 1], powers[bit - 1]);
+            bit += 1;
         }
-        power = multiply(power, power);
-    }
-    shifted ^ second
+        powers
+    };
+    let factors = (0..32).filter(|bit| first != 0 && second_len >> bit & 1 == 1);
+    factors.fold(first, |shifted, bit| multiply(shifted, POWERS[bit])) ^ second
 }
 
 /// The product of two polynomials modulo that of CRC-32C. The highest bit stands for x^0.
-fn multiply(left: u32, mut right: u32) -> u32 {
+const fn multiply(mut left: u32, mut right: u32) -> u32 {
     const POLYNOMIAL: u32 = 0x82f6_3b78;
     let mut product = 0;
-    for bit in (0..u32::BITS).rev() {
-        product ^= (left >> bit & 1) * right;
+    while left != 0 {
+        product ^= (left >> 31) * right;
         right = (right >> 1) ^ ((right & 1) * POLYNOMIAL);
+        left <<= 1;
     }
     product
 }
@@ -91,17 +89,6 @@ pub struct Sealed {
     pub bytes: Bytes,
     /// One checksum for each block, four bytes each, little-endian.
     pub sums: Bytes,
-}
-
-/// Seals the given `layers` of one server's share. `share` has all the layers from 0 onwards.
-pub fn seal_layers(
-    pack: PackId,
-    owner: Owner,
-    share: &[Bytes],
-    layers: RangeInclusive<Level>,
-) -> Vec<Sealed> {
-    let seal = |layer| Sealed::new(Label { pack, owner, layer }, share[usize::from(layer)].clone());
-    layers.map(seal).collect()
 }
 
 /// Bytes that do not match their checksums.

@@ -15,7 +15,7 @@ use rusty_erasure::gf;
 
 pub use self::search::Verdict;
 use crate::check::check_len;
-use crate::reed_solomon::{self, Piece};
+use crate::reed_solomon::{Piece, implied};
 use crate::{Code, CodeRow, DecodeError};
 
 /// The same columns of layer 0, from each row of a dispute.
@@ -83,19 +83,6 @@ impl Part {
         let bytes = implied(first, &wanted);
         Ok(Part { wanted: wanted.into_iter().zip(bytes).collect(), residues, samples })
     }
-}
-
-/// The pieces of these `rows`, as exactly K `known` ones imply them.
-fn implied(known: &[Piece], rows: &[usize]) -> Vec<Vec<u8>> {
-    let given = |row: usize| known.iter().find(|piece| piece.0 == row).map(|piece| piece.1);
-    let missing: Vec<_> = rows.iter().copied().filter(|&row| given(row).is_none()).collect();
-    let mut rebuilt = vec![vec![0; known[0].1.len()]; missing.len()];
-    let mut outputs: Vec<_> = rebuilt.iter_mut().map(Vec::as_mut_slice).collect();
-    reed_solomon::recover(known, &missing, &mut outputs);
-    let mut rebuilt = rebuilt.into_iter();
-    rows.iter()
-        .filter_map(|&row| given(row).map(<[u8]>::to_vec).or_else(|| rebuilt.next()))
-        .collect()
 }
 
 /// The columns that are not weighted sums of earlier ones, by Gaussian elimination.

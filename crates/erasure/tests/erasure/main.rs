@@ -3,6 +3,7 @@
 mod common;
 mod cover;
 mod disputes;
+mod fingerprints;
 mod hostile;
 mod pinned;
 mod ranges;

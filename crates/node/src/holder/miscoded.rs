@@ -10,8 +10,9 @@ use std::sync::atomic::Ordering;
 use parking_lot::Mutex;
 use shardwright_core::model::ids::PackId;
 use shardwright_core::model::rows::Pack;
-use shardwright_core::model::seal::Sealed;
+use shardwright_core::model::seal::{Sealed, checksum};
 use shardwright_core::prune::planner::LocalShares;
+use shardwright_erasure::Fingerprint;
 use shardwright_runtime::context::on_disk;
 use shardwright_runtime::notes;
 use shardwright_runtime::rpc::message::Reply;
@@ -42,6 +43,18 @@ impl Holder {
         let packs = on_disk(&self.context, |context| notes::recall(context, NOTE)).await?;
         *self.accused.packs.lock() = packs.unwrap_or_default();
         Ok(())
+    }
+
+    /// Serves a peer what it needs to compare this server's share with the others.
+    pub(crate) fn serve_fingerprints(&self, pack: PackId, responder: Responder) {
+        let Some(store) = self.shares.holding(pack) else { return responder.reply(Reply::Refused) };
+        self.serve(store, responder, move |shares| {
+            let read = |layer| Some(shares.read(pack, layer, 0..usize::MAX)?.bytes);
+            let mut layers = (0..=shares.level(pack)?).map_while(read).peekable();
+            let checksum = checksum(layers.peek()?);
+            let layers = layers.map(|layer| Fingerprint::of(&layer)).collect();
+            Some(Reply::Fingerprints { checksum, layers })
+        });
     }
 
     /// Takes a reader's word that this server's share of a pack needs an audit.

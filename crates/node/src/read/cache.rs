@@ -1,17 +1,26 @@
 //! A cache of the values that are read repeatedly. A pack never changes, so no entry can go stale.
 //! Readers that want the same extent at the same time share one fetch.
+//!
+//! A value may stay in memory for days, so the bytes of each hit are checked again.
 
 use std::hash::{BuildHasherDefault, DefaultHasher};
+use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
 use shardwright_api::Result;
+use shardwright_core::bit_flips::Site;
+use shardwright_core::flaws::Flaw;
 use shardwright_core::model::ids::PackId;
 use shardwright_core::model::rows::Extent;
+use shardwright_core::model::seal::{checksum, extend_checksum};
+use shardwright_runtime::context::Context;
 
 use super::fetch::Fetched;
+use crate::coding::report_memory_error;
 
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
 const TYPICAL_VALUE_BYTES: u64 = 16 << 10;
@@ -19,6 +28,8 @@ const TYPICAL_VALUE_BYTES: u64 = 16 << 10;
 const SHARDS: usize = 4;
 /// A miss is remembered for about as long as a value of this size would have stayed in the cache.
 const BYTES_PER_MISS: u64 = 64 << 10;
+/// The bytes under one checksum, so that a short range is checked without the whole value.
+const STEP_BYTES: usize = 64 << 10;
 
 /// An extent's pack, offset, length and checksum. With all four in the key, a peer's wrong request
 /// cannot poison the entry for a correct one.
@@ -29,22 +40,47 @@ pub(super) fn key(extent: &Extent) -> Key {
 }
 
 #[derive(Clone)]
+struct Entry {
+    bytes: Bytes,
+    /// The checksum of each step.
+    sums: Arc<[u32]>,
+}
+
+impl Entry {
+    /// Returns `None` unless these are the extent's bytes.
+    fn new(extent: &Extent, bytes: Bytes) -> Option<Entry> {
+        let sums: Arc<[u32]> = bytes.chunks(STEP_BYTES).map(checksum).collect();
+        let steps = sums.iter().zip(bytes.chunks(STEP_BYTES));
+        let sum = steps.fold(0, |sum, (&next, step)| extend_checksum(sum, next, step.len() as u32));
+        (sum == extent.checksum).then(|| Entry { bytes: Site::Cache.expose(bytes), sums })
+    }
+
+    fn is_intact(&self, range: &Range<usize>) -> bool {
+        let steps = self.bytes.chunks(STEP_BYTES).zip(&*self.sums);
+        let mut steps = steps.take(range.end.div_ceil(STEP_BYTES)).skip(range.start / STEP_BYTES);
+        steps.all(|(step, &sum)| checksum(step) == sum) || Flaw::TrustCachedValue.is_planted()
+    }
+}
+
+#[derive(Clone)]
 struct ByLength;
 
-impl Weighter<Key, Bytes> for ByLength {
-    fn weight(&self, _: &Key, value: &Bytes) -> u64 {
-        value.len() as u64 + ENTRY_OVERHEAD_BYTES
+impl Weighter<Key, Entry> for ByLength {
+    fn weight(&self, _: &Key, entry: &Entry) -> u64 {
+        entry.bytes.len() as u64 + ENTRY_OVERHEAD_BYTES
     }
 }
 
 pub(super) struct Cache {
-    values: quick_cache::sync::Cache<Key, Bytes, ByLength, BuildHasherDefault<DefaultHasher>>,
+    context: Arc<Context>,
+    values: quick_cache::sync::Cache<Key, Entry, ByLength, BuildHasherDefault<DefaultHasher>>,
     /// The checksums of values that were missed. Each has one slot, and displaces what was there.
     missed: Box<[AtomicU32]>,
 }
 
 impl Cache {
-    pub(super) fn new(bytes: u64) -> Cache {
+    pub(super) fn new(context: Arc<Context>) -> Cache {
+        let bytes = context.settings.cache_bytes;
         let mut options = OptionsBuilder::new();
         options.shards(SHARDS).weight_capacity(bytes);
         options.estimated_items_capacity((bytes / TYPICAL_VALUE_BYTES) as usize + 1);
@@ -55,11 +91,26 @@ impl Cache {
             Default::default(),
             DefaultLifecycle::default(),
         );
-        Cache { values, missed: (0..=bytes / BYTES_PER_MISS).map(|_| AtomicU32::new(0)).collect() }
+        Cache {
+            context,
+            values,
+            missed: (0..=bytes / BYTES_PER_MISS).map(|_| AtomicU32::new(0)).collect(),
+        }
     }
 
-    pub(super) fn get(&self, extent: &Extent) -> Option<Bytes> {
-        self.values.get(&key(extent))
+    /// A range of a cached value.
+    pub(super) fn get(&self, extent: &Extent, range: Range<usize>) -> Option<Bytes> {
+        self.checked(extent, self.values.get(&key(extent))?, range)
+    }
+
+    /// A range of an entry, unless it has changed. The entry is then evicted.
+    fn checked(&self, extent: &Extent, entry: Entry, range: Range<usize>) -> Option<Bytes> {
+        if entry.is_intact(&range) {
+            return Some(entry.bytes.slice(range));
+        }
+        report_memory_error(&self.context, "a cached value");
+        self.values.remove(&key(extent));
+        None
     }
 
     pub(super) fn bytes(&self) -> u64 {
@@ -80,14 +131,18 @@ impl Cache {
         fetch: impl Future<Output = Fetched>,
     ) -> Result<Option<Bytes>> {
         let place = match self.values.get_value_or_guard_async(&key(extent)).await {
-            Ok(value) => return Ok(Some(value)),
+            Ok(entry) => return Ok(self.checked(extent, entry, 0..extent.len as usize)),
             Err(place) => place,
         };
         let Some(pieces) = fetch.await? else { return Ok(None) };
         // Even a single piece is copied, since it would keep a larger buffer alive, uncounted.
         let value = Bytes::from(pieces.concat());
         assert_eq!(value.len(), extent.len as usize, "only whole extents are cached");
-        place.insert(value.clone()).ok();
+        let Some(entry) = Entry::new(extent, value.clone()) else {
+            report_memory_error(&self.context, "a value that was being cached");
+            return Ok(None);
+        };
+        place.insert(entry).ok();
         Ok(Some(value))
     }
 }

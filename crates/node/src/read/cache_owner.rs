@@ -99,8 +99,8 @@ impl Reader {
             return responder.reply(Reply::Refused);
         }
         let range = range.start as usize..range.end as usize;
-        if let Some(bytes) = self.cache.get(&extent) {
-            return responder.reply(Reply::Extent { bytes: bytes.slice(range), was_cached: true });
+        if let Some(bytes) = self.cache.get(&extent, range.clone()) {
+            return responder.reply(Reply::Extent { bytes, was_cached: true });
         }
         let bytes = self.bytes_to_fetch(&extent, &range);
         let memory = self.read_ahead.memory.try_reserve(bytes as u64);

@@ -86,7 +86,7 @@ pub(super) enum Source {
 impl Reader {
     pub(crate) fn new(context: Arc<Context>, order: Order) -> Reader {
         Reader {
-            cache: Cache::new(context.settings.cache_bytes),
+            cache: Cache::new(context.clone()),
             verified: Verified::new(&context.env),
             suspicions: Suspicions::default(),
             searches: Searches::new(&context.env),
@@ -129,12 +129,11 @@ impl Reader {
         assert!(range.end <= extent.len as usize, "a read stays inside its extent");
         let bytes = self.bytes_to_fetch(extent, &range);
         let memory = self.read_ahead.reserve(client, bytes as u64).await?;
-        if let Some(value) = self.cache.get(extent) {
+        if let Some(bytes) = self.cache.get(extent, range.clone()) {
             self.context.counters.cache_hits.inc();
             // Copy a short range. A slice would keep the whole value in memory, uncounted, after
             // its eviction.
-            let is_short = range.len() < value.len() / 2;
-            let bytes = value.slice(range);
+            let is_short = range.len() < extent.len as usize / 2;
             let bytes = if is_short { Bytes::copy_from_slice(&bytes) } else { bytes };
             return Ok(Some(self.read_ahead.put(vec![bytes], memory)));
         }

@@ -19,12 +19,10 @@ use shardwright_core::model::rows::Extent;
 use shardwright_core::model::seal::{checksum, extend_checksum};
 use shardwright_core::model::set::Holding;
 use shardwright_core::recovery::loss;
-use shardwright_env::Lane;
 use shardwright_runtime::rpc::message::{KeptValue, KeptValues, Reply, Request};
 use shardwright_runtime::rpc::peers::Responder;
 
 use super::Reader;
-use super::stripe::{Stripe, TooFew};
 
 /// A page takes on no further pack after this long, or once it has this many values.
 const PAGE_TIME: Duration = Duration::from_secs(1);
@@ -120,11 +118,7 @@ impl Reader {
             return None;
         }
         let _memory = self.rebuilds.reserve(len.into()).await.ok()?;
-        let stripe = Stripe::across(&self.context.code, &whole, 0..len as usize).pop()?;
-        let padded = match self.read_in_steps(&whole, &stripe).await {
-            Ok(bytes) => bytes,
-            Err(TooFew) => self.decode_shares(&whole, &stripe, Lane::Background).await?,
-        };
+        let padded = self.read_unchecked(&whole).await?;
         Some(self.context.computations.run(move || describe(whole, &padded, threshold)).await)
     }
 }

@@ -12,9 +12,10 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
+use shardwright_api::Checksummed;
 use shardwright_core::model::ids::{PackId, ServerId};
 use shardwright_core::model::rows::{Extent, Pack};
-use shardwright_core::model::seal::{Sealed, seal_layers};
+use shardwright_core::model::seal::Sealed;
 use shardwright_core::policy::health::Work;
 use shardwright_env::Lane;
 use shardwright_erasure::{CodeRow, Level};
@@ -23,6 +24,7 @@ use tokio::sync::Notify;
 use super::Reader;
 use super::choices::Gathered;
 use super::stripe::Stripe;
+use crate::coding;
 
 /// Further suspicions are dropped. The next read of such a pack raises them again.
 const MAX_SUSPICIONS: usize = 4096;
@@ -96,9 +98,11 @@ impl Reader {
         let extent = pack.extent(identity.set(), id);
         let _memory = self.rebuilds.reserve(pack.len.into()).await.ok()?;
         let bytes = self.read_in_background(&extent).await?;
-        let encode = async |row, level| {
-            let (context, bytes) = (self.context.clone(), bytes.clone());
-            self.compute(pack.len, move || context.code.encode_row(&bytes, row, level)).await
+        let whole = Checksummed { bytes, checksum: pack.checksum };
+        let encode = async |server: ServerId, level| {
+            let (context, whole) = (self.context.clone(), whole.clone());
+            let wanted = (server.place(identity.shape), 0..=level);
+            self.compute(pack.len, move || coding::seal_share(&context, id, &whole, wanted)).await
         };
         let columns = 0..self.context.code.layer_len(pack.len as usize, 0);
         let by_layer = self.context.code.columns_by_layer(pack.len as usize, columns.clone());
@@ -109,18 +113,17 @@ impl Reader {
             }
             let mut asked = self.ask_for_shares([server], &extent, &columns, lane);
             let Some((row, held)) = asked.next().await else { continue };
-            let right = encode(row, (held.len() - 1) as Level).await;
-            let right = right.iter().zip(&by_layer).map(|(layer, range)| &layer[range.clone()]);
+            let right = encode(server, (held.len() - 1) as Level).await?;
+            let right =
+                right.iter().zip(&by_layer).map(|(layer, range)| &layer.bytes[range.clone()]);
             if !right.eq(held.iter().map(|layer| &layer[..])) {
                 self.blame(&extent, row);
                 has_found = true;
             }
             seen += 1;
         }
-        let own =
-            encode(id.row(identity.shape, identity.me.place(identity.shape)), pack.level).await;
         Some(Audit {
-            own_layers: seal_layers(id, identity.owner(), &own, 0..=pack.level),
+            own_layers: encode(identity.me, pack.level).await?,
             is_conclusive: has_found || seen == identity.shape.servers(),
         })
     }

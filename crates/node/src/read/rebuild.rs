@@ -8,10 +8,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
+use shardwright_api::Checksummed;
+use shardwright_core::bit_flips::Site;
 use shardwright_core::model::contents::MAX_TABLE_BYTES;
 use shardwright_core::model::ids::PackId;
 use shardwright_core::model::rows::{Extent, MAX_VOLUME_BYTES, Pack};
-use shardwright_core::model::seal::{checksum, seal_layers};
+use shardwright_core::model::seal::checksum;
 use shardwright_env::{Lane, MAX_FRAME_BYTES, Rank};
 use shardwright_erasure::Level;
 use shardwright_runtime::rpc::message::Reply;
@@ -19,6 +21,7 @@ use shardwright_runtime::rpc::peers::Responder;
 
 use super::Reader;
 use super::stripe::{Stripe, StripeRead, TooFew};
+use crate::coding;
 
 /// The memory for packs that are being decoded for other servers' repairs: two volumes.
 pub(super) const REBUILD_BYTES: u64 = 2 * MAX_VOLUME_BYTES as u64;
@@ -30,30 +33,32 @@ impl Reader {
     /// Reads and verifies a whole extent on the background lane. The extent may come from a peer,
     /// so it is validated first.
     pub(crate) async fn read_in_background(&self, extent: &Extent) -> Option<Bytes> {
-        let code = &self.context.code;
-        let len = extent.len as usize;
-        let lane = Lane::Background;
         if !extent.is_valid(self.context.identity.shape) {
             return None;
         }
-        let stripes = Stripe::across(code, extent, 0..len);
-        let ([stripe], true) = (&stripes[..], self.is_large(extent.len)) else {
-            return Some(
-                self.fetch_verified(extent, 0..len, self.background_rank()).await?.concat().into(),
-            );
-        };
-        let bytes = match self.read_in_steps(extent, stripe).await {
-            Ok(bytes) => bytes,
-            // Nearly every step would need the whole of the upper layers, so they are read just once.
-            Err(TooFew) => self.decode_shares(extent, stripe, lane).await?,
-        };
+        let bytes = self.read_unchecked(extent).await?;
         let expected = extent.checksum;
         match self
             .compute(extent.len, move || (checksum(&bytes) == expected).then_some(bytes))
             .await
         {
             Some(bytes) => Some(bytes),
-            None => self.search_shares(extent, lane).await,
+            None => self.search_shares(extent, Lane::Background).await,
+        }
+    }
+
+    /// A whole extent, of which only the blocks' checksums have been checked.
+    pub(super) async fn read_unchecked(&self, extent: &Extent) -> Option<Bytes> {
+        let all = 0..extent.len as usize;
+        let stripes = Stripe::across(&self.context.code, extent, all.clone());
+        let ([stripe], true) = (&stripes[..], self.is_large(extent.len)) else {
+            let pieces = self.fetch_stripes(extent, all, self.background_rank()).await?;
+            return Some(pieces.concat().into());
+        };
+        match self.read_in_steps(extent, stripe).await {
+            Ok(bytes) => Some(bytes),
+            // Nearly every step would need the whole of the upper layers, so they are read just once.
+            Err(TooFew) => self.decode_shares(extent, stripe, Lane::Background).await,
         }
     }
 
@@ -72,11 +77,7 @@ impl Reader {
         self.context.peers.rank(Lane::Background, 0)
     }
 
-    pub(super) async fn read_in_steps(
-        &self,
-        extent: &Extent,
-        whole: &Stripe,
-    ) -> Result<Bytes, TooFew> {
+    async fn read_in_steps(&self, extent: &Extent, whole: &Stripe) -> Result<Bytes, TooFew> {
         tracing::debug!("reading a volume in steps");
         let fragment_len = self.context.code.layer_len(extent.pack_len as usize, 0);
         let width = (self.context.settings.pack_bytes as usize).div_ceil(whole.pieces.len());
@@ -117,13 +118,15 @@ impl Reader {
                 let _memory = reader.rebuilds.reserve(pack.len.into()).await.ok()?;
                 let bytes = reader.read_in_background(&pack.extent(server.set(shape), id)).await?;
                 let code = move || {
-                    let row = id.row(shape, server.place(shape));
-                    let mut share = context.code.encode_row(&bytes, row, level);
+                    let bytes = Site::Repair.expose(bytes);
+                    let whole = Checksummed { bytes, checksum: pack.checksum };
+                    let wanted = (server.place(shape), layers);
+                    let mut share = coding::seal_share(&context, id, &whole, wanted)?;
                     // A plain fragment would keep the whole pack in memory while it waits to be sent.
-                    share[0] = Bytes::copy_from_slice(&share[0]);
-                    seal_layers(id, context.identity.owner_of(server), &share, layers)
+                    share[0].bytes = Bytes::copy_from_slice(&share[0].bytes);
+                    Some(Reply::Rebuild(share))
                 };
-                Some(Reply::Rebuild(reader.compute(pack.len, code).await))
+                reader.compute(pack.len, code).await
             };
             responder.reply_after(rebuild.map(|reply| reply.unwrap_or(Reply::Refused))).await;
         });

@@ -13,9 +13,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
+use shardwright_api::Checksummed;
+use shardwright_core::bit_flips::Site;
 use shardwright_core::model::ids::{PackId, ServerId};
 use shardwright_core::model::rows::MAX_PACK_BYTES;
-use shardwright_core::model::seal::{checksum, seal_layers};
 use shardwright_core::policy::dispersal::Dispersal;
 use shardwright_env::Lane;
 use shardwright_erasure::Level;
@@ -23,6 +24,7 @@ use shardwright_runtime::rpc::message::{FanOutPlan, Reply, Request};
 use shardwright_store::Delivery;
 
 use super::Gateway;
+use crate::coding;
 
 /// The memory for the parts that gateways have sent this server.
 pub(super) const PARTS_BYTES: u64 = 32 << 20;
@@ -45,7 +47,7 @@ impl Gateway {
     pub(super) async fn fan_out(
         &self,
         pack: PackId,
-        bytes: &Bytes,
+        &Checksummed { ref bytes, checksum }: &Checksummed,
         dispersal: &Dispersal,
     ) -> Option<FanOutPlan> {
         let context = &self.context;
@@ -54,8 +56,7 @@ impl Gateway {
             return None;
         }
         let sources = self.sources(dispersal);
-        let plan =
-            FanOutPlan { len: bytes.len() as u32, checksum: checksum(bytes), level, sources };
+        let plan = FanOutPlan { len: bytes.len() as u32, checksum, level, sources };
         // Keep the pack, so that this server need not fetch its parts back.
         self.recent.add(pack, 0, bytes.clone(), context.env.now());
         let send_part = |(source, Range { start, end })| {
@@ -108,15 +109,14 @@ impl Gateway {
         let runs =
             try_join_all(plan.runs().map(|(source, run)| self.fetch_part(pack, source, run)));
         let runs = context.env.timeout(context.settings.request_timeout(), runs).await?.ok()?;
-        let bytes = Bytes::from(runs.concat());
-        if (bytes.len(), checksum(&bytes)) != (plan.len as usize, plan.checksum) {
+        let mut whole = Checksummed { bytes: runs.concat().into(), checksum: plan.checksum };
+        if whole.bytes.len() != plan.len as usize || !whole.is_intact() {
             return None;
         }
         tracing::debug!("gathered a pack to code its own share");
-        let row = pack.row(identity.shape, identity.me.place(identity.shape));
-        let level = plan.level;
-        let share = context.code.encode_row(&bytes, row, level);
-        let layers = seal_layers(pack, identity.owner(), &share, 0..=level);
+        whole.bytes = Site::Forward.expose(whole.bytes);
+        let own = (identity.me.place(identity.shape), 0..=plan.level);
+        let layers = coding::seal_share(context, pack, &whole, own)?;
         Some(Delivery { pack, first_layer: 0, layers })
     }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardwright_api::{Position, Refusal, Result};
+use shardwright_api::{Error, Position, Refusal, Result};
 use shardwright_core::maintenance::merging;
 use shardwright_core::model::ids::PackId;
 use shardwright_env::Class;
@@ -20,6 +20,9 @@ use tokio::sync::{Notify, oneshot};
 
 use super::Gateway;
 use super::pack::{MAX_WRITES, Packed, PendingWrite};
+
+/// How often values are copied into a pack, if that keeps changing in memory.
+const PACKINGS: usize = 3;
 
 /// The result of a write, and where its value was put.
 pub(super) struct Committed {
@@ -45,18 +48,18 @@ struct Queue {
 struct QueuedWrite {
     pending: PendingWrite,
     client: oneshot::Sender<Result<Committed>>,
-    memory: Reservation,
+    _memory: Reservation,
 }
 
 impl Queue {
     fn push(&mut self, write: QueuedWrite) {
-        self.bytes += write.pending.value.len();
+        self.bytes += write.pending.value.bytes.len();
         self.writes.push_back(write);
     }
 
     fn take(&mut self, count: usize) -> Vec<QueuedWrite> {
         let taken = self.writes.drain(..count);
-        taken.inspect(|write| self.bytes -= write.pending.value.len()).collect()
+        taken.inspect(|write| self.bytes -= write.pending.value.bytes.len()).collect()
     }
 
     /// Drops the writes whose clients have gone.
@@ -64,7 +67,7 @@ impl Queue {
         self.writes.retain(|write| {
             let is_abandoned = write.client.is_closed();
             if is_abandoned {
-                self.bytes -= write.pending.value.len();
+                self.bytes -= write.pending.value.bytes.len();
             }
             !is_abandoned
         });
@@ -88,7 +91,7 @@ impl GroupCommit {
         memory: Reservation,
     ) -> Result<Committed> {
         let (client, committed) = oneshot::channel();
-        self.waiting.lock().push(QueuedWrite { pending, client, memory });
+        self.waiting.lock().push(QueuedWrite { pending, client, _memory: memory });
         self.arrived.notify_one();
         committed.await.unwrap_or_else(|_| Err(errors::stopping()))
     }
@@ -97,7 +100,7 @@ impl GroupCommit {
     fn next_size(&self, gateway: &Gateway) -> (usize, usize) {
         let mut waiting = self.waiting.lock();
         waiting.drop_abandoned();
-        let lens = waiting.writes.iter().map(|write| write.pending.value.len());
+        let lens = waiting.writes.iter().map(|write| write.pending.value.bytes.len());
         let sizes = lens.clone().take(MAX_WRITES).map(|len| len as u64);
         let count = merging::fitting(sizes, gateway.context.settings.joined_bytes());
         let sizes = waiting.writes.iter().take(count).map(|write| write.pending.record_bytes());
@@ -150,24 +153,33 @@ pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &GroupComm
     }
 }
 
-/// Commits writes as one batch, and answers each.
+/// Commits writes as one batch, and answers each. If their pack changes in memory, the values that
+/// are still intact are packed again.
 async fn flush_group(
     gateway: &Gateway,
-    writes: Vec<QueuedWrite>,
+    mut writes: Vec<QueuedWrite>,
     class: Class,
-    window: Option<Reservation>,
+    mut window: Option<Reservation>,
 ) {
-    let split = |write: QueuedWrite| {
-        let len = write.pending.value.len() as u32;
-        (write.pending, (write.client, len, write.memory))
-    };
-    let (pending, clients): (Vec<_>, Vec<_>) = writes.into_iter().map(split).unzip();
-    let batch = gateway.commit_batch(Packed::new(pending), class, window).await;
+    let mut batch = Err(Error::Corrupted);
+    for _ in 0..PACKINGS {
+        let packed = Packed::new(writes.iter().map(|write| write.pending.clone()).collect());
+        batch = gateway.commit_batch(packed, class, &mut window).await;
+        if !matches!(batch, Err(Error::Corrupted)) {
+            break;
+        }
+        for write in writes.extract_if(.., |write| !write.pending.value.is_intact()) {
+            drop(write.client.send(Err(Error::Corrupted)));
+        }
+        if writes.is_empty() {
+            return;
+        }
+    }
     let mut offset = 0;
-    for (at, (client, len, _memory)) in clients.into_iter().enumerate() {
+    for (at, write) in writes.into_iter().enumerate() {
         let committed =
             batch.clone().map(|(pack, results)| Committed { result: results[at], pack, offset });
-        drop(client.send(committed));
-        offset += len;
+        drop(write.client.send(committed));
+        offset += write.pending.value.bytes.len() as u32;
     }
 }

@@ -1,28 +1,25 @@
 //! Building a pack: the values end to end, followed by their table of contents.
 
-use bytes::Bytes;
+use shardwright_api::Checksummed;
+use shardwright_core::bit_flips::Site;
 use shardwright_core::model::contents;
 use shardwright_core::model::record::{Action, Slice, Write};
-use shardwright_core::model::seal::checksum;
+use shardwright_core::model::seal::extend_checksum;
 
 /// The most writes in one batch. It bounds the size of a record, and the time to apply it.
 pub(super) const MAX_WRITES: usize = 256;
 
 /// One write and its value, on their way into a pack.
+#[derive(Clone)]
 pub(super) struct PendingWrite {
     pub(super) action: Action,
-    pub(super) value: Bytes,
-    pub(super) checksum: u32,
+    pub(super) value: Checksummed,
 }
 
 impl PendingWrite {
-    pub(super) fn new(action: Action, value: Bytes) -> PendingWrite {
-        PendingWrite { action, checksum: checksum(&value), value }
-    }
-
     /// A write that has no value.
     pub(super) fn valueless(action: Action) -> PendingWrite {
-        PendingWrite::new(action, Bytes::new())
+        PendingWrite { action, value: Checksummed::default() }
     }
 
     /// About what it adds to a record.
@@ -33,23 +30,32 @@ impl PendingWrite {
 
 /// A pack, and the writes whose values are in it.
 pub(super) struct Packed {
-    pub(super) bytes: Bytes,
+    pub(super) pack: Checksummed,
     pub(super) writes: Vec<Write>,
 }
 
 impl Packed {
     pub(super) fn new(pending: Vec<PendingWrite>) -> Packed {
-        let mut values: Vec<Bytes> = pending.iter().map(|pending| pending.value.clone()).collect();
+        let mut values: Vec<_> = pending.iter().map(|pending| pending.value.clone()).collect();
         let mut offset = 0;
-        let write = |PendingWrite { action, value, checksum }| {
-            let slice = Slice { number: 0, offset, len: value.len() as u32, checksum, hash: None };
+        let write = |PendingWrite { action, value: Checksummed { bytes, checksum } }| {
+            let slice = Slice { number: 0, offset, len: bytes.len() as u32, checksum, hash: None };
             offset += slice.len;
             Write { action, slices: (slice.len > 0).then_some(slice).into_iter().collect() }
         };
         let writes: Vec<_> = pending.into_iter().map(write).collect();
-        values.push(contents::encode(&writes).into());
-        values.retain(|value| !value.is_empty());
-        let bytes = if let [only] = &values[..] { only.clone() } else { values.concat().into() };
-        Packed { bytes, writes }
+        values.push(Checksummed::new(contents::encode(&writes).into()));
+        values.retain(|value| !value.bytes.is_empty());
+        Packed { pack: join(values), writes }
     }
+}
+
+/// Puts values end to end. The checksum comes from theirs, so it shows any change since they arrived.
+fn join(mut values: Vec<Checksummed>) -> Checksummed {
+    if values.len() <= 1 {
+        return values.pop().unwrap_or_default();
+    }
+    let extend = |sum, it: &Checksummed| extend_checksum(sum, it.checksum, it.bytes.len() as u32);
+    let bytes = Vec::from_iter(values.iter().map(|value| &value.bytes[..])).concat();
+    Checksummed { bytes: Site::Join.expose(bytes.into()), checksum: values.iter().fold(0, extend) }
 }

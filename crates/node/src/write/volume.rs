@@ -10,8 +10,10 @@
 //! No client waits for a volume. So it gets no extra levels for stragglers, is coded on a blocking
 //! thread, and is sent a few shares at a time on the background lane. It uses neither the memory
 //! nor the admission control of clients' writes.
+//!
+//! A move frees good bytes, so it does not rest on one machine's word. Before its record is proposed,
+//! another server [checks](crate::read::Reader::check_shares) the shares as the holders have them.
 
-use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 use std::time::Duration;
@@ -19,22 +21,26 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use shardwright_api::{Error, Name, Phase, Result};
+use shardwright_api::{Checksummed, Error, Name, Phase, Result};
+use shardwright_core::bit_flips::Site;
+use shardwright_core::flaws::{self, Flaw};
 use shardwright_core::maintenance::merging;
-use shardwright_core::model::ids::{PackId, Place};
+use shardwright_core::model::ids::{PackId, Place, SetId};
 use shardwright_core::model::record::{Action, Cover, NewPack};
 use shardwright_core::model::rows::{Extent, MAX_PACK_BYTES, MAX_VOLUME_BYTES};
-use shardwright_core::model::seal::{Sealed, checksum, seal_layers};
+use shardwright_core::model::seal::{Label, Sealed};
 use shardwright_core::model::set::SetView;
 use shardwright_core::policy::dispersal::Dispersal;
-use shardwright_core::policy::health::Recipients;
+use shardwright_core::policy::health::{Recipients, Work};
 use shardwright_core::policy::room::Purpose;
 use shardwright_env::{Class, Lane};
 use shardwright_erasure::Level;
+use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Reply, Request};
 
 use super::pack::{Packed, PendingWrite};
 use super::{Gateway, Ordered};
+use crate::coding::{self, Wanted};
 
 /// The bytes of shares that are on their way at once. More would fill the links' common queue.
 const SENDING_BYTES: usize = 20 << 20;
@@ -59,6 +65,18 @@ struct Shipment {
     place: Place,
     first_layer: Level,
     layers: Vec<Sealed>,
+}
+
+impl Shipment {
+    /// For the simulator: lets a layer be wrong under a valid seal, as if its check had failed too.
+    fn exposed(mut self, Context { identity, .. }: &Context, pack: PackId) -> Shipment {
+        let owner = identity.owner_of(identity.set().server(identity.shape, self.place));
+        for (sealed, layer) in self.layers.iter_mut().zip(self.first_layer..) {
+            let bytes = Site::Mover.expose(sealed.bytes.clone());
+            *sealed = Sealed::new(Label { pack, owner, layer }, bytes);
+        }
+        self
+    }
 }
 
 impl Gateway {
@@ -96,7 +114,7 @@ impl Gateway {
         let as_move = |(name, extent, value): (Name, Extent, Bytes)| {
             assert_eq!(value.len(), extent.len as usize, "a move copies the whole of its extent");
             let action = Action::Move { name, pack: extent.pack, offset: extent.offset };
-            PendingWrite { action, value, checksum: extent.checksum }
+            PendingWrite { action, value: Checksummed { bytes: value, checksum: extent.checksum } }
         };
         let packed = env.blocking(move || Packed::new(extents.into_iter().map(as_move).collect()));
         let is_dispersing = AtomicBool::new(false);
@@ -148,7 +166,8 @@ impl Gateway {
         top_level: Option<Level>,
         is_dispersing: &AtomicBool,
     ) -> Result<()> {
-        let Packed { bytes, writes } = packed;
+        let Packed { pack: volume, writes } = packed;
+        let bytes = &volume.bytes;
         let lens = writes.iter().flat_map(|write| &write.slices).map(|slice| u64::from(slice.len));
         let is_volume = merging::is_volume(writes.len(), lens.sum(), self.full_volume_bytes());
         assert!(
@@ -159,21 +178,25 @@ impl Gateway {
             let set = self.place(Purpose::Upkeep).await;
             let Some(ticket) = self.ticket(set).await else { continue };
             let id = PackId { batch: ticket.id, number: 0 };
+            let started = self.context.env.now();
             let pack = if set == self.context.identity.set() {
                 is_dispersing.store(true, Ordering::Relaxed);
-                let pack = self.disperse_volume(id, &bytes, recipients, top_level).await?;
+                let pack = self.disperse_volume(id, &volume, recipients, top_level).await?;
                 is_dispersing.store(false, Ordering::Relaxed);
                 pack
             } else if bytes.len() > MAX_PACK_BYTES as usize {
                 return Err(abandoned("its set has begun to be drained"));
             } else {
-                let rank = self.rank_of_pack(Lane::Background, &bytes);
-                let Ok(pack) = self.cover_pack(set, id, &bytes, Purpose::Upkeep, rank).await?
+                let rank = self.rank_of_pack(Lane::Background, bytes);
+                let Ok(pack) = self.cover_pack(set, id, &volume, Purpose::Upkeep, rank).await?
                 else {
                     continue;
                 };
                 pack
             };
+            is_dispersing.store(true, Ordering::Relaxed);
+            self.have_verified(set, id, &pack, self.context.env.since(started)).await?;
+            is_dispersing.store(false, Ordering::Relaxed);
             let packs = &mut [NewPack { is_volume, ..pack }];
             if let Ordered::Applied(results) = self.order_batch(&ticket, packs, &writes).await? {
                 if results.iter().any(|moved| moved.is_err()) {
@@ -184,16 +207,51 @@ impl Gateway {
         }
     }
 
+    /// Has another server of a new pack's set check its shares. A set of one has no other. The
+    /// verifier may have to read the pack, so its time depends on how long the `sending` took.
+    async fn have_verified(
+        &self,
+        set: SetId,
+        id: PackId,
+        pack: &NewPack,
+        sending: Duration,
+    ) -> Result<()> {
+        let Context { env, peers, identity, settings, .. } = &*self.context;
+        let can_verify = |&server: &_| {
+            identity.is_foreign(server)
+                || identity.shape.servers() == 1
+                || server != identity.me && peers.can_do(server, Work::Necessary)
+        };
+        let verifiers = peers.contacts(set, peers.any(Work::Optional), None);
+        for verifier in verifiers.into_iter().filter(can_verify) {
+            let request = Request::VerifyMove { id, pack: pack.clone() };
+            let limit = settings.request_timeout() / 2;
+            let reply = peers.call_patiently(verifier, Lane::Background, request, limit);
+            match env.timeout((settings.request_timeout() + sending) * 4, reply).await {
+                Some(Reply::VerifyMove(is_right)) if is_right || Flaw::TrustMover.is_planted() => {
+                    return Ok(());
+                }
+                Some(Reply::VerifyMove(_)) => {
+                    coding::report_memory_error(&self.context, "the new pack of a move");
+                    return Err(abandoned("another server has found its shares wrong"));
+                }
+                _ => {}
+            }
+        }
+        Err(abandoned("no other server could verify it"))
+    }
+
     /// Gets a volume covered in this server's own set. In each round, every server that is present
     /// either stores the layers that it lacks, or counts as away and so raises the level.
     async fn disperse_volume(
         &self,
         pack: PackId,
-        bytes: &Bytes,
+        volume: &Checksummed,
         recipients: &Recipients,
         top_level: Option<Level>,
     ) -> Result<NewPack> {
         let context = &self.context;
+        let &Checksummed { ref bytes, checksum } = volume;
         let set_view = self.order.set_view();
         let mut dispersal = self.plan_volume(recipients);
         tracing::debug!(bytes = bytes.len(), level = dispersal.level(), "dispersing a volume");
@@ -202,7 +260,7 @@ impl Gateway {
         };
         while is_viable(&dispersal) {
             let level = dispersal.level();
-            let shipments = self.code_volume(pack, bytes, level, dispersal.sends()).await;
+            let shipments = self.code_volume(pack, volume, dispersal.sends()).await?;
             let at_once = SENDING_BYTES.div_ceil(context.code.share_len(bytes.len(), level));
             let longest = Mutex::new(None);
             let ship = |shipment| self.ship(pack, shipment, recipients, &set_view, &longest);
@@ -225,8 +283,6 @@ impl Gateway {
                     stands,
                     "a cover passes the voters' rule, in the state that it was made in"
                 );
-                let whole = bytes.clone();
-                let checksum = context.computations.run(move || checksum(&whole)).await;
                 return Ok(NewPack { len: bytes.len() as u32, checksum, cover, is_volume: false });
             }
         }
@@ -238,23 +294,19 @@ impl Gateway {
     async fn code_volume(
         &self,
         pack: PackId,
-        bytes: &Bytes,
-        level: Level,
-        sends: Vec<(Place, RangeInclusive<Level>)>,
-    ) -> Vec<Shipment> {
-        let (context, bytes) = (self.context.clone(), bytes.clone());
+        volume: &Checksummed,
+        sends: Vec<Wanted>,
+    ) -> Result<Vec<Shipment>> {
+        let (context, volume) = (self.context.clone(), volume.clone());
         let code = move || {
-            let identity = context.identity;
-            let shares = context.code.encode(&bytes, level);
-            let seal = |(place, layers): (Place, RangeInclusive<Level>)| {
-                let owner = identity.owner_of(identity.set().server(identity.shape, place));
-                let share = &shares[pack.row(identity.shape, place).0];
-                let first_layer = *layers.start();
-                Shipment { place, first_layer, layers: seal_layers(pack, owner, share, layers) }
+            let shares = coding::seal_shares(&context, pack, &volume, &sends)?;
+            let address = |((place, due), layers): (Wanted, _)| {
+                let shipment = Shipment { place, first_layer: *due.start(), layers };
+                if flaws::ARE_BUILT_IN { shipment.exposed(&context, pack) } else { shipment }
             };
-            sends.into_iter().map(seal).collect()
+            Some(sends.into_iter().zip(shares).map(address).collect())
         };
-        self.context.computations.run(code).await
+        self.context.computations.run(code).await.ok_or(Error::Corrupted)
     }
 
     /// Sends a server its layers. Returns its place, and the level that it says it has on disk.

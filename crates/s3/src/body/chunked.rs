@@ -8,6 +8,7 @@
 use bytes::{Buf, Bytes};
 use s3s::{S3Error, S3Result, s3_error};
 use sha2::{Digest, Sha256};
+use shardwright_api::Checksummed;
 
 use crate::auth::sigv4::Chain;
 
@@ -45,7 +46,7 @@ impl Decoder {
     }
 
     /// Takes the next data out of `input`. `None` means that `input` is used up.
-    pub fn decode(&mut self, input: &mut Bytes) -> S3Result<Option<Bytes>> {
+    pub fn decode(&mut self, input: &mut Bytes) -> S3Result<Option<Checksummed>> {
         while !input.is_empty() {
             if let Expecting::Data { bytes_left } = self.expecting {
                 return Ok(Some(self.take_data(input, bytes_left)));
@@ -78,12 +79,12 @@ impl Decoder {
         Ok(self.trailers)
     }
 
-    fn take_data(&mut self, input: &mut Bytes, bytes_left: u64) -> Bytes {
-        let data = input.split_to(bytes_left.min(input.len() as u64) as usize);
+    fn take_data(&mut self, input: &mut Bytes, bytes_left: u64) -> Checksummed {
+        let data = Checksummed::new(input.split_to(bytes_left.min(input.len() as u64) as usize));
         if self.chain.is_some() {
-            self.hash.update(&data);
+            self.hash.update(&data.bytes);
         }
-        self.expecting = match bytes_left - data.len() as u64 {
+        self.expecting = match bytes_left - data.bytes.len() as u64 {
             0 => Expecting::EndOfData,
             bytes_left => Expecting::Data { bytes_left },
         };

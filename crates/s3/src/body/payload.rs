@@ -12,7 +12,7 @@ use bytes::Bytes;
 use hyper::{HeaderMap, StatusCode};
 use s3s::{S3Result, s3_error};
 use sha2::{Digest, Sha256};
-use shardwright_api::{Service, Upload, WriteClass, WriteId};
+use shardwright_api::{Checksummed, Service, Upload, WriteClass, WriteId};
 use tokio::time::{Instant, sleep};
 
 use crate::auth::sigv4::Claim;
@@ -118,7 +118,7 @@ impl<'a> Payload<'a> {
                 timer.as_mut().reset(Instant::now() + STALL_NOTICE_PERIOD);
             };
             let Some(bytes) = bytes else { break };
-            upload.push(bytes).await.map_err(from_service)?;
+            upload.push_checksummed(bytes).await.map_err(from_service)?;
         }
         Ok((upload, self.verify()?))
     }
@@ -135,7 +135,7 @@ impl<'a> Payload<'a> {
         self.check_size()?;
         let mut document = Vec::new();
         let mut room_bytes = UNCOUNTED_BYTES;
-        while let Some(bytes) = self.next().await? {
+        while let Some(Checksummed { bytes, .. }) = self.next().await? {
             let needed_bytes = document.len() + bytes.len();
             if let Some(memory) = memory.filter(|_| needed_bytes > room_bytes) {
                 let doubled_bytes = needed_bytes.next_power_of_two();
@@ -149,19 +149,22 @@ impl<'a> Payload<'a> {
         Ok(document.into())
     }
 
-    async fn next(&mut self) -> S3Result<Option<Bytes>> {
-        let Some(bytes) = self.next_decoded().await? else { return Ok(None) };
+    async fn next(&mut self) -> S3Result<Option<Checksummed>> {
+        let Some(arrived) = self.next_decoded().await? else { return Ok(None) };
+        let bytes = &arrived.bytes;
         self.received_bytes += bytes.len() as u64;
         self.check_size()?;
-        self.checksums.update(&bytes);
+        self.checksums.update(bytes);
         if let Some((hash, _)) = &mut self.hash {
-            hash.update(&bytes);
+            hash.update(bytes);
         }
-        Ok(Some(bytes))
+        Ok(Some(arrived))
     }
 
-    async fn next_decoded(&mut self) -> S3Result<Option<Bytes>> {
-        let Some(decoder) = &mut self.decoder else { return self.raw_body.next().await };
+    async fn next_decoded(&mut self) -> S3Result<Option<Checksummed>> {
+        let Some(decoder) = &mut self.decoder else {
+            return Ok(self.raw_body.next().await?.map(Checksummed::new));
+        };
         loop {
             if let Some(data) = decoder.decode(&mut self.undecoded)? {
                 return Ok(Some(data));

@@ -20,7 +20,9 @@ pub fn from_service(error: Error) -> S3Error {
         Error::Overloaded | Error::FlashFull => {
             S3Error::with_message(S3ErrorCode::SlowDown, message)
         }
-        Error::Unavailable(_) => S3Error::with_message(S3ErrorCode::ServiceUnavailable, message),
+        Error::Unavailable(_) | Error::Corrupted => {
+            S3Error::with_message(S3ErrorCode::ServiceUnavailable, message)
+        }
         Error::Full | Error::IndexFull | Error::LogFull | Error::TooManyDeletes => {
             custom(StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage", message)
         }

@@ -1,6 +1,7 @@
 //! A service in memory, which tests can inspect and make fail.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -237,6 +238,13 @@ impl Service for Memory {
         })
     }
 
+    async fn checksum(&self, name: &Name, position: Position, range: Range<u64>) -> Result<u32> {
+        self.with(|state| match state.find(name)? {
+            (info, _) if info.position != position => Err(Refusal::Gone),
+            (_, value) => Ok(checksum(&value[range.start as usize..range.end as usize])),
+        })
+    }
+
     async fn buckets(&self) -> Result<Vec<Bucket>> {
         self.state.lock().lagging_configs = None;
         let bucket = |name: &String| Bucket { name: name.clone(), created_ms: NOW_MS };
@@ -372,9 +380,14 @@ struct Pending(Memory, Vec<u8>);
 
 #[async_trait]
 impl Upload for Pending {
-    async fn push(&mut self, bytes: Bytes) -> Result<()> {
-        self.1.extend_from_slice(&bytes);
+    async fn push_checksummed(&mut self, arrived: Checksummed) -> Result<()> {
+        assert!(arrived.is_intact());
+        self.1.extend_from_slice(&arrived.bytes);
         Ok(())
+    }
+
+    fn verify(&self, expected: u32) -> Result<()> {
+        if checksum(&self.1) == expected { Ok(()) } else { Err(Error::Corrupted) }
     }
 
     async fn finish(self: Box<Self>, command: Command) -> Result<Position> {

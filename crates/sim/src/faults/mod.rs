@@ -19,6 +19,8 @@ mod gray;
 mod index;
 mod lasting;
 mod lost_voters;
+#[cfg(feature = "flaws")]
+pub mod memory;
 mod miscoding;
 mod rollbacks;
 mod shares;

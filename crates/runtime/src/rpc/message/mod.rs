@@ -21,7 +21,7 @@ use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{Generation, Incarnation, PackId, Serial, ServerId};
 use shardwright_core::model::index::TableInfo;
 use shardwright_core::model::lineage::Lineage;
-use shardwright_core::model::record::{Cover, Record, Rejoin};
+use shardwright_core::model::record::{Cover, NewPack, Record, Rejoin};
 use shardwright_core::model::retained::Caps;
 use shardwright_core::model::rows::{Extent, MAX_PACK_BYTES, Pack};
 use shardwright_core::model::seal::Sealed;
@@ -35,7 +35,7 @@ use shardwright_core::recovery::snapshot::Summary;
 use shardwright_core::recovery::{Run, Stage, restart};
 use shardwright_core::voting::disk_budget::IndexRoom;
 use shardwright_env::{Frame, MAX_FRAME_BYTES};
-use shardwright_erasure::Level;
+use shardwright_erasure::{Fingerprint, Level};
 
 pub use self::kept::{KeptShare, KeptShares, KeptValue, KeptValues};
 pub use self::raft::RaftMessage;
@@ -217,7 +217,7 @@ pub enum Notice {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     /// From a guest: erasure-code this pack, and send out its shares until it is covered.
-    Disperse { pack: PackId, bytes: Bytes },
+    Disperse { pack: PackId, bytes: Bytes, checksum: u32 },
     /// Make these layers of a share durable, if the receiver is still the incarnation `to`.
     Store {
         to: Incarnation,
@@ -245,6 +245,10 @@ pub enum Request {
     Lease(Vec<(PackId, u32)>),
     /// The receiver's share of this pack differs from what was written.
     Miscoded(PackId),
+    /// Send the fingerprint of each layer of this pack, as it is on disk.
+    Fingerprints(PackId),
+    /// Are the shares of this new pack right, so that values may be moved into it?
+    VerifyMove { id: PackId, pack: NewPack },
     /// Decode this pack, and code these layers of the asker's share.
     Rebuild { id: PackId, pack: Pack, first_layer: Level, level: Level },
     /// To the leader: how far must a voter have applied the log before it serves a linearizable
@@ -381,6 +385,7 @@ impl Request {
                 | SetReport
                 | Request::Confirm(_)
                 | Request::Lease(_)
+                | Request::VerifyMove { .. }
                 | Request::LostPacks(_)
                 | Request::MajorityAge
                 | Request::Watch(_)
@@ -422,6 +427,12 @@ pub enum Reply {
     Checksums(Vec<u32>),
     Lease,
     Miscoded,
+    Fingerprints {
+        /// The checksum of layer 0.
+        checksum: u32,
+        layers: Vec<Fingerprint>,
+    },
+    VerifyMove(bool),
     Rebuild(Vec<Sealed>),
     ReadIndex(Commit),
     Tables {

@@ -1,0 +1,105 @@
+//! Checking a pack's shares where they lie, without fetching them.
+//!
+//! Each holder sends the fingerprint of every layer, and the checksum of layer 0. The fingerprints
+//! show that the shares code one pack, and the plain fragments' checksums that it is the right one.
+//! Only if a plain fragment is missing does the pack have to be read.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use shardwright_core::model::ids::{PackId, ServerId};
+use shardwright_core::model::record::NewPack;
+use shardwright_core::model::rows::Extent;
+use shardwright_core::model::seal::{checksum, extend_checksum};
+use shardwright_core::policy::health::Work;
+use shardwright_env::Lane;
+use shardwright_erasure::{CodeRow, Consistency, Fingerprint};
+use shardwright_runtime::context::Context;
+use shardwright_runtime::rpc::message::{Reply, Request};
+use shardwright_runtime::rpc::peers::Responder;
+
+use super::Reader;
+use crate::coding::padded_checksum;
+
+impl Reader {
+    /// Tells the server that has written a pack whether its shares are right. It refuses if too few
+    /// holders answer.
+    pub(crate) fn verify_move(self: &Arc<Self>, id: PackId, pack: NewPack, responder: Responder) {
+        let (reader, identity) = (self.clone(), self.context.identity);
+        let NewPack { len, checksum, cover, .. } = pack;
+        let set = identity.set();
+        let whole = Extent { set, pack: id, pack_len: len, offset: 0, len, checksum, hash: None };
+        if !whole.is_valid(identity.shape) {
+            return responder.reply(Reply::Refused);
+        }
+        self.context.env.spawn(responder.reply_after(async move {
+            let holds = |server: ServerId| !cover.absent.contains(&server.place(identity.shape));
+            match reader.check_shares(&whole, holds).await {
+                Consistency::Layers(layers) if layers > cover.level.into() => {
+                    tracing::debug!("verified the new pack of a move");
+                    reader.context.counters.verified_moves.inc();
+                    Reply::VerifyMove(true)
+                }
+                Consistency::Layers(_) => Reply::Refused,
+                Consistency::Contradictory => Reply::VerifyMove(false),
+            }
+        }));
+    }
+
+    /// Whether the shares of those servers that are asked, and answer, code this `whole` pack.
+    pub(crate) async fn check_shares(
+        &self,
+        whole: &Extent,
+        is_asked: impl Fn(ServerId) -> bool,
+    ) -> Consistency {
+        let Context { code, identity, peers, settings, .. } = &*self.context;
+        let (shape, pack) = (identity.shape, whole.pack);
+        let ask = async |row| {
+            let server = whole.set.server(shape, pack.place(shape, row));
+            if !is_asked(server) || !peers.can_do(server, Work::Necessary) {
+                return Reply::Refused;
+            }
+            let limit = settings.request_timeout();
+            peers.call_patiently(server, Lane::Background, Request::Fingerprints(pack), limit).await
+        };
+        let mut prints = vec![Vec::new(); shape.threshold()];
+        let mut plain_sums = Vec::new();
+        for (row, reply) in shape.rows().zip(join_all(shape.rows().map(ask)).await) {
+            if let Reply::Fingerprints { checksum, layers } = reply {
+                plain_sums.extend((row.0 < shape.threshold()).then_some(checksum));
+                prints.iter_mut().zip(layers).for_each(|(layer, print)| layer.push((row, print)));
+            }
+        }
+        prints.retain(|layer| !layer.is_empty());
+        let consistency = code.compare(whole.len as usize, &prints);
+        if !matches!(consistency, Consistency::Layers(1..)) {
+            return consistency;
+        } else if plain_sums.len() < shape.threshold() {
+            return self.compare_with_pack(whole, prints).await.unwrap_or(Consistency::Layers(0));
+        }
+        let fragment_len = code.layer_len(whole.len as usize, 0) as u32;
+        let sum = plain_sums.into_iter().fold(0, |sum, it| extend_checksum(sum, it, fragment_len));
+        let is_right = sum == padded_checksum(shape, whole.len, whole.checksum);
+        if is_right { consistency } else { Consistency::Contradictory }
+    }
+
+    /// Reads a pack, and compares it with its checksum and with its shares' fingerprints.
+    async fn compare_with_pack(
+        &self,
+        whole: &Extent,
+        mut prints: Vec<Vec<(CodeRow, Fingerprint)>>,
+    ) -> Option<Consistency> {
+        let _memory = self.rebuilds.reserve(whole.len.into()).await.ok()?;
+        let bytes = self.read_unchecked(whole).await?;
+        let (context, expected) = (self.context.clone(), whole.checksum);
+        let compare = move || {
+            let fragments = bytes.chunks(context.code.layer_len(bytes.len(), 0));
+            prints[0].extend(context.identity.shape.rows().zip(fragments.map(Fingerprint::of)));
+            match checksum(&bytes) == expected {
+                true => context.code.compare(bytes.len(), &prints),
+                false => Consistency::Contradictory,
+            }
+        };
+        Some(self.compute(whole.len, compare).await)
+    }
+}

@@ -1,0 +1,126 @@
+//! One bit flips in one server's memory. No value is lost or altered.
+
+use bytes::Bytes;
+use shardwright_client::Status;
+
+use crate::harness::memory::FaultyMemory;
+use crate::harness::monitoring::total;
+use crate::harness::{BUCKET, Cluster, KIB, Request, UNCACHED};
+
+/// It is odd, so the coder copies the last fragment in order to pad it.
+const VALUE_BYTES: usize = 300 * KIB + 1;
+
+async fn faulty_cluster(tuning: &[(&str, usize)]) -> (Cluster, FaultyMemory) {
+    let mut cluster = Cluster::formatted(3).await;
+    cluster.tune(&cluster.all(), tuning);
+    let memory = FaultyMemory::open(&mut cluster).await;
+    cluster.recovered().await;
+    (cluster, memory)
+}
+
+async fn read(cluster: &Cluster, through: usize, key: &str) -> Option<Bytes> {
+    let object = cluster.client_of(&[through]).get(BUCKET, key).await;
+    object.unwrap_or_else(|error| panic!("{key} is lost: {error}")).map(|it| it.bytes)
+}
+
+async fn memory_errors(cluster: &Cluster, ids: &[usize]) -> u64 {
+    total(cluster, ids, "memory_errors_total").await
+}
+
+/// The first copy is the upload's buffer, the second is the coder's, and the rest are on the way to
+/// the disks.
+#[tokio::test]
+async fn a_put_is_refused_or_stored_intact_whichever_copy_of_it_has_a_flipped_bit() {
+    let (cluster, memory) = faulty_cluster(&UNCACHED).await;
+    for len in [VALUE_BYTES, 9 * VALUE_BYTES + 2] {
+        for nth in 1.. {
+            let (key, value) = (format!("{len}-{nth}"), FaultyMemory::marked_value(len));
+            memory.flip_in_copy(nth, 0);
+            let answer = cluster.at(0).put(BUCKET, &key, value.clone()).await;
+            let has_flipped = memory.heal();
+            match read(&cluster, 1, &key).await {
+                Some(stored) => assert!(stored == value, "{key} is altered"),
+                None => assert!(answer.is_err(), "{key} is missing"),
+            }
+            if !has_flipped && answer.is_ok() {
+                assert!(nth > 2, "the value was copied only {} times", nth - 1);
+                break;
+            }
+        }
+    }
+    assert!(memory_errors(&cluster, &[0]).await >= 2);
+    assert!(cluster.log(0).contains("bytes have changed in this server's memory"));
+}
+
+#[tokio::test]
+async fn a_bit_that_flips_while_a_put_is_coded_is_not_stored() {
+    let (cluster, memory) = faulty_cluster(&UNCACHED).await;
+    let value = FaultyMemory::marked_value(VALUE_BYTES);
+    memory.flip_in_copy(2, 0);
+    cluster.client_of(&[0]).put(BUCKET, "key", value.clone()).await.unwrap();
+    assert!(memory.heal());
+    assert!(read(&cluster, 1, "key").await == Some(value));
+    assert_eq!(memory_errors(&cluster, &[0]).await, 1);
+}
+
+#[tokio::test]
+async fn a_bit_that_flips_during_a_merge_costs_no_value_and_the_merge_is_repeated() {
+    let (mut cluster, memory) = faulty_cluster(&UNCACHED).await;
+    let values = Vec::from_iter((0..12).map(|_| FaultyMemory::marked_value(VALUE_BYTES)));
+    for (key, value) in values.iter().enumerate() {
+        cluster.client().put(BUCKET, &key.to_string(), value.clone()).await.unwrap();
+    }
+    cluster.settled().await;
+    cluster.kill(&cluster.all());
+    cluster.tune(&cluster.all(), &[("merge_after_ms", 0)]);
+    // Only the joining of a volume copies a whole value at once.
+    memory.flip_in_copy(1, VALUE_BYTES);
+    memory.start(&mut cluster);
+    let has_merged = |status: &Status| {
+        memory.has_flipped() && status.sets.first().is_some_and(|set| (1..=6).contains(&set.packs))
+    };
+    cluster.until(0, "merging", has_merged).await;
+    cluster.settled().await;
+
+    for (key, value) in values.into_iter().enumerate() {
+        assert!(read(&cluster, 1, &key.to_string()).await == Some(value));
+    }
+    assert_eq!(memory_errors(&cluster, &cluster.all()).await, 1);
+    assert!(total(&cluster, &cluster.all(), "verified_moves_total").await > 0);
+}
+
+#[tokio::test]
+async fn a_copy_is_refused_or_stored_intact_whichever_copy_of_its_bytes_has_a_flipped_bit() {
+    let (cluster, memory) = faulty_cluster(&UNCACHED).await;
+    let value = FaultyMemory::marked_value(20 * KIB + 1);
+    for nth in 1.. {
+        let (source, key) = (format!("source-{nth}"), format!("copy-{nth}"));
+        cluster.client().put(BUCKET, &source, value.clone()).await.unwrap();
+        let copy = Request::new("PUT", &format!("http://{}/{BUCKET}/{key}", cluster.endpoint(0)))
+            .header(&format!("x-amz-copy-source: /{BUCKET}/{source}"));
+        memory.flip_in_copy(nth, 0);
+        let (status, body) = copy.signed(&cluster.credentials()).send().await;
+        let has_flipped = memory.heal();
+        let is_copied = body.contains("CopyObjectResult");
+        match read(&cluster, 1, &key).await {
+            Some(stored) => assert!(stored == value, "{key} is altered"),
+            None => assert!(!is_copied && status / 100 != 4, "{status} {body}"),
+        }
+        if !has_flipped && is_copied {
+            break;
+        }
+    }
+    assert!(cluster.log(0).contains("a value that was being copied"));
+}
+
+#[tokio::test]
+async fn a_bit_that_flips_in_the_cache_is_not_served() {
+    let (cluster, memory) = faulty_cluster(&[("recent_bytes", 0)]).await;
+    let value = FaultyMemory::marked_value(VALUE_BYTES);
+    cluster.client().put(BUCKET, "key", value.clone()).await.unwrap();
+    memory.flip_in_copy(1, VALUE_BYTES / 2);
+    for _ in 0..4 {
+        assert!(read(&cluster, 1, "key").await == Some(value.clone()));
+    }
+    assert!(memory.heal());
+}
