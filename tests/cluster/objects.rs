@@ -2,8 +2,10 @@
 
 use bytes::Bytes;
 use shardwright_client::{Client, Condition, ListOptions, Span};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
-use crate::harness::{BUCKET, Cluster, KIB, MIB, Request, Value, refusal};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, Request, Value, eventually, refusal};
 
 const PACK: usize = 4 * MIB;
 
@@ -127,4 +129,52 @@ async fn buckets_hold_keys_in_order_and_go_only_when_empty() {
     }
     a.delete_bucket("video").await.unwrap();
     assert!(!b.has_bucket("video").await.unwrap());
+}
+
+#[tokio::test]
+async fn a_date_never_matches_another_value_of_the_same_second() {
+    let cluster = Cluster::new(1).await;
+    let (client, key) = (cluster.client(), cluster.credentials());
+    let request = |method, name: &str| {
+        Request::new(method, &format!("http://{}/{BUCKET}/{name}", cluster.endpoint(0)))
+    };
+    let date_of = async |name: &str| {
+        let mut stream = TcpStream::connect(cluster.endpoint(0)).await.unwrap();
+        stream.write_all(request("HEAD", name).signed(&key).head(0).as_bytes()).await.unwrap();
+        let mut head = String::new();
+        stream.read_to_string(&mut head).await.unwrap();
+        head.lines().find_map(|line| line.strip_prefix("last-modified: ")).unwrap().to_owned()
+    };
+    let answers = async |name: &str| {
+        let (mut statuses, date) = (Vec::new(), date_of(name).await);
+        for header in ["if-modified-since", "if-unmodified-since"] {
+            let get = request("GET", name).header("range: bytes=1-");
+            let copy =
+                request("PUT", "copy").header(&format!("x-amz-copy-source: {BUCKET}/{name}"));
+            for (request, prefix) in [(get, ""), (copy, "x-amz-copy-source-")] {
+                let request = request.header(&format!("{prefix}{header}: {date}"));
+                statuses.push(request.signed(&key).send().await.0);
+            }
+        }
+        statuses
+    };
+    client.put(BUCKET, "once", "old").await.unwrap();
+    assert_eq!(answers("once").await, [304, 412, 206, 200]);
+
+    for is_deleted in [false, true] {
+        let mut attempts = 0;
+        let name = eventually("two writes in one second", async || {
+            attempts += 1;
+            let name = format!("{is_deleted}-{attempts}");
+            client.put(BUCKET, &name, "old").await?;
+            let first = date_of(&name).await;
+            if is_deleted {
+                client.delete(BUCKET, &name).await?;
+            }
+            client.put(BUCKET, &name, "new").await?;
+            anyhow::ensure!(date_of(&name).await == first);
+            Ok(name)
+        });
+        assert_eq!(answers(&name.await).await, [206, 200, 412, 412]);
+    }
 }

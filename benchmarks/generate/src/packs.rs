@@ -58,7 +58,13 @@ impl Packs {
             let etag = Etag::of(u128::from(turn).to_be_bytes());
             let attributes = Attributes { etag, headers: Vec::new() };
             let value = Value {
-                info: Info { position, size: PACK_BYTES.into(), modified_ms: FIRST_MS, attributes },
+                info: Info {
+                    position,
+                    size: PACK_BYTES.into(),
+                    modified_ms: FIRST_MS,
+                    shares_second: false,
+                    attributes,
+                },
                 extents: vec![self.pack(turn).extent(self.set, id(turn))],
                 layout: None,
                 gateway: self.set.server(self.code.shape(), Place(0)),

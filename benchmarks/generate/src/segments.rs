@@ -97,6 +97,7 @@ impl Segments {
             position: self.first_position + turn,
             size: extents.iter().map(|extent| u64::from(extent.len)).sum(),
             modified_ms: FIRST_MS + age_ms,
+            shares_second: false,
             attributes: Attributes { etag: Etag::of(md5.to_be_bytes()), headers: Vec::new() },
         };
         let gateway =

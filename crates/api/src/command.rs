@@ -117,7 +117,9 @@ impl ExpectedFields {
     pub fn fits(&self, info: &Info) -> bool {
         self.tags.as_ref().is_none_or(|tags| tags.contains(&info.attributes.etag))
             && self.size.is_none_or(|size| size == info.size)
-            && self.modified_s.is_none_or(|seconds| seconds == info.modified_ms / 1000)
+            && self.modified_s.is_none_or(|seconds| {
+                seconds == info.modified_ms / 1000 && (self.tags.is_some() || !info.shares_second)
+            })
     }
 }
 

@@ -29,6 +29,9 @@ pub struct Info {
     pub size: u64,
     /// When it was written, by a majority of the voters' clocks, in milliseconds since 1970.
     pub modified_ms: u64,
+    /// Whether an earlier value of its key was written in the same second. HTTP's dates have whole
+    /// seconds, so that date then does not say which of them a client has.
+    pub shares_second: bool,
     /// What its writer sent with it.
     pub attributes: Attributes,
 }

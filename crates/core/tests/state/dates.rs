@@ -1,6 +1,6 @@
 //! The dates of objects.
 
-use shardwright_api::{Command, Time};
+use shardwright_api::{Command, Name, Time};
 use shardwright_core::model::rows::{self, Value};
 
 use crate::story::{Story, delete, key, put};
@@ -76,4 +76,22 @@ fn a_slow_leader_that_has_heard_too_few_clocks_sets_no_date_back() {
     write(&mut story, Time::exactly(NOW_MS), delete("k"));
     let alone = Time { earliest_ms: 0, latest_ms: NOW_MS - HOUR_MS };
     assert_eq!(dated(&mut story, alone, "k"), NOW_MS);
+}
+
+#[test]
+fn an_object_knows_whether_its_key_had_another_value_in_its_second() {
+    let mut story = Story::new();
+    let mut at = |ms, command| {
+        write(&mut story, Time::exactly(NOW_MS / 1000 * 1000 + ms), command);
+        story.state.value(&Name::Key(key("k"))).unwrap().map(|value| value.info.shares_second).ok()
+    };
+    assert_eq!(at(0, put("k")), Some(false));
+    assert_eq!(at(999, put("k")), Some(true));
+    assert_eq!(at(1000, put("k")), Some(false));
+    assert_eq!([at(1100, delete("k")), at(1200, put("j"))], [None; 2]);
+    assert_eq!(at(1999, put("k")), Some(true));
+    assert_eq!(at(1999, delete("k")), None);
+    assert_eq!(at(2000, put("k")), Some(false));
+    assert_eq!([at(2001, delete("k")), at(4000, put("j"))], [None; 2]);
+    assert_eq!(story.rows_in(b"dg"), 0);
 }

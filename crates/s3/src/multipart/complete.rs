@@ -235,6 +235,7 @@ mod tests {
             position: Position(0),
             size,
             modified_ms: 0,
+            shares_second: false,
             attributes: Attributes::default(),
         };
         let (large, last) = (sized(5 << 30), sized(1));

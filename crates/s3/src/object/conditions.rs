@@ -121,17 +121,18 @@ impl<'a> Read<'a> {
     /// Whether the client has this version already. Fails if it demanded another.
     pub fn is_cached(&self, info: &Info) -> S3Result<bool> {
         let modified = reply::time(info.modified_ms);
+        let is_unchanged = |since| modified < since || modified == since && !info.shares_second;
         let matches = |tag: &str| tag == "*" || parse_tag(tag) == Some(info.attributes.etag);
         let acceptable = match self.if_match {
             Some(list) => tags(list).any(matches),
-            None => self.if_unmodified_since.is_none_or(|since| modified <= since),
+            None => self.if_unmodified_since.is_none_or(is_unchanged),
         };
         if !acceptable {
             return Err(from_service(Refusal::ConditionFailed.into()));
         }
         Ok(match self.if_none_match {
             Some(list) => tags(list).any(|tag| matches(tag.trim_start_matches("W/"))),
-            None => self.if_modified_since.is_some_and(|since| modified <= since),
+            None => self.if_modified_since.is_some_and(is_unchanged),
         })
     }
 

@@ -71,7 +71,9 @@ impl State {
     fn apply(&mut self, command: Command, value: Bytes) -> Result<Position, Refusal> {
         let position = Position(self.lines.len() as u64 + 1);
         let size = value.len() as u64;
-        let stored = |attributes| (Info { position, size, modified_ms: NOW_MS, attributes }, value);
+        let stored = |attributes| {
+            (Info { position, size, modified_ms: NOW_MS, shares_second: false, attributes }, value)
+        };
         let op = match command {
             Command::Once { .. } => unreachable!("no test here sends a write's id"),
             Command::CreateBucket { bucket, is_public } if self.buckets.contains_key(&bucket) => {

@@ -264,6 +264,7 @@ mod tests {
             position: Position(1),
             size: 0,
             modified_ms: 0,
+            shares_second: false,
             attributes: Attributes::default(),
         };
         let row = rows::encode(&rows::Value {

@@ -41,7 +41,7 @@ frozen! {
         size: u64,
         modified_ms: u64,
         attributes: Attributes,
-    };
+    } with { shares_second: false };
 
     struct Extent => rows::Extent {
         set: SetId,

@@ -3,7 +3,8 @@
 //! A write is dated by the leader's [`Time`], and never before a time that is known to have passed.
 //! That is enough for nearly every key. But a date can lie ahead: it was given while the time was in
 //! doubt, or by an earlier build with a fast clock. Such a date moves only its own key. An overwrite
-//! is dated after it, and a delete leaves it in a tombstone until it has passed.
+//! is dated after it, and a delete leaves it in a tombstone until its second has passed. So an object
+//! also knows whether it shares its second with an earlier value of its key.
 //!
 //! A batch of an earlier build has no `Time`. Its writes get its gateway's date, as they always did.
 
@@ -12,6 +13,7 @@ use shardwright_api::Time;
 use super::Machine;
 use crate::model::index::Result;
 use crate::model::rows;
+use crate::model::stored::Format;
 
 /// Two leaders' times, or one's at two moments, may differ by this much while all clocks are right.
 const JITTER_MS: u64 = 2000;
@@ -20,6 +22,21 @@ const JITTER_MS: u64 = 2000;
 const SET_BACK_MS: u64 = 60_000;
 /// Each batch removes up to this many tombstones, and one more for each of its writes.
 const TOMBSTONES_PER_BATCH: usize = 16;
+
+/// When a value was written.
+#[derive(Clone, Copy)]
+pub(super) struct Date {
+    pub(super) ms: u64,
+    /// See [`Info::shares_second`](shardwright_api::Info::shares_second).
+    pub(super) shares_second: bool,
+}
+
+impl Date {
+    /// The date of a value whose name has had no other lately.
+    pub(super) fn first(ms: u64) -> Date {
+        Date { ms, shares_second: false }
+    }
+}
 
 impl Machine {
     /// Takes note of the time at which a batch was ordered, and returns the date of its writes.
@@ -43,24 +60,34 @@ impl Machine {
         row: &[u8],
         now_ms: u64,
         replaced_ms: Option<u64>,
-    ) -> Result<u64> {
+    ) -> Result<Date> {
         if !self.is_batch_timed {
-            return Ok(now_ms);
+            return Ok(Date::first(now_ms));
         }
-        Ok(match replaced_ms.max(self.take_tombstone(&rows::tombstone_name(row))?) {
-            // HTTP's dates have whole seconds, and the next one may be long in coming.
-            Some(last_ms) if last_ms > now_ms.saturating_add(JITTER_MS) => {
-                last_ms.saturating_add(1000)
-            }
-            last_ms => now_ms.max(last_ms.unwrap_or(0)),
+        let last_ms = replaced_ms.max(self.take_tombstone(&rows::tombstone_name(row))?);
+        let Some(last_ms) = last_ms else { return Ok(Date::first(now_ms)) };
+        // HTTP's dates have whole seconds, and the next one may be long in coming.
+        let is_ahead = last_ms > now_ms.saturating_add(JITTER_MS);
+        let ms = if is_ahead { last_ms.saturating_add(1000) } else { now_ms.max(last_ms) };
+        Ok(Date {
+            ms,
+            shares_second: self.meta.format >= Format::V11 && ms / 1000 == last_ms / 1000,
         })
     }
 
-    /// Remembers the date of an object that is deleted, unless every later date is after it anyway.
+    /// The start of the earliest second in which a write can still be dated.
+    fn open_second_ms(&self) -> u64 {
+        let passed_ms = self.meta.additions.passed_ms;
+        if self.meta.format >= Format::V11 { passed_ms - passed_ms % 1000 } else { passed_ms }
+    }
+
+    /// Remembers the date of an object that is deleted, unless every later date is in a later second.
     pub(super) fn leave_tombstone(&mut self, row: &[u8], date_ms: u64) -> Result<()> {
         let additions = &self.meta.additions;
         let keeps_time = self.is_batch_timed || additions.passed_ms > 0;
-        if keeps_time && date_ms > additions.passed_ms {
+        let may_recur = date_ms > additions.passed_ms
+            || self.meta.format >= Format::V11 && date_ms >= self.open_second_ms();
+        if keeps_time && may_recur {
             let name = rows::tombstone_name(row);
             let date_ms = date_ms.max(self.take_tombstone(&name)?.unwrap_or(0));
             let additions = &mut self.meta.additions;
@@ -86,7 +113,7 @@ impl Machine {
     /// A scan is costly, so this waits until the first date is a second behind.
     fn remove_passed_tombstones(&mut self, most: usize) -> Result<()> {
         let additions = &self.meta.additions;
-        let (from_ms, passed_ms) = (additions.tombstones_from_ms, additions.passed_ms);
+        let (from_ms, passed_ms) = (additions.tombstones_from_ms, self.open_second_ms());
         if additions.tombstones == 0 || from_ms.saturating_add(1000) > passed_ms {
             return Ok(());
         }

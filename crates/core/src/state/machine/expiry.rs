@@ -7,6 +7,7 @@ use crate::model::index::Result;
 use crate::model::record::{Expiry, ScannedRange, Unschedule};
 use crate::model::rows::{self, Value};
 use crate::model::schedule::{ExpiryRule, ExpiryTarget, JOINED_RUNS, Run, Schedule};
+use crate::model::stored::Format;
 
 /// The most runs that one record removes from the schedule of a rule that is no longer in force.
 const UNSCHEDULED_RUNS: usize = 1024;
@@ -50,8 +51,8 @@ impl Machine {
                     if info.position == Position(number) && is_over(&key, info.modified_ms) {
                         self.free_object(&bucket, &row, &Condition::Always)?
                             .expect("there is no condition");
-                        // A rule with a date can delete an object whose own date lies ahead.
-                        if info.modified_ms > time_ms {
+                        // A rule with a date can delete an object whose own second has not passed.
+                        if self.meta.format >= Format::V11 || info.modified_ms > time_ms {
                             self.leave_tombstone(&row, info.modified_ms)?;
                         }
                         self.buffer.remove(row);

@@ -9,6 +9,7 @@ use shardwright_api::{
     Attributes, Condition, Info, Key, Layout, Op, Pending, Refusal, Step, UploadId,
 };
 
+use super::dates::Date;
 use super::writes::{Incoming, Verdict};
 use super::{Machine, trim};
 use crate::flaws;
@@ -101,15 +102,17 @@ impl Machine {
             return Ok(Verdict::Refused(Refusal::PartsChanged));
         };
         let row = rows::object(&key);
-        let modified_ms = match self.free_object(&key.bucket, &row, condition)? {
-            Ok(replaced_ms) => self.date_object(&row, incoming.time_ms, replaced_ms)?,
-            Err(refusal) => return Ok(Verdict::Refused(refusal)),
-        };
+        let Date { ms: modified_ms, shares_second } =
+            match self.free_object(&key.bucket, &row, condition)? {
+                Ok(replaced_ms) => self.date_object(&row, incoming.time_ms, replaced_ms)?,
+                Err(refusal) => return Ok(Verdict::Refused(refusal)),
+            };
         self.count_added(&key.bucket, size);
         if parts != pending.parts {
             self.queue_part_gc(layout.clone());
         }
-        let info = Info { position: self.meta.position + 1, size, modified_ms, attributes };
+        let info =
+            Info { position: self.meta.position + 1, size, modified_ms, shares_second, attributes };
         self.buffer.put(
             row,
             &Value {

@@ -7,6 +7,7 @@ use shardwright_api::{
 };
 
 use super::Machine;
+use super::dates::Date;
 use super::fallbacks::Certainty;
 use crate::flaws::Flaw;
 use crate::model::ids::{PackId, ServerId, SetId};
@@ -164,8 +165,8 @@ impl Machine {
         };
         Ok(Verdict::New(match new {
             Some((attributes, incoming)) => {
-                incoming.time_ms = self.date_object(&row, incoming.time_ms, replaced_ms)?;
-                let (size, etag) = self.store_value(row, attributes, incoming);
+                let date = self.date_object(&row, incoming.time_ms, replaced_ms)?;
+                let (size, etag) = self.store_dated(row, attributes, date, incoming);
                 self.count_added(&key.bucket, size);
                 Op::Put { key, size, etag }
             }
@@ -279,11 +280,21 @@ impl Machine {
         attributes: Attributes,
         incoming: &mut Incoming,
     ) -> (u64, Etag) {
+        self.store_dated(row, attributes, Date::first(incoming.time_ms), incoming)
+    }
+
+    fn store_dated(
+        &mut self,
+        row: Vec<u8>,
+        attributes: Attributes,
+        Date { ms: modified_ms, shares_second }: Date,
+        incoming: &mut Incoming,
+    ) -> (u64, Etag) {
         let extents = std::mem::take(&mut incoming.extents);
         let (size, etag) =
             (extents.iter().map(|extent| u64::from(extent.len)).sum(), attributes.etag);
         let position = self.meta.position + 1;
-        let info = Info { position, size, modified_ms: incoming.time_ms, attributes };
+        let info = Info { position, size, modified_ms, shares_second, attributes };
         self.buffer.put(row, &Value { info, extents, layout: None, gateway: incoming.gateway });
         (size, etag)
     }
