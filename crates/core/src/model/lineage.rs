@@ -15,9 +15,9 @@ use std::sync::Arc;
 use crc_fast::{CrcAlgorithm, checksum};
 use serde::{Deserialize, Serialize};
 
-/// How many epochs are remembered. Each election adds two, so a server that has missed over 512
-/// elections cannot be compared any more, and is assumed to have the same history.
-const EPOCHS_KEPT: usize = 1024;
+/// The replicated state keeps every epoch, two for each election. A summary has at most this many of
+/// the latest, and as many from where its receiver is thought to be.
+const SUMMARY_EPOCHS: usize = 512;
 
 /// Elections alone never get from one multiple of this to the next.
 const ERA_TERMS: u64 = 1 << 32;
@@ -32,6 +32,14 @@ pub struct Epoch {
 }
 
 impl Epoch {
+    /// Stands for the first epochs, if they were dropped before format 11. No real one has its id and term.
+    const FORGOTTEN: Epoch = Epoch { start: 0, term: 0, id: 1 };
+
+    /// Stands for a run of epochs that a summary leaves out.
+    fn left_out(start: u64) -> Epoch {
+        Epoch { start, term: 0, id: 2 }
+    }
+
     /// The hash that covers it and all epochs before it.
     pub fn id(&self) -> u64 {
         self.id
@@ -102,10 +110,17 @@ impl Lineage {
         }
         let parts = [self.current.id, self.last_index, term, nonce.unwrap_or(0)];
         let id = checksum(CrcAlgorithm::Crc64Nvme, parts.map(u64::to_le_bytes).as_flattened());
-        let earlier = Arc::make_mut(&mut self.earlier);
-        earlier.push(self.current);
-        earlier.drain(..earlier.len().saturating_sub(EPOCHS_KEPT));
+        Arc::make_mut(&mut self.earlier).push(self.current);
         self.current = Epoch { start: self.last_index, term, id };
+    }
+
+    /// Keeps only the 1,024 earlier epochs that formats 7 to 10 kept, and notes if any are missing.
+    pub(crate) fn forget_as_before_format_11(&mut self) {
+        let excess = self.earlier.len().saturating_sub(1024);
+        let is_cut = self.earlier.get(excess).is_some_and(|first| first.start > 0);
+        if is_cut && self.earlier[..excess] != [Epoch::FORGOTTEN] {
+            Arc::make_mut(&mut self.earlier).splice(..excess, [Epoch::FORGOTTEN]);
+        }
     }
 
     /// Begins an epoch at a later index, with no entries in between. Only `cluster recover` does
@@ -123,12 +138,30 @@ impl Lineage {
             return Lineage::ending(self.last_index, self.current);
         }
         let first = self.earlier.partition_point(|epoch| epoch.start <= index).saturating_sub(1);
-        Lineage { earlier: Arc::new(self.earlier[first..].to_vec()), ..*self }
+        let (end, latest) = (first + SUMMARY_EPOCHS, self.first_of_latest());
+        let earlier = match self.earlier.get(end..latest) {
+            Some([next, ..]) => {
+                let gap = [Epoch::left_out(next.start)];
+                [&self.earlier[first..end], &gap, &self.earlier[latest..]].concat()
+            }
+            _ => self.earlier[first..].to_vec(),
+        };
+        Lineage { earlier: Arc::new(earlier), ..*self }
+    }
+
+    /// Like [`Lineage::since`], but as long as a summary may be, in case the server has gone back.
+    pub fn amply_since(&self, index: u64) -> Lineage {
+        let is_old = self.earlier.get(self.first_of_latest()).is_some_and(|it| index < it.start);
+        self.since(if is_old { index } else { 0 })
+    }
+
+    fn first_of_latest(&self) -> usize {
+        self.earlier.len().saturating_sub(SUMMARY_EPOCHS)
     }
 
     /// Its epochs, oldest first.
     pub fn epochs(&self) -> impl DoubleEndedIterator<Item = &Epoch> {
-        self.earlier.iter().chain([&self.current])
+        self.earlier.iter().filter(|epoch| epoch.term > 0 || epoch.id == 0).chain([&self.current])
     }
 
     /// A summary that stands for this history, once it is known not to continue `other`. It conflicts
@@ -144,8 +177,9 @@ impl Lineage {
     pub fn compare(&self, other: &Lineage) -> Relation {
         let index = self.last_index.min(other.last_index);
         match (self.epoch_at(index), other.epoch_at(index)) {
+            (Some(Epoch::FORGOTTEN), _) | (_, Some(Epoch::FORGOTTEN)) => Relation::Consistent,
             (Some(ours), Some(theirs)) if ours != theirs => Relation::Diverged(index),
-            (_, None) if other.earlier.len() < EPOCHS_KEPT => Relation::Unknown,
+            (_, None) => Relation::Unknown,
             _ => Relation::Consistent,
         }
     }
@@ -168,13 +202,18 @@ impl Lineage {
     /// Whether this history has an entry at `index`, in the epoch with this id, if it remembers.
     pub fn has(&self, index: u64, epoch_id: u64) -> Option<bool> {
         match index <= self.last_index {
-            true => self.epoch_at(index).map(|epoch| epoch.id == epoch_id),
+            true => self
+                .epoch_at(index)
+                .filter(|&it| it != Epoch::FORGOTTEN)
+                .map(|epoch| epoch.id == epoch_id),
             false => Some(false),
         }
     }
 
     fn epoch_at(&self, index: u64) -> Option<Epoch> {
-        self.epochs().rfind(|epoch| epoch.start <= index).copied()
+        let before = &self.earlier[..self.earlier.partition_point(|epoch| epoch.start <= index)];
+        let epoch = if self.current.start <= index { self.current } else { *before.last()? };
+        (epoch != Epoch::left_out(epoch.start)).then_some(epoch)
     }
 }
 
@@ -248,16 +287,46 @@ mod tests {
         assert_eq!([since(&halted, &short), since(&long, &kept)], [None; 2]);
     }
 
+    /// A history with a leader in each of these terms.
+    fn led(from: &Lineage, terms: std::ops::Range<u64>, nonce: u64) -> Lineage {
+        let mut lineage = from.clone();
+        terms.for_each(|term| lineage.extend(term, Some(nonce)));
+        lineage
+    }
+
     #[test]
-    fn a_summary_that_is_too_short_says_nothing_unless_no_longer_one_exists() {
-        let behind = Lineage::default();
-        let mut ahead = Lineage::default();
-        (1..=3).for_each(|term| ahead.extend(term, None));
-        assert_eq!(behind.compare(&ahead.since(3)), Relation::Unknown);
-        (4..2000).for_each(|term| ahead.extend(term, None));
-        assert_eq!(ahead.earlier.len(), EPOCHS_KEPT);
-        assert_eq!(behind.compare(&ahead.since(0)), Relation::Consistent);
-        assert_eq!(ahead.compare(&behind), Relation::Consistent);
-        assert_eq!(ahead.has(0, 0), None);
+    fn a_fork_is_found_after_any_number_of_elections_by_a_summary_of_bounded_size() {
+        for fork in [2, 511, 512, 513, 2500, 4487, 4488, 4489, 4990] {
+            let common = led(&Lineage::default(), 1..fork, 1);
+            let (rival, ahead) = (led(&common, fork..fork + 1, 2), led(&common, fork..5000, 3));
+            assert_eq!(ahead.compare(&rival.since(u64::MAX)), Relation::Diverged(fork));
+            assert_eq!(ahead.has(fork, rival.current.id), Some(false));
+            assert_eq!(ahead.has(fork - 1, common.current.id), Some(true));
+            for summary in [ahead.since(fork - 1), ahead.amply_since(fork - 1)] {
+                assert!(summary.earlier.len() <= 2 * SUMMARY_EPOCHS + 1);
+                assert_eq!(rival.compare(&summary), Relation::Diverged(fork));
+                assert_eq!(common.compare(&summary), Relation::Consistent);
+            }
+        }
+    }
+
+    #[test]
+    fn a_summary_that_lacks_the_receivers_epoch_says_nothing() {
+        let behind = led(&Lineage::default(), 1..2000, 1);
+        let ahead = led(&behind, 2000..5000, 1);
+        for guess in [0, 2000, 4999] {
+            assert_eq!(behind.compare(&ahead.since(guess)), Relation::Unknown);
+        }
+    }
+
+    #[test]
+    fn epochs_that_an_earlier_format_dropped_keep_no_server_out() {
+        let (empty, mut old) = (Lineage::default(), led(&Lineage::default(), 1..2000, 1));
+        old.forget_as_before_format_11();
+        assert_eq!(old.epochs().count(), 1025);
+        let ahead = led(&old, 2000..5000, 1);
+        assert_eq!(empty.compare(&ahead.since(0)), Relation::Consistent);
+        assert_eq!(ahead.compare(&empty), Relation::Consistent);
+        assert_eq!((ahead.has(0, 0), ahead.has(1999, old.current.id)), (None, Some(true)));
     }
 }

@@ -142,13 +142,15 @@ impl History {
         self.ours.since(self.committed.get(&peer).copied().unwrap_or(0))
     }
 
-    /// The part of our history to attach to a Raft message. A request for a vote carries all of it,
+    /// The part of our history to attach to a Raft message. A request for a vote carries more,
     /// since it is rare, and an election should not wait for a second attempt.
     pub(super) fn summary_for(&self, message: &Message) -> Lineage {
-        let since = match message.msg_type {
-            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => 0,
-            _ => self.committed.get(&server_of(message.to)).copied().unwrap_or(u64::MAX),
-        };
-        self.ours.since(since)
+        let committed = self.committed.get(&server_of(message.to)).copied().unwrap_or(u64::MAX);
+        match message.msg_type {
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
+                self.ours.amply_since(committed)
+            }
+            _ => self.ours.since(committed),
+        }
     }
 }

@@ -122,7 +122,7 @@ frozen! {
         shape: Shape,
         applied: u64,
         term: u64,
-        lineage: Lineage,
+        [old] lineage: Lineage,
         membership: Arc<Membership>,
         position: Position,
         last_upload: UploadId,
@@ -213,6 +213,13 @@ frozen! {
         released: Release,
         outcomes: Vec<(u64, Outcome)>,
     };
+}
+
+impl Upgrade<Lineage> for Lineage {
+    fn upgrade(mut self) -> Lineage {
+        self.forget_as_before_format_11();
+        self
+    }
 }
 
 impl Stored for Record {

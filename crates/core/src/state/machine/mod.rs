@@ -145,6 +145,9 @@ impl Machine {
         self.meta.format = self.meta.format.max(format);
         let nonce = if let Some(Record::Lead(nonce)) = record { Some(nonce) } else { None };
         self.meta.lineage.extend(term, nonce);
+        if self.meta.format < Format::V11 {
+            self.meta.lineage.forget_as_before_format_11();
+        }
         if !matches!(&record, Some(Record::Expire(expiry)) if expiry.keys.is_empty()) {
             self.meta.changed_at = index;
         }
