@@ -4,10 +4,11 @@
 use std::fs;
 use std::path::Path;
 
-use shardwright_client::{Client, LogOp, LogQuery};
+use serde::Deserialize;
+use shardwright_client::{Client, Config, LogOp, LogQuery};
 use shardwright_store::{OsDisk, note};
 
-use crate::harness::{BUCKET, Cluster, KIB, UNCACHED, Values, files};
+use crate::harness::{BUCKET, Cluster, KIB, Request, UNCACHED, Values, files};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 const BUCKETS: [&str; 2] = ["indexed", "logged"];
@@ -27,7 +28,7 @@ async fn on_old_directories(version: u8) -> Cluster {
     cluster
 }
 
-async fn check_old_data(client: &Client) {
+async fn check_old_data(client: &Client, version: u8) {
     let get = async |bucket, key: &str| client.get(bucket, key).await.unwrap().map(|it| it.bytes);
     for bucket in BUCKETS {
         for (id, len) in [0, 3].into_iter().flat_map(|id| [0, 1, 20_000].map(|len| (id, len))) {
@@ -45,12 +46,76 @@ async fn check_old_data(client: &Client) {
         assert_eq!(client.value_at(line.position).await.unwrap(), bucket);
         assert_eq!(client.append_once(bucket, bucket).await.unwrap(), line.position);
     }
-    let credentials = client.credentials().await.unwrap();
-    assert_eq!(
-        credentials.len(),
-        1 + BUCKETS.len(),
-        "the founding key, and a token for each bucket"
-    );
+    // The founding key and a token for each bucket; later also an admin, and a reader for each.
+    assert_eq!(client.credentials().await.unwrap().len(), if version < 10 { 3 } else { 6 });
+}
+
+/// What the earlier release answered to a GET. `who` is a key's id, a token, or empty.
+#[derive(Deserialize)]
+struct Answer {
+    who: String,
+    path: String,
+    status: u16,
+    body: String,
+}
+
+async fn check_answers(cluster: &Cluster, id: usize) {
+    for line in fs::read_to_string(format!("{FIXTURES}/version-10/answers.jsonl")).unwrap().lines()
+    {
+        let Answer { who, path, status, body } = serde_json::from_str(line).unwrap();
+        let request = Request::get(&format!("http://{}{path}", cluster.endpoint(id)));
+        let (access_key, secret_key) = (who.clone(), format!("{who}-secret"));
+        let request = match &*who {
+            "" => request,
+            token if token.starts_with("swt_") => {
+                request.header(&format!("Authorization: Bearer {token}"))
+            }
+            _ => request.signed(&Config { access_key, secret_key, ..cluster.credentials() }),
+        };
+        let answer = request.send().await;
+        assert_eq!(answer.0, status, "{path} for {who:?} at server {id}: {}", answer.1);
+        if status == 200 {
+            assert_eq!(answer.1, body, "{path} at server {id}");
+        }
+    }
+}
+
+/// Voter 2 lacks the second bucket, which the others have only in their Raft logs. It is sent those
+/// old entries, or else a snapshot that has rows of both formats.
+async fn lagging_voter_catches_up(by_snapshot: bool) {
+    let mut cluster = on_old_directories(10).await;
+    if by_snapshot {
+        cluster.tune(&cluster.all(), &[("log_keep_bytes", 1), ("checkpoint_bytes", 1)]);
+        cluster.start(&cluster.all_but(&[2]));
+        cluster.serving().await;
+        // These take no position, and the voters drop their old entries as they make checkpoints.
+        for seconds in (0..20).rev() {
+            cluster.client_of(&[0, 1]).set_wait("indexed", seconds).await.unwrap();
+        }
+        cluster.start(&[2]);
+    } else {
+        cluster.start(&cluster.all());
+    }
+    assert_eq!(cluster.settled().await.nodes[2].incarnation, 1);
+    for id in cluster.all() {
+        check_answers(&cluster, id).await;
+    }
+    assert_eq!(cluster.log(2).contains("installed a snapshot"), by_snapshot);
+}
+
+#[tokio::test]
+async fn a_voter_that_was_behind_at_the_upgrade_answers_as_before_once_it_has_the_old_entries() {
+    lagging_voter_catches_up(false).await;
+}
+
+#[tokio::test]
+async fn a_voter_that_was_behind_at_the_upgrade_answers_as_before_once_it_has_a_snapshot() {
+    lagging_voter_catches_up(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_directories_of_the_last_release_without_marks_are_adopted_with_all_that_they_hold() {
+    directories_are_adopted(10).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -73,7 +138,7 @@ async fn directories_are_adopted(version: u8) {
     cluster.start(&cluster.all());
     let status = cluster.settled().await;
     assert!(status.nodes.iter().all(|node| node.incarnation == 1), "a server has rejoined");
-    check_old_data(&cluster.client()).await;
+    check_old_data(&cluster.client(), version).await;
     cluster.client().create_bucket(BUCKET).await.unwrap();
     let mut values = Values::default();
     for id in cluster.all() {
@@ -90,6 +155,6 @@ async fn directories_are_adopted(version: u8) {
     cluster.start(&cluster.all());
     cluster.settled().await;
     cluster.kill(&[1, 4]);
-    check_old_data(&cluster.client()).await;
+    check_old_data(&cluster.client(), version).await;
     values.check(&cluster.client()).await;
 }
