@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Refusal, RevokedTokens};
+use crate::{Position, Refusal, RevokedTokens};
 
 /// Every server holds the whole keyring, so it must stay small.
 pub const MAX_KEYS: usize = 2000;
@@ -38,6 +39,11 @@ pub struct Grant {
 }
 
 impl Grant {
+    /// Whether it is limited to some buckets, of which this is one.
+    pub fn names(&self, bucket: &str) -> bool {
+        self.buckets.as_ref().is_some_and(|buckets| buckets.contains(bucket))
+    }
+
     /// A right over all buckets.
     pub fn everywhere(right: Right) -> Grant {
         Grant { right, buckets: None, prefix: None }
@@ -153,6 +159,8 @@ pub struct Keyring {
     pub token_key: Option<Secret>,
     /// The tokens that are refused although they are properly signed.
     pub revoked_tokens: RevokedTokens,
+    /// For each key, the deleted buckets that it was limited to, and their lines in the log.
+    pub former: BTreeMap<String, BTreeMap<String, RangeInclusive<Position>>>,
 }
 
 impl Keyring {
@@ -206,6 +214,7 @@ impl Keyring {
             return Err(Refusal::LastAdmin);
         }
         self.credentials.remove(id);
+        self.former.remove(id);
         self.retired.extend(is_founder.then(|| id.to_owned()));
         self.revision += 1;
         Ok(())

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BucketSetting, Credential, Info, Position, Refusal, Secret, Step, TokenRecord, TokenSerial,
-    UploadId,
+    BucketSetting, Credential, Grantee, Info, Position, Refusal, Secret, Step, TokenRecord,
+    TokenSerial, UploadId,
 };
 
 /// A lease is a multipart upload to this key that is never completed. See [`Condition::Leased`].
@@ -145,6 +145,8 @@ pub enum Command {
     /// A put, a delete or a part of which a load balancer may have sent several copies. The first
     /// to be ordered is carried out, and the others get its result.
     Once { id: WriteId, command: Box<Command> },
+    /// Carries out a write to a key, unless its sender has lost the right to that bucket meanwhile.
+    Limited { by: Grantee, command: Box<Command> },
 }
 
 /// Adds the SHA-256 of an append's value to its idempotency key, since two values can be made to have
@@ -198,6 +200,25 @@ impl Sent {
 }
 
 impl Command {
+    /// This write, in the name of one who is limited to some buckets, if its sender is.
+    pub fn by(self, grantee: Option<Grantee>) -> Command {
+        match grantee {
+            Some(by) => Command::Limited { by, command: Box::new(self) },
+            None => self,
+        }
+    }
+
+    /// The bucket that it acts on.
+    pub fn bucket(&self) -> Option<&str> {
+        match self.plain() {
+            Command::CreateBucket { bucket, .. } | Command::DeleteBucket { bucket } => Some(bucket),
+            Command::Put { key, .. }
+            | Command::Delete { key, .. }
+            | Command::Multipart { key, .. } => Some(&key.bucket),
+            _ => None,
+        }
+    }
+
     /// The same command, to be carried out only once if it has an id.
     pub fn once(self, id: Option<WriteId>) -> Command {
         match id {
@@ -209,7 +230,7 @@ impl Command {
     /// The command without its id, if it has one.
     pub fn plain(&self) -> &Command {
         match self {
-            Command::Once { command, .. } => command,
+            Command::Once { command, .. } | Command::Limited { command, .. } => command.plain(),
             command => command,
         }
     }
@@ -224,7 +245,7 @@ impl Command {
                 Step::Begin { .. } | Step::Part { .. } => true,
                 Step::Complete { .. } | Step::Abort { .. } => false,
             },
-            Command::Once { command, .. } => command.adds_rows(),
+            Command::Once { command, .. } | Command::Limited { command, .. } => command.adds_rows(),
         }
     }
 }

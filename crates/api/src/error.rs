@@ -102,7 +102,7 @@ pub enum Refusal {
     TooManyBuckets,
     #[error("the bucket exists already, with another ACL: only PutBucketAcl changes that")]
     BucketHasOtherAcl,
-    #[error("the key that signed the request has been revoked")]
+    #[error("the key or token has been revoked, or the bucket that it was for has been deleted")]
     Revoked,
     #[error("the voters have no room for more keys on their disks")]
     IndexFull,

@@ -19,6 +19,7 @@ mod multipart;
 mod position;
 mod read;
 mod status;
+mod tenure;
 mod time;
 mod token;
 mod traffic;
@@ -61,6 +62,7 @@ pub use status::{
     BucketUsage, DriveState, DriveStatus, IndexSpace, Links, NodeState, NodeStatus, Phase, RoomFor,
     SetStatus, SnapshotProgress, Status,
 };
+pub use tenure::Grantee;
 pub use time::Time;
 pub use token::{
     MAX_TOKENS, RevokedTokens, TOKENS_PER_PAGE, Terms, TokenRecord, TokenSerial, token_id,
@@ -154,7 +156,7 @@ pub trait Service: Send + Sync + 'static {
     /// Begins to watch a key for puts, on behalf of a read that waits for one.
     fn watch(&self, key: &Key) -> Result<Box<dyn KeyWatch>>;
 
-    /// All buckets, by name.
+    /// All buckets, by name. From then on [`Service::keyring`] is as new.
     async fn buckets(&self) -> Result<Vec<Bucket>>;
 
     /// This server's local copy of a bucket's configuration, which may be a moment old. It is

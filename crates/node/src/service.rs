@@ -174,7 +174,9 @@ impl Service for Node {
     }
 
     async fn buckets(&self) -> Result<Vec<Bucket>> {
-        self.serve(async |server| Ok(server.order.current().await.catalog.buckets())).await
+        let catalog = self.serve(async |server| Ok(server.order.current().await.catalog)).await?;
+        self.keyring_cache.adopt(&catalog.keyring);
+        Ok(catalog.buckets())
     }
 
     fn bucket(&self, name: &str) -> Option<Arc<BucketConfig>> {

@@ -19,6 +19,7 @@ use shardwright_api::{
 use tokio::time::timeout;
 
 use crate::auth::caller::Caller;
+use crate::auth::tenure;
 use crate::checksum::{Algorithm, Checksums, Verified};
 use crate::date;
 use crate::document::{self, Document};
@@ -29,7 +30,7 @@ use crate::object::conditions::{self, Read};
 use crate::object::stored;
 use crate::query::Query;
 use crate::reply::error::from_service;
-use crate::reply::{self, Reply};
+use crate::reply::{self, Finding, Reply};
 use crate::request::COPY_SOURCE;
 
 /// A copy of this size or more is a bulk write. The threshold is lower than for a PUT, because a
@@ -71,7 +72,13 @@ impl Copy {
             false => None,
         };
         let source = Name::Key(self.source.clone());
-        let download = open(&*service, client, &source, request, limits.value_bytes).await?;
+        let download = open(&*service, client, &source, request, limits.value_bytes).await;
+        if let Some(grantee) = caller.grantee() {
+            let found =
+                download.as_ref().map_or(Finding::Other, |it| Finding::Version(it.info.position));
+            tenure::confirm(&*service, &grantee, &self.source.bucket, found).await?;
+        }
+        let download = download?;
         let (root, target) = match slot {
             Some(slot) => ("CopyPartResult", Target::Part(slot)),
             None => ("CopyObjectResult", self.object(&download.info, request)?),
@@ -209,11 +216,16 @@ async fn transfer(
     let is_object = matches!(target, Target::Object { .. });
     let checksum_type = verified.checksums.first().filter(|_| is_object).map(|sum| sum.kind());
     let position = match target {
-        Target::Part(slot) => upload.finish(slot.fill(&verified)).await.map(|_| None),
+        Target::Part(slot) => {
+            upload.finish(slot.fill(&verified).by(caller.grantee())).await.map(|_| None)
+        }
         Target::Object { key, headers, condition, .. } => {
             let is_guarded = matches!(condition, Condition::Unchanged(_));
             let attributes = stored::attributes(headers, &verified);
-            match upload.finish(Command::Put { key, attributes, condition }).await {
+            match upload
+                .finish(Command::Put { key, attributes, condition }.by(caller.grantee()))
+                .await
+            {
                 Err(Error::Refused(_)) if is_guarded => return Err(source_changed()),
                 position => position.map(Some),
             }

@@ -113,9 +113,7 @@ impl Dispatcher {
         match operation {
             Operation::Put(key) => object::put(service, key, &head.headers, payload).await,
             Operation::Read(name) => object::read(service, client, name, head, query).await,
-            Operation::Delete(key) => {
-                object::delete(service, key, &head.headers, payload.write_id).await
-            }
+            Operation::Delete(key) => object::delete(service, key, &head.headers, payload).await,
             Operation::Attributes(key) => {
                 Box::pin(attributes::get(service, key, &head.headers)).await
             }
@@ -138,7 +136,15 @@ impl Dispatcher {
                 Box::pin(multipart::read_part(service, client, key, head, query)).await
             }
             Operation::Multipart(verb, key) => {
-                Box::pin(multipart::answer(service, verb, key, request, &document)).await
+                Box::pin(multipart::answer(
+                    service,
+                    caller.grantee(),
+                    verb,
+                    key,
+                    request,
+                    &document,
+                ))
+                .await
             }
             Operation::ListUploads(bucket) => {
                 Box::pin(multipart::list_uploads(service, bucket, query)).await

@@ -13,9 +13,9 @@ use serde_json::json;
 use shardwright_api::{Author, Command, Line, LogRequest, Op, Position, Service, seal};
 use tokio::time::timeout;
 
-use crate::auth::access;
 use crate::auth::caller::{Caller, RECHECK_PERIOD};
 use crate::auth::sigv4::UrlExpiry;
+use crate::auth::tenure;
 use crate::body::payload::Payload;
 use crate::budget::documents::ENTRY_BYTES;
 use crate::budget::pool::Pool;
@@ -183,7 +183,7 @@ impl Reader {
         let growth = if is_short { 2 } else { 8 };
         self.page_lines = (growth * lines.len() as u64).clamp(SHORTEST_PAGE_LINES, PAGE_LINES);
         self.from = lines.last().map_or(self.from, |last| last.position + 1);
-        lines.retain(|line| access::shows(&self.caller, line));
+        tenure::hide_lines(&*self.service, &self.caller, &mut lines).await?;
         lines.truncate(self.lines_left.min(PAGE_LINES) as usize);
         self.lines_left -= lines.len() as u64;
         if is_short {

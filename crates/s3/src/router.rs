@@ -22,7 +22,7 @@ use tokio::time::Instant;
 use crate::arrivals::Arrival;
 use crate::auth::access::Basis;
 use crate::auth::caller::{Authenticated, Authenticator, Caller, RECHECK_PERIOD};
-use crate::auth::{access, token};
+use crate::auth::{access, tenure, token};
 use crate::body::payload::Payload;
 use crate::bucket::{config, object_acl};
 use crate::budget::Budgets;
@@ -37,7 +37,7 @@ use crate::head;
 use crate::limits::Limits;
 use crate::options::Options;
 use crate::proxies::TrustedProxies;
-use crate::reply::{self, Reply};
+use crate::reply::{self, Finding, Reply};
 use crate::request::Request;
 use crate::supported::Operation;
 use crate::suspension::{self, WaitingRead};
@@ -314,9 +314,15 @@ impl Router {
         let mut payload = Payload::new(&head.headers, raw_body, claim, self.limits.value_bytes)?;
         payload.class = caller.class();
         payload.write_id = write_id::of(request, &caller)?;
+        payload.grantee = caller.grantee();
+        let reader = payload.grantee.take_if(|_| request.reads() && basis == Basis::Credential);
         let waiter = waiting::may_wait(service, request, &operation).then(|| caller.clone());
         let visitor = (basis == Basis::OpenBucket).then(|| caller.clone());
         let outcome = self.dispatcher.perform(operation, request, caller, &mut payload).await;
+        if let Some(grantee) = reader.filter(|_| !["", head::RESERVED].contains(&request.bucket)) {
+            Box::pin(tenure::confirm(service, &grantee, request.bucket, Finding::of(&outcome)))
+                .await?;
+        }
         if let Some(caller) = waiter
             && let Some(keyring) = Box::pin(waiting::keyring_after(service, &outcome)).await?
         {

@@ -13,7 +13,7 @@ use super::keys::key_for;
 use crate::harness::{BUCKET, eventually, succeeds};
 
 /// A request that a server has authorised, and whose body it is waiting for.
-struct Held {
+pub struct Held {
     connection: BufReader<TcpStream>,
     body: Vec<u8>,
 }
@@ -21,7 +21,7 @@ struct Held {
 impl Held {
     /// Intercepts the request that `send` makes, and passes only its head to a server. The body is
     /// declared as chunked, so that even an empty one can be held back.
-    async fn new<T>(
+    pub async fn new<T>(
         endpoint: &str,
         key: &Config,
         send: impl AsyncFnOnce(SingleClient) -> T,
@@ -50,7 +50,7 @@ impl Held {
     }
 
     /// Sends the body, and returns the status of the answer.
-    async fn finish(mut self) -> u16 {
+    pub async fn finish(mut self) -> u16 {
         let mut chunks = Vec::new();
         if !self.body.is_empty() {
             let size = format!("{:x}\r\n", self.body.len());

@@ -3,6 +3,7 @@
 mod administration;
 mod https;
 mod keys;
+mod reused_names;
 mod rotation;
 mod secrets;
 mod strangers;

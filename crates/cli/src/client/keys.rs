@@ -230,7 +230,7 @@ fn line(listed: &ListedCredential) -> String {
         None => bucket.clone(),
     };
     let places = grant.buckets.as_ref().map(|all| Vec::from_iter(all.iter().map(place)).join(","));
-    let places = places.as_deref().unwrap_or("*");
+    let places = places.as_deref().map_or("*", |it| if it.is_empty() { "(deleted)" } else { it });
     let issuer = issuer.as_ref().map(|issuer| format!("issued by {issuer}")).unwrap_or_default();
     let class = class.map_or("", WriteClass::name);
     let expiry = expires_ms.map(describe_expiry).unwrap_or_default();

@@ -133,7 +133,13 @@ impl Catalog {
     /// All buckets, by name.
     pub fn buckets(&self) -> Vec<Bucket> {
         let buckets = self.buckets.iter();
-        buckets.map(|(name, it)| Bucket { name: name.clone(), created_ms: it.created_ms }).collect()
+        buckets
+            .map(|(name, &BucketEntry { created_at, created_ms })| Bucket {
+                name: name.clone(),
+                created_at,
+                created_ms,
+            })
+            .collect()
     }
 
     /// A bucket's configuration as it would be with this setting, or `None` if that changes

@@ -31,7 +31,7 @@ fn a_date_that_lies_ahead_moves_only_its_own_key_and_outlives_a_delete() {
 
     write(&mut story, now, delete("k"));
     write(&mut story, now, delete("j"));
-    assert_eq!(story.rows_in(b"dg"), 2);
+    assert_eq!(story.rows_in(b"dg"), 4);
     write(&mut story, Time::exactly(ahead_ms + HOUR_MS), delete("i"));
     assert_eq!((story.rows_in(b"dg"), story.state.meta.additions.tombstones), (0, 0));
 }

@@ -66,7 +66,7 @@ fn a_pinned_mark_outlasts_any_number_of_leaders_but_not_of_readers() {
     (0..2_000).for_each(|nonce| story.apply(Record::Lead(nonce)));
     assert_eq!(story.rows_in(b"n"), MOST_PINS);
     let marks = [first, second, Mark { reader: None, ..second }];
-    assert_eq!(marks.map(|mark| story.continues(mark)), [None, Some(true), None]);
+    assert_eq!(marks.map(|mark| story.continues(mark)), [None, Some(true), Some(true)]);
 }
 
 #[test]

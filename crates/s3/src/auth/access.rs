@@ -2,18 +2,17 @@
 //!
 //! The right that a request needs follows from its method and its target, not from its operation.
 //! So an operation that is added later is guarded from the start, and a request that matches no
-//! rule here needs an admin of the whole cluster. This module also filters two answers by the
-//! caller's rights: the list of buckets, and the lines of the log.
+//! rule here needs an admin of the whole cluster. The list of buckets and the lines of the log are
+//! filtered by [`tenure`].
 
 use hyper::Method;
 use s3s::{S3Error, S3Result, s3_error};
-use shardwright_api::{
-    Error, Grant, Keyring, Line, LogRequest, Op, Position, Refusal, Right, Service,
-};
+use shardwright_api::{Error, Grant, Keyring, LogRequest, Position, Refusal, Right, Service};
 
 use crate::aliases;
 use crate::auth::caller::{Authenticated, Caller};
 use crate::auth::sigv4::UrlExpiry;
+use crate::auth::tenure;
 
 use crate::head::RESERVED;
 use crate::query::Query;
@@ -192,24 +191,17 @@ pub fn authorise_read_again(
     is_allowed.then_some(()).ok_or_else(|| denied(caller))
 }
 
-/// Whether a caller is shown a line of the log.
-pub fn shows(caller: &Caller, line: &Line) -> bool {
-    match &line.op {
-        Op::CreateBucket { bucket } | Op::DeleteBucket { bucket } => caller.may_read(bucket),
-        Op::Put { key, .. } | Op::Delete { key } => caller.may_read(&key.bucket),
-        Op::Append { .. } => caller.may_read(RESERVED),
-        // A trim or a recovery removes history from every reader, so every reader must see it.
-        Op::Trim { .. } | Op::Recover { .. } | Op::RecoverInDoubt { .. } => true,
-    }
-}
-
 fn reads_buckets(grant: &Grant) -> bool {
     grant.right >= Right::Read && grant.prefix.is_none()
 }
 
 async fn may_read_at(service: &dyn Service, caller: &Caller, from: Position) -> S3Result<bool> {
     match service.log(LogRequest { from, limit: 1, appends_only: false }).await.as_deref() {
-        Ok([line]) if line.position == from => Ok(shows(caller, line)),
+        Ok([line]) if line.position == from => {
+            let mut lines = vec![line.clone()];
+            tenure::hide_lines(service, caller, &mut lines).await?;
+            Ok(!lines.is_empty())
+        }
         // The position has not been written yet. Allowing the read would reveal whatever is written
         // there a moment later.
         Ok(_) => Err(from_service(Refusal::NoSuchPosition.into())),

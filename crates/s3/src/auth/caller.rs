@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 use shardwright_api::{
-    Author, Credential, Grant, HeldKeyring, Keyring, Right, Secret, Service, Time, WriteClass,
+    Author, Credential, Grant, Grantee, HeldKeyring, Keyring, Right, Secret, Service, Time,
+    WriteClass,
 };
 
 use crate::auth::expiry;
@@ -47,6 +48,15 @@ impl Caller {
             }
             Caller::FoundingKey(founder) => Ok(Author::FoundingKey(founder.id.clone())),
             Caller::Key(key) => Ok(Author::Key { id: key.id.clone(), created_ms: key.created_ms }),
+        }
+    }
+
+    /// The caller, if it is limited to some buckets.
+    pub fn grantee(&self) -> Option<Grantee> {
+        self.grant()?.buckets.as_ref()?;
+        match self {
+            Caller::Token(token) => Some(Grantee::Token(token.serial)),
+            _ => self.author().ok().map(Grantee::Key),
         }
     }
 

@@ -8,4 +8,5 @@ pub mod caller;
 mod expiry;
 pub mod keys;
 pub mod sigv4;
+pub mod tenure;
 pub mod token;

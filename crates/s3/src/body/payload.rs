@@ -12,7 +12,7 @@ use bytes::Bytes;
 use hyper::{HeaderMap, StatusCode};
 use s3s::{S3Result, s3_error};
 use sha2::{Digest, Sha256};
-use shardwright_api::{Checksummed, Service, Upload, WriteClass, WriteId};
+use shardwright_api::{Checksummed, Command, Grantee, Service, Upload, WriteClass, WriteId};
 use tokio::time::{Instant, sleep};
 
 use crate::auth::sigv4::Claim;
@@ -45,6 +45,8 @@ pub struct Payload<'a> {
     pub class: Option<WriteClass>,
     /// The id that a load balancer has given to the write.
     pub write_id: Option<WriteId>,
+    /// Its sender, if that is limited to some buckets.
+    pub grantee: Option<Grantee>,
     declared_bytes: Option<u64>,
     received_bytes: u64,
     limit_bytes: u64,
@@ -79,10 +81,16 @@ impl<'a> Payload<'a> {
             checksums: Checksums::expected_by(headers)?,
             class: None,
             write_id: None,
+            grantee: None,
             declared_bytes,
             received_bytes: 0,
             limit_bytes,
         })
+    }
+
+    /// The request's write, with its id and its sender.
+    pub fn attribute(&mut self, command: Command) -> Command {
+        command.once(self.write_id).by(self.grantee.take())
     }
 
     /// Has the content hashed, whether or not it is signed. It must not have been read yet.

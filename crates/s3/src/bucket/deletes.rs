@@ -2,7 +2,7 @@
 
 use s3s::dto::{self, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, ObjectIdentifier};
 use s3s::{S3Error, S3Result, s3_error};
-use shardwright_api::{Command, Condition, Key, Position, Refusal, Service};
+use shardwright_api::{Command, Condition, Grantee, Key, Position, Refusal, Service};
 
 use crate::object::conditions;
 use crate::reply::error::from_service;
@@ -14,6 +14,7 @@ const MAX_KEY_BYTES: usize = 1024;
 /// The answer, and the position of the last delete that took effect.
 pub async fn delete_objects(
     service: &dyn Service,
+    by: Option<Grantee>,
     input: DeleteObjectsInput,
 ) -> S3Result<(DeleteObjectsOutput, Option<Position>)> {
     let DeleteObjectsInput { bucket, delete: dto::Delete { objects, quiet }, .. } = input;
@@ -27,7 +28,7 @@ pub async fn delete_objects(
             Ok(condition) => {
                 let key = Key { bucket: bucket.clone(), key: object.key.clone() };
                 asked.push((object, conditions::allows_missing_key(&condition)));
-                commands.push(Command::Delete { key, condition });
+                commands.push(Command::Delete { key, condition }.by(by.clone()));
             }
             Err(error) => errors.push(failed(object, &error)),
         }

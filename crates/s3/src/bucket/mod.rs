@@ -21,6 +21,7 @@ use shardwright_api::{Command, Error, Key, Name, Position, Refusal, Service};
 use self::listing::{check_bucket, from_token, token};
 use self::owner::owner;
 use crate::auth::caller::Caller;
+use crate::auth::tenure;
 use crate::reply;
 use crate::reply::error::from_service;
 
@@ -104,8 +105,7 @@ impl S3 for Buckets {
             limit @ 1.. => limit as usize,
             _ => return Err(s3_error!(InvalidArgument, "max-buckets must be at least 1")),
         };
-        let mut buckets = self.service.buckets().await.map_err(from_service)?;
-        buckets.retain(|bucket| caller.may_read(&bucket.name));
+        let mut buckets = tenure::readable(&*self.service, &caller).await?;
         buckets.retain(|b| b.name > after && b.name.starts_with(prefix.as_deref().unwrap_or("")));
         let next = (buckets.len() > limit).then(|| token(&buckets[limit - 1].name));
         let buckets = buckets.into_iter().take(limit).map(|bucket| Bucket {
@@ -146,10 +146,18 @@ impl S3 for Buckets {
         &self,
         request: S3Request<DeleteObjectsInput>,
     ) -> S3Result<S3Response<DeleteObjectsOutput>> {
-        Ok(match deletes::delete_objects(&*self.service, request.input).await? {
-            (output, Some(position)) => at(position, output),
-            (output, None) => S3Response::new(output),
-        })
+        Ok(
+            match deletes::delete_objects(
+                &*self.service,
+                Caller::of(&request).grantee(),
+                request.input,
+            )
+            .await?
+            {
+                (output, Some(position)) => at(position, output),
+                (output, None) => S3Response::new(output),
+            },
+        )
     }
 
     /// An empty answer means that versioning has never been on.

@@ -10,8 +10,8 @@ use s3s::dto::{CompletedMultipartUpload, CompletedPart};
 use s3s::xml::{Deserialize, Deserializer};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 use shardwright_api::{
-    Attributes, Condition, Error, Etag, Info, Key, Layout, Name, PartsRequest, Pending, Position,
-    Refusal, Service, Step, UploadId,
+    Attributes, Condition, Error, Etag, Grantee, Info, Key, Layout, Name, PartsRequest, Pending,
+    Position, Refusal, Service, Step, UploadId,
 };
 
 use super::scheme::{Scheme, TYPE};
@@ -36,6 +36,7 @@ type Wanted = BTreeMap<u16, CompletedPart>;
 
 pub async fn complete(
     service: &dyn Service,
+    by: Option<Grantee>,
     key: Key,
     upload: UploadId,
     request: &HeaderMap,
@@ -47,7 +48,7 @@ pub async fn complete(
     for _ in 0..ATTEMPTS {
         let (pending, held) = match list(service, &key, upload).await {
             Err(Error::Refused(Refusal::NoSuchUpload)) => {
-                return repeat(service, &key, upload, etag).await;
+                return repeat(service, by, &key, upload, etag).await;
             }
             listed => listed.map_err(from_service)?,
         };
@@ -61,7 +62,7 @@ pub async fn complete(
         let replaced = pending.replaced;
         let condition = condition.clone();
         let step = Step::Complete { layout, replaced, attributes, condition };
-        match perform(service, &key, step).await {
+        match perform(service, by.clone(), &key, step).await {
             Err(error) if *error.code() == S3ErrorCode::OperationAborted => {}
             position => return Ok(answer(&key, position?, etag, sum)),
         }
@@ -70,11 +71,17 @@ pub async fn complete(
 }
 
 /// Gives the answer of an earlier completion with the same parts, if there was one.
-async fn repeat(service: &dyn Service, key: &Key, upload: UploadId, etag: Etag) -> S3Result<Reply> {
+async fn repeat(
+    service: &dyn Service,
+    by: Option<Grantee>,
+    key: &Key,
+    upload: UploadId,
+    etag: Etag,
+) -> S3Result<Reply> {
     let layout = Layout::new(upload, []);
     let attributes = Attributes { etag, headers: Vec::new() };
     let step = Step::Complete { layout, replaced: 0, attributes, condition: Condition::Always };
-    let position = perform(service, key, step).await?;
+    let position = perform(service, by, key, step).await?;
     // Only the object knows its checksum, and it may have been replaced since.
     let sum = match service.head(&Name::Key(key.clone())).await {
         Ok(info) if info.position == position => stored::checksums(&info.attributes.headers)?.pop(),

@@ -14,7 +14,8 @@ use hyper::header::ETAG;
 use hyper::{HeaderMap, StatusCode};
 use s3s::S3Result;
 use shardwright_api::{
-    Command, Key, PartsRequest, Position, Service, Step, UploadId, WriteClass, upload_id_text,
+    Command, Grantee, Key, PartsRequest, Position, Service, Step, UploadId, WriteClass,
+    upload_id_text,
 };
 
 pub use self::list::uploads as list_uploads;
@@ -40,29 +41,35 @@ pub enum Verb {
 
 pub async fn answer(
     service: &dyn Service,
+    by: Option<Grantee>,
     verb: Verb,
     key: Key,
     Request { head, query, .. }: &Request<'_>,
     document: &[u8],
 ) -> S3Result<Reply> {
     match verb {
-        Verb::Begin => begin(service, key, &head.headers).await,
+        Verb::Begin => begin(service, by, key, &head.headers).await,
         Verb::Complete => {
-            complete::complete(service, key, upload_id(query)?, &head.headers, document).await
+            complete::complete(service, by, key, upload_id(query)?, &head.headers, document).await
         }
         Verb::Abort => {
-            perform(service, &key, Step::Abort { upload: upload_id(query)? }).await?;
+            perform(service, by, &key, Step::Abort { upload: upload_id(query)? }).await?;
             Ok(reply::empty(StatusCode::NO_CONTENT))
         }
         Verb::ListParts => list::parts(service, key, upload_id(query)?, query).await,
     }
 }
 
-async fn begin(service: &dyn Service, key: Key, request: &HeaderMap) -> S3Result<Reply> {
+async fn begin(
+    service: &dyn Service,
+    by: Option<Grantee>,
+    key: Key,
+    request: &HeaderMap,
+) -> S3Result<Reply> {
     let options =
         UploadOptions { scheme: Scheme::asked_by(request)?, headers: stored::encode(request)? };
     let Position(upload) =
-        perform(service, &key, Step::Begin { headers: options.encode() }).await?;
+        perform(service, by, &key, Step::Begin { headers: options.encode() }).await?;
     let mut reply = document_for(&key)
         .text("UploadId", upload_id_text(upload))
         .reply("InitiateMultipartUploadResult");
@@ -111,7 +118,7 @@ pub async fn put_part(
     // A part belongs to a large object, so it is a bulk write however small it is.
     payload.class.get_or_insert(WriteClass::Bulk);
     let (upload, verified) = payload.upload(service).await?;
-    upload.finish(slot.fill(&verified).once(payload.write_id)).await.map_err(from_service)?;
+    upload.finish(payload.attribute(slot.fill(&verified))).await.map_err(from_service)?;
 
     let mut reply = reply::empty(StatusCode::OK);
     reply.headers_mut().insert(ETAG, reply::quoted(verified.etag));

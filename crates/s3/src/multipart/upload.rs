@@ -4,7 +4,7 @@
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
-    Command, Key, Pending, Position, Refusal, Service, Step, UploadId, parse_upload_id,
+    Command, Grantee, Key, Pending, Position, Refusal, Service, Step, UploadId, parse_upload_id,
 };
 
 use super::scheme::Scheme;
@@ -36,9 +36,14 @@ impl UploadOptions {
     }
 }
 
-pub async fn perform(service: &dyn Service, key: &Key, step: Step) -> S3Result<Position> {
+pub async fn perform(
+    service: &dyn Service,
+    by: Option<Grantee>,
+    key: &Key,
+    step: Step,
+) -> S3Result<Position> {
     let command = Command::Multipart { key: key.clone(), step: Box::new(step) };
-    service.execute(command).await.map_err(from_service)
+    service.execute(command.by(by)).await.map_err(from_service)
 }
 
 pub fn document_for(key: &Key) -> Document {

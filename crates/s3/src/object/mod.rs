@@ -10,9 +10,7 @@ use hyper::header::{self, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, StatusCode};
 use s3s::{S3Result, s3_error};
-use shardwright_api::{
-    Client, Command, Download, Error, Info, Key, Name, Refusal, Service, WriteId,
-};
+use shardwright_api::{Client, Command, Download, Error, Info, Key, Name, Refusal, Service};
 
 use self::conditions::Read;
 use crate::body::payload::Payload;
@@ -32,8 +30,8 @@ pub async fn put(
     let headers = stored::encode(request)?;
     let (upload, verified) = payload.upload(service).await?;
     let attributes = stored::attributes(headers, &verified);
-    let position =
-        upload.finish(Command::Put { key, attributes, condition }.once(payload.write_id)).await;
+    let put = Command::Put { key, attributes, condition };
+    let position = upload.finish(payload.attribute(put)).await;
 
     let mut reply = reply::at(position.map_err(from_service)?, reply::empty(StatusCode::OK));
     reply.headers_mut().insert(header::ETAG, reply::quoted(verified.etag));
@@ -45,12 +43,12 @@ pub async fn delete(
     service: &dyn Service,
     key: Key,
     request: &HeaderMap,
-    id: Option<WriteId>,
+    payload: &mut Payload<'_>,
 ) -> S3Result<Reply> {
     let condition = conditions::of_delete(request)?;
     let allows_missing_key = conditions::allows_missing_key(&condition);
     let done = reply::empty(StatusCode::NO_CONTENT);
-    match service.execute(Command::Delete { key, condition }.once(id)).await {
+    match service.execute(payload.attribute(Command::Delete { key, condition })).await {
         Ok(position) => Ok(reply::at(position, done)),
         Err(Error::Refused(Refusal::NoSuchKey)) if allows_missing_key => Ok(done),
         Err(error) => Err(from_service(error)),

@@ -72,9 +72,13 @@ impl State {
         let position = Position(self.lines.len() as u64 + 1);
         let size = value.len() as u64;
         let stored = |attributes| {
-            (Info { position, size, modified_ms: NOW_MS, shares_second: false, attributes }, value)
+            (
+                Info { position, size, modified_ms: NOW_MS, shares_second: false, attributes },
+                value.clone(),
+            )
         };
         let op = match command {
+            Command::Limited { command, .. } => return self.apply(*command, value),
             Command::Once { .. } => unreachable!("no test here sends a write's id"),
             Command::CreateBucket { bucket, is_public } if self.buckets.contains_key(&bucket) => {
                 let was_public = self.configs.get(&bucket).is_some_and(|config| config.is_public);
@@ -249,7 +253,11 @@ impl Service for Memory {
 
     async fn buckets(&self) -> Result<Vec<Bucket>> {
         self.state.lock().lagging_configs = None;
-        let bucket = |name: &String| Bucket { name: name.clone(), created_ms: NOW_MS };
+        let bucket = |name: &String| Bucket {
+            name: name.clone(),
+            created_at: Position(0),
+            created_ms: NOW_MS,
+        };
         self.with(|state| Ok(state.buckets.keys().map(bucket).collect()))
     }
 

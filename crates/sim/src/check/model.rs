@@ -174,6 +174,7 @@ impl<'a> Model<'a> {
             }
             Command::Trim { before } => Verdict::Takes(Op::Trim { before }),
             Command::Multipart { .. } => unreachable!("an upload is recorded as its put"),
+            Command::Limited { .. } => unreachable!("every simulated client may write all buckets"),
             Command::Once { .. } => unreachable!("no simulated client is behind a balancer"),
         }
     }

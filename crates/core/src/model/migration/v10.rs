@@ -184,7 +184,7 @@ frozen! {
         retired: BTreeSet<String>,
         token_key: Option<Secret>,
         revoked_tokens: RevokedTokens,
-    };
+    } with { former: BTreeMap::new() };
 
     struct Recovery => catalog::Recovery {
         generation: Generation,

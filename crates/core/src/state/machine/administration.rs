@@ -34,7 +34,17 @@ impl Machine {
         let description = audit::describe_command(&command);
         let trimmed_before = self.meta.retained.trimmed_before;
         let trims_nothing = matches!(command, Command::Trim { before } if before <= trimmed_before);
-        let verdict = self.apply_command(command, incoming)?;
+        let (keyring, by) = (&self.meta.catalog.keyring, Some(author.id()));
+        let verdict = match command {
+            _ if command.bucket().is_some_and(|it| !keyring.still_grants_key(&author, it)) => {
+                Verdict::Refused(Refusal::Revoked)
+            }
+            Command::CreateBucket { bucket, is_public } => {
+                self.create_bucket(bucket, is_public, incoming.time_ms, by)
+            }
+            Command::DeleteBucket { bucket } => self.delete_bucket(bucket, by)?,
+            command => self.apply_command(command, incoming)?,
+        };
         if !trims_nothing && !matches!(verdict, Verdict::Refused(_)) {
             self.audit_events.push(Event { index: self.meta.applied, author, description });
         }
@@ -72,6 +82,11 @@ impl Machine {
             Change::Issue(key) => self.change_keys(|keyring| keyring.issue(key)),
             Change::Revoke { id, founder } => {
                 self.change_keys(|keyring| keyring.revoke(&id, &founder))
+            }
+            Change::Configure { bucket, .. }
+                if !self.meta.catalog.keyring.still_grants_key(author, &bucket) =>
+            {
+                Err(Refusal::Revoked)
             }
             Change::Configure { bucket, setting } => self.configure(bucket, setting, Some(author)),
             Change::IssueToken { token, signing_key } => {

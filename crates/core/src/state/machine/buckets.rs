@@ -26,6 +26,7 @@ impl Machine {
         bucket: String,
         is_public: bool,
         time_ms: u64,
+        by: Option<&str>,
     ) -> Verdict {
         let Catalog { buckets, configs, .. } = &*self.meta.catalog;
         if buckets.contains_key(&bucket) {
@@ -49,13 +50,16 @@ impl Machine {
             self.catalog().buckets.remove(&bucket);
             return Verdict::Refused(refusal);
         }
+        if has_identity && self.meta.catalog.keyring.has_key_for(&bucket) {
+            self.keyring().begin_bucket(&bucket, by);
+        }
         Verdict::New(Op::CreateBucket { bucket })
     }
 
-    pub(super) fn delete_bucket(&mut self, bucket: String) -> Result<Verdict> {
-        if !self.meta.catalog.buckets.contains_key(&bucket) {
+    pub(super) fn delete_bucket(&mut self, bucket: String, by: Option<&str>) -> Result<Verdict> {
+        let Some(&BucketEntry { created_at, .. }) = self.meta.catalog.buckets.get(&bucket) else {
             return Ok(Verdict::Refused(Refusal::NoSuchBucket));
-        }
+        };
         // Scanning for a first object could pass millions of tombstones, and would block all other
         // records meanwhile. So the count of objects decides whether the bucket is empty.
         self.save_usage()?;
@@ -64,6 +68,13 @@ impl Machine {
         }
         self.catalog().buckets.remove(&bucket);
         self.catalog().configs.remove(&bucket);
+        if self.meta.format >= Format::V11 {
+            self.revoke_tokens_for(&bucket)?;
+            if self.meta.catalog.keyring.has_key_for(&bucket) {
+                let lines = [created_at, self.meta.position + 1];
+                self.keyring().end_bucket(&bucket, lines, by);
+            }
+        }
         Ok(Verdict::New(Op::DeleteBucket { bucket }))
     }
 

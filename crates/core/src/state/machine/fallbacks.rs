@@ -190,7 +190,7 @@ fn target_of(command: &Command) -> Option<(Key, Option<(UploadId, u16)>)> {
             Step::Complete { .. } => Some((key.clone(), None)),
             Step::Begin { .. } | Step::Abort { .. } => None,
         },
-        Command::Once { command, .. } => target_of(command),
+        Command::Once { command, .. } | Command::Limited { command, .. } => target_of(command),
         Command::CreateBucket { .. }
         | Command::DeleteBucket { .. }
         | Command::Delete { .. }

@@ -60,6 +60,32 @@ impl Machine {
         Ok(Ok(()))
     }
 
+    /// Revokes all the tokens for a bucket, in one pass over the rows. Each run of them becomes one
+    /// revoked range, which reaches to the tokens that stay.
+    pub(super) fn revoke_tokens_for(&mut self, bucket: &str) -> Result<()> {
+        let (mut from, mut last_revoked) = (1, None);
+        for row in self.view().scan(&rows::token(0), &rows::token(TokenSerial::MAX)) {
+            let (key, row) = row?;
+            let serial = rows::token_in(&key)?;
+            if rows::decode::<TokenRecord>(&row)?.terms.grant.names(bucket) {
+                self.remove_token(serial)?;
+                last_revoked = Some(serial);
+            } else {
+                if last_revoked.take().is_some() && from < serial {
+                    self.keyring().revoked_tokens.insert(from..serial);
+                }
+                from = serial + 1;
+            }
+        }
+        // It may have been the cluster's last token.
+        if let Some(last) = last_revoked
+            && self.revoke_token(last)?.is_ok()
+        {
+            self.keyring().revoked_tokens.insert(from..last + 1);
+        }
+        Ok(())
+    }
+
     /// Revokes every serial number that the history lost in a recovery may have given out. Those
     /// tokens are properly signed, but would be in no listing.
     pub(super) fn revoke_lost_tokens(&mut self, generations: u32) {
@@ -125,7 +151,7 @@ impl Machine {
     }
 
     /// The keyring, for changing. Its revision is raised.
-    fn keyring(&mut self) -> &mut Keyring {
+    pub(super) fn keyring(&mut self) -> &mut Keyring {
         let keyring = Arc::make_mut(&mut self.catalog().keyring);
         keyring.revision += 1;
         keyring

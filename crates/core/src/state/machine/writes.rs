@@ -127,9 +127,9 @@ impl Machine {
     ) -> Result<Verdict> {
         match command {
             Command::CreateBucket { bucket, is_public } => {
-                Ok(self.create_bucket(bucket, is_public, incoming.time_ms))
+                Ok(self.create_bucket(bucket, is_public, incoming.time_ms, None))
             }
-            Command::DeleteBucket { bucket } => self.delete_bucket(bucket),
+            Command::DeleteBucket { bucket } => self.delete_bucket(bucket, None),
             Command::Put { key, attributes, condition } => {
                 self.replace(key, &condition, Some((attributes, incoming)))
             }
@@ -144,6 +144,13 @@ impl Machine {
                 Ok(Verdict::New(Op::Trim { before }))
             }
             Command::Multipart { key, step } => self.step(key, *step, incoming),
+            Command::Limited { by, command } => {
+                let keyring = &self.meta.catalog.keyring;
+                match command.bucket().is_some_and(|bucket| keyring.still_grants(&by, bucket)) {
+                    true => self.apply_command(*command, incoming),
+                    false => Ok(Verdict::Refused(Refusal::Revoked)),
+                }
+            }
             Command::Once { id, command } => self.apply_once(id, *command, incoming),
         }
     }

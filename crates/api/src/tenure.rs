@@ -1,0 +1,77 @@
+//! A right to a named bucket ends with that bucket, and never passes to a later one of its name.
+//!
+//! Deleting a bucket revokes its tokens, and takes its name out of each key's grant. A credential that
+//! names a bucket which does not exist is for the next one. So is the key that deleted it, but only if
+//! that key creates the next one itself.
+//!
+//! A server authorises by a copy of the keyring, which may be old. So a write names its [`Grantee`], who
+//! is checked again at its position, and a read is checked again by a keyring as new as its answer.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Author, Credential, Keyring, Position, TokenSerial};
+
+/// A key or a token that is limited to some buckets.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "said above")]
+pub enum Grantee {
+    Key(Author),
+    Token(TokenSerial),
+}
+
+impl Keyring {
+    /// Whether one who once had a right to a bucket of this name still has.
+    pub fn still_grants(&self, grantee: &Grantee, bucket: &str) -> bool {
+        match grantee {
+            Grantee::Token(serial) => !self.revoked_tokens.contains(*serial),
+            Grantee::Key(author) => self.still_grants_key(author, bucket),
+        }
+    }
+
+    /// The same, of a key.
+    pub fn still_grants_key(&self, author: &Author, bucket: &str) -> bool {
+        let named = self.credentials.get(author.id()).and_then(|key| key.grant.buckets.as_ref());
+        self.check(author).is_ok() && named.is_none_or(|named| named.contains(bucket))
+    }
+
+    /// Whether a key was limited to the bucket that had this name at a position, and is now deleted.
+    pub fn once_granted(&self, id: &str, bucket: &str, position: Position) -> bool {
+        let lines = self.former.get(id).and_then(|former| former.get(bucket));
+        lines.is_some_and(|lines| lines.contains(&position))
+    }
+
+    /// Whether any key is limited to a bucket of this name.
+    pub fn has_key_for(&self, bucket: &str) -> bool {
+        self.credentials.values().any(|key| key.grant.names(bucket))
+    }
+
+    /// Notes that the key `by` has deleted a bucket, whose lines in the log are from `first` to `last`.
+    pub fn end_bucket(&mut self, bucket: &str, [first, last]: [Position; 2], by: Option<&str>) {
+        for (id, key) in self.credentials.iter_mut().filter(|(_, key)| key.grant.names(bucket)) {
+            let former = self.former.entry(id.clone()).or_default();
+            // A key that is noted already has made every bucket of this name since.
+            let first = former.get(bucket).map_or(first, |earlier| *earlier.start());
+            former.insert(bucket.into(), first..=last);
+            if by != Some(id) {
+                withdraw(key, bucket);
+            }
+        }
+    }
+
+    /// Notes that the key `by` has created a bucket.
+    pub fn begin_bucket(&mut self, bucket: &str, by: Option<&str>) {
+        for (id, key) in &mut self.credentials {
+            if by != Some(id) && self.former.get(id).is_some_and(|it| it.contains_key(bucket)) {
+                withdraw(key, bucket);
+            }
+        }
+    }
+}
+
+fn withdraw(key: &mut Arc<Credential>, bucket: &str) {
+    if let Some(buckets) = &mut Arc::make_mut(key).grant.buckets {
+        buckets.remove(bucket);
+    }
+}
