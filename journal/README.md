@@ -51,6 +51,7 @@ In this order, they explain why the system is as it is.
 **Disk space and repair**
 
 - [The share store](share-store.md), [reusing its dead files](spare-segments.md), and [not waiting for blocks to be freed](freeing-blocks.md)
+- [Verifying bytes before they are committed](verified-bytes.md)
 - [Compaction](compaction.md), and [the tables of contents that it reads](tables-of-contents.md)
 - [Full and unequal disks](unequal-disks.md), and [voters that fill](full-voters.md)
 - [Repairing a wiped server](healing.md)
@@ -193,6 +194,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [The original of a `shares/` that was moved under a running server passed for the copy](bug-shares-moved-while-running.md)
 - [A label that was left beneath a mount point vouched for a late disk](bug-stale-label.md)
 - [One miscoded share gave wrong bytes, and a copy made them permanent](bug-miscoded-share.md)
+- [One flipped bit in memory destroyed or altered a value](bug-bit-flip-in-memory.md)
 - [The search around miscoded shares could accept wrong bytes](bug-search-matches-by-chance.md)
 
 **Backups and disaster recovery**
@@ -251,7 +253,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A recovery destroyed an intact value, by applying a write that never committed](bug-recovery-applies-dead-entry.md)
 - [A recovery can give a position to a second write](bug-recovery-reuses-positions.md) (open)
 - [A recovery lost values that were moved while its source was away](bug-recovery-loses-moved-values.md)
-- [A recovery cannot put together a moved value whose extents have equal checksums](bug-recovery-confuses-equal-checksums.md) (open)
+- [A recovery cannot put together a moved value whose extents have equal checksums](bug-recovery-confuses-equal-checksums.md)
 - [After a recovery, a repeated append was acknowledged although its bytes were gone](bug-recovery-acknowledges-dead-append.md)
 - [After a recovery, a balancer's copy of an undone write was acknowledged](bug-recovery-acknowledges-balancers-copy.md)
 - [A recovery passed over a voter whose disk gave a read error](bug-recovery-passes-over-unreadable-voter.md)
@@ -403,7 +405,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [Many deletes at once left voters with a tiny reserve full for good](bug-deletes-outgrow-tiny-reserve.md)
 - [A follower with room fell behind while the others had little](bug-follower-refuses-for-kept-tail.md)
 - [With the least memory for writes, every large upload was refused](bug-least-write-memory.md)
-- [Many miscoded shares of one pack can keep it from being read](bug-many-miscoded-shares-of-one-pack.md) (open)
+- [Many miscoded shares of one pack can keep it from being read](bug-many-miscoded-shares-of-one-pack.md)
 - [With 4 of 25 down, overhead took the disk over 2.5 times](bug-overhead-with-four-down.md)
 - [With 4 of 25 down, a few overwrites took the disk over 2.5 times](bug-dead-bytes-with-four-down.md)
 - [With 4 of 25 down and long keys or headers, disk settles over 2.5 times](bug-long-keys-with-four-down.md) (open)

@@ -26,7 +26,7 @@ once for every 262,144 lost extents, once more if some stay lost, and again unde
 While a value is missing and a set is down, the search is repeated, and `give-up` and the undoing of writes wait.
 
 **What it does not find.** A value that was moved into a pack of the first set which went with the voters' disks. And a value of several extents
-[that have the same length and CRC](bug-recovery-confuses-equal-checksums.md), which is still open.
+[that have the same length and CRC](bug-recovery-confuses-equal-checksums.md), which hashes have since mended.
 
 **Tests.** `a_recovery_keeps_the_values_that_were_only_moved_while_its_source_was_away`, `a_recovery_keeps_the_values_that_were_compacted_while_its_source_was_away` and
 `a_recovery_finds_drained_values_of_every_kind_and_takes_no_other_bytes_for_them`.

@@ -26,6 +26,6 @@ So the chance of wrong bytes, for one extent with many miscoded shares and one g
 To check the count of rivals, we examined every choice in eight cases that had no right one. Between 15,828 and 26,612 would have been believed, and at most two would have ended the search.
 
 **Cost.** A search that the vote does not end takes one thread for about a second. Each server makes one at a time, in 64 MiB of memory that other decodes no longer share, and remembers the last 4,096.
-The old search would have found any right choice in the end. This one [refuses some](bug-many-miscoded-shares-of-one-pack.md). No format or message has changed.
+The old search would have found any right choice in the end. This one refused some, until [a hash replaced its counting of rivals](bug-many-miscoded-shares-of-one-pack.md). No format or message has changed.
 
 **Tests.** `a_choice_of_shares_that_matches_the_checksum_by_chance_is_not_served_or_written`, `no_wrong_match_is_believed_while_any_choice_is_right` and `one_match_among_millions_of_choices_is_not_believed`.

@@ -16,3 +16,5 @@ The mark is in memory, since the next read sets it again. `lost` lists all the v
 **Cost.** A byte in each ping, and a few more for each such pack.
 
 **Tests.** `a_value_that_miscoded_shares_keep_from_being_read_is_reported_and_listed` and `the_report_of_a_miscoded_value_ends_once_it_can_be_read`.
+
+**Since then** the list has moved from the pings [into the replicated state](verified-bytes.md#reporting-damage), and names extents instead of packs.

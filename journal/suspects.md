@@ -75,7 +75,7 @@ Things that were once seen, or found by reading, and what became of each.
 | `a_full_cluster_recovers_though_its_sparse_packs_are_volumes` fails now and then. | It has not failed again, in 142 runs on starved cores and 19 more since. A [bug that would explain it](bugs.md) was fixed before those. |
 | Merging or compaction stands still on nearly full disks whose syncs are slow: two tests once ran out of time so. | They were slow, not stuck. With little room a volume is 0.4 MB, so `merging_does_not_fill_disks_that_were_a_third_empty` needs over 200, and with syncs of up to a second they were still being written steadily when its time ran out. In the other, room was being freed every few seconds, and 98% of the goal was reached. |
 | Uploads starve each other in little memory, which the simulator's check of progress hid. | The check has overlapping clients again. The starvation did not show in 600 seeds of its old form, nor in `uploads_that_begin_together_in_little_memory_do_not_starve_each_other`. Two other bugs did, and are fixed: in [fan-out](bug-fan-out-over-broken-link.md), and with [the least memory](bug-least-write-memory.md). |
-| Six miscoded shares and six servers down make a pack unreadable. | [A bug](bug-many-miscoded-shares-of-one-pack.md), fixed. A narrower case is open. |
+| Six miscoded shares and six servers down make a pack unreadable. | [A bug](bug-many-miscoded-shares-of-one-pack.md), fixed. |
 | One server that pings, but does nothing else, stops a drain or the recovery of a lost disk. | It did not show, in 45 simulated runs of two sets of five with 40 small values, one seed each. The leader, a follower or a subscriber had a hung disk, or its lanes for upkeep, reads or writes stalled, singly and together. A drain ended within 9 s, and a wiped voter or subscriber was `up` within 31 s. |
 | The limit on records refuses deletes for good, or stops expiry. | It did not show, on real servers whose voters had full disks of 16 MiB. Twelve clients deleted 4,652 keys of 1,000 bytes, halving each request that got 507, and about 125 at once were taken. A lifecycle rule removed as many in a second. Writes resumed after both. |
 | A subscriber's feed waits behind repair. | [A bug](bug-subscriber-behind-upkeep.md), fixed. It showed behind merging. |
@@ -106,7 +106,7 @@ Things that were once seen, or found by reading, and what became of each.
 | Retiring all drives fills the flash. | [A bug](bug-retiring-fills-flash.md), fixed. The free bytes in `disk_full` are those of all the server's disks together. |
 | A bad sector in the index, or in 16 files of shares, stops a server for good. | Bugs in [the index and the log](bug-unreadable-index-stops-server.md) and in [the shares](bug-bad-sectors-stop-server.md), fixed. |
 | Merging, draining, repair or a cache stores a miscoded share's bytes under a new checksum. | Each gets its bytes through the check against the extent's or the pack's checksum, and a moved extent keeps its own. Only a table of contents is read unchecked, as a hint. In 416 simulated runs on 3 to 25 servers, up to four servers had every share garbled, in any layers, while up to F in all had failed. Values were merged, drained and repaired meanwhile, and every read was right. |
-| The scrub does not find a miscoded share. | True, and left so. No wrong byte reaches a client, and the holder counts as faulty whether or not that is noticed, as with rot. The promise to find damage is about stored bytes that change or cannot be read, and these never have: a server computed them wrongly. Unlike rot, though, such a share can stay for as long as nothing uses it. Finding it would take sending every share over the network in each round of the scrub. |
+| The scrub does not find a miscoded share. | True, and left so. No wrong byte reaches a client, and the holder counts as faulty whether or not that is noticed, as with rot. The promise to find damage is about stored bytes that change or cannot be read, and these never have: a server computed them wrongly. Unlike rot, though, such a share can stay for as long as nothing uses it. We thought that finding it would take sending every share over the network. That was wrong: [fingerprints do](verified-bytes.md), and the scrub now finds it. |
 | The notes on drives and in `shares/` doubt a sound cluster, or keep it from freeing space. | Not after 30 kills at random moments of starts, on drives with no free byte, after `chown`, `chmod` and `cp -al` under load, after drives were swapped, moved, replaced and added again, or after upgrades with a disk late. A drive whose `number` has a bad sector takes no shares until `drive add`, and `status` says so; that is by reading. |
 | Copies that are mounted over all running servers, and then unmounted, lose writes. | They hide what was written to them, which is more than F old disks. Only copies from the same run of the servers took any. One old copy did [harm the real directory](bug-empty-manifest-overwritten.md), which is fixed. |
 | Two clones of a set of three both yield to their originals. | Nobody can dial either, and the set acknowledged no write while they ran. |

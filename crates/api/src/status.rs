@@ -111,6 +111,9 @@ pub struct SetStatus {
     /// many of their shares are miscoded.
     #[serde(default)]
     pub unreachable_packs: u64,
+    /// At least this many of its values cannot be read, because many of their shares are miscoded.
+    #[serde(default)]
+    pub damaged_values: u64,
     /// The recent client traffic of its servers, whichever set holds the values.
     pub traffic: Traffic,
     /// Why its values cannot be read, if they cannot.

@@ -1,12 +1,11 @@
 //! The state that every part of a server shares, and the means by which any part stops the whole.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shardwright_api::fair::Sharing;
 use shardwright_api::{Location, Meter, NodeStatus};
-use shardwright_core::model::ids::{PackId, ServerId};
+use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::lineage::Lineage;
 use shardwright_env::{CpuPressure, Disk, Env, Network};
 use shardwright_erasure::Code;
@@ -71,8 +70,6 @@ pub struct Context {
     pub followed: Mutex<Lineage>,
     /// The tasks that are waiting for free disk space.
     pub room_waits: RoomWaits,
-    /// The packs with so many miscoded shares that a read found no right ones among enough.
-    pub undecodable: Mutex<BTreeSet<PackId>>,
     /// Set once this server has halted for a diverged history, and has tried to save the evidence.
     pub(crate) has_recorded_divergence: Watch<bool>,
     stop: Watch<Option<Stop>>,
@@ -108,7 +105,6 @@ impl Context {
             startup_status: StartupStatus::new(),
             followed: Mutex::default(),
             room_waits: RoomWaits::default(),
-            undecodable: Mutex::default(),
             has_recorded_divergence: Watch::new(false),
             stop: Watch::new(None),
         }

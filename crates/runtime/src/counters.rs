@@ -41,6 +41,7 @@ pub struct Counters {
     pub miscoded_reads: IntCounter,
     pub memory_errors: IntCounter,
     pub verified_moves: IntCounter,
+    pub cross_checked_packs: IntCounter,
     pub peer_reads: ByCause,
     pub share_read_bytes: ByCause,
     pub elections: IntCounter,
@@ -169,6 +170,10 @@ impl Counters {
             verified_moves: all.counter(
                 "verified_moves_total",
                 "New packs whose shares this server found right, before values were moved into them.",
+            ),
+            cross_checked_packs: all.counter(
+                "cross_checked_packs_total",
+                "Stored packs whose shares this server has compared with each other, in the background.",
             ),
             peer_reads: all.by_cause(
                 "peer_reads_total",

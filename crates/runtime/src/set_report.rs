@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use shardwright_api::{NodeState, NodeStatus, Tally};
+use shardwright_core::model::damage::DamageCount;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::policy::faults;
 use shardwright_core::recovery::Stage;
@@ -20,7 +21,7 @@ pub fn gather(context: &Context) -> SetReport {
     let mut tally = Box::<Tally>::default();
     let mut caps = None;
     let mut unheard = BTreeSet::new();
-    let mut undecodable = BTreeSet::new();
+    let mut damage = DamageCount::default();
     let nodes = set.servers(context.identity.shape).map(|id| {
         let (report, alive) = context.peers.report_of(id);
         settled_at.extend(alive.then_some(report.settled_at));
@@ -28,7 +29,7 @@ pub fn gather(context: &Context) -> SetReport {
         if alive {
             *tally = tally.plus(*report.tally);
             caps = caps.or(report.caps);
-            undecodable.extend(report.undecodable);
+            damage = damage.max(report.damage);
             unheard.extend(report.unheard.iter().map(|other| (id.0, other.0)));
         }
         if !alive || status.state == NodeState::Down {
@@ -45,5 +46,5 @@ pub fn gather(context: &Context) -> SetReport {
     let diskless = set.servers(context.identity.shape).filter(is_diskless).count();
     // Pings do not tell of these.
     let awaited_gateways = BTreeSet::new();
-    SetReport { nodes, settled_at, caps, diskless, undecodable, awaited_gateways, tally }
+    SetReport { nodes, settled_at, caps, diskless, damage, awaited_gateways, tally }
 }

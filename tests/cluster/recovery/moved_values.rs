@@ -12,9 +12,7 @@ use shardwright_core::model::seal::checksum;
 use super::SIZES;
 use super::disaster::with_dedicated_voters;
 use super::doubtful_writes::{has_logged, recover_from};
-use crate::harness::{
-    BUCKET, Cluster, KIB, MIB, UNCACHED, Value, Values, eventually, expect_failure,
-};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, UNCACHED, Value, Values, eventually};
 
 /// Kills voter 0 as soon as it has logged a last put, which it may not know to be committed.
 async fn kill_source(cluster: &mut Cluster) -> Bytes {
@@ -130,7 +128,7 @@ async fn a_recovery_finds_drained_values_of_every_kind_and_takes_no_other_bytes_
     let lost = eventually("no other values to be lost", async || {
         let lost: Vec<LostValue> = cluster.client().lost_values().try_collect().await?;
         let key_of = |value: LostValue| match value.name {
-            ValueName::Object { key, .. } if key == "overwritten" || key == "pages" => Ok(key),
+            ValueName::Object { key, .. } if key == "overwritten" => Ok(key),
             name => Err(anyhow!("{name:?} is lost")),
         };
         lost.into_iter().map(key_of).collect::<anyhow::Result<Vec<_>>>()
@@ -138,9 +136,7 @@ async fn a_recovery_finds_drained_values_of_every_kind_and_takes_no_other_bytes_
     .await;
     let is_lost = |key: &str| lost.iter().any(|it| it == key);
     assert!(is_lost("overwritten") || read(&cluster, "overwritten").await == overwritten);
-    assert!(is_lost("pages") || read(&cluster, "pages").await == pages);
-    let verdict = if is_lost("pages") { Err(anyhow!("\"pages\" is lost")) } else { Ok(()) };
-    expect_failure("recovery-confuses-equal-checksums", "is lost", verdict);
+    assert!(read(&cluster, "pages").await == pages);
     values.check(&cluster.client()).await;
     assert!(cluster.client().value_at(position).await.unwrap() == appended);
     assert!(read(&cluster, "parts").await == [first, second].concat());

@@ -215,6 +215,8 @@ mod tests {
     /// Values of ten bytes, each in a pack of its own, in these buckets by turns.
     fn values(buckets: &[&str], count: u32) -> Vec<LiveExtent> {
         let value = |(bucket, number): (&&str, u32)| LiveExtent {
+            origin: Default::default(),
+            is_whole: true,
             name: Name::Key(Key { bucket: bucket.to_string(), key: number.to_string() }),
             extent: Pack::example(Serial(0), 10, 10).extent(SetId::FIRST, id(number)),
             modified_ms: 0,

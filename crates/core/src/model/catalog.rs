@@ -8,6 +8,7 @@ use shardwright_api::{
     Author, Bucket, BucketConfig, BucketSetting, Keyring, Phase, Position, Refusal,
 };
 
+use crate::model::damage::Damage;
 use crate::model::ids::{Generation, ServerId, SetId};
 use crate::model::stored;
 
@@ -35,6 +36,8 @@ pub struct Catalog {
     pub keyring: Arc<Keyring>,
     /// The runs of `cluster recover` that this history has been through, oldest first.
     pub recoveries: Vec<Recovery>,
+    /// The extents that cannot be read, although their shares are there.
+    pub damage: Damage,
 }
 
 /// A bucket that exists.

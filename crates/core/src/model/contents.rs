@@ -8,17 +8,23 @@
 //! append is named by its position, which the gateway does not know yet. And a pack with a single
 //! value has no table: a large value's packs are sent before its command is known, and a small
 //! value would have to be copied just to add the table.
+//!
+//! A move may take only some extents of a value, and in any order. So the entries are followed by the
+//! [`Origin`] of each such piece, with which a recovery can put the value together again. A pack that
+//! holds one has a table even if it holds nothing else. Tables from before format 11 end with their
+//! entries.
 
 use std::ops::Range;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Command, Name, Position, Step};
+use shardwright_api::{Command, Info, Name, Position, Step};
 use shardwright_erasure::Shape;
 
 use crate::flaws;
 
 use crate::model::record::{Action, Write};
-use crate::model::rows::{Extent, MAX_PACK_BYTES, Pack, Unlisted};
+use crate::model::rows::{Extent, MAX_PACK_BYTES, Pack, Unlisted, Value};
 use crate::model::stored;
 
 /// The most values in a pack. One record moves all of a volume's values, and clients' writes wait
@@ -32,6 +38,26 @@ pub const PAGE_PACKS: usize = 64;
 /// A value's name, and where it starts in its pack.
 pub type Entry = (Name, u32);
 
+/// Which bytes of which write an extent holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Origin {
+    /// The write's position.
+    pub position: Position,
+    /// The MD5 of its whole value. Parts take no positions, so only this tells them apart.
+    pub md5: [u8; 16],
+    /// Where the extent starts in that value.
+    pub start: u64,
+}
+
+/// A table of contents.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Table {
+    /// The values, in order.
+    pub entries: Vec<Entry>,
+    /// The offset and the origin of each piece of a larger value, or `None` in an old table.
+    pub origins: Option<Vec<(u32, Origin)>>,
+}
+
 /// A live extent, and the value that it belongs to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LiveExtent {
@@ -41,9 +67,38 @@ pub struct LiveExtent {
     pub extent: Extent,
     /// When the value was written, in milliseconds since 1970.
     pub modified_ms: u64,
+    /// Which of the value's bytes it holds.
+    pub origin: Origin,
+    /// Whether it holds them all.
+    pub is_whole: bool,
 }
 
 impl LiveExtent {
+    /// The wanted extents of a value.
+    pub fn matching(
+        name: &Name,
+        value: &Value,
+        is_wanted: impl Fn(&Extent) -> bool,
+    ) -> Vec<LiveExtent> {
+        let Info { position, modified_ms, ref attributes, .. } = value.info;
+        let is_whole = value.extents.len() == 1;
+        let mut origin = Origin { position, md5: attributes.etag.md5, start: 0 };
+        let mut found = Vec::new();
+        for &extent in &value.extents {
+            if is_wanted(&extent) {
+                found.push(LiveExtent {
+                    name: name.clone(),
+                    extent,
+                    modified_ms,
+                    origin,
+                    is_whole,
+                });
+            }
+            origin.start += u64::from(extent.len);
+        }
+        found
+    }
+
     /// Whether a value could have this extent. Check one that a peer sent before using it.
     pub fn is_valid(&self, shape: Shape) -> bool {
         self.extent.is_valid(shape) && self.extent.len <= MAX_PACK_BYTES
@@ -78,48 +133,63 @@ impl Action {
 }
 
 /// The table of contents of the pack that these writes share. It is empty if the pack needs none.
-pub fn encode(writes: &[Write]) -> Vec<u8> {
+pub fn encode(writes: &[Write], origins: &[(u32, Origin)]) -> Vec<u8> {
     let entry = |write: &Write| {
         let offset = write.slices.first()?.offset;
         Some((write.action.value_name()?, offset))
     };
     let mut entries: Vec<Entry> = writes.iter().filter_map(entry).collect();
-    if entries.is_empty() || writes.iter().filter(|write| !write.slices.is_empty()).count() == 1 {
+    let lens = Vec::from_iter(writes.iter().flat_map(|write| &write.slices).map(|slice| slice.len));
+    let room = match lens[..] {
+        [_] if origins.is_empty() => return Vec::new(),
+        [len] => MAX_PACK_BYTES.saturating_sub(len),
+        _ => MAX_TABLE_BYTES,
+    };
+    if entries.is_empty() {
         return Vec::new();
     }
     if flaws::spoils_tables() {
         spoil(&mut entries);
     }
-    Some(stored::unmarked(&entries))
-        .filter(|it| it.len() <= MAX_TABLE_BYTES as usize)
+    Some(stored::unmarked(&(entries, origins)))
+        .filter(|it| it.len() <= room as usize)
         .unwrap_or_default()
 }
 
-/// The entries of a table of contents. One that is malformed has none.
-pub fn decode(bytes: &[u8]) -> Vec<Entry> {
-    let count = postcard::from_bytes::<usize>(bytes).ok().filter(|&count| count <= MAX_ENTRIES);
-    count.and_then(|_| postcard::from_bytes(bytes).ok()).unwrap_or_default()
+/// Reads a table of contents. One that is malformed is empty.
+pub fn decode(bytes: &[u8]) -> Table {
+    let Some((entries, rest)) = take_list(bytes, MAX_ENTRIES) else { return Table::default() };
+    Table { origins: take_list(rest, entries.len()).map(|(origins, _)| origins), entries }
 }
+
+/// A list of at most `limit` items, and the bytes that follow it.
+fn take_list<T: DeserializeOwned>(bytes: &[u8], limit: usize) -> Option<(Vec<T>, &[u8])> {
+    postcard::from_bytes::<usize>(bytes).ok().filter(|&count| count <= limit)?;
+    postcard::take_from_bytes(bytes).ok()
+}
+
+/// Where a value may lie in a pack, and its origin if the table gives one.
+pub type Guess = (Range<usize>, Option<Origin>);
 
 /// Where the values may lie in a pack that has no row, so that it is not known where its table
 /// begins. Fewer than `threshold` zeros follow the pack. Any bytes can look like a table, so these
 /// are guesses; but they include every value of a pack that was written for moves.
-pub fn guess_values(padded: &[u8], threshold: usize) -> Vec<Range<usize>> {
+pub fn guess_values(padded: &[u8], threshold: usize) -> Vec<Guess> {
     /// Only keys that imitate a table can give more than one.
     const MOST_TABLES: usize = 4;
     let zeros = padded.iter().rev().take(threshold - 1).take_while(|&&byte| byte == 0).count();
     let least_len = padded.len() - zeros;
     let starts = least_len.saturating_sub(MAX_TABLE_BYTES as usize)..least_len;
     let tables = starts.rev().filter_map(|start| listed_at(padded, start, least_len));
-    let whole = (least_len..=padded.len()).map(|len| 0..len);
+    let whole = (least_len..=padded.len()).map(|len| (0..len, None));
     let guesses = tables.take(MOST_TABLES).flatten().chain(whole);
-    guesses.filter(|range| (1..=MAX_PACK_BYTES as usize).contains(&range.len())).collect()
+    guesses.filter(|(range, _)| (1..=MAX_PACK_BYTES as usize).contains(&range.len())).collect()
 }
 
 /// The values of a table that begins at `start`, lists all that precedes it, and ends its pack.
-fn listed_at(padded: &[u8], start: usize, least_len: usize) -> Option<Vec<Range<usize>>> {
+fn listed_at(padded: &[u8], start: usize, least_len: usize) -> Option<Vec<Guess>> {
     let (count, mut rest) = postcard::take_from_bytes::<usize>(&padded[start..]).ok()?;
-    if !(2..=MAX_ENTRIES).contains(&count) {
+    if !(1..=MAX_ENTRIES).contains(&count) {
         return None;
     }
     let mut edges = Vec::new();
@@ -134,8 +204,10 @@ fn listed_at(padded: &[u8], start: usize, least_len: usize) -> Option<Vec<Range<
         edges.push(offset);
     }
     edges.push(start);
-    let ends_pack = padded.len() - rest.len() >= least_len;
-    ends_pack.then(|| edges.windows(2).map(|pair| pair[0]..pair[1]).collect())
+    let (origins, rest) = take_list::<(u32, Origin)>(rest, count).unwrap_or((Vec::new(), rest));
+    let origin_at = |at: usize| origins.iter().find(|it| it.0 as usize == at).map(|it| it.1);
+    let is_table = padded.len() - rest.len() >= least_len && count + origins.len() > 1;
+    is_table.then(|| edges.windows(2).map(|pair| (pair[0]..pair[1], origin_at(pair[0]))).collect())
 }
 
 impl Unlisted {
@@ -169,13 +241,31 @@ mod tests {
     use shardwright_api::Key;
 
     use super::*;
+    use crate::model::ids::PackId;
+    use crate::model::record::Slice;
 
     const THRESHOLD: usize = 13;
 
     fn guesses(pack: &[u8]) -> Vec<Range<usize>> {
         let mut padded = pack.to_vec();
         padded.resize(pack.len().next_multiple_of(THRESHOLD), 0);
-        guess_values(&padded, THRESHOLD)
+        guess_values(&padded, THRESHOLD).into_iter().map(|(range, _)| range).collect()
+    }
+
+    #[test]
+    fn a_piece_that_is_moved_alone_has_a_table_with_its_origin_and_old_tables_have_none() {
+        let name = Name::Position(Position(7));
+        let action = Action::Move { name: name.clone(), pack: PackId::FIRST, offset: 0 };
+        let slices = vec![Slice { number: 0, offset: 0, len: 2, checksum: 0, hash: None }];
+        let origin = Origin { position: Position(7), md5: [9; 16], start: 5 };
+        let table = encode(&[Write { action, slices }], &[(0, origin)]);
+        assert_eq!(table, [&[1, 1, 7, 0, 1, 0, 7][..], &[9; 16], &[5]].concat());
+
+        let entries = vec![(name, 0)];
+        assert_eq!(decode(&table[..4]), Table { entries: entries.clone(), origins: None });
+        assert_eq!(decode(&table), Table { entries, origins: Some(vec![(0, origin)]) });
+        let pack = [&[3, 3], &table[..]].concat();
+        assert!(guess_values(&pack, THRESHOLD).contains(&(0..2, Some(origin))));
     }
 
     #[test]

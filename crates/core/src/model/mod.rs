@@ -16,6 +16,7 @@
 
 pub mod catalog;
 pub mod contents;
+pub mod damage;
 pub mod effect;
 pub(crate) mod forgotten;
 pub mod ids;

@@ -10,7 +10,7 @@ use shardwright_erasure::Level;
 use crate::model::ids::{BatchId, Incarnation, PackId, Place, ServerId, SessionId, SetId};
 use crate::model::losses::Settlement;
 use crate::model::retained::Caps;
-use crate::model::rows::{Hash, MAX_PACK_BYTES, MAX_VOLUME_BYTES};
+use crate::model::rows::{Extent, Hash, MAX_PACK_BYTES, MAX_VOLUME_BYTES};
 use crate::model::schedule::ExpiryRule;
 use crate::model::session::Release;
 use crate::model::stored;
@@ -89,6 +89,10 @@ pub enum Record {
     /// Like `Locate`, but only for a server that has no address yet. So of two machines that have one
     /// id, the first keeps it.
     Claim(ServerId, Incarnation, String, u64),
+    /// No choice of shares gives this extent of a value: see [`crate::model::damage`].
+    Damaged(Name, Extent),
+    /// A damaged extent has been read again.
+    Mended(Extent),
 }
 
 /// The writes that reached one gateway together.

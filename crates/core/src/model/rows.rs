@@ -160,6 +160,16 @@ impl Value {
 }
 
 impl Extent {
+    /// Whether these bytes have its checksum, and its hash if it has one.
+    pub fn matches(&self, bytes: &[u8]) -> bool {
+        checksum(bytes) == self.checksum && self.hash.is_none_or(|hash| hash == Hash::of(bytes))
+    }
+
+    /// Its pack and its offset, which no other live extent shares.
+    pub fn address(&self) -> (PackId, u32) {
+        (self.pack, self.offset)
+    }
+
     /// Whether it names some bytes of a pack that could exist.
     pub fn is_valid(&self, shape: Shape) -> bool {
         let end = u64::from(self.offset) + u64::from(self.len);

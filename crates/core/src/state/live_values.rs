@@ -43,20 +43,28 @@ impl State {
         for (name, offset) in entries.iter().take(MAX_ENTRIES) {
             let is_listed = |extent: &Extent| is_inside(extent) && extent.offset == *offset;
             let value = self.get(&rows::value(name))?;
-            found.extend(value.iter().flat_map(|value| matching(name, value, is_listed)));
+            found.extend(
+                value.iter().flat_map(|value| LiveExtent::matching(name, value, is_listed)),
+            );
         }
         match unlisted {
             Unlisted::Nothing => {}
             Unlisted::Whole(name) => {
                 let value = self.get(&rows::value(&name))?;
-                found.extend(value.iter().flat_map(|value| matching(&name, value, is_inside)));
+                found.extend(
+                    value.iter().flat_map(|value| LiveExtent::matching(&name, value, is_inside)),
+                );
             }
             Unlisted::Appends { first, count } => {
                 let table = ByPosition::Appends;
                 let end = first.saturating_add(count.into());
                 for row in self.view.scan(&table.key(first), &table.key(end)) {
                     let (key, row) = row?;
-                    found.extend(matching(&rows::name_in(&key)?, &rows::decode(&row)?, is_inside));
+                    found.extend(LiveExtent::matching(
+                        &rows::name_in(&key)?,
+                        &rows::decode(&row)?,
+                        is_inside,
+                    ));
                 }
             }
         }
@@ -78,6 +86,11 @@ impl State {
             live_extents = in_order(live_extents.found);
         }
         Ok(live_extents)
+    }
+
+    /// The row of a pack, if it is live.
+    pub fn pack(&self, set: SetId, id: PackId) -> Result<Option<Pack>> {
+        self.view.get(&rows::pack(set, id))?.map(|row| rows::decode(&row)).transpose()
     }
 
     /// One page of a search of the whole index for the extents in some packs, from the row `from`
@@ -134,21 +147,8 @@ fn page(
         let value: Value = rows::decode(&row)?;
         seen += value.extents.len().max(1);
         if value.extents.iter().any(is_wanted) {
-            found.extend(matching(&rows::name_in(&key)?, &value, is_wanted));
+            found.extend(LiveExtent::matching(&rows::name_in(&key)?, &value, is_wanted));
         }
     }
     Ok((found, None))
-}
-
-fn matching(
-    name: &Name,
-    value: &Value,
-    is_wanted: impl Fn(&Extent) -> bool,
-) -> impl Iterator<Item = LiveExtent> {
-    let extents = value.extents.iter().filter(move |extent| is_wanted(extent));
-    extents.map(|&extent| LiveExtent {
-        name: name.clone(),
-        extent,
-        modified_ms: value.info.modified_ms,
-    })
 }

@@ -16,7 +16,7 @@ use shardwright_api::{
 use crate::model::contents::{Entry, LiveExtent, LiveExtents};
 use crate::model::ids::{PackId, SetId};
 use crate::model::index::Result;
-use crate::model::rows::Value;
+use crate::model::rows::{Pack, Value};
 use crate::model::stored;
 use crate::state::lost_values::Suspects;
 use crate::state::read::{Answer, State};
@@ -51,6 +51,10 @@ pub struct LiveExtentsIn {
     pub set: SetId,
     pub tables: Vec<(PackId, Vec<Entry>)>,
 }
+
+/// The row of a pack of a set, if it is live.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PackRow(pub SetId, pub PackId);
 
 /// One page of a search of all values for those in these packs, from a row on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -149,6 +153,7 @@ queries! {
     LogRequest -> Vec<Line>, Page: |state, request| state.log(*request);
     InPlace -> Vec<bool>, Upkeep: |state, asked| state.in_place(&asked.0).map(Ok);
     LiveExtentsIn -> Vec<LiveExtents>, Upkeep: |state, asked| state.live_extents_in(asked.set, &asked.tables).map(Ok);
+    PackRow -> Option<Pack>, Row: |state, asked| state.pack(asked.0, asked.1).map(Ok);
     SearchFor -> (Vec<LiveExtent>, Option<Vec<u8>>), Upkeep: |state, asked| state.search(&asked.packs, &asked.from).map(Ok);
     UploadsRequest -> UploadListing, Listing: State::uploads;
     PartsRequest -> PartListing, Page: State::parts;

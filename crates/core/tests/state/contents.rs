@@ -14,10 +14,10 @@ fn named(name: &str) -> Name {
 /// Writes one pack, as a gateway would, and returns its table.
 fn pack(story: &mut Story, commands: impl IntoIterator<Item = Command>) -> (PackId, Vec<Entry>) {
     let mut batch = story.batch(1, commands);
-    let table = contents::encode(&batch.writes);
+    let table = contents::encode(&batch.writes, &[]);
     batch.packs[0].len += table.len() as u32;
     story.outcome(&batch);
-    (PackId { batch: batch.id, number: 0 }, contents::decode(&table))
+    (PackId { batch: batch.id, number: 0 }, contents::decode(&table).entries)
 }
 
 fn live_extents(story: &Story, id: PackId, table: &[Entry]) -> (Vec<Name>, u64) {
@@ -69,7 +69,10 @@ fn a_wrong_table_is_noticed_and_a_search_finds_what_it_hides() {
     let repeated = [table[0].clone(), table[0].clone(), (named("m1"), 0)];
     assert_eq!(live_extents(&story, id, &repeated), (vec![named("a")], one));
     assert_eq!(live_extents(&story, id, &[(named("z"), 0)]), (Vec::new(), both));
-    assert_eq!(live_extents(&story, id, &contents::decode(&[9, 255, 3])), (Vec::new(), both));
+    assert_eq!(
+        live_extents(&story, id, &contents::decode(&[9, 255, 3]).entries),
+        (Vec::new(), both)
+    );
 
     let (first, next) = story.state.search(&[id].into(), b"").unwrap();
     let (second, end) = story.state.search(&[id].into(), &next.unwrap()).unwrap();
@@ -79,5 +82,5 @@ fn a_wrong_table_is_noticed_and_a_search_finds_what_it_hides() {
 #[test]
 fn a_table_is_encoded_as_it_always_was() {
     let batch = Story::new().batch(1, [put("k"), part(1, 2)]);
-    assert_eq!(contents::encode(&batch.writes), [2, 0, 1, b'b', 1, b'k', 0, 2, 1, 2, 100]);
+    assert_eq!(contents::encode(&batch.writes, &[]), [2, 0, 1, b'b', 1, b'k', 0, 2, 1, 2, 100, 0]);
 }

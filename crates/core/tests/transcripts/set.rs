@@ -173,7 +173,7 @@ impl Set {
             writes.push((key, Write { action, slices }));
             bytes.extend(value);
         }
-        bytes.extend(contents::encode(&writes.iter().map(|(_, it)| it.clone()).collect_vec()));
+        bytes.extend(contents::encode(&writes.iter().map(|(_, it)| it.clone()).collect_vec(), &[]));
         let id = PackId { batch: records::batch_id(self.packs.len() as u64 + 1), number: 0 };
         self.packs.insert(id, bytes.len());
         let keys = writes.iter().map(|(key, _)| key).join(", ");
@@ -345,7 +345,7 @@ impl Set {
         let mut live = Vec::new();
         for (id, pack) in packs {
             let table = contents::decode(&self.rebuild(*id)?[pack.value_bytes as usize..]);
-            live.extend(self.state().live_extents(SetId::FIRST, *id, &table)?.found);
+            live.extend(self.state().live_extents(SetId::FIRST, *id, &table.entries)?.found);
         }
         let volumes = merging::merge(live, &self.state().meta.catalog, 0, VOLUME_BYTES);
         let [volume] = &volumes[..] else { return Err("a script merges into one pack".into()) };

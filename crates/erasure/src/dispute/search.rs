@@ -1,18 +1,12 @@
-//! Trying every choice against a 32-bit checksum, and judging whether a match can be believed.
+//! Trying every choice against a 32-bit checksum.
 //!
 //! A CRC is linear, like the code. So a choice's checksum is the first choice's, xor one entry of a
 //! table for each pair of a wanted row and a spare row. That takes no decoding.
 //!
-//! But 25 rows have 5.2 million choices, so in one search of 800 a wrong one matches. Two rules
-//! guard against that:
-//!
-//! - A match must be the only one. While any K rows are right, their choice matches too, so this
-//!   rule alone lets no wrong one through.
-//! - It may be that no K rows are right. So a match must also have few *rivals*: wrong choices that
-//!   can be expected to look as good. A wrong choice implies random bytes for the spare rows, while
-//!   the right one may agree with some, and differ from others in just one bit.
+//! But 25 rows have 5.2 million choices, so in one search of 800 a wrong one matches. So the checksum
+//! only finds candidates, and the caller judges each by something stronger.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::ControlFlow;
 
@@ -27,44 +21,38 @@ use crate::reed_solomon::{Piece, distances};
 const MAX_CHOICES: f64 = 6e6;
 /// Of more choices, only as many are tried as take about this many look-ups in the table.
 const SAMPLED_LOOKUPS: usize = 1 << 29;
-/// One of this many rivals matches in one search of 131,072. A match that has just one is as good
-/// as any other data that passes its checksum, and need not be the only match.
-const MAX_RIVALS: f64 = 32_768.0;
+/// Millions of choices may give the same wrong bytes. A search ends after this many matches.
+const MAX_MATCHES: usize = 1 << 16;
 
 /// The outcome of a search.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
     /// These K rows give the wanted bytes.
     Right(Vec<CodeRow>),
-    /// Some choice matches the checksum, but that may be chance.
-    Doubtful,
-    /// No choice matches.
+    /// No choice is right.
     NoMatch,
-    /// There are too many choices to try them all, and none of those tried could be believed.
+    /// There are too many choices to try them all, and none of those tried is right.
     TooMany,
 }
 
 impl Dispute {
     /// Searches for the choice whose wanted bytes have this `checksum`. The same fragments always
-    /// get the same verdict.
+    /// get the same verdict. `is_right` judges the choices that match, and sees only one of those
+    /// that give the same bytes.
     ///
     /// `sum` takes an index into the dispute's columns, a wanted row, and bytes for that piece. The
     /// checksum must be the xor of its results over all the pieces, and it must be affine, as a CRC is.
-    pub fn search(&self, checksum: u32, sum: impl Fn(usize, CodeRow, &[u8]) -> u32) -> Verdict {
+    pub fn search(
+        &self,
+        checksum: u32,
+        sum: impl Fn(usize, CodeRow, &[u8]) -> u32,
+        mut is_right: impl FnMut(&[CodeRow]) -> bool,
+    ) -> Verdict {
         let is_complete = choose(self.rows.len(), self.threshold) <= MAX_CHOICES;
-        let mut search = Search::new(self, checksum, sum);
-        // Where the first choice matches, so may half of all the others, with the same bytes.
-        let flow = match search.target {
-            0 => ControlFlow::Break(self.rows_of(0..self.threshold)),
-            _ if is_complete => search.try_all(0),
-            _ => search.try_some(),
-        };
-        match (flow, &Vec::from_iter(search.matches.into_values())[..]) {
-            (ControlFlow::Break(rows), _) => Verdict::Right(rows),
-            _ if !is_complete => Verdict::TooMany,
-            (_, []) => Verdict::NoMatch,
-            (_, [(rivals, rows)]) if *rivals <= MAX_RIVALS => Verdict::Right(rows.clone()),
-            _ => Verdict::Doubtful,
+        let mut search = Search::new(self, checksum, sum, &mut is_right);
+        match is_complete {
+            true => search.try_all(0).break_value().unwrap_or(Verdict::NoMatch),
+            false => search.try_some().break_value().unwrap_or(Verdict::TooMany),
         }
     }
 
@@ -72,33 +60,18 @@ impl Dispute {
         places.into_iter().map(|place| CodeRow(self.rows[place])).collect()
     }
 
-    /// What a choice makes of the wanted rows in the samples, and how many rivals it has.
-    fn examine(&self, chosen: &[usize], left_out: &[usize]) -> (Vec<u8>, f64) {
-        let (mut wanted_bytes, mut rivals) = (Vec::new(), 0.0_f64);
-        let others: Vec<_> = left_out.iter().map(|&place| self.rows[place]).collect();
+    /// What a choice makes of the wanted rows in the samples. Choices that agree in that agree
+    /// in all their wanted bytes.
+    fn sampled_bytes(&self, chosen: &[usize]) -> Vec<u8> {
+        let mut wanted_bytes = Vec::new();
         for part in self.parts.iter().filter(|part| !part.samples.is_empty()) {
             let across = |place| Vec::from_iter(part.samples.iter().map(|it: &Vec<u8>| it[place]));
             let given: Vec<_> = chosen.iter().map(|&at| (self.rows[at], across(at))).collect();
             let known: Vec<Piece> = given.iter().map(|(row, it)| (*row, &it[..])).collect();
             let wanted: Vec<_> = part.wanted.iter().map(|(row, _)| *row).collect();
             wanted_bytes.extend(implied(&known, &wanted).concat());
-            let implied = implied(&known, &others);
-            // A wrong choice may be wrong in only one sample, so the worst one counts.
-            for (number, sample) in part.samples.iter().enumerate() {
-                let errors = left_out.iter().zip(&implied).map(|(&at, it)| sample[at] ^ it[number]);
-                let bits: Vec<_> = errors.map(u8::count_ones).collect();
-                let [agreeing, flipped] =
-                    [0, 1].map(|n| bits.iter().filter(|&&it| it == n).count());
-                let as_close = choose(self.rows.len(), self.threshold + agreeing)
-                    * (1.0_f64 / 256.0).powi(agreeing as i32);
-                let as_simple =
-                    choose(bits.len() - agreeing, flipped) * (8.0_f64 / 256.0).powi(flipped as i32);
-                rivals = rivals.max(as_close * as_simple.min(1.0));
-            }
         }
-        // Choices that give the same bytes are one rival.
-        let rivals = rivals.min(256.0_f64.powi(wanted_bytes.len() as i32));
-        (wanted_bytes, rivals)
+        wanted_bytes
     }
 }
 
@@ -119,8 +92,10 @@ struct Search<'a> {
     left_out: Vec<usize>,
     /// Room for the spare rows of the present choice, each with its scale.
     sources: Vec<(usize, u32)>,
-    /// The different bytes that have matched, each with its fewest rivals and a choice that gives it.
-    matches: BTreeMap<Vec<u8>, (f64, Vec<CodeRow>)>,
+    is_right: &'a mut dyn FnMut(&[CodeRow]) -> bool,
+    matches: usize,
+    /// The sampled bytes of the matches that were not right.
+    rejected: BTreeSet<Vec<u8>>,
 }
 
 impl<'a> Search<'a> {
@@ -129,6 +104,7 @@ impl<'a> Search<'a> {
         dispute: &'a Dispute,
         mut target: u32,
         sum: impl Fn(usize, CodeRow, &[u8]) -> u32,
+        is_right: &'a mut dyn FnMut(&[CodeRow]) -> bool,
     ) -> Search<'a> {
         let Dispute { threshold, rows, parts } = dispute;
         let (mut indexes, mut by_bit) = (rows.clone(), BTreeMap::new());
@@ -174,12 +150,14 @@ impl<'a> Search<'a> {
             is_chosen: (0..indexes.len()).map(|index| index < rows.len()).collect(),
             left_out: Vec::new(),
             sources: Vec::new(),
-            matches: BTreeMap::new(),
+            is_right,
+            matches: 0,
+            rejected: BTreeSet::new(),
         }
     }
 
     /// Tries every way to leave out enough further rows, from this place on.
-    fn try_all(&mut self, from: usize) -> ControlFlow<Vec<CodeRow>> {
+    fn try_all(&mut self, from: usize) -> ControlFlow<Verdict> {
         let Dispute { threshold, rows, .. } = self.dispute;
         if rows.len() - self.left_out.len() == *threshold {
             return self.try_choice();
@@ -193,10 +171,11 @@ impl<'a> Search<'a> {
     }
 
     /// Walks through the choices by a fixed path with no pattern, one exchange of rows at a time.
-    fn try_some(&mut self) -> ControlFlow<Vec<CodeRow>> {
+    fn try_some(&mut self) -> ControlFlow<Verdict> {
         let Dispute { threshold, rows, .. } = self.dispute;
         let mut chosen: Vec<_> = (0..*threshold).collect();
         (*threshold..rows.len()).for_each(|place| self.leave_out(place));
+        self.try_choice()?;
         for step in 0..SAMPLED_LOOKUPS / (rows.len() * self.left_out.len()) {
             let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(step);
             let [old, new] = [hash as u32, (hash >> 32) as u32].map(|half| half as usize);
@@ -221,22 +200,22 @@ impl<'a> Search<'a> {
         place
     }
 
-    /// Ends the search if the present choice matches and is beyond doubt.
-    fn try_choice(&mut self) -> ControlFlow<Vec<CodeRow>> {
+    /// Ends the search if the present choice is right.
+    fn try_choice(&mut self) -> ControlFlow<Verdict> {
         if self.change() != self.target {
             return ControlFlow::Continue(());
         }
         let chosen: Vec<_> = (0..self.is_chosen.len()).filter(|&it| self.is_chosen[it]).collect();
-        let (bytes, rivals) = self.dispute.examine(&chosen, &self.left_out);
+        let is_new = self.rejected.insert(self.dispute.sampled_bytes(&chosen));
         let rows = self.dispute.rows_of(chosen);
-        if rivals <= 1.0 {
-            return ControlFlow::Break(rows);
+        self.matches += 1;
+        if is_new && (self.is_right)(&rows) {
+            ControlFlow::Break(Verdict::Right(rows))
+        } else if self.matches == MAX_MATCHES {
+            ControlFlow::Break(Verdict::TooMany)
+        } else {
+            ControlFlow::Continue(())
         }
-        // Two are enough for doubt.
-        if self.matches.get(&bytes).map_or(self.matches.len() < 2, |best| rivals < best.0) {
-            self.matches.insert(bytes, (rivals, rows));
-        }
-        ControlFlow::Continue(())
     }
 
     /// The checksum of the present choice, xor that of the first.

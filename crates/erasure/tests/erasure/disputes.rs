@@ -1,5 +1,7 @@
 //! The right fragments are found among wrong ones, and a checksum that matches by chance is not believed.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use crc_fast::crc32_iscsi;
 use rand::prelude::*;
@@ -52,8 +54,9 @@ impl Case {
         self.code.decode(self.pack.len(), &shares).unwrap()
     }
 
-    /// Searches for the checksum of these bytes, of which only the bits of `mask` count.
-    fn search_for(&self, bytes: &[u8], mask: u32) -> Verdict {
+    /// Searches for the checksum of these bytes, of which only the bits of `mask` count. Also
+    /// returns how many wrong matches it was asked to judge.
+    fn search_for(&self, bytes: &[u8], mask: u32) -> (Verdict, usize) {
         let sum = |half: usize, CodeRow(row), piece: &[u8]| {
             let mut alone = vec![0; bytes.len()];
             alone[row * WIDTH + half * WIDTH / 2..][..piece.len()].copy_from_slice(piece);
@@ -61,12 +64,20 @@ impl Case {
         };
         // The pieces are an even number, so the checksums of their zeros cancel out.
         let checksum = crc32_iscsi(bytes) ^ crc32_iscsi(&vec![0; bytes.len()]);
-        self.dispute().search(checksum & mask, sum)
+        let mut wrong = BTreeSet::new();
+        let verdict = self.dispute().search(checksum & mask, sum, |rows| {
+            let decoded = self.decode(rows);
+            assert_eq!(crc32_iscsi(&decoded) & mask, crc32_iscsi(bytes) & mask);
+            let is_right = decoded == self.pack;
+            assert!(is_right || wrong.insert(decoded), "the same bytes were offered twice");
+            is_right
+        });
+        (verdict, wrong.len())
     }
 
     #[track_caller]
     fn is_solved(&self) {
-        let verdict = self.search_for(&self.pack, u32::MAX);
+        let (verdict, _) = self.search_for(&self.pack, u32::MAX);
         let Verdict::Right(rows) = verdict else { panic!("{verdict:?}") };
         assert_eq!(self.decode(&rows), self.pack);
     }
@@ -88,15 +99,14 @@ fn a_vote_finds_half_of_the_spare_fragments_wrong_in_each_column() {
 }
 
 #[test]
-fn a_search_finds_as_many_wrong_fragments_as_are_spare_unless_there_are_too_many_rivals() {
+fn a_search_finds_as_many_wrong_fragments_as_are_spare() {
     let mut rng = StdRng::seed_from_u64(2);
-    let small = (3..=17).step_by(2).flat_map(|n| (0..=n / 2).map(move |down| (n, down, 0)));
-    let large = (0..12).map(|down| (25, down, usize::from(down < 6)));
-    for (servers, down, right_spares) in small.chain(large) {
+    let sizes = (3..=17).step_by(2).chain([25]);
+    for (servers, down) in sizes.flat_map(|n| (0..=n / 2).map(move |down| (n, down))) {
         for columns in [1, WIDTH] {
             let mut case = Case::new(servers, down, &mut rng);
             for column in 0..columns {
-                case.spoil(servers / 2 - down - right_spares, column, || rng.random_range(1..=255));
+                case.spoil(servers / 2 - down, column, || rng.random_range(1..=255));
             }
             case.fragments.shuffle(&mut rng);
             case.is_solved();
@@ -119,24 +129,24 @@ fn one_match_among_millions_of_choices_is_not_believed() {
     let mut rng = StdRng::seed_from_u64(4);
     let mut case = Case::new(25, 0, &mut rng);
     case.spoil(13, 0, || rng.random_range(1..=255));
-    assert_eq!(case.search_for(&case.pack, u32::MAX), Verdict::NoMatch);
+    assert_eq!(case.search_for(&case.pack, u32::MAX), (Verdict::NoMatch, 0));
     let by_chance: Vec<_> = case.fragments[6..19].iter().map(|(row, _)| *row).collect();
-    assert_eq!(case.search_for(&case.decode(&by_chance), u32::MAX), Verdict::Doubtful);
+    assert_eq!(case.search_for(&case.decode(&by_chance), u32::MAX), (Verdict::NoMatch, 1));
 }
 
-/// With a checksum of 12 bits, a third of these searches meet a wrong match.
+/// With a checksum of 12 bits, a fifth of these searches meet a wrong match first.
 #[test]
 fn no_wrong_match_is_believed_while_any_choice_is_right() {
     let mut rng = StdRng::seed_from_u64(5);
-    let mut doubts = 0;
+    let mut all_wrong = 0;
     for _ in 0..300 {
         let mut case = Case::new(13, 0, &mut rng);
         case.spoil(6, 0, || rng.random_range(1..=255));
-        match case.search_for(&case.pack, 0xfff) {
-            Verdict::Right(rows) => assert_eq!(case.decode(&rows), case.pack),
-            Verdict::Doubtful => doubts += 1,
-            other => panic!("{other:?}"),
-        }
+        case.fragments.shuffle(&mut rng);
+        let (verdict, wrong) = case.search_for(&case.pack, 0xfff);
+        let Verdict::Right(rows) = verdict else { panic!("{verdict:?}") };
+        assert_eq!(case.decode(&rows), case.pack);
+        all_wrong += wrong;
     }
-    assert!((50..150).contains(&doubts), "{doubts}");
+    assert!((30..100).contains(&all_wrong), "{all_wrong}");
 }

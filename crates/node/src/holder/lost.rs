@@ -1,7 +1,7 @@
 //! Listing the values whose bytes cannot be rebuilt, a page at a time.
 //!
-//! 1. One server of each set looks for such packs, among those that too few servers vouch for, and
-//!    adds those that reads could not decode. If there are none, the search ends here, and its cost
+//! 1. One server of each set looks for such packs, among those that too few servers vouch for. The
+//!    packs with damaged extents are added. If there are none, the search ends here, and its cost
 //!    does not depend on the size of the cluster.
 //! 2. Otherwise the index is read once, for the values in the range of pack ids that step 1 found.
 //!    Each of their packs is checked again, since the range may include packs that are sound. A
@@ -25,9 +25,9 @@ use shardwright_core::state::lost_values::Suspect;
 use shardwright_core::state::query::ValuesIn;
 use shardwright_env::Lane;
 use shardwright_runtime::context::Context;
+use shardwright_runtime::errors;
 use shardwright_runtime::rpc::message::{LossQuery, LostPacks, MAX_LISTED_PACKS, Reply, Request};
 use shardwright_runtime::rpc::peers::Responder;
-use shardwright_runtime::{errors, set_report};
 
 use crate::holder::Holder;
 
@@ -105,6 +105,7 @@ impl LossSearch {
             Some(LostPacks { packs, next }) => (packs.into_keys().collect(), next),
             None => (vec![PackId::FIRST, PackId::END], None),
         };
+        ids.extend(catalog.damage.in_set(set).map(|extent| extent.pack));
         ids.extend(found.into_iter().flat_map(|range| [*range.start(), *range.end()]));
         let found = ids.iter().min().zip(ids.iter().max()).map(|(&first, &last)| first..=last);
         Some(match next {
@@ -121,9 +122,13 @@ impl LossSearch {
         }
         let packs: Vec<_> = extents().map(|extent| (extent.set, extent.pack)).collect();
         let lost = self.lost_among_sets(packs.iter().collect()).await?;
+        let catalog = self.order.current().await.catalog;
         let describe = |suspect: Suspect| {
-            let loss =
-                |extent: &Extent| lost.get(&extent.pack)?.loss_of(&self.context.code, extent);
+            let loss = |extent: &Extent| {
+                let of_pack =
+                    lost.get(&extent.pack).and_then(|it| it.loss_of(&self.context.code, extent));
+                of_pack.or(catalog.damage.includes(extent).then_some(Loss::Unreachable))
+            };
             let state = suspect.extents.iter().filter_map(loss).max()?;
             Some(LostValue { state, size: suspect.size, name: suspect.name() })
         };
@@ -174,17 +179,10 @@ impl LossSearch {
     }
 
     async fn lost_packs(&self, query: LossQuery) -> LostPacks {
-        let mut undecodable = set_report::gather(&self.context).undecodable;
-        let (mut packs, next) = match query {
+        let (packs, next) = match query {
             LossQuery::From(serial) => self.holder.find_lost_from(&self.order, serial).await,
-            LossQuery::Among(packs) => {
-                undecodable.retain(|pack| packs.contains(pack));
-                (self.holder.find_lost(&self.order, &packs).await, None)
-            }
+            LossQuery::Among(packs) => (self.holder.find_lost(&self.order, &packs).await, None),
         };
-        for pack in undecodable {
-            packs.entry(pack).or_insert(LostPack { loss: Loss::Unreachable, rows: Vec::new() });
-        }
         LostPacks { packs, next }
     }
 

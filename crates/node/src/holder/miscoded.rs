@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
-use shardwright_core::model::ids::PackId;
+use shardwright_core::model::ids::{PackId, Serial};
 use shardwright_core::model::rows::Pack;
 use shardwright_core::model::seal::{Sealed, checksum};
 use shardwright_core::prune::planner::LocalShares;
@@ -112,6 +112,11 @@ impl Holder {
     /// The row of a live pack.
     pub(crate) fn pack(&self, id: PackId) -> Option<Pack> {
         self.planner.lock().pack(id)
+    }
+
+    /// The first live pack from this serial on.
+    pub(crate) fn next_pack(&self, from: Serial) -> Option<(PackId, Pack)> {
+        self.planner.lock().packs_from(from).next()
     }
 
     /// Whether a pack is not live, and never will be.

@@ -364,10 +364,9 @@ impl Holder {
             status.repaired_bytes,
             status.repair_bytes,
         );
-        let mut undecodable = Vec::from_iter(self.context.undecodable.lock().iter().copied());
-        undecodable.retain(|&pack| planner.is_live(pack));
+        let damage = planner.set_view().catalog.damage.count(self.context.identity.set());
         let is_balanced = !recovering
-            && undecodable.is_empty()
+            && damage.values == 0
             && usage.reclaim_bytes == 0
             && is_measured
             && planner.is_balanced()
@@ -388,7 +387,7 @@ impl Holder {
             headroom,
             has_refused,
             is_compactor_stalled: compaction.is_stalled(self.env().now()),
-            undecodable,
+            damage,
             balanced_at,
             settled_at,
             ..Report::default()

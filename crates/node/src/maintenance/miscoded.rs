@@ -1,7 +1,7 @@
 //! Replacing miscoded shares: those that pass their checksums, but were wrong before those were made.
 //!
 //! 1. A read meets one (`read/miscoded.rs`). If it cannot tell whose it is, its server audits the
-//!    whole pack.
+//!    whole pack. So does a server whose [cross-check](super::cross_check) of a pack has failed.
 //! 2. That server tells the holder, until the holder has answered. The holder notes the accusation
 //!    on its disk, and is `recovering` from then on (`holder/miscoded.rs`).
 //! 3. The holder takes nobody's word. It audits the pack itself, and so has its share coded from
@@ -26,7 +26,7 @@ const INTERVAL: Duration = Duration::from_millis(500);
 /// How many of the holders that have yet to answer are told in one round.
 const ROUND_SHARES: usize = 256;
 /// The wait after an audit that has settled nothing doubles up to this, if the share is this
-/// server's own, or if the pack is undecodable.
+/// server's own.
 const MAX_URGENT_WAIT: Duration = Duration::from_secs(8);
 /// Otherwise the audit may be waiting for a server that is gone for long.
 const MAX_WAIT: Duration = Duration::from_secs(512);
@@ -62,8 +62,7 @@ async fn audit_packs(server: &Server) {
     let mut failures: BTreeMap<PackId, (Moment, Duration)> = BTreeMap::new();
     loop {
         env.tick(INTERVAL).await;
-        let mut urgent = server.holder.accused();
-        urgent.extend(&*server.context.undecodable.lock());
+        let urgent = server.holder.accused();
         let packs: BTreeSet<_> = &urgent | &*server.reader.suspicions.packs.lock();
         failures.retain(|id, _| packs.contains(id));
         for id in packs {
@@ -84,13 +83,11 @@ async fn audit(server: &Server, id: PackId) {
         // A pack that has yet to commit is audited when it has.
         if holder.is_dead(id) || !holder.has_share(id) {
             suspected.lock().remove(&id);
-            server.context.undecodable.lock().remove(&id);
             holder.acquit(id).await;
         }
         return;
     };
     let Some(audit) = server.reader.audit(id, &pack).await else { return };
-    server.context.undecodable.lock().remove(&id);
     if audit.is_conclusive {
         suspected.lock().remove(&id);
     }

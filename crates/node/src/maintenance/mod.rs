@@ -1,10 +1,12 @@
 //! Background work: compacting and merging packs ([`compactor`]), expiring objects ([`expiry`]),
-//! closing sessions and trimming history ([`tasks`]), replacing [`miscoded`] shares, and
+//! closing sessions and trimming history ([`tasks`]), finding ([`cross_check`]) and
+//! replacing [`miscoded`] shares, and
 //! tracking the servers' [`addresses`]. After a recovery, [`rescue`] finds the values that the lost
 //! history had moved, and [`fallbacks`] settles the writes that are in doubt.
 
 pub(crate) mod addresses;
 pub(crate) mod compactor;
+pub(crate) mod cross_check;
 pub(crate) mod expiry;
 pub(crate) mod fallbacks;
 pub(crate) mod miscoded;

@@ -1,12 +1,11 @@
 //! Choosing the right shares, among some of which a few are [miscoded](super::miscoded).
 //!
 //! 1. The fragments vote. That is cheap, and enough unless many are wrong in one column.
-//! 2. Every choice of K fragments is tried against the extent's checksum. A match that may be chance
-//!    is not believed.
+//! 2. Every choice of K fragments is tried against the extent's checksum.
 //! 3. Where upper layers allow other choices, the shares are decoded in many orders.
 //!
-//! Each choice that is tried is a chance for wrong bytes to pass the checksum. So nothing here is
-//! random: the same shares always lead to the same choices, however often they are read.
+//! Each choice that is tried is a chance for wrong bytes to pass the checksum, so a match must have the
+//! extent's hash too. If it has none, the match is only a candidate, for the [judge](super::judge).
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -16,7 +15,7 @@ use bytes::Bytes;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, UnitWeighter};
 use shardwright_api::fair::Sharing;
-use shardwright_core::model::rows::Extent;
+use shardwright_core::model::rows::{Extent, Hash};
 use shardwright_core::model::seal::{checksum, checksum_of, extend_checksum};
 use shardwright_env::Env;
 use shardwright_erasure::{Code, CodeRow, Columns, Dispute, Level, Shape, Verdict};
@@ -30,8 +29,8 @@ use super::stripe::Stripe;
 
 /// The memory for the shares that are being chosen from.
 const MEMORY_BYTES: u64 = 64 << 20;
-/// One of this many wrong orders passes the checksum for one extent in half a million.
-const MAX_ORDERS: usize = 8192;
+/// Nearly always enough, while one order in 100,000 is right.
+const MAX_ORDERS: usize = 1 << 20;
 /// Each order takes a whole decoding, so a search tries this many, and the next one goes on.
 const ORDERS_AT_ONCE: usize = 128;
 const REMEMBERED_SEARCHES: usize = 4096;
@@ -92,6 +91,8 @@ pub(super) struct Gathered {
     extent: Extent,
     /// The shares are in the order of their rows.
     stripes: Vec<(Stripe, Vec<Share>)>,
+    /// The hashes of the candidates that have been judged wrong.
+    rejected: Vec<Hash>,
     _memory: Reservation,
 }
 
@@ -99,10 +100,11 @@ impl Gathered {
     pub(super) fn new(
         extent: Extent,
         mut stripes: Vec<(Stripe, Vec<Share>)>,
+        rejected: Vec<Hash>,
         memory: Reservation,
     ) -> Gathered {
         stripes.iter_mut().for_each(|(_, shares)| shares.sort_by_key(|share| share.0));
-        Gathered { extent, stripes, _memory: memory }
+        Gathered { extent, stripes, rejected, _memory: memory }
     }
 
     /// Whether the shares of these rows would give the extent, if all were right.
@@ -140,19 +142,16 @@ impl Gathered {
         let verdict = self.dispute(code).map_or(Verdict::TooMany, |(dispute, ends)| {
             let fragment_len = code.layer_len(self.extent.pack_len as usize, 0);
             let extent_end = (self.extent.offset + self.extent.len) as usize;
-            dispute.search(self.extent.checksum, |columns, CodeRow(row), piece| {
+            let sum = |columns: usize, CodeRow(row), piece: &[u8]| {
                 let following = extent_end - row * fragment_len - ends[columns];
                 extend_checksum(checksum(piece), 0, following as u32)
-            })
+            };
+            dispute.search(self.extent.checksum, sum, |rows| self.decode(code, rows).is_some())
         });
         let mut shares = self.stripes.iter().flat_map(|(_, shares)| shares);
         match verdict {
             Verdict::Right(rows) => return Progress::Found(rows),
             Verdict::TooMany => return Progress::Orders(0),
-            Verdict::Doubtful => tracing::error!(
-                pack = %self.extent.pack,
-                "some shares match the value's checksum, but among so many choices that may be chance"
-            ),
             Verdict::NoMatch => {}
         }
         Progress::Orders(if shares.any(|(_, layers)| layers.len() > 1) { 0 } else { MAX_ORDERS })
@@ -183,7 +182,8 @@ impl Gathered {
             decode_stripe(code, self.extent.pack_len, stripe, &shares)
         };
         let bytes = self.stripes.iter().map(decode).collect::<Option<Vec<_>>>()?.concat();
-        (checksum(&bytes) == self.extent.checksum).then(|| bytes.into())
+        let is_rejected = || self.rejected.iter().any(|&hash| hash == Hash::of(&bytes));
+        (self.extent.matches(&bytes) && !is_rejected()).then(|| bytes.into())
     }
 
     /// The dispute among the fragments that came for every stripe, if they are K or more. Its columns
@@ -214,7 +214,8 @@ impl Gathered {
     fn digest(&self) -> u64 {
         let of = |(row, layers): &Share| (row.0, layers.len(), checksum_of(layers));
         let shares = self.stripes.iter().map(|(_, shares)| Vec::from_iter(shares.iter().map(of)));
-        FixedHasher::default().hash_one((key(&self.extent), Vec::from_iter(shares)))
+        let hashes = (self.extent.hash, &self.rejected);
+        FixedHasher::default().hash_one((key(&self.extent), hashes, Vec::from_iter(shares)))
     }
 }
 
@@ -227,6 +228,53 @@ mod tests {
 
     use super::*;
 
+    /// What a reader has of these shares, for the extent that should have the `right` bytes.
+    fn gather(
+        code: &Code,
+        pack_len: usize,
+        offset: usize,
+        right: &[u8],
+        shares: &[Share],
+    ) -> Gathered {
+        let extent = Extent {
+            set: SetId(0),
+            pack: PackId::from_bytes([0; 20]),
+            pack_len: pack_len as u32,
+            offset: offset as u32,
+            len: right.len() as u32,
+            checksum: checksum(right),
+            hash: Some(Hash::of(right)),
+        };
+        let gather = |stripe: Stripe| {
+            let by_layer = code.columns_by_layer(pack_len, stripe.columns.clone());
+            let cut = |(row, layers): &Share| {
+                (*row, layers.iter().zip(&by_layer).map(|(it, at)| it.slice(at.clone())).collect())
+            };
+            (stripe, shares.iter().map(cut).collect())
+        };
+        let stripes = Stripe::across(code, &extent, 0..right.len()).into_iter().map(gather);
+        let memory = Semaphore::new(1, Sharing::Turns).permit(Client::default());
+        Gathered::new(extent, stripes.collect(), Vec::new(), memory)
+    }
+
+    #[test]
+    fn wrong_bytes_that_match_the_checksum_are_refused_even_if_nothing_else_does() {
+        let code = Code::new(Shape::new(5).unwrap());
+        // All values of one length that end in their own checksum have the same.
+        let [right, wrong] = [[1; 50], [2; 50]]
+            .map(|start| Bytes::from([&start[..], &checksum(&start).to_le_bytes()].concat()));
+        let shares = Vec::from_iter(code.shape().rows().zip(code.encode(&wrong, 0)));
+        let mut gathered = gather(&code, right.len(), 0, &right, &shares);
+        assert_eq!(gathered.vote(&code), None);
+        assert!(matches!(gathered.search(&code), Progress::Orders(MAX_ORDERS)));
+
+        // Without a hash they are a candidate, until they have been rejected.
+        gathered.extent.hash = None;
+        assert_eq!(gathered.vote(&code).as_ref(), Some(&wrong));
+        gathered.rejected.push(Hash::of(&wrong));
+        assert_eq!(gathered.vote(&code), None);
+    }
+
     /// Extents of every alignment, at any level, with as many shares down or wrong as it tolerates.
     #[test]
     fn an_extent_is_found_while_its_level_leaves_enough_right_shares() {
@@ -236,15 +284,6 @@ mod tests {
             let pack: Bytes = (0..rng.random_range(1..900)).map(|_| rng.random()).collect();
             let offset = rng.random_range(0..pack.len());
             let right = pack.slice(offset..=rng.random_range(offset..pack.len()));
-            let extent = Extent {
-                hash: None,
-                set: SetId(0),
-                pack: PackId::from_bytes([0; 20]),
-                pack_len: pack.len() as u32,
-                offset: offset as u32,
-                len: right.len() as u32,
-                checksum: checksum(&right),
-            };
             let level = rng.random_range(0..=servers / 2) * rng.random_range(0..2);
             let mut shares =
                 Vec::from_iter(code.shape().rows().zip(code.encode(&pack, level as u8)));
@@ -256,25 +295,15 @@ mod tests {
                     |byte: &u8| if rng.random_ratio(1, 4) { rng.random() } else { *byte };
                 *layer = layer.iter().map(&mut spoil).collect();
             }
-            let gather = |stripe: Stripe| {
-                let by_layer = code.columns_by_layer(pack.len(), stripe.columns.clone());
-                let cut = |(row, layers): &Share| {
-                    (
-                        *row,
-                        layers.iter().zip(&by_layer).map(|(it, at)| it.slice(at.clone())).collect(),
-                    )
-                };
-                (stripe, shares.iter().map(cut).collect())
-            };
-            let stripes = Stripe::across(&code, &extent, 0..right.len()).into_iter().map(gather);
-            let memory = Semaphore::new(1, Sharing::Turns).permit(Client::default());
-            let gathered = Gathered::new(extent, stripes.collect(), memory);
+            let gathered = gather(&code, pack.len(), offset, &right, &shares);
 
             let mut progress = gathered.search(&code);
             while let Progress::Orders(next @ ..MAX_ORDERS) = progress {
                 progress = gathered.try_orders(&code, next);
             }
-            let Progress::Found(rows) = progress else { panic!("{extent:?} is not found") };
+            let Progress::Found(rows) = progress else {
+                panic!("{:?} is not found", gathered.extent)
+            };
             assert_eq!(gathered.decode(&code, &rows), Some(right));
         }
     }

@@ -125,19 +125,27 @@ impl Reader {
 
 fn describe(whole: Extent, padded: &[u8], threshold: usize) -> Vec<KeptValue> {
     // The guesses at a value that is alone differ only in their last bytes, so they share the work.
-    let (mut done, mut md5, mut sum) = (0..0, Md5::new(), checksum(&[]));
+    let (mut done, mut sums) = (0..0, Sums::default());
     let mut values = Vec::new();
-    for range in guess_values(padded, threshold) {
+    for (range, origin) in guess_values(padded, threshold) {
         if range.start != done.start || range.end < done.end {
-            (done, md5, sum) = (range.start..range.start, Md5::new(), checksum(&[]));
+            (done, sums) = (range.start..range.start, Sums::default());
         }
-        let more = &padded[done.end..range.end];
+        let (more, Sums { crc, md5, blake3 }) = (&padded[done.end..range.end], &mut sums);
+        *crc = extend_checksum(*crc, checksum(more), more.len() as u32);
         md5.update(more);
-        sum = extend_checksum(sum, checksum(more), more.len() as u32);
+        let hash = Some(blake3.update(more).finalize().into());
         let (offset, len) = (range.start as u32, range.len() as u32);
-        let extent = Extent { offset, len, checksum: sum, ..whole };
-        values.push(KeptValue { extent, md5: md5.clone().finalize().into() });
+        let extent = Extent { offset, len, checksum: *crc, hash, ..whole };
+        values.push(KeptValue { extent, md5: md5.clone().finalize().into(), origin });
         done = range;
     }
     values
+}
+
+#[derive(Default)]
+struct Sums {
+    crc: u32,
+    md5: Md5,
+    blake3: blake3::Hasher,
 }

@@ -14,7 +14,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use shardwright_api::Checksummed;
 use shardwright_core::model::ids::{PackId, ServerId};
-use shardwright_core::model::rows::{Extent, Pack};
+use shardwright_core::model::rows::{Extent, Hash, Pack};
 use shardwright_core::model::seal::Sealed;
 use shardwright_core::policy::health::Work;
 use shardwright_env::Lane;
@@ -28,14 +28,16 @@ use crate::coding;
 
 /// Further suspicions are dropped. The next read of such a pack raises them again.
 const MAX_SUSPICIONS: usize = 4096;
-/// The same for packs that could not be decoded, which every ping names.
-const MAX_UNDECODABLE: usize = 256;
+/// One search in 800 meets a wrong candidate, so chance alone never gives this many.
+const MAX_CANDIDATES: usize = 8;
 
 /// What reads have found out, and nobody has acted on yet.
 #[derive(Default)]
 pub(crate) struct Suspicions {
     /// The packs that have a wrong share on a server that is not known.
     pub(crate) packs: Mutex<BTreeSet<PackId>>,
+    /// The addresses of the extents, or whole packs, that no choice of shares gave.
+    pub(crate) undecodable: Mutex<BTreeSet<(PackId, u32)>>,
     /// The wrong shares whose holders have not been told.
     pub(crate) shares: Mutex<BTreeSet<(PackId, ServerId)>>,
     /// Signalled when one is added to `shares`.
@@ -50,27 +52,75 @@ pub(crate) struct Audit {
     pub(crate) is_conclusive: bool,
 }
 
+/// Bytes that some choice of shares gives, and that match an extent.
+pub(super) struct Candidate {
+    pub(super) bytes: Bytes,
+    /// Whether the shares' vote gave them, with no search.
+    pub(super) is_voted: bool,
+    /// The plain rows whose fragments differ from them.
+    contradicted: Vec<CodeRow>,
+}
+
+/// Why an extent's bytes were not found.
+pub(super) enum NotFound {
+    TooFewShares,
+    /// Enough shares came, but no choice of them is known to be right.
+    Undecodable,
+}
+
 impl Reader {
     /// Reads an extent that has failed its checksum. It is not known which share is wrong, so this
     /// fetches all that it can, and [chooses](super::choices) among them.
     pub(super) async fn search_shares(&self, extent: &Extent, lane: Lane) -> Option<Bytes> {
         self.context.counters.miscoded_reads.inc();
         tracing::error!(pack = %extent.pack, "a share is miscoded, so the value is decoded from others");
-        let (rows, bytes) = self.find_right_bytes(extent, lane).await.unzip();
-        let rows = rows.unwrap_or_default();
+        let found = Box::pin(self.find_right_bytes(extent, lane)).await;
+        let rows = found.as_ref().map_or(&[][..], |found| &found.contradicted);
         if rows.is_empty() {
-            insert_bounded(&self.suspicions.packs, extent.pack, MAX_SUSPICIONS);
+            self.suspect(extent.pack);
         }
-        rows.into_iter().for_each(|row| self.blame(extent, row));
-        bytes
+        rows.iter().for_each(|&row| self.blame(extent, row));
+        if let Err(NotFound::Undecodable) = found
+            && !self.order.set_view().catalog.damage.includes(extent)
+        {
+            insert_bounded(&self.suspicions.undecodable, extent.address());
+        }
+        Some(found.ok()?.bytes)
     }
 
-    /// The bytes of an extent, and the plain rows whose fragments differ from them. If enough
-    /// shares came but no choice was right, the pack is undecodable until an audit has read it.
-    async fn find_right_bytes(&self, extent: &Extent, lane: Lane) -> Option<(Vec<CodeRow>, Bytes)> {
+    /// Has a pack audited, because one of its shares is wrong.
+    pub(crate) fn suspect(&self, pack: PackId) {
+        insert_bounded(&self.suspicions.packs, pack);
+    }
+
+    async fn find_right_bytes(&self, extent: &Extent, lane: Lane) -> Result<Candidate, NotFound> {
+        let mut rejected = Vec::new();
+        while rejected.len() < MAX_CANDIDATES {
+            let candidate = self.find_candidate(extent, rejected.clone(), lane).await?;
+            if extent.hash.is_some() {
+                return Ok(candidate);
+            }
+            match self.judge(extent, &candidate).await {
+                Some(true) => return Ok(candidate),
+                Some(false) => rejected.push(Hash::of(&candidate.bytes)),
+                None if candidate.is_voted => return Ok(candidate),
+                None => break,
+            }
+        }
+        Err(NotFound::Undecodable)
+    }
+
+    /// The first bytes that match an extent, and have not been `rejected`.
+    pub(super) async fn find_candidate(
+        &self,
+        extent: &Extent,
+        rejected: Vec<Hash>,
+        lane: Lane,
+    ) -> Result<Candidate, NotFound> {
         let (env, shape) = (&self.context.env, self.context.identity.shape);
         let most_bytes = u64::from(extent.pack_len) * shape.servers() as u64;
-        let memory = self.searches.memory.reserve(most_bytes).await.ok()?;
+        let memory =
+            self.searches.memory.reserve(most_bytes).await.or(Err(NotFound::TooFewShares))?;
         let gather = async |stripe: Stripe| {
             let holders = extent.set.servers(shape);
             let arrivals = self.ask_for_shares(holders, extent, &stripe.columns, lane);
@@ -79,16 +129,20 @@ impl Reader {
         };
         let stripes = Stripe::across(&self.context.code, extent, 0..extent.len as usize);
         let stripes = stripes.into_iter().map(gather);
-        let gathered = Arc::new(Gathered::new(*extent, join_all(stripes).await, memory));
+        let gathered = Arc::new(Gathered::new(*extent, join_all(stripes).await, rejected, memory));
         let (context, shares) = (self.context.clone(), gathered.clone());
-        let mut bytes = self.context.computations.run(move || shares.vote(&context.code)).await;
-        if bytes.is_none() && gathered.suffice(shape, &Vec::from_iter(shape.rows())) {
-            bytes = self.searches.run(&self.context, gathered.clone()).await;
-            if bytes.is_none() {
-                insert_bounded(&self.context.undecodable, extent.pack, MAX_UNDECODABLE);
-            }
-        }
-        bytes.map(|bytes| (gathered.contradicted(&bytes), bytes))
+        let voted = self.context.computations.run(move || shares.vote(&context.code)).await;
+        let is_voted = voted.is_some();
+        let bytes = match voted {
+            Some(bytes) => bytes,
+            None if gathered.suffice(shape, &Vec::from_iter(shape.rows())) => self
+                .searches
+                .run(&self.context, gathered.clone())
+                .await
+                .ok_or(NotFound::Undecodable)?,
+            None => return Err(NotFound::TooFewShares),
+        };
+        Ok(Candidate { contradicted: gathered.contradicted(&bytes), bytes, is_voted })
     }
 
     /// Reads and verifies a whole pack of this set, codes it afresh, and blames each server whose
@@ -131,14 +185,14 @@ impl Reader {
     fn blame(&self, extent: &Extent, row: CodeRow) {
         let (shape, pack) = (self.context.identity.shape, extent.pack);
         let server = extent.set.server(shape, pack.place(shape, row));
-        if insert_bounded(&self.suspicions.shares, (pack, server), MAX_SUSPICIONS) {
+        if insert_bounded(&self.suspicions.shares, (pack, server)) {
             tracing::error!(%pack, %server, "this server holds a miscoded share, and will replace it");
             self.suspicions.has_culprit.notify_one();
         }
     }
 }
 
-fn insert_bounded<T: Ord>(set: &Mutex<BTreeSet<T>>, item: T, limit: usize) -> bool {
+fn insert_bounded<T: Ord>(set: &Mutex<BTreeSet<T>>, item: T) -> bool {
     let mut set = set.lock();
-    set.len() < limit && set.insert(item)
+    set.len() < MAX_SUSPICIONS && set.insert(item)
 }

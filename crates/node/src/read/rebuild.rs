@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
+use md5::{Digest, Md5};
 use shardwright_api::Checksummed;
 use shardwright_core::bit_flips::Site;
-use shardwright_core::model::contents::MAX_TABLE_BYTES;
+use shardwright_core::model::contents::{self, LiveExtent, MAX_TABLE_BYTES, Table};
 use shardwright_core::model::ids::PackId;
 use shardwright_core::model::rows::{Extent, MAX_VOLUME_BYTES, Pack};
-use shardwright_core::model::seal::checksum;
 use shardwright_env::{Lane, MAX_FRAME_BYTES, Rank};
 use shardwright_erasure::Level;
 use shardwright_runtime::rpc::message::Reply;
@@ -37,14 +37,24 @@ impl Reader {
             return None;
         }
         let bytes = self.read_unchecked(extent).await?;
-        let expected = extent.checksum;
-        match self
-            .compute(extent.len, move || (checksum(&bytes) == expected).then_some(bytes))
-            .await
-        {
+        let expected = *extent;
+        match self.compute(extent.len, move || expected.matches(&bytes).then_some(bytes)).await {
             Some(bytes) => Some(bytes),
             None => self.search_shares(extent, Lane::Background).await,
         }
+    }
+
+    /// Reads an extent that is to be moved. An old one then gets its hash from these bytes, so if it
+    /// is a whole value they are compared with its ETag, and if that differs the shares vote.
+    pub(crate) async fn read_to_move(&self, live: &LiveExtent) -> Option<Bytes> {
+        let bytes = self.read_in_background(&live.extent).await?;
+        let needs_etag = live.extent.hash.is_none() && live.is_whole;
+        if needs_etag
+            && self.digest(Md5::new(), bytes.clone()).await.finalize()[..] != live.origin.md5
+        {
+            return self.search_shares(&live.extent, Lane::Background).await;
+        }
+        Some(bytes)
     }
 
     /// A whole extent, of which only the blocks' checksums have been checked.
@@ -64,13 +74,14 @@ impl Reader {
 
     /// The table of contents of a pack in this set, if it has one and that can be read. It is only a
     /// hint, so it is not worth reading the whole pack to verify it.
-    pub(crate) async fn read_contents(&self, id: PackId, pack: &Pack) -> Option<Vec<u8>> {
+    pub(crate) async fn read_contents(&self, id: PackId, pack: &Pack) -> Table {
         let range = pack.value_bytes as usize..pack.len as usize;
         if !(1..=MAX_TABLE_BYTES as usize).contains(&range.len()) {
-            return None;
+            return Table::default();
         }
         let extent = pack.extent(self.context.identity.set(), id);
-        Some(self.fetch_stripes(&extent, range, self.background_rank()).await?.concat())
+        let pieces = self.fetch_stripes(&extent, range, self.background_rank()).await;
+        contents::decode(&pieces.unwrap_or_default().concat())
     }
 
     pub(crate) fn background_rank(&self) -> Rank {

@@ -18,7 +18,7 @@ use crate::holder::{FlashHistory, Holder, label};
 use crate::keyring::KeyringCache;
 use crate::maintenance::addresses::{self, Moves};
 use crate::maintenance::rescue::Rescue;
-use crate::maintenance::{compactor, expiry, fallbacks, miscoded, tasks};
+use crate::maintenance::{compactor, cross_check, expiry, fallbacks, miscoded, tasks};
 use crate::read::{Reader, Waiting};
 use crate::server::Server;
 use crate::telemetry::heartbeat;
@@ -109,6 +109,7 @@ pub(crate) async fn launch(
     }
     context.env.spawn(server.reader.clone().renew_leases());
     context.env.spawn(miscoded::run(server.clone()));
+    context.env.spawn(cross_check::run(server.clone()));
     context.env.spawn(tasks::fence(context.clone(), server.order.clone()));
     context.spawn_vital(addresses::learn(
         context.clone(),

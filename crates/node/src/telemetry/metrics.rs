@@ -80,15 +80,20 @@ impl Snapshot {
             ["set"],
             [([&*set], set_report.spare_failures(identity.shape).into())],
         );
-        for (name, help, packs) in [
+        for (name, help, count) in [
             ("set_lost_packs", "Packs of which too few shares are left.", set_report.lost_packs()),
             (
                 "set_unreachable_packs",
                 "Packs that cannot be rebuilt without servers that do not answer.",
                 set_report.unreachable_packs(),
             ),
+            (
+                "set_damaged_values",
+                "Values that no choice of their shares gives.",
+                set_report.damage.values,
+            ),
         ] {
-            self.gauges(name, help, ["set"], [([&*set], packs as f64)]);
+            self.gauges(name, help, ["set"], [([&*set], count as f64)]);
         }
     }
 

@@ -126,6 +126,7 @@ async fn gather(server: &Server) -> Status {
                 .map_or(0, |set_report| set_report.spare_failures(identity.shape)),
             lost_packs: set_report.as_ref().map_or(0, SetReport::lost_packs),
             unreachable_packs: set_report.as_ref().map_or(0, SetReport::unreachable_packs),
+            damaged_values: set_view.catalog.damage.count(set).values,
             traffic: set_report
                 .as_ref()
                 .map(|set_report| set_report.tally.traffic(WINDOW))
@@ -184,11 +185,12 @@ fn all_problems(set_report: &SetReport, shape: Shape) -> Option<String> {
             packs(set_report.packs_of_the_absent())
         )
     });
-    let miscoded = (!set_report.undecodable.is_empty()).then(|| {
+    let miscoded = (set_report.damage.values > 0).then(|| {
+        let values = set_report.damage.values;
         format!(
-            "at least {} cannot be read, because many shares are miscoded: `shardwright lost` \
-                 lists the keys",
-            packs(set_report.undecodable.len() as u64)
+            "at least {values} {} cannot be read, because many shares are miscoded: `shardwright \
+                 lost` lists the keys",
+            if values == 1 { "value" } else { "values" }
         )
     });
     let servers_that = |says: fn(&NodeStatus) -> bool| {
@@ -247,7 +249,7 @@ fn silent_set(server: &Server, set: SetId) -> SetReport {
         settled_at: Vec::new(),
         caps: None,
         diskless: 0,
-        undecodable: BTreeSet::new(),
+        damage: Default::default(),
         awaited_gateways: BTreeSet::new(),
         tally: Box::default(),
     }

@@ -2,8 +2,9 @@
 
 use shardwright_api::Checksummed;
 use shardwright_core::bit_flips::Site;
-use shardwright_core::model::contents;
+use shardwright_core::model::contents::{self, Origin};
 use shardwright_core::model::record::{Action, Slice, Write};
+use shardwright_core::model::rows::Hash;
 use shardwright_core::model::seal::extend_checksum;
 
 /// The most writes in one batch. It bounds the size of a record, and the time to apply it.
@@ -14,12 +15,20 @@ pub(super) const MAX_WRITES: usize = 256;
 pub(super) struct PendingWrite {
     pub(super) action: Action,
     pub(super) value: Checksummed,
+    /// The hash of a value that is being moved, if it has one already.
+    pub(super) hash: Option<Hash>,
+    /// Its origin, if it is a piece of a larger one.
+    pub(super) origin: Option<Origin>,
 }
 
 impl PendingWrite {
+    pub(super) fn new(action: Action, value: Checksummed) -> PendingWrite {
+        PendingWrite { action, value, hash: None, origin: None }
+    }
+
     /// A write that has no value.
     pub(super) fn valueless(action: Action) -> PendingWrite {
-        PendingWrite { action, value: Checksummed::default() }
+        PendingWrite::new(action, Checksummed::default())
     }
 
     /// About what it adds to a record.
@@ -38,13 +47,19 @@ impl Packed {
     pub(super) fn new(pending: Vec<PendingWrite>) -> Packed {
         let mut values: Vec<_> = pending.iter().map(|pending| pending.value.clone()).collect();
         let mut offset = 0;
-        let write = |PendingWrite { action, value: Checksummed { bytes, checksum } }| {
-            let slice = Slice { number: 0, offset, len: bytes.len() as u32, checksum, hash: None };
-            offset += slice.len;
-            Write { action, slices: (slice.len > 0).then_some(slice).into_iter().collect() }
+        let mut origins = Vec::new();
+        let write = |PendingWrite { action, value, hash, origin }| {
+            let Checksummed { bytes, checksum } = value;
+            let len = bytes.len() as u32;
+            // The checksum is verified after this, so it vouches for the bytes that are hashed.
+            let hash = || Some(hash.unwrap_or_else(|| Hash::of(&bytes)));
+            let slice = (len > 0).then(|| Slice { number: 0, offset, len, checksum, hash: hash() });
+            origins.extend(origin.map(|origin| (offset, origin)));
+            offset += len;
+            Write { action, slices: Vec::from_iter(slice) }
         };
         let writes: Vec<_> = pending.into_iter().map(write).collect();
-        values.push(Checksummed::new(contents::encode(&writes).into()));
+        values.push(Checksummed::new(contents::encode(&writes, &origins).into()));
         values.retain(|value| !value.bytes.is_empty());
         Packed { pack: join(values), writes }
     }

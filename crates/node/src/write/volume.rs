@@ -21,13 +21,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use shardwright_api::{Checksummed, Error, Name, Phase, Result};
+use shardwright_api::{Checksummed, Error, Phase, Result};
 use shardwright_core::bit_flips::Site;
 use shardwright_core::flaws::{self, Flaw};
 use shardwright_core::maintenance::merging;
+use shardwright_core::model::contents::LiveExtent;
 use shardwright_core::model::ids::{PackId, Place, SetId};
 use shardwright_core::model::record::{Action, Cover, NewPack};
-use shardwright_core::model::rows::{Extent, MAX_PACK_BYTES, MAX_VOLUME_BYTES};
+use shardwright_core::model::rows::{MAX_PACK_BYTES, MAX_VOLUME_BYTES};
 use shardwright_core::model::seal::{Label, Sealed};
 use shardwright_core::model::set::SetView;
 use shardwright_core::policy::dispersal::Dispersal;
@@ -104,17 +105,19 @@ impl Gateway {
     /// been verified. If this fails because servers have failed, [`Gateway::volume_bytes`] has shrunk.
     pub(crate) async fn relocate(
         &self,
-        extents: Vec<(Name, Extent, Bytes)>,
+        extents: Vec<(LiveExtent, Bytes)>,
         recipients: &Recipients,
     ) -> Result<()> {
         self.order.room().check_write(false)?;
         let env = &self.context.env;
         let _turn = self.volumes.turn.lock().await;
         let top_level = self.top_level(&extents).min(Some(recipients.top_level));
-        let as_move = |(name, extent, value): (Name, Extent, Bytes)| {
+        let as_move = |(live, value): (LiveExtent, Bytes)| {
+            let LiveExtent { name, extent, origin, is_whole, .. } = live;
             assert_eq!(value.len(), extent.len as usize, "a move copies the whole of its extent");
             let action = Action::Move { name, pack: extent.pack, offset: extent.offset };
-            PendingWrite { action, value: Checksummed { bytes: value, checksum: extent.checksum } }
+            let value = Checksummed { bytes: value, checksum: extent.checksum };
+            PendingWrite { action, value, hash: extent.hash, origin: (!is_whole).then_some(origin) }
         };
         let packed = env.blocking(move || Packed::new(extents.into_iter().map(as_move).collect()));
         let is_dispersing = AtomicBool::new(false);
@@ -142,8 +145,8 @@ impl Gateway {
 
     /// The highest level at which these values may be covered in one pack. Shares may run a quarter
     /// over their limit, so that one more failure seldom wastes a volume.
-    fn top_level(&self, extents: &[(Name, Extent, Bytes)]) -> Option<Level> {
-        let bytes: u64 = extents.iter().map(|(_, extent, _)| u64::from(extent.len)).sum();
+    fn top_level(&self, extents: &[(LiveExtent, Bytes)]) -> Option<Level> {
+        let bytes: u64 = extents.iter().map(|(_, bytes)| bytes.len() as u64).sum();
         let fits = |&level: &Level| {
             extents.len() == 1 || bytes <= self.bytes_fitting_shares(level) * 5 / 4
         };

@@ -47,7 +47,9 @@ impl Holdings {
 /// The bytes after a pack's values are not counted as dead, so they must be nothing but a table of
 /// contents.
 fn assert_is_table(rest: &[u8]) {
-    let is_table = rest.is_empty() || stored::unmarked(&contents::decode(rest)) == rest;
+    let contents::Table { entries, origins } = contents::decode(rest);
+    let is_table =
+        rest.is_empty() || origins.is_some_and(|it| stored::unmarked(&(entries, it)) == rest);
     assert!(is_table, "wasted: a pack ends with {} bytes that nothing accounts for", rest.len());
 }
 

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_api::{Key, Loss, Name, NodeState, Service, Span};
+use futures::future::join_all;
+use shardwright_api::{Command, Condition, Key, Loss, Name, NodeState, Service, Span};
 use shardwright_core::model::ids::PackId;
 use shardwright_core::model::seal::{Sealed, checksum};
 use shardwright_erasure::{Code, CodeRow};
@@ -11,7 +12,7 @@ use shardwright_node::Settings;
 
 use super::admission::put;
 use super::lasting::run_on_sizes;
-use super::{expect_failure, until};
+use super::{until, wipe};
 use crate::check::{self, open_shares};
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
@@ -29,6 +30,10 @@ async fn write(cluster: &Arc<Cluster>) -> (PackId, Vec<usize>) {
     check::recovers(cluster).await;
     put(cluster, 0, VALUE, false).await.unwrap();
     cluster.sleep(Duration::from_secs(10)).await;
+    pack_of_value(cluster)
+}
+
+fn pack_of_value(cluster: &Cluster) -> (PackId, Vec<usize>) {
     let oracle = cluster.oracle.lock();
     let pack = oracle.extents.values().flatten().max_by_key(|it| it.len).expect("it is there").pack;
     let holder = |row| usize::from(pack.place(cluster.shape, CodeRow(row)).0);
@@ -179,16 +184,21 @@ fn twelve_shares_that_are_wrong_in_one_bit_are_read_around_and_replaced() {
 
 /// The first row is wrong. The first parity row is too, in just such a way that the other plain rows
 /// and it decode to wrong bytes that have the value's checksum.
+fn forge_a_match(cluster: &Cluster, pack: PackId, holders: &[usize]) {
+    let threshold = cluster.shape.threshold();
+    let mut unseen = [&[1], &(checksum(&[1]) ^ checksum(&[0])).to_le_bytes()[..]].concat();
+    unseen.resize(5 * threshold, 0);
+    let errors = Code::new(cluster.shape).encode_row(&unseen.into(), CodeRow(threshold), 0);
+    miscode(cluster, holders[0], pack, 0, 0);
+    miscode_by(cluster, holders[threshold], pack, 0, 0, &errors[0]);
+}
+
 #[test]
 fn a_choice_of_shares_that_matches_the_checksum_by_chance_is_not_served_or_written() {
     run_on_sizes(&[(9, 1), (25, 1)], settings(), |cluster| async move {
         let (pack, holders) = write(&cluster).await;
         let (right, threshold) = (fragments(&cluster, pack), cluster.shape.threshold());
-        let mut unseen = [&[1], &(checksum(&[1]) ^ checksum(&[0])).to_le_bytes()[..]].concat();
-        unseen.resize(5 * threshold, 0);
-        let errors = Code::new(cluster.shape).encode_row(&unseen.into(), CodeRow(threshold), 0);
-        miscode(&cluster, holders[0], pack, 0, 0);
-        miscode_by(&cluster, holders[threshold], pack, 0, 0, &errors[0]);
+        forge_a_match(&cluster, pack, &holders);
         // With 25 servers, that is too many for a vote.
         let others = &holders[threshold + 1..][..threshold / 2 - 1];
         others.iter().for_each(|&id| miscode(&cluster, id, pack, 0, 0));
@@ -197,20 +207,70 @@ fn a_choice_of_shares_that_matches_the_checksum_by_chance_is_not_served_or_writt
     })
 }
 
-/// One choice of 5.2 million is right, and a checksum of 32 bits cannot vouch for it.
+/// One choice of 5.2 million is right. A checksum of 32 bits cannot vouch for it, but the hash can.
 #[test]
 fn twelve_shares_that_are_garbled_in_one_column_are_read_around() {
-    expect_failure("many-miscoded-shares-of-one-pack", "the value was not read", || {
-        run_on_sizes(&[(25, 1)], settings(), |cluster| async move {
-            let (pack, holders) = write(&cluster).await;
-            for (&id, error) in holders[..24].iter().step_by(2).zip(0x51..) {
-                miscode_by(&cluster, id, pack, 0, 0, &[error]);
-            }
-            let reader = holders[1];
-            if !is_read(&cluster, reader).await {
-                is_reported(&cluster, reader, holders[3]).await;
-                panic!("the value was not read through {reader}");
-            }
-        })
+    run_on_sizes(&[(25, 1)], settings(), |cluster| async move {
+        let (pack, holders) = write(&cluster).await;
+        let right = fragments(&cluster, pack);
+        for (&id, error) in holders[..24].iter().step_by(2).zip(0x51..) {
+            miscode_by(&cluster, id, pack, 0, 0, &[error]);
+        }
+        assert!(is_read(&cluster, holders[1]).await, "the value was not read");
+        are_replaced(&cluster, pack, &right).await;
+    })
+}
+
+#[test]
+fn damage_is_reported_by_value_through_restarts_until_the_value_is_deleted() {
+    run_on_sizes(&[(3, 3), (5, 2)], settings(), |cluster| async move {
+        let node = |id| cluster.process(id).expect("it runs").1;
+        check::recovers(&cluster).await;
+        let neighbours = (2..6).map(|seed| Value { seed, size: 100 });
+        let values = neighbours.chain([VALUE]).map(|value| put(&cluster, 0, value, false));
+        assert!(join_all(values).await.iter().all(Result::is_ok));
+        cluster.sleep(Duration::from_secs(10)).await;
+        let (pack, holders) = pack_of_value(&cluster);
+        let extents = || {
+            cluster.oracle.lock().extents.values().flatten().filter(|it| it.pack == pack).count()
+        };
+        assert!(extents() > 1, "the value has its pack to itself");
+        holders.iter().for_each(|&id| miscode(&cluster, id, pack, 0, 1000));
+        is_reported(&cluster, 0, 1).await;
+        // The others are moved to a pack that can be repaired.
+        until(&cluster, || extents() == 1).await;
+
+        cluster.ids().for_each(|id| cluster.stop(id, End::PowerCut));
+        cluster.ids().for_each(|id| cluster.start(id));
+        cluster.sleep(Duration::from_secs(15)).await;
+        for _ in 0..2 {
+            let status = node(1).cluster_status().await;
+            assert!(status.spare_failures < 0 && !status.settled);
+            assert_eq!(status.sets[0].damaged_values, 1);
+            let lost = node(2).lost(None).await.unwrap().values;
+            assert_eq!(Vec::from_iter(lost.iter().map(|it| it.size)), [VALUE.size]);
+            // The report does not depend on the server that made it.
+            wipe(&cluster, 0);
+            cluster.sleep(Duration::from_secs(15)).await;
+        }
+
+        let key = Key { bucket: PERMANENT_BUCKET.into(), key: VALUE.seed.to_string() };
+        node(1).execute(Command::Delete { key, condition: Condition::Always }).await.unwrap();
+        check::recovers(&cluster).await;
+        until(&cluster, || node(1).status().spare_failures > 0).await;
+        assert_eq!(node(2).lost(None).await.unwrap(), Default::default());
+    });
+}
+
+#[test]
+fn a_miscoded_share_that_nobody_reads_is_found_and_replaced() {
+    let settings = Settings { scrub_bytes_per_s: 32 << 20, ..settings() };
+    run_on_sizes(&[(3, 2), (5, 2)], settings, |cluster| async move {
+        let (pack, holders) = write(&cluster).await;
+        let right = fragments(&cluster, pack);
+        for id in holders {
+            miscode(&cluster, id, pack, 0, 7);
+            are_replaced(&cluster, pack, &right).await;
+        }
     });
 }

@@ -174,6 +174,8 @@ frozen! {
         addresses: BTreeMap<ServerId, Address>,
         [old] keyring: Box<Keyring>,
         [old] recoveries: Vec<Recovery>,
+    } with {
+        damage: Default::default(),
     };
 
     struct Bucket => BucketEntry { created_ms: u64 } with { created_at: Position(0) };

@@ -13,6 +13,7 @@
 mod administration;
 mod buckets;
 mod buffer;
+mod damage;
 mod dates;
 mod disaster;
 mod expiry;
@@ -213,6 +214,8 @@ impl Machine {
             }
             Record::Expire(expiry) => self.expire(expiry)?,
             Record::Lead(_) => {}
+            Record::Damaged(name, extent) => self.note_damage(&name, extent)?,
+            Record::Mended(extent) => self.forget_damage(&extent),
             Record::Unschedule(record) => self.unschedule(record)?,
             Record::Retract { server, incarnation, seen } => {
                 self.retract(server, incarnation, seen)

@@ -266,7 +266,9 @@ impl Machine {
     ) -> Result<Verdict> {
         let row = rows::value(name);
         let is_original = |old: &Extent, copy: &Extent| {
-            (old.pack, old.offset) == from && (old.len, old.checksum) == (copy.len, copy.checksum)
+            (old.pack, old.offset) == from
+                && (old.len, old.checksum) == (copy.len, copy.checksum)
+                && old.hash.is_none_or(|hash| copy.hash == Some(hash))
                 || Flaw::MoveBlindly.is_planted()
         };
         if let (Some(mut value), [copy]) =
@@ -351,6 +353,7 @@ impl Machine {
             pack.live_bytes -= extent.len;
             set.size.live_bytes -= u64::from(extent.len);
             set.size.packs -= u64::from(pack.live_bytes == 0);
+            self.forget_damage(extent);
             self.put_pack(extent.set, extent.pack, (pack, unlisted));
         }
         Ok(())

@@ -10,7 +10,7 @@ use std::pin::pin;
 use futures::{StreamExt, stream};
 use shardwright_api::Result;
 use shardwright_core::maintenance::merging::ROUND_PACKS;
-use shardwright_core::model::contents::{self, LiveExtent, MAX_ENTRIES, PAGE_PACKS};
+use shardwright_core::model::contents::{LiveExtent, MAX_ENTRIES, PAGE_PACKS};
 use shardwright_core::model::ids::PackId;
 use shardwright_core::model::rows::Pack;
 use shardwright_core::state::query::{LiveExtentsIn, SearchFor};
@@ -63,8 +63,7 @@ impl Compactor {
     pub(super) async fn find(&self, packs: &[(PackId, Pack)]) -> Result<Found> {
         let identity = self.context.identity;
         let read = async |(id, pack): (PackId, Pack)| {
-            let table = self.reader.read_contents(id, &pack).await;
-            (id, table.as_deref().map(contents::decode).unwrap_or_default())
+            (id, self.reader.read_contents(id, &pack).await.entries)
         };
         let mut tables = pin!(stream::iter(packs.to_vec()).map(read).buffered(READS_IN_FLIGHT));
         let mut found = Found::default();

@@ -8,8 +8,9 @@
 //! 2. [`find`] reads their tables of contents, and asks the index which of those values are live.
 //! 3. The values are read, written again as volumes, and *moved*.
 //!
-//! [`salvage`] does the same with what can still be read of packs that cannot be rebuilt, and
-//! [`tighten`] with small packs, when an outage leaves no room for their overhead.
+//! [`salvage`] does the same with what can still be read of packs that cannot be rebuilt, [`damaged`]
+//! with packs that cannot be decoded, and [`tighten`] with small packs, when an outage
+//! leaves no room for their overhead.
 //!
 //! A server that has work but moves nothing for a minute says so in its pings, and the others divide
 //! its part.
@@ -17,6 +18,7 @@
 //! A move takes effect only if the value still lies where it was read from. So a crash, an overwrite
 //! or two servers at the same pack can only waste work.
 
+mod damaged;
 mod find;
 mod plan;
 mod salvage;
@@ -38,6 +40,7 @@ use shardwright_core::state::query::InPlace;
 use shardwright_env::Moment;
 use shardwright_runtime::context::Context;
 
+use self::damaged::Attempts;
 use self::find::Search;
 use self::plan::Round;
 use self::salvage::Salvage;
@@ -63,6 +66,7 @@ struct Compactor {
     gateway: Arc<Gateway>,
     search: Search,
     salvage: Salvage,
+    undecodable: Attempts,
     tightening: Tightening,
     /// Where the next round of compaction begins.
     scan: Scan,
@@ -96,6 +100,7 @@ pub(crate) async fn run(
         gateway,
         search: Search::default(),
         salvage: Salvage::default(),
+        undecodable: Attempts::default(),
         tightening: Tightening::default(),
         scan: Scan::default(),
         scanned: (None, 0),
@@ -126,6 +131,7 @@ pub(crate) async fn run(
         if !std::mem::take(&mut compactor.has_had_work) {
             compactor.holder.note_compactor_idle();
         }
+        has_more(compactor.empty_undecodable().await);
         has_more(compactor.salvage().await.map(|()| false));
         if has_more(compactor.move_unlisted().await) || is_busy {
             wait = MIN_WAIT;
@@ -219,12 +225,18 @@ impl Compactor {
         // new pack.
         let in_place = order.ask(InPlace(values.clone())).await?;
         let live = values.into_iter().zip(in_place).filter_map(|(it, is)| is.then_some(it));
-        let read = async |LiveExtent { name, extent, .. }| {
-            Some((name, extent, reader.read_in_background(&extent).await?))
+        let catalog = order.set_view().catalog;
+        let live = live.filter(|live| !catalog.damage.includes(&live.extent));
+        let read = async |live: LiveExtent| {
+            let bytes = reader.read_to_move(&live).await;
+            if bytes.is_none() {
+                self.report_if_damaged(&live);
+            }
+            Some((live, bytes?))
         };
         let reads = stream::iter(live.collect::<Vec<_>>()).map(read).buffered(READS_IN_FLIGHT);
         let values: Vec<_> = reads.filter_map(std::future::ready).collect().await;
-        let bytes = values.iter().map(|(_, extent, _)| u64::from(extent.len)).sum();
+        let bytes = values.iter().map(|(_, bytes)| bytes.len() as u64).sum();
         if !values.is_empty() {
             gateway.relocate(values, recipients).await?;
         }

@@ -276,7 +276,7 @@ impl Rescue {
         circumstances: &Circumstances,
     ) -> Outcome {
         tracing::info!(values = values.len(), "searching the kept packs for lost values");
-        let mut copies = Copies::wanted_by(values.iter().map(|(_, value)| value), missing);
+        let mut copies = Copies::wanted_by(&values, missing);
         let mut outcome = Outcome::Exhausted;
         for &set in circumstances.members.keys() {
             if !self.gather(set, &mut copies).await {
@@ -285,22 +285,21 @@ impl Rescue {
         }
         let (mut found, mut sources) = (Vec::new(), BTreeMap::new());
         for (name, value) in values {
-            let Some(pairs) = copies.of(&value, missing, &self.reader).await else {
+            let Some(pairs) = copies.of(&name, &value, missing, &self.reader).await else {
                 outcome = Outcome::Hindered;
                 continue;
             };
-            for (extent, copy) in pairs {
-                sources.insert((extent.pack, extent.offset), copy);
-                let modified_ms = value.info.modified_ms;
-                found.push(LiveExtent { name: name.clone(), extent, modified_ms });
+            for (lost, copy) in pairs {
+                sources.insert(lost.extent.address(), copy);
+                found.push(lost);
             }
         }
         let recipients = self.search.context.peers.set_health().recipients();
         let catalog = self.search.order.set_view().catalog;
         for volume in merging::arrange(found, &catalog, self.gateway.volume_bytes(&recipients)) {
-            let read = async |LiveExtent { name, extent, .. }| {
-                let copy = &sources[&(extent.pack, extent.offset)];
-                Some((name, extent, copies::read(&self.reader, copy).await?))
+            let read = async |lost: LiveExtent| {
+                let copy = &sources[&lost.extent.address()];
+                Some((lost, copies::read(&self.reader, copy).await?))
             };
             let reads = stream::iter(volume).map(read).buffered(READS_IN_FLIGHT);
             let extents: Vec<_> = reads.filter_map(std::future::ready).collect().await;

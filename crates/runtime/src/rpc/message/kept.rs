@@ -2,6 +2,7 @@
 //! recovered pack table lacks them.
 
 use serde::{Deserialize, Serialize};
+use shardwright_core::model::contents::Origin;
 use shardwright_core::model::ids::PackId;
 use shardwright_core::model::rows::Extent;
 use shardwright_erasure::Level;
@@ -31,6 +32,8 @@ pub struct KeptValue {
     /// They can be read by this like any others.
     pub extent: Extent,
     pub md5: [u8; 16],
+    /// What their pack's table of contents says that they are.
+    pub origin: Option<Origin>,
 }
 
 /// The contents of some consecutive kept packs of a set.

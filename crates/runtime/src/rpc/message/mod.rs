@@ -17,6 +17,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Links, NodeStatus, Tally};
 use shardwright_core::model::catalog::Address;
+use shardwright_core::model::damage::DamageCount;
 use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{Generation, Incarnation, PackId, Serial, ServerId};
 use shardwright_core::model::index::TableInfo;
@@ -147,8 +148,8 @@ pub struct Report {
     pub has_refused: bool,
     /// Its compactor has had work for long, and has moved nothing.
     pub is_compactor_stalled: bool,
-    /// The live packs among its [undecodable](crate::context::Context::undecodable) ones.
-    pub undecodable: Vec<PackId>,
+    /// The damage in its set, by its own copy of the state.
+    pub damage: DamageCount,
     /// A voter's free space for its Raft log and its index.
     pub index: IndexRoom,
     /// The limits on history and idempotency keys that it enforces, if it is the leader.

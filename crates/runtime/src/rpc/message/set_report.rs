@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{NodeState, NodeStatus, Tally};
-use shardwright_core::model::ids::{PackId, ServerId};
+use shardwright_core::model::damage::DamageCount;
+use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::retained::Caps;
 use shardwright_core::model::set::SetView;
 use shardwright_erasure::Shape;
@@ -20,8 +21,8 @@ pub struct SetReport {
     pub caps: Option<Caps>,
     /// How many are asking to rejoin, because they have no usable disk.
     pub diskless: usize,
-    /// The packs that a live server has found [undecodable](crate::context::Context::undecodable).
-    pub undecodable: BTreeSet<PackId>,
+    /// The most damage that a live server knows of.
+    pub damage: DamageCount,
     /// The gateways whose uploads keep the set from being removed, although it is drained.
     pub awaited_gateways: BTreeSet<ServerId>,
     /// The requests that the live servers have answered in the last 10 s.
@@ -49,7 +50,7 @@ impl SetReport {
 
     /// At least this many packs cannot be rebuilt at present, but may not be lost.
     pub fn unreachable_packs(&self) -> u64 {
-        self.packs_of_the_absent().max(self.undecodable.len() as u64)
+        self.packs_of_the_absent().max(self.damage.packs)
     }
 
     /// At least this many packs cannot be rebuilt without servers that do not answer.

@@ -49,7 +49,7 @@ impl Report {
         let Report { status, serving, leaving, headroom, settled_at, .. } = self;
         let room = (headroom.room(), headroom.admits(Purpose::Write));
         let state = (status.state, status.slow, status.has_lost_shares, self.is_label_unchecked);
-        (state, *serving, *leaving, room, *settled_at, self.unheard.clone(), self.undecodable.len())
+        (state, *serving, *leaving, room, *settled_at, self.unheard.clone(), self.damage)
     }
 }
 

@@ -1,0 +1,53 @@
+# Verifying bytes before they are committed
+
+[One flipped bit](bug-bit-flip-in-memory.md) in the server that codes a pack spoiled every share. So a coder's output must be checked against the value as it arrived, on every write, and cheaply.
+
+## One checksum, made first
+
+The CRC-32C of each piece of a body is taken before its MD5 and SHA-256. In the other order, a bit that flipped between the two would pass both. Extents' and packs' checksums are joined from those.
+Where a piece straddles two packs, the first part is summed afresh, and the second gets what that leaves of the original, so a change in either fails the second pack.
+Joining two checksums used to square its way up at every call. It is now called for every piece, and has a table of the powers.
+
+A copy's bytes wait in read-ahead buffers between their check and their new checksum. Checking them as they leave those buffers would cost every GET another pass.
+Instead the copy's checksum is compared with the source's, which the index gives for all but the two ends of a range.
+
+## Checking the code
+
+| option | verdict |
+|---|---|
+| Code twice and compare, or decode from the parity. | It doubles the coder's time and memory. A wrong bit in the coder's tables gives the same wrong parity twice. |
+| Use the blocks' CRCs, which exist anyway. | A CRC is linear over GF(2), but does not commute with multiplying by an element of GF(2^8). |
+| Xor a layer's blocks together. | Two flips in one lane cancel, and a stuck line of memory makes just those. |
+| Evaluate each layer at a point of GF(2^32), with the coder's kernel. | Four multiplications for each byte of every share, which is two thirds of the coding itself. |
+| **Reduce each layer modulo x^63 + x + 1, with its bytes as coefficients.** | Chosen. It takes two xors a byte, and shows any two wrong bytes. |
+
+Only the last was built. Being a remainder, it also joins across any offset. The upper layers need that: each must be not just a codeword, but the codeword of a stand-in's lower layers, end to end.
+
+The order is to seal, to take fingerprints, and then to take the CRC of the plain fragments. A flip before the seal fails one of the later two, and a flip after it fails at the holder.
+That last CRC could be joined from the seals' own, which would save its pass.
+
+## A second server for moves
+
+A move frees good bytes, and a machine that computes wrongly may also check wrongly. Reading the new pack back would move its bytes once more, and show only the plain fragments.
+So the verifier asks every holder for its fingerprints, and for the CRC of its layer 0. That covers parity and upper layers, as they are stored, for about 70 bytes a layer. Only while a plain fragment's holder is down does it read the pack.
+A holder that does not answer is left out, if the rest suffice for every layer. Otherwise one faulty server could stop all compaction.
+
+## Choosing among candidates
+
+The hash is checked where bytes are chosen or moved, and not on an ordinary read, for which the CRC is enough. It costs each voter 17 bytes an extent.
+
+A holder that replaces a share must verify a whole pack. A hash in the pack's row would take a second pass over every joined pack, and 16 more bytes in each planner's memory for every pack.
+Hashes in the table of contents would not help old packs. So a candidate for a pack is judged by its live values, through the index. It may be wrong in dead bytes, but it agrees with K stored shares, and nobody reads those bytes.
+A vote tries one choice, so where the index cannot be asked its checksum still counts.
+
+An old value of one extent is compared with its ETag when it is moved and gains its hash. One of several extents is not, since that would read the whole value for each.
+
+## Reporting damage
+
+The old list of undecodable packs was in the reader's memory, and was cleared when the whole pack passed its checksum. For a damaged merge that checksum had been taken over the damage, so the report vanished within seconds.
+A note on the reader's disk would go with that disk. So the list is replicated, by extent, and freeing an extent removes it. It is in the catalog, because the rest of a set's state goes to subscribers with every update.
+
+The compactor makes the reports. It already finds a pack's values and reads each, and so it also moves the sound ones out of a pack that can no longer be repaired.
+
+The cross-check reads each share from its disk once more for every two rounds of the scrub. Letting the scrub keep fingerprints would save that, but each holder scrubs in the order of its own files, and would have to store them.
+For an old pack it also reads each live value, since the pack's checksum does not vouch for them. It cannot find a value that an earlier build altered before its checksum was taken: only its ETag shows that.
