@@ -80,6 +80,7 @@ In this order, they explain why the system is as it is.
 - [Settings, and who they are for](settings.md)
 - [The layout of the server's code](layout.md)
 - [The mirror](mirror.md)
+- [Backups that never overwrite](backups.md)
 
 **Testing**
 
@@ -217,20 +218,20 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [Without its state, the restore took old disks for a cluster that had just been recovered](bug-restore-guesses-the-disaster.md)
 - [The restore trusted a state that had been begun again after the disaster](bug-restore-trusts-a-fresh-state.md)
 - [The restore took an earlier cluster that had come back for a new one](bug-restore-into-an-earlier-cluster.md)
-- [Wrong clocks can hide from the restore that an earlier cluster has come back](bug-restore-trusts-clocks.md) (open)
+- [Wrong clocks can hide from the restore that an earlier cluster has come back](bug-restore-trusts-clocks.md)
 - [The restore passed over a bucket that its old state did not know](bug-restore-skips-a-bucket.md)
 - [The restore trusted the lines that a recovery had been in doubt about](bug-restore-trusts-doubtful-lines.md)
 - [The restore passed over a repeated value among those lines](bug-restore-repeated-value-in-doubt.md)
 - [The restore guessed from the copy what the mirror had done](bug-restore-guesses-from-copy.md)
 - [After a recovery from another history, the restore put older values over newer ones](bug-restore-after-a-better-disk.md)
 - [The restore missed that two histories parted before the recovery](bug-restore-misses-an-early-parting.md)
-- [The restore can miss that the voters were resumed before the recovery](bug-restore-misses-a-resumed-source.md) (open)
+- [The restore can miss that the voters were resumed before the recovery](bug-restore-misses-a-resumed-source.md)
 - [The restore took a lost write for an old one, if old disks had once had its value](bug-restore-repeated-value-on-old-disks.md)
 - [The restore took any value that it did not know for a lost write](bug-restore-takes-unknown-for-newer.md)
 - [The restore could store an object that it had not read in full](bug-restore-takes-a-short-range.md)
 - [The restore passed over lost writes if its state had gone back too](bug-restore-trusts-old-state.md)
 - [The mirror destroyed lost writes if its state had gone back too](bug-mirror-trusts-old-state.md)
-- [An old state directory can still hide a lost write](bug-mirror-old-state-hides-a-write.md) (open)
+- [An old state directory can still hide a lost write](bug-mirror-old-state-hides-a-write.md)
 - [The mirror stopped if only some buckets of its copy had ETags of their own](bug-mirror-stops-for-one-buckets-etags.md)
 - [The mirror stopped if only some objects of a bucket had ETags of their own](bug-mirror-stops-for-one-objects-etag.md)
 - [The mirror overwrote a lost write in a bucket that had shown nothing about its ETags](bug-mirror-overwrites-for-unknown-etags.md)
@@ -242,7 +243,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A key that could not be copied kept others out of the backup](bug-mirror-bad-key-holds-others.md)
 - [A frozen server of the destination undid the mirror's later writes](bug-mirror-late-write.md)
 - [A write that another store carried out very late stayed in the copy](bug-mirror-very-late-write.md)
-- [Another store's very late write can spoil a key of a copy that is called complete](bug-mirror-complete-before-late-write.md) (open)
+- [Another store's very late write can spoil a key of a copy that is called complete](bug-mirror-complete-before-late-write.md)
 - [A restore took a lost value for the one before, if the two had one MD5](bug-restore-trusts-md5.md)
 - [An append was taken for a repeat of another value with its MD5](bug-repeat-trusts-md5.md)
 - [One silent server of the destination made `mirror --once` fail](bug-mirror-gives-up-on-one-silent-server.md)

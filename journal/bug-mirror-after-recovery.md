@@ -8,4 +8,4 @@
 
 **Cost.** Nothing is copied between a recovery and the operator's command.
 
-**Test.** `a_mirror_that_is_far_behind_leaves_the_copy_alone_after_a_recovery_and_restores_from_it`.
+**Test.** `a_mirror_that_is_far_behind_leaves_the_copy_alone_after_a_recovery`.

@@ -9,4 +9,4 @@ A restore could then take a value that had been written again for the old one.
 
 **Cost.** That wait, for each key.
 
-**Test.** `nothing_is_written_to_the_copy_until_the_note_of_it_is_on_disk`.
+**Test.** `nothing_is_written_to_the_copy_until_a_mark_that_covers_it_is_on_disk`.

@@ -9,4 +9,4 @@ when their turn came to be sampled, and a restore took them for as new as the mi
 
 **Cost.** One request every five seconds. Disks from the last five seconds before a mirror was killed are still noticed only by sampling, as is any loss in another kind of store.
 
-**Test.** `a_copy_whose_own_disks_are_old_is_neither_called_complete_nor_restored_from`.
+**Test.** `a_copy_whose_own_disks_are_old_is_not_called_complete`.

@@ -1,6 +1,6 @@
 # An old state directory can still hide a lost write
 
-**This is open.**
+**Fixed** by [backups](backups.md), which have no state directory. A source that has gone back begins a new branch, and the lost write stays in the old one. A mirror's copy is no longer relied on to keep it.
 
 **How it shows.** The mirror's state directory is put back from the same backup as the cluster's disks. The mirror, or the guide's restore, then gives up a lost write and exits with 0, if:
 
@@ -12,6 +12,4 @@
 
 **What was tried.** [Holding each object against the notes](bug-mirror-trusts-old-state.md), which covers the rest. With less slack, a store whose clock is a little ahead would stop every mirror.
 
-**Cost.** None, since nothing has changed.
-
-**Test.** `a_mirror_with_an_old_state_replaces_no_repeated_value_in_another_kind_of_store`, an expected failure.
+**Test.** `a_source_that_has_gone_back_begins_a_branch_and_the_lost_writes_stay`.

@@ -1,5 +1,7 @@
 # The mirror overwrote a lost write in a bucket that had shown nothing about its ETags
 
+**Superseded.** [Backups](backups.md#what-the-mirror-lost) have replaced the mechanism that this is about.
+
 **How it showed.** In a drill, with another kind of store. The state directory was put back with the cluster's disks, and a bucket's only key had a lost write of a new value. The mirror replaced the only copy of that, and exited with 0.
 
 **Cause.** An ETag that was not the noted one counted only if another key of the bucket had been seen to keep its ETag. That came with the first fix of [another bug](bug-mirror-stops-for-one-buckets-etags.md).
@@ -9,4 +11,4 @@ If the store will not give the bytes or the parts, the ETag counts once any obje
 
 **Cost.** Until a run has caught up, and during a listing, each object with an ETag of the store's own is read before it is replaced or deleted.
 
-**Test.** `an_old_state_destroys_no_new_value_although_no_key_has_shown_that_etags_are_kept`.
+**Test.** `16c6663:an_old_state_destroys_no_new_value_although_no_key_has_shown_that_etags_are_kept`.

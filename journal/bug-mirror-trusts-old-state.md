@@ -1,5 +1,7 @@
 # The mirror destroyed lost writes if its state had gone back too
 
+**Superseded.** [Backups](backups.md#what-the-mirror-lost) have replaced the mechanism that this is about.
+
 **How it showed.** In review, and then in tests. The mirror's state directory was put back from the same backup as the cluster's disks. The mirror replaced the only copies of lost writes with the older values
 that the log had next, or deleted them in a gap, and exited with 0. The restore passed over a lost write of a value that its key had had before.
 
@@ -18,5 +20,5 @@ The restore asks the same of each key that it would keep. [Some cases are left](
 **Cost.** Each run reads the notes when it starts, and each key takes one more request to the destination until it has caught up. A stage takes a request and a sync, at most every five seconds.
 An object that somebody else has put into the copy now stops the mirror, if it would have been replaced or deleted then.
 
-**Test.** `a_mirror_whose_state_has_gone_back_with_the_disks_destroys_no_lost_write_in_a_gap`, `an_old_state_makes_neither_the_restore_nor_the_mirror_give_up_a_repeated_value`
-and `an_object_is_excluded_only_if_it_is_later_than_every_write_that_may_have_made_it`.
+**Test.** `16c6663:a_mirror_whose_state_has_gone_back_with_the_disks_destroys_no_lost_write_in_a_gap`, `16c6663:an_old_state_makes_neither_the_restore_nor_the_mirror_give_up_a_repeated_value`
+and `16c6663:an_object_is_excluded_only_if_it_is_later_than_every_write_that_may_have_made_it`.

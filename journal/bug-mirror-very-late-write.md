@@ -12,4 +12,4 @@ The only way to rule that out is never to move the position again after one requ
 
 **Cost.** Up to 16 HEADs to each store every five seconds, and 1,000 at the end of `--once`. A store whose ETags are not MD5s gets each of those values once more.
 
-**Test.** `a_write_that_reaches_another_store_after_the_copy_is_complete_is_undone_too`.
+**Test.** `a_write_that_reaches_another_store_later_still_is_named_as_an_exception_and_undone_too`.

@@ -1,5 +1,7 @@
 # A pin that was made again could hide that the voters were resumed
 
+**Superseded.** [Backups](backups.md#what-the-mirror-lost) have replaced the mechanism that this is about.
+
 **How it showed.** By reading, and then in a test. All voters are snapshotted with their memory just as a mirror's request for [a pin](bug-mirror-resumed-source.md) has reached one. They take more writes, and answer it.
 The mirror copies those writes, and stops. The voters are resumed, none of them notices and restarts, and they take as many other writes before they carry out the same request.
 The cluster then said that it had the mirror's last mark. If its log no longer had the mirror's last line either, the mirror took the loss for a gap, and deleted or overwrote the only copies of the lost writes.
@@ -25,4 +27,4 @@ This protects whatever the mirror had begun to copy when the voters were resumed
 No stored format and no message between servers has changed. `POST /shardwright/history` has a new parameter, `to`. An older server refuses it, and is then asked in the old way, since a mirror that stops copying protects less. So the fix needs both the mirror and the servers to be upgraded.
 
 **Test.** `a_pin_that_is_made_again_after_a_resumption_vouches_for_no_lost_write` sends a mirror's request again to a server that has gone back. `a_pin_that_both_histories_make_vouches_for_no_lost_write` has the two histories in the state machine.
-`a_mirror_pins_a_later_mark_than_any_request_that_went_unanswered` and `a_mark_of_another_history_is_not_pinned` show the rest.
+`16c6663:a_mirror_pins_a_later_mark_than_any_request_that_went_unanswered` and `a_mark_of_another_history_is_not_pinned` show the rest.

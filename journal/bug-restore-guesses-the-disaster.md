@@ -1,5 +1,7 @@
 # Without its state, the restore took old disks for a cluster that had just been recovered
 
+**Superseded.** [Backups](backups.md#what-the-mirror-lost) have replaced the mechanism that this is about.
+
 **How it showed.** In review, and then in a test. A cluster had once been recovered, and was mirrored afterwards. Later its disks were put back from old copies, and the mirror's state directory was lost.
 The restore kept the old value of each key that the lost writes had overwritten, and exited with 0. The guide's next command would have overwritten the only copies of those.
 
@@ -10,4 +12,4 @@ At first a value that was dated over 20 minutes after its copy was still kept. C
 
 **Cost.** With no state, a key that was put after a recovery, and has another value in the copy, needs an operator's decision.
 
-**Test.** `a_restore_without_its_state_does_not_take_old_disks_for_a_cluster_just_recovered`, `a_restore_without_its_state_passes_over_no_lost_write_although_the_clocks_are_wrong` and `without_a_state_no_date_shows_that_a_put_after_a_recovery_is_newer`.
+**Test.** `16c6663:a_restore_without_its_state_does_not_take_old_disks_for_a_cluster_just_recovered`, `16c6663:a_restore_without_its_state_passes_over_no_lost_write_although_the_clocks_are_wrong` and `16c6663:without_a_state_no_date_shows_that_a_put_after_a_recovery_is_newer`.

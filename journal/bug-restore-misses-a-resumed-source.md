@@ -1,6 +1,6 @@
 # The restore can miss that the voters were resumed before the recovery
 
-**This is open.**
+**Fixed** by [backups](backups.md), which replace the mirror's restore. A hash chain does help after all, once the backup keeps its values. The key is a conflict, and nothing is changed.
 
 **How it shows.** All voters are resumed from snapshots with their memory, and take writes under the same leader. Before anybody has restored the cluster, and before any election, it goes through `cluster recover` too.
 A key was written in both histories. The restore gives it the copy's value, which is the older, and exits with 0.
@@ -11,6 +11,4 @@ A key was written in both histories. The restore gives it the copy's value, whic
 if the recovered log has been trimmed, or if the only lines that differ are the survivor's doubtful ones. To decide nothing in all those cases would refuse many an ordinary restore, which looks just the same.
 A hash chain would not help, since the mirror would need its value at the place where the survivor stopped, and that has gone with the lines.
 
-**Cost.** None, since nothing has changed.
-
-**Test.** The last check of `a_restore_keeps_the_writes_of_voters_that_were_resumed_and_then_recovered`, an expected failure.
+**Test.** `a_restore_keeps_the_writes_of_voters_that_went_back_and_were_then_recovered`.

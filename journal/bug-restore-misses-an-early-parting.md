@@ -1,5 +1,7 @@
 # The restore missed that two histories parted before the recovery
 
+**Superseded.** [Backups](backups.md#what-the-mirror-lost) have replaced the mechanism that this is about.
+
 **How it showed.** All of a cluster's disks went back to old copies, and it took writes. Before anybody had restored it, it went through `cluster recover` too. A key was written in both histories.
 The restore gave it the copy's value, which was the older, or repeated the older delete, and exited with 0. In 360 random drills against a model, this showed in 11 of the 83 that had both disasters.
 
@@ -17,5 +19,5 @@ Voters that are resumed with their memory keep their leader. So the mirror also 
 Keys are named, although the disaster was an ordinary one, if the survivor ends with a leader that committed nothing while others went on, or had been away for 500 elections.
 So they are if the mirror of an earlier version was ahead of the survivor, and had taken no mark under its last leader. One run of this version makes up for that.
 
-**Test.** `a_restore_keeps_such_a_write_although_the_mirror_noted_nothing_where_the_histories_differ`, `a_restore_keeps_the_writes_of_voters_that_were_resumed_and_then_recovered`,
-and for the ordinary disaster `a_restore_decides_although_the_survivors_leader_came_and_went_between_two_runs`.
+**Test.** `16c6663:a_restore_keeps_such_a_write_although_the_mirror_noted_nothing_where_the_histories_differ`, `16c6663:a_restore_keeps_the_writes_of_voters_that_were_resumed_and_then_recovered`,
+and for the ordinary disaster `16c6663:a_restore_decides_although_the_survivors_leader_came_and_went_between_two_runs`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `a_restore_takes_no_short_range_from_a_store_that_gives_no_parts`.
+**Test.** `a_fill_takes_no_short_range_from_a_store_that_gives_no_parts`.

@@ -8,6 +8,7 @@ mod harness;
 mod history;
 
 mod answers;
+mod backup;
 mod bad_input;
 mod bit_flips;
 mod bounds;

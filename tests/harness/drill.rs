@@ -1,4 +1,4 @@
-//! The whole drill of `docs/mirror.md`: a copy under faults, a lost first set, and a restore.
+//! The whole drill of `docs/backups.md`: backups under faults, a lost first set, and a restore.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -7,34 +7,32 @@ use std::process::Command;
 use bytes::Bytes;
 use shardwright_client::{Client, Condition, Config, Metadata};
 
-use super::mirror::{
-    assert_same, caught_up, command, put_with_headers, start, tags, write_odd_objects,
+use super::backup::command;
+use super::mirror::{put_with_headers, tags, write_odd_objects};
+use super::{
+    BUCKET, Cluster, KIB, Load, MIB, Process, Value, Values, binary, eventually, shardwright,
+    succeeds,
 };
-use super::{BUCKET, Cluster, KIB, Load, MIB, Value, Values, binary, shardwright, succeeds};
 
-/// Runs the commands of "Restoring from the copy", with the test's names in place of the example's.
-pub async fn restore_as_documented(cluster: &Cluster, (endpoint, key): (&str, &Config)) {
-    let guide = include_str!("../../docs/mirror.md");
-    let (_, section) = guide.split_once("## Restoring from the copy").unwrap();
+/// Runs the commands of "Restoring", with the test's names in place of the example's.
+async fn restore_as_documented(cluster: &Cluster, (endpoint, key): (&str, &Config)) {
+    let (_, section) = include_str!("../../docs/backups.md").split_once("## Restoring").unwrap();
     let script = (section.split("```sh").nth(1).unwrap().split("```").next().unwrap())
-        .replace("shardwright mirror", &format!("{} mirror", binary().display()))
-        .replace("video=acme-video-copy ", "")
-        .replace("https://s3.eu-west-1.amazonaws.com", endpoint)
-        .replace("/var/lib/mirror", cluster.site.path("mirror").to_str().unwrap());
+        .replace("shardwright backup", &format!("{} backup", binary().display()))
+        .replace(" --bucket acme-backup", "")
+        .replace("https://s3.eu-west-1.amazonaws.com", endpoint);
     let mut shell = Command::new("sh");
     shell.args(["-ec", &script]).env("SHARDWRIGHT_CLUSTER", cluster.site.dir());
     shell.env("MIRROR_ACCESS_KEY_ID", &key.access_key).env("TOKIO_WORKER_THREADS", "2");
+    shell.env("BACKUP_PASSPHRASE", "sesame");
     succeeds(shell.env("MIRROR_SECRET_ACCESS_KEY", &key.secret_key)).await;
 }
 
 /// Panics unless every key ends with the last value that was acknowledged for it.
-pub async fn drill(destination @ (endpoint, key): (&str, &Config)) {
-    let copy = Client::new(&[endpoint], key).unwrap();
-    let mut source = Cluster::formatted_sets(2, 3).await;
+/// The cluster must have two sets of three, which have not been started.
+pub async fn drill(mut source: Cluster, destination: (&str, &Config)) {
     source.open().await;
-    let mut following = command(&source, destination, "--parallel 8");
-    let mut values = copy_under_faults(&mut source, &mut following).await;
-    let mut mirror = start(&source, &mut following);
+    let mut values = back_up_under_faults(&mut source, destination).await;
 
     // Both sets take values, so some that the survivor knows will have lost their bytes.
     let keys = |names: &'static str| names.split(' ').map(|name| (name.to_owned(), KIB));
@@ -53,7 +51,7 @@ pub async fn drill(destination @ (endpoint, key): (&str, &Config)) {
     write_odd_objects(&source, "lost/").await;
     put_in_parts(&source, "lost/film").await;
     put_with_headers(&source, "headers", "2").await;
-    caught_up(&source).await;
+    succeeds(&mut command(&source, destination, "run")).await;
     let mut acknowledged = contents(&source.client()).await;
 
     source.kill(&source.running());
@@ -61,10 +59,6 @@ pub async fn drill(destination @ (endpoint, key): (&str, &Config)) {
     run_runbook(&source, "**On one machine,** as with `cluster up`", "cluster recover").await;
     source.start(&source.all());
     source.serving().await;
-    assert_eq!(mirror.exit().await.code(), Some(1));
-    let log = fs::read_to_string(source.site.path("mirror.log")).unwrap();
-    assert!(log.contains("`cluster recover`") && log.contains("--restore"), "{log}");
-    assert!(contents(&copy).await == acknowledged, "the mirror has changed the copy");
 
     // A writer gets in before the restore.
     values.overwrite(&source.client(), keys("rewritten")).await;
@@ -76,16 +70,15 @@ pub async fn drill(destination @ (endpoint, key): (&str, &Config)) {
     for (key, object) in acknowledged {
         assert!(restored[&key] == object, "{key:?} has {:?}, not {:?}", restored[&key].0, object.0);
     }
-    assert_same((&source.client(), BUCKET), (&copy, BUCKET)).await;
 
-    // Nothing that was restored rests on the shares that are now freed, and the mirror goes on.
+    // Nothing that was restored rests on the shares that are now freed, and the backups go on.
     run_runbook(&source, "**Afterwards,** in either case", "shardwright").await;
     succeeds(shardwright("cluster give-up --yes --dir").arg(source.site.dir())).await;
-    let _mirror = start(&source, &mut following);
     values.overwrite(&source.client(), keys("overwritten deleted")).await;
-    caught_up(&source).await;
+    let report = succeeds(&mut command(&source, destination, "run")).await;
+    assert!(report.contains("on branch 1"), "{report}");
+    succeeds(&mut command(&source, destination, "verify")).await;
     values.check(&source.client()).await;
-    assert_same((&source.client(), BUCKET), (&copy, BUCKET)).await;
 }
 
 /// Runs those commands of a block in "The first set is lost" that have `word` in them.
@@ -101,15 +94,20 @@ async fn run_runbook(cluster: &Cluster, before_block: &str, word: &str) {
     succeeds(shell.args(["-ec", &script]).env("SHARDWRIGHT_CLUSTER", cluster.site.dir())).await;
 }
 
-/// Kills the source's leader and the mirror under load. Returns what was acknowledged.
-async fn copy_under_faults(source: &mut Cluster, following: &mut Command) -> Values {
-    let mirror = start(source, following);
-    caught_up(source).await;
+/// Kills the source's leader and a running backup under load. Returns what was acknowledged.
+async fn back_up_under_faults(source: &mut Cluster, destination: (&str, &Config)) -> Values {
+    let log = source.site.path("backup.log");
+    let backup = Process::logged(&mut command(source, destination, "run --every 1"), &log);
+    eventually("the first head", async || {
+        anyhow::ensure!(fs::read_to_string(&log)?.contains("head 1"));
+        Ok(())
+    })
+    .await;
     let mut load = Load::start(source).await;
     let leader = source.leader().await;
     source.kill(&[leader]);
     load.advance(100).await;
-    drop(mirror);
+    drop(backup);
     load.advance(50).await;
     let values = load.finish().await;
     // A write that the load gave up may still be on its way, and must not race the comparisons.

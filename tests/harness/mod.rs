@@ -4,6 +4,7 @@
 //! checks the values. However it ends, its processes are killed and its files removed. If it
 //! failed, the end of each server's log is printed first.
 
+pub mod backup;
 mod binary;
 #[cfg(target_os = "linux")]
 mod clock;
@@ -38,7 +39,7 @@ pub use http::Request;
 #[allow(unused_imports, reason = "there may be no known issue")]
 pub use known_issue::expect_failure;
 pub use load::Load;
-pub use process::{Process, fails, shardwright, succeeds};
+pub use process::{Process, fails, run, shardwright, succeeds};
 #[cfg(target_os = "linux")]
 pub use shim::{DriveFault, RAFT_LOG, SHARES, Shim};
 pub use site::Site;

@@ -38,7 +38,8 @@ pub async fn fails(command: &mut Command) -> String {
     stderr
 }
 
-async fn run(command: &mut Command) -> (ExitStatus, String, String) {
+/// Runs a command to its end, and returns its standard output and error too.
+pub async fn run(command: &mut Command) -> (ExitStatus, String, String) {
     // Files, unlike pipes, need no one to drain them.
     let [stdout, stderr] = [(); 2].map(|()| tempfile::NamedTempFile::new().unwrap());
     command.stdout(stdout.reopen().unwrap()).stderr(stderr.reopen().unwrap());

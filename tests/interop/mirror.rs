@@ -1,4 +1,4 @@
-//! `shardwright mirror` to a store that is not ours, and restores from there.
+//! `shardwright backup` and `mirror` to a store that is not ours, and restores from there.
 
 use std::fs;
 use std::path::Path;
@@ -27,10 +27,10 @@ async fn moto(site: &Site, used: usize) -> (Process, String, Config) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_drill_with_a_copy_in_moto_ends_with_the_newest_value_of_every_key() {
-    let site = Site::new(1).await;
-    let (_moto, endpoint, key) = moto(&site, 0).await;
-    drill((&endpoint, &key)).await;
+async fn the_drill_with_a_backup_in_moto_ends_with_the_newest_value_of_every_key() {
+    let source = Cluster::formatted_sets(2, 3).await;
+    let (_moto, endpoint, key) = moto(&source.site, 12).await;
+    drill(source, (&endpoint, &key)).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -54,6 +54,10 @@ async fn a_copy_in_moto_outlives_a_killed_mirror_and_restores_a_new_cluster() {
     source.client().delete(BUCKET, "before/film").await.unwrap();
     caught_up(&source).await;
     assert_same((&source.client(), BUCKET), (&copy, BUCKET)).await;
+
+    let filled = Cluster::new(1).await;
+    succeeds(&mut crate::harness::mirror::command(&filled, (&endpoint, &key), "--fill")).await;
+    assert_same((&source.client(), BUCKET), (&filled.client(), BUCKET)).await;
 
     // docs/mirror.md gives these commands for filling a new cluster without the mirror.
     let restored = Cluster::new(3).await;

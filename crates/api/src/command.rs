@@ -7,8 +7,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BucketSetting, Credential, Grantee, Info, Position, Refusal, Secret, Step, TokenRecord,
-    TokenSerial, UploadId,
+    BackupChange, BucketSetting, Credential, Grantee, Info, Position, Refusal, Secret, Step,
+    TokenRecord, TokenSerial, UploadId,
 };
 
 /// A lease is a multipart upload to this key that is never completed. See [`Condition::Leased`].
@@ -147,6 +147,8 @@ pub enum Command {
     Once { id: WriteId, command: Box<Command> },
     /// Carries out a write to a key, unless its sender has lost the right to that bucket meanwhile.
     Limited { by: Grantee, command: Box<Command> },
+    /// A restore's append at its old position, which must have been skipped or have the same value.
+    Place { position: Position, attributes: Attributes },
 }
 
 /// Adds the SHA-256 of an append's value to its idempotency key, since two values can be made to have
@@ -239,7 +241,10 @@ impl Command {
     /// Completing an upload only replaces the upload's row with an object's.
     pub fn adds_rows(&self) -> bool {
         match self {
-            Command::CreateBucket { .. } | Command::Put { .. } | Command::Append { .. } => true,
+            Command::CreateBucket { .. }
+            | Command::Put { .. }
+            | Command::Append { .. }
+            | Command::Place { .. } => true,
             Command::DeleteBucket { .. } | Command::Delete { .. } | Command::Trim { .. } => false,
             Command::Multipart { step, .. } => match **step {
                 Step::Begin { .. } | Step::Part { .. } => true,
@@ -274,4 +279,6 @@ pub enum Change {
     GiveUpLostWrites,
     /// Takes an id for a set that has yet to start. It is refused if the id has been taken before.
     ReserveSet { set: u16 },
+    /// A step of a backup or a restore. `founder` is as in `Revoke`.
+    Backup { change: Box<BackupChange>, founder: String },
 }

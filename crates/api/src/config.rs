@@ -116,6 +116,14 @@ impl BucketConfig {
         }
     }
 
+    /// The settings that turn any configuration into this one.
+    pub fn into_settings(self) -> impl Iterator<Item = BucketSetting> {
+        use BucketSetting::{Cors, Lifecycle, Policy, Public, Wait};
+        let BucketConfig { cors, lifecycle, policy, is_public, wait_s } = self;
+        [Public(is_public), Wait(wait_s), Policy(policy), Cors(cors), Lifecycle(lifecycle)]
+            .into_iter()
+    }
+
     /// Whether anyone may read a key.
     pub fn is_open(&self, key: &str) -> bool {
         let mut prefixes = self.policy.iter().flat_map(|policy| &policy.prefixes);

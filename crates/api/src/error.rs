@@ -122,4 +122,8 @@ pub enum Refusal {
     SetExists,
     #[error("it is not yet known whether the first attempt's bytes have survived the recovery")]
     InDoubt,
+    #[error("the backup's snapshot has ended, or the cluster has gone back to before it")]
+    NoSuchSnapshot,
+    #[error("a restore has yet to bring back the appends at these positions")]
+    Restoring,
 }

@@ -6,6 +6,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod access;
+mod backup;
 mod checksummed;
 mod command;
 mod config;
@@ -34,6 +35,10 @@ use bytes::Bytes;
 pub use access::{
     Author, Credential, CredentialKind, Grant, HeldKeyring, IssuedCredential, Keyring,
     ListedCredential, MAX_KEYS, NewCredential, Right, Secret, WriteClass,
+};
+pub use backup::{
+    Access, Ancestry, BackupAnswer, BackupChange, BackupQuery, Digest, Item, KeyIdentity, Point,
+    Snapshot, SnapshotId, Version,
 };
 pub use checksummed::{Checksummed, checksum};
 pub use command::{
@@ -198,6 +203,9 @@ pub trait Service: Send + Sync + 'static {
     ) -> Result<History> {
         self.history(from).await
     }
+
+    /// Answers a backup or a restore.
+    async fn backup(&self, query: BackupQuery) -> Result<BackupAnswer>;
 
     /// One page of the values whose bytes cannot be rebuilt. `after` is the `next` of the last page.
     async fn lost(&self, after: Option<&str>) -> Result<LostPage>;

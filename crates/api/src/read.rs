@@ -18,6 +18,9 @@ pub enum Name {
     /// A part of an upload, or of the object that the upload became. Clients cannot name these.
     #[allow(missing_docs, reason = "said above")]
     Part { upload: UploadId, number: u16 },
+    /// What was put under a key, or appended, at a position: while it lives, or a backup's snapshot has it.
+    #[allow(missing_docs, reason = "said above")]
+    Version { key: Option<Key>, position: Position },
 }
 
 /// A value's metadata.

@@ -72,6 +72,17 @@ impl RevokedTokens {
         self.bounds.partition_point(|&bound| bound <= serial) % 2 == 1
     }
 
+    /// Whether it has all these numbers.
+    pub fn covers(&self, serials: &Range<TokenSerial>) -> bool {
+        let next = self.bounds.partition_point(|&bound| bound <= serials.start);
+        next % 2 == 1 && serials.end <= self.bounds[next]
+    }
+
+    /// Its ranges, in order.
+    pub fn iter(&self) -> impl Iterator<Item = Range<TokenSerial>> {
+        self.bounds.as_chunks().0.iter().map(|&[start, end]| start..end)
+    }
+
     /// Adds a range of numbers, which must not be empty.
     pub fn insert(&mut self, Range { start, end }: Range<TokenSerial>) {
         assert!(start < end, "only a range with some number in it is revoked");

@@ -22,8 +22,6 @@ pub struct Answer {
     endpoint: Endpoint,
     /// A download counts towards its server's load for as long as it lasts.
     pub(crate) routed: Option<Routed>,
-    /// An earlier attempt at this write has an unknown outcome.
-    pub(crate) is_of_repeat: bool,
 }
 
 impl Answer {
@@ -37,7 +35,6 @@ impl Answer {
             connection: Some(on),
             endpoint: from,
             routed: None,
-            is_of_repeat: false,
         }
     }
 
@@ -71,7 +68,11 @@ impl Answer {
     }
 
     pub(crate) fn metadata(&self) -> Metadata {
-        Metadata::of(&self.headers)
+        Metadata::of(&self.headers, &["x-amz-meta-"])
+    }
+
+    pub(crate) fn metadata_with_checksums(&self) -> Metadata {
+        Metadata::of(&self.headers, &["x-amz-meta-", "x-amz-checksum-"])
     }
 
     pub(crate) fn position(&self) -> Option<Position> {

@@ -79,10 +79,7 @@ impl Route for Failover {
         let mut failures = 0;
         loop {
             let error = match self.attempt(request).await {
-                Ok(mut answer) => {
-                    answer.is_of_repeat = unknown_outcome.is_some();
-                    return Ok(answer);
-                }
+                Ok(answer) => return Ok(answer),
                 Err(error) => error,
             };
             if error.may_have_happened() && request.effect != Effect::Read {

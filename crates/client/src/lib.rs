@@ -23,6 +23,7 @@
 //! ```
 
 mod answer;
+mod backup;
 mod buckets;
 mod cluster_file;
 mod config;

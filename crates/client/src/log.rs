@@ -8,8 +8,8 @@ use crate::answer::Answer;
 use crate::error::unsent;
 use crate::request::{Effect, Request, Route};
 use crate::{
-    Client, ClusterIdentity, Error, History, Links, Mark, Payload, Position, Refusal, Result,
-    SingleClient, Status,
+    Client, ClusterIdentity, Error, History, Links, Mark, Metadata, Payload, Position, Refusal,
+    Result, SingleClient, Status,
 };
 
 const LOG: &str = "/shardwright/log";
@@ -45,6 +45,9 @@ pub struct LogLine {
     /// that line before the recovery must read it again, and all that follow.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub doubtful_from: Option<Position>,
+    /// The position that it had before a recovery made it again.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub was: Option<Position>,
 }
 
 /// The kinds of write.
@@ -131,9 +134,20 @@ impl<R: Route> Client<R> {
         idempotency_key: &str,
         value: impl Into<Payload>,
     ) -> Result<Position> {
-        let request = Request::new(Method::POST, LOG)
+        self.append_with_metadata(idempotency_key, value.into(), &Metadata::default()).await
+    }
+
+    /// Like [`Client::append_once`], for a value with these headers.
+    pub async fn append_with_metadata(
+        &self,
+        idempotency_key: &str,
+        value: Payload,
+        metadata: &Metadata,
+    ) -> Result<Position> {
+        let request = metadata
+            .add_to(Request::new(Method::POST, LOG))
             .header_if("idempotency-key", Some(idempotency_key))
-            .payload(value.into())
+            .payload(value)
             .effect(Effect::Idempotent);
         Ok(self.route.exchange(&request).await?.json::<Appended>()?.position)
     }
@@ -190,42 +204,16 @@ impl<R: Route> Client<R> {
     /// The same, with a mark that also shows whether all servers have been resumed from snapshots.
     /// It needs a key that may read all buckets.
     pub async fn pin_history(&self, from: Option<Mark>) -> Result<History> {
-        self.pin(from, from.is_none_or(|from| from.reader.is_none())).await
-    }
-
-    /// The same with one write instead of two. `from` must be a new mark that the last call returned:
-    /// none may have failed since, or have been made by an earlier process.
-    pub async fn advance_pin(&self, from: Option<Mark>) -> Result<History> {
-        self.pin(from, true).await
-    }
-
-    /// Resumed servers may carry out any request that a snapshot held, or that was never answered. So
-    /// each names its mark, which is read first, and the last goes beyond all unanswered ones.
-    async fn pin(&self, mut from: Option<Mark>, mut is_beyond: bool) -> Result<History> {
         let history = self.history(from).await?;
-        let History { mark: mut to, continues, .. } = history;
         if let Some(mark @ Mark { reader: Some(_), .. }) = from
-            && (mark.position, continues) == (to.position, Some(true))
+            && (mark.position, history.continues) == (history.mark.position, Some(true))
         {
             return Ok(History { mark, ..history });
         }
-        loop {
-            let request = || {
-                let request = Request::new(Method::POST, "/shardwright/history");
-                request.param_if("from", from).effect(Effect::Idempotent)
-            };
-            let answer = match self.route.exchange(&request().param("to", to)).await {
-                // An older server can only choose the mark itself.
-                Err(error) if error.status() == Some(501) => self.route.exchange(&request()).await,
-                answer => answer,
-            }?;
-            let history: History = answer.json()?;
-            if history.mark.reader.is_none() || is_beyond && !answer.is_of_repeat {
-                return Ok(history);
-            }
-            // The pin took an entry of its own, so the next mark is a later one.
-            (from, to, is_beyond) = (Some(history.mark), self.history(None).await?.mark, true);
-        }
+        // Resumed servers may carry out any request that a snapshot held, so it names its mark.
+        let request = Request::new(Method::POST, "/shardwright/history").param_if("from", from);
+        let request = request.param("to", history.mark).effect(Effect::Idempotent);
+        self.route.exchange(&request).await?.json()
     }
 
     /// The cluster as one server sees it.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use hyper::{HeaderMap, Method};
+use serde::{Deserialize, Serialize};
 
 use crate::objects::{conditional, describe};
 use crate::request::{Request, Route};
@@ -19,12 +20,14 @@ const STANDARD: [&str; 6] = [
 
 /// The headers that S3 keeps with an object: its media type, five others, and `x-amz-meta-*`.
 /// Their values are bytes, in no particular encoding.
-#[derive(Clone, Debug, Default, Eq)]
+#[derive(Clone, Debug, Default, Eq, Serialize, Deserialize)]
+#[serde(into = "Latin1", try_from = "Latin1")]
 pub struct Metadata(BTreeMap<String, Vec<Vec<u8>>>);
 
 impl Metadata {
-    pub(crate) fn of(headers: &HeaderMap) -> Metadata {
-        let is_kept = |name: &&str| STANDARD.contains(name) || name.starts_with("x-amz-meta-");
+    pub(crate) fn of(headers: &HeaderMap, prefixes: &[&str]) -> Metadata {
+        let is_kept =
+            |name: &&str| STANDARD.contains(name) || prefixes.iter().any(|it| name.starts_with(it));
         let field = |name: &str| {
             let values = headers.get_all(name).iter().map(|value| value.as_bytes().to_vec());
             (name.to_owned(), values.collect())
@@ -37,7 +40,20 @@ impl Metadata {
         str::from_utf8(self.0.get(name)?.first()?).ok()
     }
 
-    fn add_to(&self, mut request: Request) -> Request {
+    /// The headers with which to begin an upload in parts. An object's checksum becomes a request for its
+    /// algorithm.
+    pub fn for_upload(&self) -> Metadata {
+        let convert =
+            |(name, values): (&String, &Vec<_>)| match name.strip_prefix("x-amz-checksum-") {
+                None | Some("type") => (name.clone(), values.clone()),
+                Some(algorithm) => {
+                    ("x-amz-checksum-algorithm".into(), vec![algorithm.to_uppercase().into()])
+                }
+            };
+        Metadata(self.0.iter().map(convert).collect())
+    }
+
+    pub(crate) fn add_to(&self, mut request: Request) -> Request {
         for (name, values) in &self.0 {
             request.headers.extend(values.iter().map(|value| (name.clone().into(), value.clone())));
         }
@@ -46,6 +62,28 @@ impl Metadata {
 
     fn joined(&self) -> impl Iterator<Item = (&String, Vec<u8>)> {
         self.0.iter().map(|(name, values)| (name, values.join(&b',')))
+    }
+}
+
+/// Headers as text, with one character for each byte.
+type Latin1 = BTreeMap<String, Vec<String>>;
+
+impl From<Metadata> for Latin1 {
+    fn from(Metadata(headers): Metadata) -> Latin1 {
+        let text = |value: Vec<u8>| value.into_iter().map(char::from).collect();
+        headers.into_iter().map(|(name, all)| (name, all.into_iter().map(text).collect())).collect()
+    }
+}
+
+impl TryFrom<Latin1> for Metadata {
+    type Error = std::char::TryFromCharError;
+
+    fn try_from(headers: Latin1) -> Result<Metadata, Self::Error> {
+        let bytes = |value: String| value.chars().map(u8::try_from).collect();
+        let field = |(name, all): (String, Vec<String>)| {
+            Ok((name, all.into_iter().map(bytes).collect::<Result<_, Self::Error>>()?))
+        };
+        headers.into_iter().map(field).collect::<Result<_, Self::Error>>().map(Metadata)
     }
 }
 

@@ -110,6 +110,8 @@ pub enum Flaw {
     DateByOwnClock,
     /// The leader expires objects by its own clock alone.
     ExpireByOwnClock,
+    /// A value that dies is freed although a backup's snapshot has it.
+    FreeHeldValues,
 }
 
 #[cfg(feature = "flaws")]
@@ -156,7 +158,7 @@ pub(crate) fn spoils_tables() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 46] = [
+    pub const ALL: [Flaw; 47] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -199,6 +201,7 @@ impl Flaw {
         Flaw::RejoinInHaste,
         Flaw::DiscardIdentity,
         Flaw::DeposeFoundDisk,
+        Flaw::FreeHeldValues,
         Flaw::IgnoreDivergence,
         Flaw::WatchThroughSnapshot,
         Flaw::DateByOwnClock,

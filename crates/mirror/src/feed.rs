@@ -41,12 +41,10 @@ pub struct Feed<'a> {
     /// True until the end of the log is first reached. The previous run may have copied these lines
     /// already.
     is_replaying: bool,
-    /// It goes on from earlier runs, and has not read their notes yet.
-    needs_ledger: bool,
     /// If the previous run crashed, the time after which its last writes can no longer take effect.
     crash_settles_at: Option<Instant>,
-    /// It did, and no page of the log has been read since.
-    follows_crash: bool,
+    /// If it crashed, it may have been writing the key of any line up to this position.
+    crash_reach: Option<Position>,
     /// A bucket has been noted or changed, and that is not on disk yet.
     has_unsaved_buckets: bool,
     /// The buckets whose copies are ready for this run's writes.
@@ -58,7 +56,12 @@ pub struct Feed<'a> {
 impl<'a> Feed<'a> {
     pub fn new(mirror: &'a Mirror, stores: &'a Stores) -> Result<Feed<'a>> {
         let mut progress = mirror.schedule.lock().done().clone();
-        let buckets = &mut mirror.state.known.lock().buckets;
+        let mut known = mirror.state.known.lock();
+        let has_crashed = mirror.state.late_writes_until().is_some();
+        let mark = mirror.shared.guard.last_mark()?;
+        let crash_reach = mark.filter(|_| has_crashed).map(|mark| mark.position);
+        known.has_more_unanswered |= has_crashed && (progress.listing.is_some() || mark.is_none());
+        let buckets = &mut known.buckets;
         if mirror.options.delete_extra && buckets.values().any(|bucket| bucket.keeps_extra) {
             buckets.values_mut().for_each(|bucket| bucket.keeps_extra = false);
             progress.listing = Some(Cursor::default());
@@ -70,11 +73,10 @@ impl<'a> Feed<'a> {
             stores,
             source: stores.source.client()?,
             destination: Destination::new(&stores.destination, &mirror.shared.leases)?,
-            needs_ledger: progress.followed.is_some(),
             progress,
             is_replaying: true,
             crash_settles_at: mirror.state.late_writes_until(),
-            follows_crash: mirror.state.late_writes_until().is_some(),
+            crash_reach,
             has_unsaved_buckets: false,
             prepared: BTreeSet::new(),
             refused: (BTreeSet::new(), Instant::now()),
@@ -146,11 +148,6 @@ impl<'a> Feed<'a> {
             info!("starting from a listing");
             return self.begin_listing().await.map(|()| false);
         };
-        if self.needs_ledger {
-            let end = self.source.log_end().await.context("asking for the source's position")?;
-            self.open_ledger(end).await?;
-            self.needs_ledger = false;
-        }
         let asked_at_ms = now_ms();
         // The last line is read again, if it is still there, to see that this is the same history.
         let mut from = followed.max(1);
@@ -169,8 +166,7 @@ impl<'a> Feed<'a> {
                 lines => break lines.context("reading the source's log")?,
             }
         };
-        let new = &lines[lines.partition_point(|line| line.position <= followed)..];
-        self.mirror.shared.trail.note_lines(&self.source, new).await?;
+        self.confirm().await?;
         let is_at_end = lines.len() < PAGE_LINES;
         if from == followed {
             let known = self.progress.last_line.as_ref();
@@ -197,11 +193,6 @@ impl<'a> Feed<'a> {
         }
         let again_at = self.crash_settles_at.filter(|&at| self.is_replaying && Instant::now() < at);
         self.is_replaying &= !is_at_end;
-        if std::mem::take(&mut self.follows_crash) {
-            // A write that was hanging then had held the position back, so it is in the first page.
-            let unanswered = &mut self.mirror.state.known.lock().unanswered;
-            keys.iter().rev().for_each(|(key, _)| unanswered.remember(key));
-        }
         self.schedule(keys, again_at);
         Ok(is_at_end)
     }
@@ -213,7 +204,11 @@ impl<'a> Feed<'a> {
                 && self.adopt(bucket).await?
                 && let Some(key) = line.key.clone()
             {
-                keys.push((Key { bucket: bucket.clone(), key }, Approach::Replace));
+                let key = Key { bucket: bucket.clone(), key };
+                if Some(line.position) <= self.crash_reach {
+                    self.mirror.state.known.lock().remember_unanswered(&key);
+                }
+                keys.push((key, Approach::Replace));
             }
         }
         self.save_buckets().await?;
@@ -224,7 +219,8 @@ impl<'a> Feed<'a> {
     async fn begin_listing(&mut self) -> Result<()> {
         let end = self.source.log_end().await.context("asking for the source's position")?;
         self.confirm().await?;
-        self.open_ledger(end).await?;
+        self.mirror.state.known.lock().has_more_unanswered |=
+            self.progress.followed < self.crash_reach;
         self.progress.followed = Some(end);
         self.progress.last_line = None;
         self.progress.listing = Some(Cursor::default());
@@ -235,16 +231,6 @@ impl<'a> Feed<'a> {
         drop(schedule);
         self.schedule(keys, None);
         Ok(())
-    }
-
-    /// Keeps a [ledger](crate::ledger) until the copy is complete up to a position.
-    async fn open_ledger(&self, until: Position) -> Result<()> {
-        let Mirror { state, schedule, shared, .. } = self.mirror;
-        let (known, done) = (state.known.lock().clone(), schedule.lock().done().clone());
-        match self.progress.followed {
-            Some(_) => shared.trail.open_ledger(&known, &done, until).await,
-            None => Ok(()),
-        }
     }
 
     /// Schedules the next page of the listing.
@@ -360,7 +346,7 @@ impl<'a> Feed<'a> {
 
     /// Comes between reading from the source, and making progress on the strength of that.
     async fn confirm(&self) -> Result<()> {
-        self.mirror.shared.trail.confirm(&self.source).await
+        self.mirror.shared.guard.confirm(&self.source).await
     }
 
     fn schedule(&self, keys: Vec<(Key, Approach)>, again_at: Option<Instant>) {

@@ -1,8 +1,8 @@
 //! Making sure that a cluster has not lost writes without saying so.
 //!
 //! Old copies of a cluster's disks have its id and its generation. So the mirror keeps a [`Mark`] of
-//! each cluster, and asks whether its history continues from there. The source's is in the
-//! [trail](crate::trail), and covers everything that the mirror has acted on.
+//! each cluster, and asks whether its history continues from there. The source's is kept by the
+//! [guard](crate::guard), and covers everything that the mirror has acted on.
 
 use anyhow::{Context, Result, anyhow};
 use shardwright_client::{Client, Error, History, LogLine, LogOp, LogQuery, Mark, Refusal};
@@ -14,29 +14,12 @@ use crate::stores::{Doubt, other_history};
 /// Returns a pinned mark of all the source's writes. It fails with a [`Doubt`] unless its history
 /// continues from `mark`.
 pub async fn confirm(source: &Client, mark: Option<Mark>) -> Result<Mark> {
-    judge_source(mark, source.pin_history(mark).await)
-}
-
-/// Like [`confirm`], if no request for a pin has failed since this run was given `mark`.
-pub async fn confirm_next(source: &Client, mark: Option<Mark>) -> Result<Mark> {
-    judge_source(mark, source.advance_pin(mark).await)
-}
-
-fn judge_source(mark: Option<Mark>, history: Result<History, Error>) -> Result<Mark> {
-    let history = answered(history)?;
+    let history = answered(source.pin_history(mark).await)?;
     match (mark, history.continues) {
         (_, Some(false)) => Err(lacks_write(mark.unwrap_or(history.mark).position).into()),
         (Some(_), None) => Err(Doubt(format!("the source {FORGOTTEN}")).into()),
         _ => Ok(history.mark),
     }
-}
-
-/// The epochs of the history that ends with `mark`. There are none if the source does not say, or has
-/// another history by now.
-pub async fn epochs_up_to(source: &Client, mark: Mark) -> Result<Vec<String>> {
-    let (mut epochs, last) = (answered(source.history(None).await)?.epochs, mark.epoch_name());
-    epochs.truncate(epochs.iter().position(|epoch| *epoch == last).map_or(0, |at| at + 1));
-    Ok(epochs)
 }
 
 /// What shows that the source has all that earlier runs have read.
@@ -86,14 +69,6 @@ pub async fn confirm_copy(destination: &Destination, mark: Option<Mark>) -> Resu
     match destination.ask(|| destination.client.history(mark)).await {
         Err(Error::Refused(_)) => Ok(mark),
         history => judge_copy(mark, history),
-    }
-}
-
-/// Like [`confirm_copy`], between a restore's reading of the copy and its acting on that.
-pub async fn confirm_restored_copy(copy: &Client, mark: Mark) -> Result<()> {
-    match copy.history(Some(mark)).await {
-        Err(Error::Refused(refusal)) if refusal.status < 500 => Ok(()),
-        history => judge_copy(Some(mark), history).map(drop),
     }
 }
 

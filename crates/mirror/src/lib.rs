@@ -9,28 +9,26 @@
 //! the source at P or at some later position. So the copy has every write up to P, or a later write
 //! to the same key. It is not a snapshot: different keys may be ahead of P by different amounts.
 //!
-//! 1. `stores` makes sure that these are the stores of earlier runs, `history` that neither has gone
-//!    back, and `sample` that the copy lasts.
+//! 1. `stores` makes sure that these are the stores of earlier runs, `history` and `guard` that
+//!    neither has gone back, and `sample` that the copy lasts.
 //! 2. `feed` reads the log, and `listing` compares both stores when the log does not reach back far enough.
 //! 3. `schedule` says which key is next and how far all are done, and `workers` takes keys from it.
 //! 4. `copier` brings one key up to date, through `destination`. `unanswered` looks out for late writes.
 //! 5. `state` keeps that progress in a file.
 //!
-//! `restore` copies in the other direction, after a disaster. `trail` keeps notes for it, and `ledger`
-//! holds the copy against those.
+//! `fill` copies in the other direction, into a new cluster.
 
 mod copier;
 mod destination;
 mod feed;
+mod fill;
+mod guard;
 mod history;
-mod ledger;
 mod listing;
-mod restore;
 mod sample;
 mod schedule;
 mod state;
 mod stores;
-mod trail;
 mod unanswered;
 mod workers;
 
@@ -111,6 +109,11 @@ pub struct Report {
     pub listing: Option<String>,
     /// Keys that are queued, being copied, or waiting to be tried or compared again.
     pub pending_keys: usize,
+    /// The keys that are excepted from `complete`, since the destination may yet carry out a write to
+    /// them that it never answered.
+    pub unanswered: Vec<String>,
+    /// Whether there may be more such keys than those.
+    pub has_more_unanswered: bool,
     /// What it has done since it started.
     pub totals: Totals,
 }
@@ -207,9 +210,15 @@ impl Mirror {
 
     /// How it is doing now.
     pub fn report(&self) -> Report {
+        let (unanswered, has_more_unanswered) = {
+            let known = self.state.known.lock();
+            (known.unanswered.names(), known.has_more_unanswered)
+        };
         let schedule = self.schedule.lock();
         let progress = schedule.done();
         Report {
+            unanswered,
+            has_more_unanswered,
             complete: progress.complete,
             lag: progress.lag(),
             listing: progress.listing.as_ref().map(|at| format!("{}/{}", at.bucket, at.after)),
@@ -249,8 +258,6 @@ impl Mirror {
             stopped = stop => stopped,
         };
         let is_drained = workers.stop(STOP_TIMEOUT).await;
-        let followed = self.schedule.lock().latest().followed.unwrap_or(0);
-        self.state.known.lock().reach = Some(self.shared.trail.reach().max(followed));
         let _ = timeout(MARK_TIMEOUT, sample::check_history(self, &sampler)).await;
         let saved = self.save(is_drained).await;
         let _ = timeout(STOP_TIMEOUT, sampler.destination.tidy_up()).await;
@@ -260,10 +267,9 @@ impl Mirror {
         }
     }
 
-    /// Copies from the destination back to the source each object of which the copy has the newest
-    /// value that is left. It fails unless every key is known to have ended with that.
-    pub async fn restore(&self) -> Result<()> {
-        restore::run(self).await
+    /// Copies the other way: gives a new cluster every object of the copy.
+    pub async fn fill(&self) -> Result<()> {
+        fill::run(self).await
     }
 
     async fn await_stores(&self) -> Result<Stores> {
@@ -284,7 +290,7 @@ impl Mirror {
         let known = self.state.known.lock().clone();
         let progress = self.schedule.lock().done().clone();
         let has_same_buckets = known.target.names == options.buckets;
-        let mark = self.shared.trail.last_mark()?;
+        let mark = self.shared.guard.last_mark()?;
         let check = async {
             let mark = stores.check_source(mark, &known, &progress).await?;
             match progress.followed {
@@ -310,18 +316,12 @@ impl Mirror {
             }
             Ok(mark) => (!has_same_buckets || progress.followed.is_none(), mark),
         };
-        let reach = match known.reach.filter(|_| !is_afresh) {
-            Some(reach) => reach,
-            None => stores.source.client()?.log_end().await?,
-        };
-        self.shared.trail.begin(is_afresh, reach, mark).await?;
+        self.shared.guard.begin(mark).await?;
         if is_afresh {
             *self.schedule.lock() = Schedule::new(Progress::default());
             *self.state.known.lock() = known.afresh(&options.buckets, was_in_doubt);
         }
-        let mut known = self.state.known.lock();
-        stores.note(options, &mut known);
-        known.reach = None;
+        stores.note(options, &mut self.state.known.lock());
         Ok(stores)
     }
 

@@ -3,16 +3,13 @@
 //! A key that was last written within the progress has been copied. If the copy lacks it, then the
 //! destination has been replaced or emptied, or something else writes there.
 
-use std::sync::atomic::Ordering;
-
 use anyhow::{Context, Result};
 use shardwright_client::{Error, Info, Listed, Position};
 
-use crate::copier::{Copier, Shared};
-use crate::ledger::{Stage, parts_of};
+use crate::copier::Copier;
 use crate::listing::Page;
 use crate::schedule::Key;
-use crate::state::{Cursor, Known, Progress, now_ms};
+use crate::state::{Cursor, Known, Progress};
 use crate::stores::Doubt;
 use crate::{Mirror, history};
 
@@ -70,24 +67,7 @@ pub async fn check_history(mirror: &Mirror, copier: &Copier) -> Result<()> {
         let mark = history::pin_copy(&copier.destination, destination_mark).await?;
         mirror.state.known.lock().destination_mark = mark;
     }
-    note_stage(mirror, copier).await
-}
-
-/// Notes how far the destination has got, so that a later run can tell which objects are newer.
-async fn note_stage(mirror: &Mirror, Copier { destination, .. }: &Copier) -> Result<()> {
-    let done = mirror.schedule.lock().done().clone();
-    let Shared { trail, leases, .. } = &*mirror.shared;
-    let (Some(complete), None) = (done.complete, done.listing) else { return Ok(()) };
-    if !trail.lacks_stage(complete).await {
-        return Ok(());
-    }
-    let mark = mirror.state.known.lock().destination_mark;
-    let position = match mark.is_some() && leases.are_offered() {
-        true => destination.ask(|| destination.client.history(mark)).await.ok(),
-        false => None,
-    };
-    let position = position.map(|history| history.mark.position);
-    trail.note_stage(Stage { complete, position, time_s: now_ms() / 1000 }).await
+    Ok(())
 }
 
 #[derive(Default)]
@@ -124,9 +104,6 @@ async fn check_page(mirror: &Mirror, copier: &Copier, cursor: &Cursor) -> Result
         mirror.shared.leases.are_offered()
             || originals.objects.iter().any(|it| it.etag.contains('-') == has_parts && is_kept(it))
     });
-    for (seen, keeps) in mirror.shared.keeps_etags.iter().zip(keeps_etags) {
-        seen.fetch_or(keeps, Ordering::Relaxed);
-    }
     let is_alike = |(etag, size): (&String, u64), copy: (&String, u64)| {
         size == copy.1 && (etag == copy.0 || !keeps_etags[usize::from(etag.contains('-'))])
     };
@@ -192,16 +169,17 @@ async fn has_same_bytes(
     original: &Info,
     copy: &Info,
 ) -> Result<bool> {
-    if mirror.shared.leases.are_offered() || original.size != copy.size {
+    if mirror.shared.leases.are_offered()
+        || original.size != copy.size
+        || !copier.has_same_bytes(key, name).await?
+    {
         return Ok(false);
     }
-    let etag = copier.true_etag((name, &key.key), copy, parts_of(&original.etag)).await?;
-    let Some(etag) = etag.filter(|etag| *etag == original.etag) else { return Ok(false) };
     let mut same_bytes = mirror.shared.same_bytes.lock();
     if same_bytes.len() >= MAX_SAME_BYTES {
         same_bytes.clear();
     }
-    same_bytes.insert((key.clone(), etag, copy.etag.clone()));
+    same_bytes.insert((key.clone(), original.etag.clone(), copy.etag.clone()));
     Ok(true)
 }
 

@@ -106,25 +106,25 @@ pub struct Known {
     /// The last line that was read, whether or not its key has been copied.
     #[serde(default)]
     pub furthest_line: Option<LogLine>,
-    /// The copy has no write from after this position. That is known only while no mirror runs, and
-    /// not after a crash.
-    #[serde(default)]
-    pub reach: Option<Position>,
     /// The keys that a write without a lease may yet change.
     #[serde(default)]
     pub unanswered: Unanswered,
+    /// There may be more such keys, which are not known.
+    #[serde(default)]
+    pub has_more_unanswered: bool,
     /// Where the copy is [sampled](crate::sample) next.
     #[serde(default)]
     pub sampled: Cursor,
-    /// A key whose copy was found not to be in the [ledger](crate::ledger). So this state may be old.
-    #[serde(default)]
-    pub unaccounted: Option<Key>,
     /// The copies that were left out when the mirror started over. They may still hold lost writes.
     #[serde(default)]
     pub left_in_doubt: BTreeSet<String>,
 }
 
 impl Known {
+    pub fn remember_unanswered(&mut self, key: &Key) {
+        self.has_more_unanswered |= self.unanswered.remember(key);
+    }
+
     /// The names of the copies that have been begun.
     pub fn copies(&self) -> impl Iterator<Item = &String> {
         self.buckets.keys().filter_map(|bucket| self.target.copy_of(bucket))
@@ -135,7 +135,12 @@ impl Known {
         let doubted = self.left_in_doubt.iter().chain(self.copies().filter(|_| was_in_doubt));
         let is_left_out =
             |name: &&String| !names.is_empty() && names.values().all(|it| it != *name);
-        Known { left_in_doubt: doubted.filter(is_left_out).cloned().collect(), ..Known::default() }
+        Known {
+            left_in_doubt: doubted.filter(is_left_out).cloned().collect(),
+            unanswered: self.unanswered.clone(),
+            has_more_unanswered: self.has_more_unanswered,
+            ..Known::default()
+        }
     }
 }
 
@@ -247,7 +252,7 @@ pub fn replace(dir: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
     let draft = dir.join(name).with_extension("new");
     let mut file = File::create(&draft)?;
     file.write_all(bytes)?;
-    file.sync_all()?;
+    file.sync_data()?;
     fs::rename(draft, dir.join(name))?;
     File::open(dir)?.sync_all()
 }

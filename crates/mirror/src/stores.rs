@@ -12,7 +12,6 @@ use shardwright_client::{Client, ClusterIdentity, Error, Mark};
 use crate::destination::Destination;
 use crate::history::Proof;
 use crate::listing::Page;
-use crate::schedule::Key;
 use crate::state::{Known, Progress, Target, generation_of};
 use crate::{Options, Store};
 
@@ -20,8 +19,8 @@ use crate::{Options, Store};
 #[derive(Debug, thiserror::Error)]
 #[error(
     "{0}. The mirror has stopped, since the copy may hold the only one of some object. If the \
-     source lacks objects, first bring them back with --restore. To go on with these two stores \
-     as they are, run it once with --start-over"
+     source lacks objects, first restore them from a backup or take them from the copy. To go on \
+     with these two stores as they are, run it once with --start-over"
 )]
 pub struct Doubt(pub String);
 
@@ -67,9 +66,6 @@ impl Stores {
         };
         if let Some(earlier) = known.source_cluster.filter(|&earlier| earlier != cluster) {
             return Err(other_source(earlier, Some(cluster)).into());
-        }
-        if let Some(key) = &known.unaccounted {
-            return Err(unaccounted(key).into());
         }
         if generation_of(progress.complete.unwrap_or(followed)) < cluster.generation.into() {
             return Err(Doubt(RECOVERED.into()).into());
@@ -202,14 +198,6 @@ impl Store {
 }
 
 const RECOVERED: &str = "the source has been through `cluster recover`, and may have lost writes";
-
-/// The doubt about an object that is not in the [ledger](crate::ledger).
-pub fn unaccounted(Key { bucket, key }: &Key) -> Doubt {
-    Doubt(format!(
-        "the copy of {key:?} of bucket {bucket} is from a write that the state directory has no \
-         note of. That may be an old copy, or something else writes to the destination"
-    ))
-}
 
 /// The doubt about a source whose log does not continue the one that was followed.
 pub fn other_history(seen: impl Display) -> Doubt {

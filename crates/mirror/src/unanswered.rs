@@ -2,7 +2,7 @@
 //!
 //! A write to a store that has no leases cannot be called off. The position waits
 //! [a while](crate::LATE_WRITE_WINDOW) for it, but no time is long enough. So the mirror cannot keep
-//! such a write from spoiling its key, and can only find that and put it right.
+//! such a write from spoiling its key, and can only name the key, and put it right afterwards.
 
 use std::collections::VecDeque;
 
@@ -38,10 +38,15 @@ struct Entry {
 }
 
 impl Unanswered {
-    pub fn remember(&mut self, key: &Key) {
+    /// Returns whether another key had to be forgotten.
+    pub fn remember(&mut self, key: &Key) -> bool {
         self.entries.retain(|entry| entry.key != *key);
         self.entries.push_back(Entry { key: key.clone(), recopied: None });
-        self.entries.drain(..self.entries.len().saturating_sub(MAX_KEYS));
+        self.entries.len() > MAX_KEYS && self.entries.pop_front().is_some()
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        self.entries.iter().map(|Entry { key, .. }| format!("{}/{}", key.bucket, key.key)).collect()
     }
 
     pub fn contains(&self, key: &Key) -> bool {

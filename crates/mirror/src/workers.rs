@@ -8,10 +8,10 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
-use crate::copier::{Copied, Copier, Differs, Unaccounted};
+use crate::copier::{Copied, Copier, Differs};
 use crate::destination::PATIENCE;
 use crate::schedule::{Key, Task};
-use crate::stores::{Doubt, Stores, unaccounted};
+use crate::stores::{Doubt, Stores};
 use crate::{LATE_WRITE_WINDOW, Mirror, is_other_cluster};
 
 /// How often delayed keys are looked for.
@@ -75,10 +75,9 @@ impl<'a> Workers<'a> {
     }
 
     fn start_all(&mut self) {
-        let Mirror { options, schedule, state, shared, .. } = self.mirror;
+        let Mirror { options, schedule, .. } = self.mirror;
         let mut schedule = schedule.lock();
         let complete = schedule.done().complete;
-        shared.trail.ledger.lock().take_if(|ledger| !ledger.is_needed(schedule.done()));
         let most_retries = options.workers.div_ceil(WORKERS_PER_RETRY);
         while !self.idle.is_empty()
             && let Some(task) = schedule.start(Instant::now(), most_retries)
@@ -86,10 +85,8 @@ impl<'a> Workers<'a> {
             let copy = options.copy_of(&task.key.bucket).expect("the feed checked that").to_owned();
             let mut copier = self.idle.pop().expect("there is an idle worker");
             copier.set_patience(if task.failures == 0 { FIRST_PATIENCE } else { PATIENCE });
-            // The mirror's own late write may be there.
-            let is_guarded = !state.known.lock().unanswered.contains(&task.key);
             self.busy.spawn(async move {
-                let outcome = copier.update(&task, &copy, complete, is_guarded).await;
+                let outcome = copier.update(&task, &copy, complete).await;
                 Ended { copier, task, outcome }
             });
         }
@@ -103,7 +100,7 @@ impl<'a> Workers<'a> {
         };
         let is_unanswered = copier.take_unanswered_write();
         if is_unanswered {
-            mirror.state.known.lock().unanswered.remember(&task.key);
+            mirror.state.known.lock().remember_unanswered(&task.key);
         }
         let mut schedule = mirror.schedule.lock();
         let is_given_up = outcome.as_ref().is_err_and(is_hopeless);
@@ -130,11 +127,6 @@ impl<'a> Workers<'a> {
             Ok(copied) => {
                 mirror.totals.lock().count(&copied);
                 return Ok(());
-            }
-            Err(error) if error.is::<Unaccounted>() => {
-                let doubt = unaccounted(&task.key);
-                mirror.state.known.lock().unaccounted = Some(task.key);
-                return Err(doubt.into());
             }
             Err(error) if error.is::<Doubt>() || is_other_cluster(&error) => return Err(error),
             Err(error) => error,

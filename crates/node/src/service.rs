@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use shardwright_api::{
-    Author, Bucket, BucketConfig, Change, Client, ClusterIdentity, Command, Download, Error,
-    HeldKeyring, History, Info, Key, KeyWatch, Keyring, Line, Links, ListRequest, Listing,
-    LogRequest, LostPage, Mark, Meter, Name, ObjectParts, ObjectPartsRequest, PartListing,
-    PartsRequest, Position, Refusal, Result, Secret, Select, Service, Status, Time, TokenRecord,
-    TokenSerial, Upload, UploadListing, UploadsRequest, WriteClass,
+    Author, BackupAnswer, BackupQuery, Bucket, BucketConfig, Change, Client, ClusterIdentity,
+    Command, Download, Error, HeldKeyring, History, Info, Key, KeyWatch, Keyring, Line, Links,
+    ListRequest, Listing, LogRequest, LostPage, Mark, Meter, Name, ObjectParts, ObjectPartsRequest,
+    PartListing, PartsRequest, Position, Refusal, Result, Secret, Select, Service, Status, Time,
+    TokenRecord, TokenSerial, Upload, UploadListing, UploadsRequest, WriteClass,
 };
 use shardwright_consensus::unavailable;
 use shardwright_core::model::record::Action;
@@ -248,6 +248,10 @@ impl Service for Node {
                 done.map(|_| History { mark: Mark { reader: Some(reader), ..mark }, ..history })
             }
         }
+    }
+
+    async fn backup(&self, query: BackupQuery) -> Result<BackupAnswer> {
+        self.serve(async |server| server.order.ask(query).await).await
     }
 
     async fn lost(&self, after: Option<&str>) -> Result<LostPage> {

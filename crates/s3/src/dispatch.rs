@@ -28,7 +28,7 @@ use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
 use crate::supported::Operation;
-use crate::{log, object, redact, waiting, xml};
+use crate::{backup, log, object, redact, waiting, xml};
 
 /// The largest XML body. It must hold a list of 10,000 parts and their checksums.
 const MAX_DOCUMENT_BYTES: u64 = 4 << 20;
@@ -175,6 +175,15 @@ impl Dispatcher {
                 let history = service.pin_history(author, from, query.parsed("to")?).await;
                 Ok(reply::json(&history.map_err(from_service)?))
             }
+            Operation::AskForBackup => {
+                Box::pin(backup::ask(service, &self.founder, caller.author()?, &document)).await
+            }
+            Operation::ChangeForBackup => {
+                Box::pin(backup::change(service, &self.founder, caller.author()?, &document)).await
+            }
+            Operation::Place(position) => {
+                Box::pin(backup::place(service, position, &head.headers, payload)).await
+            }
             Operation::Status if let Some(name) = query.get("links") => {
                 let links = [Links::Main, Links::All].into_iter().find(|it| it.name() == name);
                 let links =
@@ -216,7 +225,7 @@ async fn document(
     memory: Option<&Reservation>,
 ) -> S3Result<Bytes> {
     match operation {
-        Operation::Put(_) | Operation::PutPart(_) | Operation::Append => {
+        Operation::Put(_) | Operation::PutPart(_) | Operation::Append | Operation::Place(_) => {
             // To HTTP such a request has no body, so whatever follows it would be stored as nothing.
             if !headers.contains_key(CONTENT_LENGTH) && !headers.contains_key(TRANSFER_ENCODING) {
                 return Err(s3_error!(MissingContentLength, "a value needs Content-Length"));
@@ -232,8 +241,8 @@ async fn document(
 fn max_body_bytes(operation: &Operation) -> u64 {
     match operation {
         Operation::Multipart(Verb::Complete, _) | Operation::Xml => MAX_DOCUMENT_BYTES,
-        Operation::Config => MAX_CONFIG_BYTES,
-        Operation::Keys(_) => MAX_CREDENTIAL_BYTES,
+        Operation::Config | Operation::ChangeForBackup => MAX_CONFIG_BYTES,
+        Operation::Keys(_) | Operation::AskForBackup => MAX_CREDENTIAL_BYTES,
         _ => MAX_STRAY_BYTES,
     }
 }
@@ -255,6 +264,7 @@ fn work_bytes(operation: &Operation, request: &Request) -> usize {
         // A completion reads all 10,000 parts, however few it names.
         Operation::Multipart(Verb::Complete, _) => PAGE_BYTES / 2,
         Operation::Multipart(Verb::ListParts, _) | Operation::Attributes(_) => PAGE_BYTES / 8,
+        Operation::AskForBackup => PAGE_BYTES,
         Operation::Status => STATUS_BYTES,
         _ => 0,
     }

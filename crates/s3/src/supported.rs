@@ -9,7 +9,7 @@ use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, StatusCode};
 use s3s::path::{ParseS3PathError, S3Path, parse_path_style};
 use s3s::{S3Error, S3Result, s3_error};
-use shardwright_api::{Change, Key, LEASE_HEADER, Name};
+use shardwright_api::{Change, Key, LEASE_HEADER, Name, Position};
 
 use crate::auth::keys::KeyOperation;
 use crate::copy::Copy;
@@ -19,7 +19,7 @@ use crate::query::Query;
 use crate::reply::error::custom;
 use crate::request::{COPY_SOURCE, Request, copy_source};
 use crate::version::check_version;
-use crate::{agent, checksum};
+use crate::{agent, backup, checksum};
 
 /// The prefixes of the headers that request an S3 feature. A request with one is refused unless its
 /// operation supports that feature. Any other `x-amz-*` header is ignored, as it is by S3.
@@ -70,6 +70,10 @@ pub enum Operation {
     Trim,
     History,
     PinHistory,
+    AskForBackup,
+    ChangeForBackup,
+    /// A restore's append at its old position.
+    Place(Position),
     Status,
     /// One page of the values that cannot be rebuilt.
     ListLost,
@@ -209,7 +213,9 @@ type Route = (Operation, &'static [&'static str]);
 
 fn route(method: &Method, path: S3Path, query: &Query) -> S3Result<Route> {
     match (path, method.as_str()) {
-        (S3Path::Object { bucket, key }, method) if &*bucket == RESERVED => own_route(method, &key),
+        (S3Path::Object { bucket, key }, method) if &*bucket == RESERVED => {
+            own_route(method, &key, query)
+        }
         (S3Path::Bucket { bucket }, _) if &*bucket == RESERVED => Err(reserved()),
         (S3Path::Object { bucket, key }, method) => {
             object_route(method, Key { bucket: bucket.into(), key: key.into() }, query)
@@ -261,7 +267,14 @@ fn bucket_route(method: &str, bucket: String, query: &Query) -> S3Result<Route> 
     })
 }
 
-fn own_route(method: &str, path: &str) -> S3Result<Route> {
+fn own_route(method: &str, path: &str, query: &Query) -> S3Result<Route> {
+    match (method, path.strip_prefix("backup/value/").map(str::parse)) {
+        ("PUT", Some(Ok(position))) => return Ok((Operation::Place(position), &[])),
+        ("GET" | "HEAD", Some(Ok(position))) => {
+            return Ok((Operation::Read(backup::version(position, query)?), &["bucket", "key"]));
+        }
+        _ => {}
+    }
     if let Some(set) = path.strip_prefix("sets/").and_then(|rest| rest.strip_suffix("/drain")) {
         return Ok((Operation::Change(drain_route(method, set)?), &[]));
     }
@@ -281,6 +294,8 @@ fn own_route(method: &str, path: &str) -> S3Result<Route> {
         ("DELETE", "log", _) => (Operation::Trim, &["before"]),
         ("GET", "history", _) => (Operation::History, &["from"]),
         ("POST", "history", _) => (Operation::PinHistory, &["from", "to"]),
+        ("POST", "backup/query", _) => (Operation::AskForBackup, &[]),
+        ("POST", "backup/change", _) => (Operation::ChangeForBackup, &[]),
         ("GET", "status", _) => (Operation::Status, &["links", "disks"]),
         ("GET", "lost", _) => (Operation::ListLost, &["after"]),
         ("POST", "lost/give-up", _) => (Operation::Change(Change::GiveUpLostWrites), &[]),

@@ -245,6 +245,11 @@ fn deposing_a_disk_that_has_been_found_is_caught() {
 }
 
 #[test]
+fn freeing_the_values_of_a_snapshot_is_caught() {
+    is_caught_by(Schedule::BackupSnapshot, Flaw::FreeHeldValues, "altered");
+}
+
+#[test]
 fn ignoring_a_fork_is_caught() {
     is_caught_within(500, sets_of_three(1), Flaw::IgnoreDivergence, "unreported fork");
 }

@@ -22,6 +22,7 @@ fn found(position: u64, value: &str) -> Answer {
 fn line(position: u64, op: LogOp, key: Option<&str>, value: Option<&str>) -> LogLine {
     let (key, etag) = (key.map(Into::into), value.map(Into::into));
     LogLine {
+        was: None,
         position,
         op,
         bucket: None,

@@ -2,15 +2,13 @@
 
 use std::convert::identity;
 
-use anyhow::{anyhow, ensure};
+use anyhow::ensure;
 use rustix::process::Signal;
 
 use super::proxy::{Withheld, disguised, serve, withholding};
 use super::{assert_complete_as_claimed, assert_copied, command, command_through, put, value};
 use crate::harness::mirror::{self, caught_up, progress, start};
-use crate::harness::{
-    BUCKET, Cluster, MIB, colliding, eventually, expect_failure, fails, succeeds,
-};
+use crate::harness::{BUCKET, Cluster, MIB, colliding, eventually, fails, succeeds};
 
 async fn holds(copy: &Cluster, expected: &str) {
     eventually(&format!("the copy to hold {expected}"), async || {
@@ -39,7 +37,7 @@ async fn a_write_that_reaches_the_copy_after_a_later_one_is_undone_before_the_co
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_write_that_reaches_another_store_after_the_copy_is_complete_is_undone_too() {
+async fn a_write_that_reaches_another_store_later_still_is_named_as_an_exception_and_undone_too() {
     let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
     let (proxy, mut withheld) = withholding(&copy, format!("PUT /{BUCKET}/key"), disguised).await;
     let mut command = command_through(&source, (&proxy, &copy), "");
@@ -54,11 +52,9 @@ async fn a_write_that_reaches_another_store_after_the_copy_is_complete_is_undone
 
     let land = async || assert!(request.send(copy.endpoint(0)).await.starts_with(b"HTTP/1.1 200"));
     land().await;
-    let verdict = match value(&copy, "key").await {
-        Some(_) => Err(anyhow!("the copy is called complete, and has a key that was deleted")),
-        None => Ok(()),
-    };
-    expect_failure("mirror-complete-before-late-write", "a key that was deleted", verdict);
+    let log = std::fs::read_to_string(source.site.path("mirror.log")).unwrap();
+    let exception = format!("except for these unanswered keys (\"{BUCKET}/key\")");
+    assert!(log.lines().last().unwrap().contains(&exception), "{log}");
     succeeds(command_through(&source, (&proxy, &copy), "").arg("--once")).await;
     assert_copied(&source, &copy).await;
 
@@ -176,4 +172,14 @@ async fn a_value_is_copied_although_it_has_the_md5_of_the_one_that_it_replaced()
         assert_copied(&source, &copy).await;
     }
     assert_eq!(etags[0], etags[1]);
+}
+
+#[tokio::test]
+async fn a_first_listing_does_not_take_other_bytes_with_the_same_md5_for_a_copy() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    source.client().put(BUCKET, "key", colliding('A')).await.unwrap();
+    copy.client().put(BUCKET, "key", colliding('E')).await.unwrap();
+    assert!(fails(&mut command(&source, &copy, "--once")).await.contains("--overwrite"));
+    succeeds(&mut command(&source, &copy, "--once --overwrite")).await;
+    assert_copied(&source, &copy).await;
 }

@@ -1,13 +1,12 @@
 //! `shardwright mirror`, from one cluster to another.
 
 mod bad_keys;
+mod filling;
 mod late_writes;
-mod lost_history;
 mod old_disks;
-mod other_histories;
 mod own_etags;
-mod proxy;
-mod restore;
+pub mod proxy;
+mod recovered;
 mod stores;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,23 +25,68 @@ use crate::harness::mirror::{
 use crate::harness::{BUCKET, Cluster, Load, eventually, shardwright, succeeds};
 
 /// What a key holds, as text.
-async fn value(cluster: &Cluster, key: &str) -> Option<String> {
+pub async fn value(cluster: &Cluster, key: &str) -> Option<String> {
     let object = cluster.client().get(BUCKET, key).await.unwrap()?;
     Some(String::from_utf8(object.bytes.into()).unwrap())
 }
 
-async fn put(cluster: &Cluster, keys: &str, value: &'static str) {
+pub async fn put(cluster: &Cluster, keys: &str, value: &'static str) {
     for key in keys.split(' ') {
         cluster.client().put(BUCKET, key, value).await.unwrap();
     }
 }
 
 /// Returns its ETag, which is not the MD5 of its bytes.
-async fn put_in_one_part(cluster: &Cluster, key: &str, value: &'static str) -> String {
+pub async fn put_in_one_part(cluster: &Cluster, key: &str, value: &'static str) -> String {
     let client = cluster.client();
     let upload = client.begin_upload(BUCKET, key, None).await.unwrap();
     let part = client.put_part(&upload, 1, value).await.unwrap();
     client.complete_upload(&upload, &[part], Default::default()).await.unwrap().etag
+}
+
+/// Each word is a key, `=` and its value. A key without a value must not exist.
+pub async fn assert_holds(cluster: &Cluster, expected: &str) {
+    for word in expected.split_whitespace() {
+        let (key, expected) =
+            word.split_once('=').map_or((word, None), |(key, it)| (key, Some(it)));
+        assert_eq!(value(cluster, key).await.as_deref(), expected, "{key}");
+    }
+}
+
+/// A cluster whose values are in its second set, so that they outlive the voters' disks.
+pub async fn with_dedicated_voters() -> Cluster {
+    let mut cluster = Cluster::formatted_sets(2, 3).await;
+    cluster.open().await;
+    cluster.client().drain_set(0).await.unwrap();
+    cluster.settled().await;
+    cluster
+}
+
+/// Copies the disk of a cluster of one server.
+pub async fn keep_disk(cluster: &mut Cluster) {
+    cluster.kill(&[0]);
+    cluster.back_up(0);
+    restart(cluster).await;
+}
+
+/// Takes it back to that copy.
+pub async fn go_back(cluster: &mut Cluster) {
+    cluster.kill(&cluster.running());
+    cluster.restore(0);
+    restart(cluster).await;
+}
+
+/// Has a cluster of one server go through `cluster recover`.
+pub async fn recover(cluster: &mut Cluster) {
+    cluster.kill(&cluster.running());
+    succeeds(shardwright("cluster recover --from 0 --yes --dir").arg(cluster.site.dir())).await;
+    restart(cluster).await;
+    cluster.settled().await;
+}
+
+async fn restart(cluster: &mut Cluster) {
+    cluster.start(&[0]);
+    cluster.serving().await;
 }
 
 /// The command that copies `source` to `copy` at another address, such as a proxy's.

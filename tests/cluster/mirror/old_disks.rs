@@ -8,32 +8,31 @@ use anyhow::ensure;
 use rustix::process::Signal;
 use shardwright_client::{Client, History, Mark};
 
-use super::lost_history::{go_back, keep_disk, source_with_an_old_disk};
 use super::proxy::{Withheld, withholding};
-use super::restore::assert_holds;
-use super::{assert_copied, command, command_through, put, value};
-use crate::harness::drill::restore_as_documented;
+use super::{assert_copied, assert_holds, command, go_back, keep_disk, put, restart, value};
 use crate::harness::mirror::{caught_up, start};
 use crate::harness::{BUCKET, Cluster, Shim, eventually, fails, succeeds};
 
 const PIN: &str = "POST /shardwright/history";
+
+/// A source with a copy of its disk, and a mirror's copy that has a write from after that.
+async fn source_with_an_old_disk() -> (Cluster, Cluster) {
+    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "unchanged overwritten", "old").await;
+    keep_disk(&mut source).await;
+    put(&source, "fresh fresh", "new").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    (source, copy)
+}
 
 async fn write_and_trim(source: &Cluster) {
     put(source, "later later later later later", "new").await;
     source.client().trim(u64::MAX).await.unwrap();
 }
 
-async fn restart(cluster: &mut Cluster) {
-    cluster.start(&[0]);
-    cluster.serving().await;
-}
-
 /// Leaves the state as a version that took no marks would have.
 fn forget_marks(source: &Cluster) {
-    let path = source.site.path("mirror/trail");
-    let trail = fs::read_to_string(&path).unwrap();
-    let lines = trail.lines().filter(|line| !line.starts_with("{\"mark\""));
-    fs::write(path, Vec::from_iter(lines).join("\n")).unwrap();
+    fs::remove_file(source.site.path("mirror/mark")).unwrap();
 }
 
 #[tokio::test]
@@ -48,14 +47,7 @@ async fn a_mirror_stops_for_old_copies_of_the_disks_although_their_log_has_been_
         let outcome = command(&source, &copy, "--once").output().unwrap();
         assert_holds(&copy, "fresh=new later").await;
         assert!(!outcome.status.success());
-        // The key may as well have been deleted in the lines that are gone.
-        let complaint = fails(&mut command(&source, &copy, "--restore --delete-extra")).await;
-        assert!(complaint.contains("\"fresh\""), "{complaint}");
     }
-    succeeds(&mut command(&source, &copy, "--restore --overwrite")).await;
-    restore_as_documented(&source, (copy.endpoint(0), &copy.credentials())).await;
-    assert_holds(&source, "unchanged=old overwritten=old fresh=new later=new").await;
-    assert_copied(&source, &copy).await;
 }
 
 /// Returns the ends of the lost history, and of the longer one that has taken its place.
@@ -84,7 +76,7 @@ async fn assert_continues(source: &Cluster, pin: &Withheld, continues: bool) {
 /// by the cluster's new leader, so its mark is given that leader.
 async fn resume(source: &mut Cluster) {
     let marks = grow_another_history(source).await;
-    let path = source.site.path("mirror/trail");
+    let path = source.site.path("mirror/mark");
     let [old, new] = marks.map(|mark| format!("{:016x}", mark.epoch));
     fs::write(&path, fs::read_to_string(&path).unwrap().replace(&old, &new)).unwrap();
 }
@@ -94,9 +86,7 @@ async fn a_mirror_stops_for_a_source_that_has_gone_back_and_kept_its_leader() {
     let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
     put(&source, "overwritten", "old").await;
     succeeds(&mut command(&source, &copy, "--once")).await;
-    source.kill(&[0]);
-    keep_disk(&source, 0);
-    restart(&mut source).await;
+    keep_disk(&mut source).await;
     put(&source, "fresh overwritten", "new").await;
     succeeds(&mut command(&source, &copy, "--once")).await;
 
@@ -104,8 +94,6 @@ async fn a_mirror_stops_for_a_source_that_has_gone_back_and_kept_its_leader() {
     let outcome = command(&source, &copy, "--once").output().unwrap();
     assert_holds(&copy, "fresh=new overwritten=new later").await;
     assert!(!outcome.status.success());
-    succeeds(&mut command(&source, &copy, "--restore --overwrite")).await;
-    assert_holds(&source, "fresh=new overwritten=new later=new").await;
 }
 
 /// The request is from before the snapshot, so the resumed server may carry it out.
@@ -120,9 +108,7 @@ async fn a_pin_that_is_made_again_after_a_resumption_vouches_for_no_lost_write()
     let pin = withheld.recv().await.unwrap();
     mirror.signal(Signal::KILL);
     mirror.exit().await;
-    source.kill(&[0]);
-    keep_disk(&source, 0);
-    restart(&mut source).await;
+    keep_disk(&mut source).await;
     put(&source, "fresh", "new").await;
     succeeds(&mut command(&source, &copy, "--once")).await;
 
@@ -133,41 +119,6 @@ async fn a_pin_that_is_made_again_after_a_resumption_vouches_for_no_lost_write()
     assert!(!outcome.status.success());
     let complaint = String::from_utf8_lossy(&outcome.stderr);
     assert!(complaint.contains("does not have the history"), "{complaint}");
-}
-
-/// A request that is held up elsewhere may reach the resumed servers, although it is from after their
-/// snapshots. So it must not pin the mark that the mirror relies on.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_mirror_pins_a_later_mark_than_any_request_that_went_unanswered() {
-    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
-    put(&source, "key", "old").await;
-    succeeds(&mut command(&source, &copy, "--once")).await;
-    let mark_after = |text: &str, label: &str| -> Mark {
-        let rest = text.rsplit_once(label).expect(text).1;
-        rest.split([' ', '"']).next().unwrap().parse().unwrap()
-    };
-    let asked_for = |pin: &Withheld| mark_after(pin.request.head.lines().next().unwrap(), "to=");
-
-    put(&source, "key", "new").await;
-    let (proxy, mut withheld) = withholding(&source, PIN.into(), |answer| answer).await;
-    let mut mirror = start(&source, &mut command(&source, &copy, &format!("--endpoints {proxy}")));
-    let pin = withheld.recv().await.unwrap();
-    mirror.signal(Signal::KILL);
-    mirror.exit().await;
-    succeeds(&mut command(&source, &copy, "--once")).await;
-    let trail = fs::read_to_string(source.site.path("mirror/trail")).unwrap();
-    let last = mark_after(&trail, "{\"mark\":\"");
-    assert!(last.index > asked_for(&pin).index);
-
-    // The same within a run, when the client repeats a request.
-    put(&source, "key", "newest").await;
-    let (proxy, mut withheld) = withholding(&source, PIN.into(), |answer| answer).await;
-    let client = Client::new(&[proxy], &source.credentials()).unwrap();
-    let refuse = async { asked_for(&withheld.recv().await.unwrap()) };
-    let (history, unanswered) = tokio::join!(client.advance_pin(Some(last)), refuse);
-    let History { mark, continues, .. } = history.unwrap();
-    assert_eq!((mark.reader, continues), (last.reader, Some(true)));
-    assert!(mark.index > unanswered.index);
 }
 
 #[tokio::test]
@@ -249,91 +200,23 @@ async fn a_mirror_that_was_given_other_buckets_and_had_nothing_to_copy_resumes_a
 }
 
 #[tokio::test]
-async fn a_copy_whose_own_disks_are_old_is_neither_called_complete_nor_restored_from() {
+async fn a_copy_whose_own_disks_are_old_is_not_called_complete() {
     let (source, mut copy) = (Cluster::new(1).await, Cluster::new(1).await);
     put(&source, "kept deleted", "value").await;
     succeeds(&mut command(&source, &copy, "--once")).await;
-    copy.kill(&[0]);
-    keep_disk(&copy, 0);
-    restart(&mut copy).await;
+    keep_disk(&mut copy).await;
     source.client().delete(BUCKET, "deleted").await.unwrap();
     succeeds(&mut command(&source, &copy, "--once")).await;
 
     go_back(&mut copy).await;
-    for option in ["--once", "--restore"] {
-        let complaint = fails(&mut command(&source, &copy, option)).await;
-        assert!(complaint.contains("the destination has lost writes"), "{complaint}");
-    }
+    let complaint = fails(&mut command(&source, &copy, "--once")).await;
+    assert!(complaint.contains("the destination has lost writes"), "{complaint}");
     succeeds(&mut command(&source, &copy, "--once --start-over --delete-extra")).await;
     assert_copied(&source, &copy).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_restore_fails_if_the_copy_goes_back_meanwhile_and_takes_no_old_value_from_it() {
-    let (source, mut copy) = (Cluster::new(1).await, Cluster::new(1).await);
-    put(&copy, "key", "oldest").await;
-    copy.kill(&[0]);
-    keep_disk(&copy, 0);
-    restart(&mut copy).await;
-    put(&source, "key", "old").await;
-    put(&copy, "key", "new").await;
-    let (proxy, mut withheld) = withholding(&copy, format!("GET /{BUCKET}/key"), |it| it).await;
-    let mut command = command_through(&source, (&proxy, &copy), "--restore --overwrite");
-    let mut restore = start(&source, &mut command);
-    let read = withheld.recv().await.unwrap();
-
-    restore.signal(Signal::STOP);
-    go_back(&mut copy).await;
-    _ = read.answer.send(read.request.send(copy.endpoint(0)).await);
-    restore.signal(Signal::CONT);
-    let exit = restore.exit().await;
-    assert_ne!(value(&source, "key").await.unwrap(), "oldest");
-    assert_eq!(exit.code(), Some(1));
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_restore_fails_if_the_cluster_goes_back_meanwhile() {
-    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
-    put(&copy, "key", "precious").await;
-    source.kill(&[0]);
-    keep_disk(&source, 0);
-    restart(&mut source).await;
-    let (proxy, mut withheld) = withholding(&source, format!("PUT /{BUCKET}/key"), |it| it).await;
-    let mut command = command(&source, &copy, &format!("--endpoints {proxy} --restore"));
-    let mut restore = start(&source, &mut command);
-    let write = withheld.recv().await.unwrap();
-
-    restore.signal(Signal::STOP);
-    let answer = write.request.send(source.endpoint(0)).await;
-    go_back(&mut source).await;
-    _ = write.answer.send(answer);
-    restore.signal(Signal::CONT);
-    assert_eq!(restore.exit().await.code(), Some(1));
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_restore_does_not_succeed_without_a_value_though_the_old_disks_are_from_its_own_time() {
-    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
-    put(&copy, "key", "precious").await;
-    let (proxy, mut withheld) = withholding(&source, format!("PUT /{BUCKET}/key"), |it| it).await;
-    let mut command = command(&source, &copy, &format!("--endpoints {proxy} --restore"));
-    let mut restore = start(&source, &mut command);
-    let write = withheld.recv().await.unwrap();
-
-    restore.signal(Signal::STOP);
-    source.kill(&[0]);
-    keep_disk(&source, 0);
-    restart(&mut source).await;
-    let answer = write.request.send(source.endpoint(0)).await;
-    go_back(&mut source).await;
-    _ = write.answer.send(answer);
-    restore.signal(Signal::CONT);
-    // On a slow machine it has given that write up, and makes it again.
-    assert!(!restore.exit().await.success() || value(&source, "key").await.is_some());
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn nothing_is_written_to_the_copy_until_the_note_of_it_is_on_disk() {
+async fn nothing_is_written_to_the_copy_until_a_mark_that_covers_it_is_on_disk() {
     let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
     let shim = Shim::new(&source).await;
     let (proxy, mut withheld) = withholding(&source, format!("GET /{BUCKET}/key"), |it| it).await;
@@ -344,9 +227,10 @@ async fn nothing_is_written_to_the_copy_until_the_note_of_it_is_on_disk() {
     let read = withheld.recv().await.unwrap();
 
     let stall = shim.stall(&[0], "mirror");
+    put(&source, "key", "newer").await;
     _ = read.answer.send(read.request.send(source.endpoint(0)).await);
-    eventually("the note to be written", async || {
-        ensure!(fs::read_to_string(source.site.path("mirror/trail"))?.contains("\"key\""));
+    eventually("the mark to be written", async || {
+        ensure!(source.site.path("mirror/mark.new").exists());
         Ok(())
     })
     .await;
@@ -354,5 +238,21 @@ async fn nothing_is_written_to_the_copy_until_the_note_of_it_is_on_disk() {
     assert_eq!(value(&copy, "key").await, None);
     drop(stall);
     caught_up(&source).await;
+    assert_copied(&source, &copy).await;
+}
+
+#[tokio::test]
+async fn the_mark_in_an_earlier_releases_state_is_taken_up() {
+    let (source, copy) = source_with_an_old_disk().await;
+    let mark = fs::read_to_string(source.site.path("mirror/mark")).unwrap();
+    forget_marks(&source);
+    fs::write(
+        source.site.path("mirror/trail"),
+        format!("{{\"reach\":0}}\n{mark}\n{{\"reach\":5}}\n"),
+    )
+    .unwrap();
+    source.client().delete(BUCKET, "fresh").await.unwrap();
+    write_and_trim(&source).await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
     assert_copied(&source, &copy).await;
 }

@@ -2,9 +2,7 @@
 
 use shardwright_client::Condition;
 
-use super::other_histories::{go_back_after, go_back_with_the_state};
 use super::proxy::{disguised, serve};
-use super::restore::assert_holds;
 use super::{assert_copied, command_through, put, put_in_one_part};
 use crate::harness::{BUCKET, Cluster, MIB, fails, succeeds};
 
@@ -55,34 +53,4 @@ async fn a_mirror_goes_on_although_only_some_objects_of_a_bucket_have_etags_of_t
     put(&copy, "sealed", "old").await;
     let complaint = fails(&mut mirror).await;
     assert!(complaint.contains("another value for \"sealed\""), "{complaint}");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_old_state_destroys_no_new_value_although_no_key_has_shown_that_etags_are_kept() {
-    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
-    let mut etags = Vec::new();
-    for value in ["lost", "on"] {
-        put(&source, "kept", value).await;
-        etags.push(etag_of(&source, "kept").await);
-    }
-    let proxy = hiding(&copy, etags).await;
-    go_back_with_the_state(&mut source, (&proxy, &copy), ("switch", "lost")).await;
-    let outcome = command_through(&source, (&proxy, &copy), "--once").output().unwrap();
-    assert_holds(&copy, "switch=lost").await;
-    let complaint = String::from_utf8_lossy(&outcome.stderr);
-    assert!(!outcome.status.success() && complaint.contains("\"switch\""), "{complaint}");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_old_state_destroys_no_whole_object_that_has_replaced_one_in_parts() {
-    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
-    let proxy = hiding(&copy, Vec::new()).await;
-    put_in_two_parts(&source, "film").await;
-    succeeds(&mut command_through(&source, (&proxy, &copy), "--once")).await;
-    put(&source, "film", "older").await;
-    go_back_after(&mut source, (&proxy, &copy), ("film", "lost")).await;
-    let outcome = command_through(&source, (&proxy, &copy), "--once").output().unwrap();
-    assert_holds(&copy, "film=lost").await;
-    let complaint = String::from_utf8_lossy(&outcome.stderr);
-    assert!(!outcome.status.success() && complaint.contains("\"film\""), "{complaint}");
 }

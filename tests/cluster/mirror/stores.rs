@@ -50,7 +50,7 @@ fn downgrade(source: &Cluster) {
         "buckets": { BUCKET: { "keeps_extra": false } },
     });
     fs::write(source.site.path("mirror/progress.json"), old.to_string()).unwrap();
-    fs::remove_file(source.site.path("mirror/trail")).unwrap();
+    fs::remove_file(source.site.path("mirror/mark")).unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

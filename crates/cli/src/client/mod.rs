@@ -1,8 +1,10 @@
 //! The commands that talk to a running cluster.
 
+mod backup;
 mod bench;
 mod bucket;
 pub mod connect;
+mod destination;
 pub mod fetch_status;
 mod keys;
 mod log;
@@ -45,6 +47,8 @@ pub enum Command {
     Key(keys::Key),
     /// Create, list or revoke tokens, for clients that cannot sign.
     Token(keys::Token),
+    /// Make, list, verify, restore or prune immutable backups in another S3 store.
+    Backup(Box<backup::Backup>),
     /// Keep buckets copied in another S3 store, by following the log.
     Mirror(mirror::Mirror),
     /// Put load on any S3 endpoints, verifying every answer.
@@ -65,6 +69,7 @@ impl Command {
             Command::Log(log) => block_on(log.run()),
             Command::Key(key) => block_on(key.run()),
             Command::Token(token) => block_on(token.run()),
+            Command::Backup(backup) => return backup.run(),
             Command::Mirror(mirror) => return mirror.run(),
             Command::Bench(bench) => return bench.run(),
         };

@@ -140,6 +140,8 @@ enum Group {
     Log,
     /// A part's row does not say which bucket it is in.
     Upload(u64),
+    /// Dead values, which go when a backup's snapshot ends.
+    Kept,
 }
 
 impl Group {
@@ -147,6 +149,7 @@ impl Group {
         match name {
             Name::Key(key) => Group::Bucket(key.bucket.clone()),
             Name::Position(_) => Group::Log,
+            Name::Version { .. } => Group::Kept,
             Name::Part { upload, .. } => Group::Upload(*upload),
         }
     }

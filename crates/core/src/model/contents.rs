@@ -120,6 +120,7 @@ impl Action {
         match self {
             Action::Client(command) => match command.plain() {
                 Command::Put { key, .. } => Some(Name::Key(key.clone())),
+                Command::Place { position, .. } => Some(Name::Position(*position)),
                 Command::Multipart { step, .. } => match **step {
                     Step::Part { upload, number, .. } => Some(Name::Part { upload, number }),
                     _ => None,

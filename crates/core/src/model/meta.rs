@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use shardwright_api::{Phase, Position, TokenSerial, UploadId};
 use shardwright_erasure::Shape;
 
+use crate::model::backups::Backups;
 use crate::model::catalog::Catalog;
 use crate::model::ids::{COUNTER_LIMIT, Generation, Incarnation, ServerId, SetId};
 use crate::model::index::Result;
@@ -60,6 +61,8 @@ pub struct ClusterMeta {
     pub additions: Additions,
     /// The newest labels of each set's servers.
     pub labels: BTreeMap<SetId, Arc<Labels>>,
+    /// The running hash of the history, and the snapshots that backups are reading.
+    pub backups: Backups,
 }
 
 /// Counters for dates and writes' ids, and what remains of losses.
@@ -120,6 +123,7 @@ impl ClusterMeta {
             tokens: Tokens::default(),
             additions: Additions::default(),
             labels: BTreeMap::new(),
+            backups: Backups::default(),
             catalog: Arc::new(Catalog { phases, ..Catalog::default() }),
             sets: [(SetId::FIRST, Arc::new(Set::founded(shape)))].into(),
             retained: Retained {
@@ -132,6 +136,10 @@ impl ClusterMeta {
                 part_gc_from: 0,
                 part_gc_cursor: 0,
                 part_gc_to: 0,
+                skipped_before: Position(0),
+                kept_from: 0,
+                released_before: 0,
+                kept_to: 0,
             },
         }
     }

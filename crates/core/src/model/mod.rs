@@ -14,6 +14,7 @@
 //! Values' bytes are not replicated. They are stored in packs, which end with a table of
 //! [`contents`], and whose shares carry the checksums of [`seal`]. [`ids`] names all of these.
 
+pub mod backups;
 pub mod catalog;
 pub mod contents;
 pub mod damage;

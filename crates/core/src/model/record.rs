@@ -4,7 +4,7 @@
 //! sent. Every kind must be harmless then. This is a stored format: add variants at the end.
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Author, Change, Command, Name, Time};
+use shardwright_api::{Author, Change, Command, Name, SnapshotId, Time};
 use shardwright_erasure::Level;
 
 use crate::model::ids::{BatchId, Incarnation, PackId, Place, ServerId, SessionId, SetId};
@@ -93,6 +93,8 @@ pub enum Record {
     Damaged(Name, Extent),
     /// A damaged extent has been read again.
     Mended(Extent),
+    /// Ends a backup's snapshot, if it was last renewed at this Raft index.
+    Abandon(SnapshotId, u64),
 }
 
 /// The writes that reached one gateway together.

@@ -27,19 +27,42 @@ pub struct Retained {
     pub part_gc_cursor: u32,
     /// The number that the next such task will get.
     pub part_gc_to: u64,
+    /// A restore has skipped to this position, so the history before it is to be removed.
+    pub skipped_before: Position,
+    /// The number of the oldest dead value that is [kept](crate::model::backups) for a snapshot.
+    pub kept_from: u64,
+    /// No snapshot needs those with numbers below this any more.
+    pub released_before: u64,
+    /// The number that the next will get.
+    pub kept_to: u64,
 }
 
 impl Retained {
     /// The first position from which the log can still be read.
     pub fn oldest(&self) -> Position {
-        self.trimmed_before.max(self.history_from)
+        self.unwanted_before().max(self.history_from)
+    }
+
+    /// The history before this position is removed even if it is within its cap.
+    pub(crate) fn unwanted_before(&self) -> Position {
+        self.trimmed_before.max(self.skipped_before)
+    }
+
+    /// Whether any kept values are waiting to be freed.
+    pub(crate) fn has_released(&self) -> bool {
+        self.kept_from < self.released_before
     }
 
     /// Whether these can be the bounds of a log whose last position is `position`.
     pub(crate) fn is_valid(&self, position: Position) -> bool {
-        let positions =
-            [self.trimmed_before, self.appends_from, self.history_from, self.idempotency_from];
-        let counters = [self.history_bytes, self.idempotency_keys, self.part_gc_to];
+        let positions = [
+            self.trimmed_before,
+            self.appends_from,
+            self.history_from,
+            self.idempotency_from,
+            self.skipped_before,
+        ];
+        let counters = [self.history_bytes, self.idempotency_keys, self.part_gc_to, self.kept_to];
         positions.iter().all(|&first| first.saturating_sub(1) <= position)
             && counters.iter().all(|&counter| counter < COUNTER_LIMIT)
     }
@@ -52,10 +75,11 @@ impl Retained {
     /// Whether a [`crate::model::record::Record::Trim`] would have anything to do.
     pub fn needs_trim(&self, caps: Caps) -> bool {
         self.appends_from < self.trimmed_before
-            || self.history_from < self.trimmed_before
+            || self.history_from < self.unwanted_before()
             || self.history_bytes > caps.history_bytes
             || self.idempotency_keys > caps.idempotency_keys
             || self.has_part_gc()
+            || self.has_released()
     }
 }
 

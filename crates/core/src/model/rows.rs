@@ -2,6 +2,7 @@
 //!
 //! | key | value |
 //! |---|---|
+//! | `B` | the tables of [backups](super::backups) |
 //! | `a` position | an appended [`Value`] |
 //! | `b` number, inverted | a [`Fallback`](super::losses::Fallback), after a recovery |
 //! | `c` bucket | its [`Usage`], if it has any objects |
@@ -147,6 +148,20 @@ pub struct Pack {
 }
 
 impl Value {
+    /// Adds what a hash must cover to tell this write from any other, wherever its bytes are stored.
+    pub(crate) fn describe_to(&self, description: &mut Vec<u8>) {
+        let Info { position, size, modified_ms, attributes, .. } = &self.info;
+        let lengths = [attributes.headers.len(), self.extents.len()].map(|len| len as u64);
+        for number in [position.0, *size, *modified_ms].into_iter().chain(lengths) {
+            description.extend(number.to_le_bytes());
+        }
+        description.extend(attributes.etag.md5.iter().chain(&attributes.headers));
+        for Extent { checksum, hash, .. } in &self.extents {
+            description.extend(checksum.to_le_bytes());
+            description.extend(hash.map_or([0; 16], |hash| hash.0));
+        }
+    }
+
     /// Whether its extents or its parts add up to its size. Check a value that a peer sent before
     /// using it.
     pub fn is_valid(&self, shape: Shape) -> bool {
@@ -389,14 +404,30 @@ pub(crate) fn value(name: &Name) -> Vec<u8> {
         Name::Key(key) => object(key),
         Name::Position(position) => ByPosition::Appends.key(*position),
         Name::Part { upload, number } => part(*upload, *number),
+        Name::Version { key, position } => kept(&live(key.as_ref(), *position), *position),
     }
 }
 
-/// The ranges of keys whose rows hold values: appends, parts and objects.
-pub(crate) const VALUES: [(&[u8], &[u8]); 3] = [(b"a", b"b"), (b"m", b"n"), (b"o", b"p")];
+/// The key of the row that a version has while it lives.
+pub(crate) fn live(key: Option<&Key>, position: Position) -> Vec<u8> {
+    key.map_or_else(|| ByPosition::Appends.key(position), object)
+}
+
+/// The key of the row in which it is kept for a snapshot, once it has died.
+pub(crate) fn kept(live: &[u8], position: Position) -> Vec<u8> {
+    [b"Bv", live, &position.0.to_be_bytes()].concat()
+}
+
+/// The ranges of keys whose rows hold values: kept ones, appends, parts and objects.
+pub(crate) const VALUES: [(&[u8], &[u8]); 4] =
+    [(b"Bv", b"Bw"), (b"a", b"b"), (b"m", b"n"), (b"o", b"p")];
 
 /// The reverse of [`value`].
 pub(crate) fn name_in(row: &[u8]) -> Result<Name> {
+    if let [b'B', b'v', live @ .., _, _, _, _, _, _, _, _] = row {
+        let key = if let Name::Key(key) = name_in(live)? { Some(key) } else { None };
+        return Ok(Name::Version { key, position: position_in(row)? });
+    }
     if let [b'm', upload @ .., _, _] = row {
         return Ok(Name::Part {
             upload: UploadId::from_be_bytes(tail(upload)?),

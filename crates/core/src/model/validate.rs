@@ -4,7 +4,10 @@
 use std::borrow::Cow;
 
 use serde::Serialize;
-use shardwright_api::{Etag, Op, Pending, Position, Refusal, Sent, TokenRecord, UploadId, WriteId};
+use shardwright_api::{
+    Etag, Name, Op, Pending, Point, Position, Refusal, Sent, Snapshot, TokenRecord, UploadId,
+    WriteId,
+};
 
 use crate::model::forgotten::Forgotten;
 use crate::model::ids::SetId;
@@ -25,6 +28,14 @@ pub fn in_current_format<'a>(key: &[u8], row: &'a [u8]) -> Option<Cow<'a, [u8]>>
     let (&table, name) = key.split_first()?;
     let is_number = name.len() == size_of::<u64>();
     match table {
+        b'B' => match (name.first()?, name.len().checked_sub(1 + size_of::<u64>())?) {
+            (b'k', _) => exactly::<()>(row),
+            (b'p', 0) => exactly::<Point>(row),
+            (b'q', 0) => exactly::<Name>(row),
+            (b's', 0) => exactly::<Snapshot>(row),
+            (b'v', 1..) => exactly::<Value>(row),
+            _ => None,
+        },
         b'a' if is_number => exactly::<Value>(row),
         b'b' if is_number => exactly::<Fallback>(row),
         b'c' => exactly::<Usage>(row),

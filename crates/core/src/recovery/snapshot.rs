@@ -193,6 +193,7 @@ fn is_possible(meta: &ClusterMeta, shape: Shape) -> bool {
         && meta.position.0.max(meta.last_upload).max(meta.tokens.last_serial) < COUNTER_LIMIT
         && meta.retained.is_valid(meta.position)
         && meta.additions.is_valid()
+        && meta.backups.is_valid()
         && is_configuration(&meta.membership)
 }
 

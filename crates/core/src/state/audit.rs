@@ -7,8 +7,8 @@
 use std::collections::BTreeSet;
 
 use shardwright_api::{
-    Author, BucketSetting, Change, Command, Grant, LifecycleRule, Lifetime, Terms, TokenSerial,
-    WriteClass, token_id,
+    Author, BackupChange, BucketSetting, Change, Command, Grant, LifecycleRule, Lifetime, Terms,
+    TokenSerial, WriteClass, token_id,
 };
 
 /// Lists are truncated to this length. A configuration can have 64 KiB, which is too much for a log
@@ -62,6 +62,23 @@ pub(crate) fn describe_change(change: &Change, next_token: TokenSerial) -> Strin
         Change::RevokeToken(serial) => format!("revoke the credential {}", token_id(*serial)),
         Change::Revoke { id, .. } => format!("revoke the credential {id}"),
         Change::Configure { bucket, setting } => describe_setting(bucket, setting),
+        Change::Backup { change, .. } => describe_backup(change),
+    }
+}
+
+fn describe_backup(change: &BackupChange) -> String {
+    match change {
+        BackupChange::Take { .. } | BackupChange::Renew(_) | BackupChange::Release { .. } => {
+            "hold or release a snapshot".into()
+        }
+        BackupChange::ReadSecrets => "read the secrets of all keys and tokens".into(),
+        BackupChange::Begin { head, .. } => format!("begin to restore position {}", head.position),
+        BackupChange::Configure { bucket, .. } => format!("restore the configuration of {bucket}"),
+        BackupChange::Merge(access) => {
+            let keys = list(access.keys.iter().map(|key| &key.id));
+            format!("restore revocations, {} tokens and these keys {keys}", access.tokens.len())
+        }
+        BackupChange::Finish(head) => format!("finish restoring position {}", head.position),
     }
 }
 

@@ -47,7 +47,7 @@ impl State {
                 value.iter().flat_map(|value| LiveExtent::matching(name, value, is_listed)),
             );
         }
-        match unlisted {
+        match unlisted.clone() {
             Unlisted::Nothing => {}
             Unlisted::Whole(name) => {
                 let value = self.get(&rows::value(&name))?;
@@ -77,6 +77,13 @@ impl State {
         };
         let mut live_extents = in_order(found);
         let retained = &self.meta.retained;
+        if live_extents.missing_bytes > 0 && retained.kept_from < retained.kept_to {
+            let names = entries.iter().take(MAX_ENTRIES).map(|entry| &entry.0);
+            for (name, value) in self.kept_under(names, &unlisted)? {
+                live_extents.found.extend(LiveExtent::matching(&name, &value, is_inside));
+            }
+            live_extents = in_order(live_extents.found);
+        }
         if live_extents.missing_bytes > 0 && retained.has_part_gc() {
             // A deleted value that waits for part GC is stored as a part, so the table's name for
             // it is stale.

@@ -19,3 +19,4 @@ pub mod machine;
 mod parts;
 pub mod query;
 pub mod read;
+mod snapshots;

@@ -8,9 +8,9 @@ use std::ops::RangeInclusive;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
-    BucketUsage, History, Line, ListRequest, Listing, LogRequest, Mark, Name, ObjectParts,
-    ObjectPartsRequest, PartListing, PartsRequest, TokenRecord, TokenSerial, UploadId,
-    UploadListing, UploadsRequest,
+    BackupAnswer, BackupQuery, BucketUsage, History, Line, ListRequest, Listing, LogRequest, Mark,
+    Name, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, TokenRecord, TokenSerial,
+    UploadId, UploadListing, UploadsRequest,
 };
 
 use crate::model::contents::{Entry, LiveExtent, LiveExtents};
@@ -163,4 +163,5 @@ queries! {
     AllUsage -> Vec<BucketUsage>, Upkeep: |state, _| state.usage().map(Ok);
     TokensAfter -> Vec<(TokenSerial, TokenRecord)>, Upkeep: |state, asked| state.tokens_after(asked.0).map(Ok);
     HistoryFrom -> History, Row: |state, asked| state.history(asked.0).map(Ok);
+    BackupQuery -> BackupAnswer, Upkeep: State::answer_backup;
 }

@@ -38,6 +38,9 @@ impl State {
             }
             Name::Key(key) => Ok(self.get(&rows::object(key))?.ok_or(Refusal::NoSuchKey)),
             Name::Position(position) => self.value_at(*position),
+            Name::Version { key, position } => {
+                Ok(self.version(key.as_ref(), *position)?.ok_or(Refusal::Gone))
+            }
             Name::Part { .. } => Ok(self.get(&rows::value(name))?.ok_or(Refusal::Gone)),
         }
     }
@@ -52,6 +55,9 @@ impl State {
         }
         if let Some(appended) = self.get(&ByPosition::Appends.key(position))? {
             return Ok(Ok(appended));
+        }
+        if self.meta.backups.skipped.contains(&position) {
+            return Ok(Err(Refusal::Restoring));
         }
         let line = self.log(LogRequest { from: position, limit: 1, appends_only: false })?;
         Ok(match line.as_deref() {
@@ -79,6 +85,9 @@ impl State {
         let oldest = resume_at(oldest.max(from));
         if from.max(Position::FIRST) < oldest {
             return Ok(Err(Refusal::Trimmed { oldest }));
+        }
+        if from < self.meta.backups.skipped.end {
+            return Ok(Err(Refusal::Restoring));
         }
         let mut lines = Vec::new();
         let mut scan = self.view.scan(&table.key(from), &table.end());

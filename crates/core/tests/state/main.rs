@@ -1,5 +1,6 @@
 //! Tests that apply sequences of records to the state machine, and check the resulting states.
 
+mod backups;
 mod bounds;
 mod contents;
 mod dates;

@@ -3,17 +3,15 @@
 //! An object that was uploaded in parts is copied in the same parts. So every object has the same
 //! ETag in both stores, and the two can be compared without keeping any record of what was copied.
 
-mod digest;
 mod parts;
 
 use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use md5::{Digest, Md5};
 use parking_lot::Mutex;
 use shardwright_client::{Client, Download, Info, Metadata, Payload, Position};
@@ -22,8 +20,8 @@ use tokio::sync::Semaphore;
 
 use crate::Store;
 use crate::destination::{Destination, Leases};
+use crate::guard::Guard;
 use crate::schedule::{Approach, Key, Task};
-use crate::trail::Trail;
 
 /// How many parts and large objects are in transit at once, whatever the number of workers.
 const LARGE_TRANSFERS: usize = 16;
@@ -49,17 +47,10 @@ pub enum Copied {
 )]
 pub struct Differs;
 
-#[derive(Debug, thiserror::Error)]
-#[error("the destination holds a value that is not in the ledger")]
-pub struct Unaccounted;
-
 /// What all copiers have in common.
 pub struct Shared {
     pub leases: Arc<Leases>,
-    pub trail: Trail,
-    /// Whether the destination has been seen to keep an ETag: of a whole object, and of one in parts.
-    /// That counts only against an object whose bytes cannot be compared.
-    pub keeps_etags: [AtomicBool; 2],
+    pub guard: Guard,
     /// Keys whose samples have had the same bytes, each with its ETags in the source and in the copy.
     pub same_bytes: Mutex<HashSet<(Key, String, String)>>,
     large_transfers: Semaphore,
@@ -69,11 +60,9 @@ pub struct Shared {
 impl Shared {
     pub fn new(spool_dir: PathBuf) -> Arc<Shared> {
         let large_transfers = Semaphore::new(LARGE_TRANSFERS);
-        let (leases, trail) = (Arc::default(), Trail::new(spool_dir.clone()));
         Arc::new(Shared {
-            leases,
-            trail,
-            keeps_etags: Default::default(),
+            leases: Arc::default(),
+            guard: Guard::new(spool_dir.clone()),
             same_bytes: Mutex::default(),
             large_transfers,
             spool_dir,
@@ -104,68 +93,46 @@ impl Copier {
     }
 
     /// Updates a key in `copy_bucket` to a state that the source had at some time during this call.
-    /// The copy is `complete` up to a position. If the key `is_guarded`, any ledger is consulted.
+    /// The copy is `complete` up to a position.
     pub async fn update(
         &self,
         Task { key, approach, .. }: &Task,
         copy_bucket: &str,
         complete: Option<Position>,
-        is_guarded: bool,
     ) -> Result<Copied> {
         self.destination.settle(copy_bucket, Some(&key.key)).await.context(DESTINATION)?;
-        let ledger = &self.shared.trail.ledger;
-        let is_guarded = is_guarded && ledger.lock().as_ref().is_some_and(|it| !it.is_open(key));
-        let copy = match is_guarded || *approach != Approach::Replace {
-            true => self.head_copy(key, copy_bucket).await?,
-            false => None,
-        };
-        if is_guarded && let Some(copy) = &copy {
-            self.check_accounted_for(key, copy_bucket, copy).await?;
-        }
         if *approach != Approach::Replace
-            && let Some(copy) = copy
+            && let Some(copy) = self.head_copy(key, copy_bucket).await?
             && let Some(original) = self.head_original(key).await?
         {
-            // Two values can be made to have one MD5, so a write since `complete` is always copied.
-            let is_old = complete.is_none() || original.0.position <= complete;
-            match is_same(&original, &copy) {
-                true if is_old => return Ok(Copied::Nothing),
-                false if *approach == Approach::Spare => return Err(Differs.into()),
-                _ => {}
+            // Two values can be made to have one MD5. So an ETag shows only that a write which was
+            // copied is still there, and the bytes of any other are compared.
+            let was_copied = complete.is_some() && original.0.position <= complete;
+            if is_same(&original, &copy)
+                && (was_copied || self.has_same_bytes(key, copy_bucket).await?)
+            {
+                return Ok(Copied::Nothing);
             }
+            ensure!(*approach != Approach::Spare, Differs);
         }
         if let Some(bytes) = self.copy(key, copy_bucket).await? {
             return Ok(Copied::Object { bytes });
         }
-        self.shared.trail.note(&self.source, key, None).await?;
+        self.shared.guard.confirm(&self.source).await?;
         self.delete(key, copy_bucket).await
     }
 
-    /// Fails with [`Unaccounted`] if the copy may be the only one of a write that has no note.
-    async fn check_accounted_for(
-        &self,
-        key: &Key,
-        copy_bucket: &str,
-        found @ (copy, _): &(Info, Metadata),
-    ) -> Result<()> {
-        let Shared { trail, keeps_etags, leases, .. } = &*self.shared;
-        let excludes = |copy: &Info, by_etag| {
-            trail.ledger.lock().as_ref().is_some_and(|it| it.excludes(key, copy, by_etag))
+    /// Whether both stores have the key, with the same bytes.
+    pub async fn has_same_bytes(&self, key: &Key, copy_bucket: &str) -> Result<bool> {
+        let client = &self.destination.client;
+        let compare = || async move {
+            let original = self.source.download_part(&key.bucket, &key.key, None).await?;
+            match (original, client.download_part(copy_bucket, &key.key, None).await?) {
+                (Some(original), Some(copy)) => are_equal(original, copy).await,
+                _ => Ok(false),
+            }
         };
-        if !excludes(copy, [true; 2])
-            || self.head_original(key).await?.is_some_and(|original| is_same(&original, found))
-        {
-            return Ok(());
-        }
-        ensure!(!leases.are_offered() && !excludes(copy, [false; 2]), Unaccounted);
-        // Only its ETag is against it, and that may be the store's own.
-        let parts = trail.ledger.lock().as_ref().and_then(|it| it.noted_parts(key));
-        let is_other = match self.true_etag((copy_bucket, &key.key), copy, parts).await? {
-            Some(etag) => excludes(&Info { etag, ..copy.clone() }, [true; 2]),
-            None => excludes(copy, keeps_etags.each_ref().map(|it| it.load(Ordering::Relaxed))),
-        };
-        ensure!(!is_other, Unaccounted);
-        Ok(())
+        self.destination.ask(compare).await.context("comparing its bytes")
     }
 
     /// Copies the source's object, if it has one, and returns its size.
@@ -175,10 +142,10 @@ impl Copier {
             let download = self.source.download_part(&key.bucket, &key.key, None).await;
             let Some(download) = download.context(SOURCE)? else { return Ok(None) };
             let (info, metadata) = (download.info.clone(), download.metadata());
-            let note = || self.shared.trail.note(&self.source, key, Some(&info));
+            let confirm = || self.shared.guard.confirm(&self.source);
             if let Some((_, parts)) = info.etag.split_once('-') {
                 drop((download, turn));
-                note().await?;
+                confirm().await?;
                 let parts = parts.parse().context("the source's ETag has no count of parts")?;
                 self.copy_in_parts(key, copy_bucket, (&info, &metadata), parts).await?;
                 return Ok(Some(info.size));
@@ -195,7 +162,7 @@ impl Copier {
             }
             let ((value, md5), client) = (self.receive(download).await?, &self.destination.client);
             check_etag(&info, &hex::encode(md5))?;
-            note().await?;
+            confirm().await?;
             let put = |condition| {
                 let value = (value.clone(), md5);
                 client.put_with_metadata(copy_bucket, &key.key, value, &metadata, condition)
@@ -279,6 +246,23 @@ impl Copier {
 /// Whether two stores hold the same object, with the same headers.
 pub fn is_same(one: &(Info, Metadata), other: &(Info, Metadata)) -> bool {
     (&one.0.etag, one.0.size, &one.1) == (&other.0.etag, other.0.size, &other.1)
+}
+
+async fn are_equal(mut one: Download, mut other: Download) -> shardwright_client::Result<bool> {
+    let mut unmatched = Bytes::new();
+    while let Some(mut chunk) = one.chunk().await? {
+        while !chunk.is_empty() {
+            if unmatched.is_empty() {
+                let Some(next) = other.chunk().await? else { return Ok(false) };
+                unmatched = next;
+            }
+            let len = chunk.len().min(unmatched.len());
+            if chunk.split_to(len) != unmatched.split_to(len) {
+                return Ok(false);
+            }
+        }
+    }
+    Ok(unmatched.is_empty() && other.chunk().await?.is_none())
 }
 
 fn check_etag(info: &Info, computed: &str) -> Result<()> {

@@ -1,7 +1,7 @@
 //! Copying an object in the parts that it was uploaded in, which keeps its ETag.
 //!
-//! A cluster is asked for each part by its number. Not every other store can do that, so in a restore
-//! it is asked for their sizes, and then for ranges.
+//! A cluster is asked for each part by its number. Not every other store can do that, so when a
+//! cluster is filled from one, it is asked for their sizes, and then for ranges.
 
 use std::ops::Range;
 

@@ -1,5 +1,5 @@
 //! Background tasks that keep the replicated state bounded: they close the sessions of dead
-//! gateways, remove drained sets, and trim history.
+//! gateways, remove drained sets, end dead backups' snapshots, and trim history.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -40,6 +40,8 @@ const SILENT_INTERVALS: u32 = 120;
 /// A batch that has been open for this long is taken for an upload's. A stream of shorter writes
 /// must not keep a set for ever.
 const UPLOAD_INTERVALS: u32 = 20;
+/// A backup's snapshot is ended once it has not been renewed for this many intervals.
+const ABANDON_AFTER: u32 = 120;
 
 /// Fences the set's silent gateways. In the first set that is the leader's job. In another it is that of
 /// every server that hears a majority, and so is not itself the one cut off. They wait in turn, so the
@@ -92,14 +94,21 @@ pub(crate) async fn fence(context: Arc<Context>, order: Order) {
 pub(crate) async fn trim(context: Arc<Context>, voter: Arc<Voter>) {
     let env = &context.env;
     let mut drained = Drained::default();
+    let mut unrenewed = BTreeMap::new();
     loop {
         env.tick(INTERVAL).await;
         if !voter.is_leader() {
             drained = Drained::default();
+            unrenewed.clear();
             continue;
         }
         for set in drained.due(&voter.state().meta, context.identity.shape) {
             voter.propose_once(Record::RemoveSet(set));
+        }
+        let holds = voter.state().meta.backups.holds.clone();
+        let renewals = holds.iter().map(|hold| (hold.id, hold.renewed_at));
+        for (id, renewed_at) in seen_for(&mut unrenewed, renewals, ABANDON_AFTER) {
+            voter.propose_once(Record::Abandon(id, renewed_at));
         }
         env.timeout(INTERVAL, trim_to(&voter, voter.disk_budget().limits().caps)).await;
     }

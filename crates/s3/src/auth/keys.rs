@@ -134,6 +134,15 @@ fn check_import(IssuedCredential { id, secret }: &IssuedCredential) -> Result<()
     Ok(())
 }
 
+/// Checks a key from a backup as if it were being imported.
+pub fn check_restored(key: &Credential) -> Result<(), String> {
+    let Credential { id, secret, label, mut grant, class, .. } = key.clone();
+    // All its buckets may have been deleted.
+    grant.buckets.take_if(|buckets| buckets.is_empty());
+    let import = Some(IssuedCredential { id, secret });
+    check(&NewCredential { label, class, import, ..NewCredential::new(CredentialKind::Key, grant) })
+}
+
 fn check(
     NewCredential { kind, label, grant, class, expires_in_s, import }: &NewCredential,
 ) -> Result<(), String> {

@@ -61,7 +61,10 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         Refusal::Revoked => standard(S3ErrorCode::InvalidAccessKeyId),
         Refusal::NoSuchUpload => standard(S3ErrorCode::NoSuchUpload),
         Refusal::PartsChanged | Refusal::Overtaken => standard(S3ErrorCode::OperationAborted),
-        Refusal::TooLate | Refusal::InDoubt => standard(S3ErrorCode::ServiceUnavailable),
+        Refusal::NoSuchSnapshot => custom(StatusCode::NOT_FOUND, "NoSuchSnapshot"),
+        Refusal::Restoring | Refusal::TooLate | Refusal::InDoubt => {
+            standard(S3ErrorCode::ServiceUnavailable)
+        }
     };
     error.set_source(Box::new(refusal));
     error

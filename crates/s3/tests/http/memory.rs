@@ -123,6 +123,7 @@ impl State {
                 self.values.insert(position, stored(attributes));
                 Op::Append { size, etag }
             }
+            Command::Place { .. } => return Err(Refusal::ConditionFailed),
             Command::Trim { before } => {
                 self.oldest = self.oldest.max(before.min(position));
                 Op::Trim { before }
@@ -154,7 +155,7 @@ impl State {
                 Err(Refusal::NoSuchPosition)?
             }
             Name::Position(at) => *at,
-            Name::Part { .. } => return Err(Refusal::Gone),
+            Name::Part { .. } | Name::Version { .. } => return Err(Refusal::Gone),
         };
         self.values.get(&position).cloned().ok_or(Refusal::Gone)
     }
@@ -298,6 +299,13 @@ impl Service for Memory {
 
     async fn history(&self, _: Option<shardwright_api::Mark>) -> Result<shardwright_api::History> {
         Ok(Default::default())
+    }
+
+    async fn backup(
+        &self,
+        _: shardwright_api::BackupQuery,
+    ) -> Result<shardwright_api::BackupAnswer> {
+        Err(Refusal::NoSuchSnapshot.into())
     }
 
     async fn lost(&self, _: Option<&str>) -> Result<shardwright_api::LostPage> {

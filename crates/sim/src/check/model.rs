@@ -144,6 +144,7 @@ impl<'a> Model<'a> {
     pub fn decide(&self, at: Position, command: &Command) -> Verdict {
         let contents = &self.states[at.0 as usize];
         match command.clone() {
+            Command::Place { .. } => unreachable!("only a restore places appends"),
             Command::CreateBucket { bucket, .. } if contents.buckets.contains(&bucket) => {
                 Verdict::Refused(Refusal::BucketExists)
             }
@@ -227,7 +228,7 @@ impl<'a> Model<'a> {
         let position = match name {
             Name::Key(key) => return contents.object(key),
             Name::Position(position) => *position,
-            Name::Part { .. } => unreachable!("clients cannot name parts"),
+            Name::Part { .. } | Name::Version { .. } => unreachable!("clients cannot name these"),
         };
         match self.op(position).filter(|_| position <= at) {
             Some(_) if position < contents.trimmed_before => Err(Refusal::Gone),

@@ -6,6 +6,7 @@
 //! is what promise 1 allows. While a voter's disk has forgotten something, the other faults count
 //! too if they last: see [`budget`].
 
+mod backups;
 mod budget;
 mod disks;
 mod drives;

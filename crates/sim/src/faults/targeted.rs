@@ -65,6 +65,8 @@ pub enum Schedule {
     UnheardOfSession,
     /// One server's shares are miscoded, and a range of a value is then read through every server.
     MiscodedRange,
+    /// A backup's snapshot is read after clients have gone on writing, and a voter has crashed.
+    BackupSnapshot,
 }
 
 impl Schedule {
@@ -83,6 +85,7 @@ impl Schedule {
             (Some(Schedule::StalledUpload), 1),
             (Some(Schedule::MiscodedRange), 1),
             (Some(Schedule::UnheardOfSession), 1),
+            (Some(Schedule::BackupSnapshot), 2),
             (Some(Schedule::StaleSubscribers), if sets > 1 { 3 } else { 0 }),
         ])
     }
@@ -106,6 +109,7 @@ impl Schedule {
                 Schedule::StalledUpload => stage.stalled_upload().await,
                 Schedule::UnheardOfSession => stage.unheard_of_session().await,
                 Schedule::MiscodedRange => stage.miscoded_range().await,
+                Schedule::BackupSnapshot => stage.backup_snapshot().await,
                 Schedule::StaleSubscribers => stage.stale_subscribers().await,
             }
         };

@@ -19,7 +19,9 @@
 mod convert;
 mod v10;
 
-use shardwright_api::{Etag, Info, Op, Pending, Position, Refusal, Sent, TokenRecord, WriteId};
+use shardwright_api::{
+    Etag, Info, Name, Op, Pending, Point, Position, Refusal, Sent, Snapshot, TokenRecord, WriteId,
+};
 
 use self::convert::Upgrade;
 use crate::model::forgotten::Forgotten;
@@ -50,6 +52,9 @@ stored! {
     Value: since V11 from v10::Value;
     Info: since V11 from v10::Info;
     Fallback: since V11 from v10::Fallback;
+    Point: since V11;
+    Snapshot: since V11;
+    Name: since V11;
     (Pack, Unlisted);
     Pack;
     Vec<Op>;

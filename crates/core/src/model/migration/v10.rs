@@ -135,6 +135,7 @@ frozen! {
         [old] additions: Additions,
         labels: BTreeMap<SetId, Arc<Labels>>,
     } with {
+        backups: Default::default(),
         format: Format::V10,
     };
 
@@ -148,7 +149,7 @@ frozen! {
         part_gc_from: u64,
         part_gc_cursor: u32,
         part_gc_to: u64,
-    };
+    } with { skipped_before: Position(0), kept_from: 0, released_before: 0, kept_to: 0 };
 
     struct Additions => meta::Additions {
         passed_ms: u64,

@@ -7,12 +7,13 @@
 
 use std::sync::Arc;
 
-use shardwright_api::{Author, Change, Command, Keyring, Refusal};
+use shardwright_api::{Author, BackupChange, Change, Command, Keyring, Refusal};
 
 use super::Machine;
 use super::writes::{Incoming, Verdict};
 use crate::model::ids::SetId;
 use crate::model::index::Result;
+use crate::model::stored;
 use crate::state::audit::{self, Event};
 use crate::state::read::Answer;
 
@@ -61,10 +62,19 @@ impl Machine {
             Change::IssueToken { .. } => Verdict::Created(next_token),
             _ => Verdict::Done(self.meta.position),
         };
+        let encoded = stored::unmarked(&change);
+        let only_reads = matches!(&change, Change::Backup { change, .. } if **change == BackupChange::ReadSecrets);
+        let configures = matches!(change, Change::Configure { .. });
         match self.change(&author, change)? {
             Err(refusal) => return Ok(Verdict::Refused(refusal)),
             Ok(false) => {}
             Ok(true) => {
+                if !only_reads {
+                    self.absorb(&encoded);
+                }
+                if let Some(point) = self.meta.backups.point.filter(|_| configures) {
+                    self.meta.backups.configured_at = point.serial + 1;
+                }
                 self.audit_events.push(Event { index: self.meta.applied, author, description })
             }
         }
@@ -92,6 +102,7 @@ impl Machine {
             Change::IssueToken { token, signing_key } => {
                 self.issue_token(&token, &signing_key)?.map(|()| true)
             }
+            Change::Backup { change, founder } => self.change_for_backup(*change, &founder)?,
             Change::RevokeToken(serial) => self.revoke_token(serial)?.map(|()| true),
         })
     }

@@ -68,6 +68,7 @@ impl Machine {
             None => Op::Recover { lost_from },
         };
         self.add_history(&vec![line]);
+        self.add_point();
     }
 
     /// Lets the servers free the shares that they have kept since a recovery. Returns whether there

@@ -195,6 +195,7 @@ fn target_of(command: &Command) -> Option<(Key, Option<(UploadId, u16)>)> {
         | Command::DeleteBucket { .. }
         | Command::Delete { .. }
         | Command::Append { .. }
+        | Command::Place { .. }
         | Command::Trim { .. } => None,
     }
 }

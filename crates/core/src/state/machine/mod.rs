@@ -21,8 +21,10 @@ mod fallbacks;
 mod known_uploads;
 mod pins;
 mod repeats;
+mod restores;
 mod sessions;
 mod sets;
+mod snapshots;
 mod tokens;
 mod trim;
 mod uploads;
@@ -93,6 +95,8 @@ pub struct Machine {
     is_batch_timed: bool,
     /// That entry's changes to each bucket's usage, which have not been written to the buffer yet.
     usage_changes: BTreeMap<String, UsageChange>,
+    /// What the running hash is to cover of that entry. See `snapshots.rs`.
+    absorbed: Vec<u8>,
     known_uploads: KnownUploads,
     audit_events: Vec<Event>,
     /// The clients' writes that took effect in the entry that was applied last.
@@ -120,6 +124,7 @@ impl Machine {
             freed_extents: 0,
             is_batch_timed: false,
             usage_changes: BTreeMap::new(),
+            absorbed: Vec::new(),
             known_uploads: KnownUploads::default(),
             audit_events: Vec::new(),
             last_writes: Vec::new(),
@@ -156,7 +161,13 @@ impl Machine {
         self.is_batch_timed =
             matches!(&record, Some(Record::Batch(batch)) if batch.ordered.is_some());
         self.last_writes.clear();
+        let keyring = self.meta.catalog.keyring.clone();
         record.map_or(Ok(()), |record| self.apply_record(record))?;
+        self.remember_revoked(&keyring);
+        self.take_skipped_positions();
+        if self.add_point() {
+            self.trim_points(2)?;
+        }
         self.save_usage()
     }
 
@@ -213,6 +224,7 @@ impl Machine {
                 self.locate(server, incarnation, at, cert_version)
             }
             Record::Expire(expiry) => self.expire(expiry)?,
+            Record::Abandon(id, renewed_at) => self.abandon_snapshot(id, renewed_at),
             Record::Lead(_) => {}
             Record::Damaged(name, extent) => self.note_damage(&name, extent)?,
             Record::Mended(extent) => self.forget_damage(&extent),

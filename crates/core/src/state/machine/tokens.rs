@@ -28,13 +28,8 @@ impl Machine {
         if tokens.count >= MAX_TOKENS {
             return Ok(Err(Refusal::TooManyCredentials));
         }
-        tokens.count += 1;
         tokens.last_serial += 1;
-        self.buffer.put(rows::token(tokens.last_serial), token);
-        if let Some(expires_ms) = token.terms.expires_ms {
-            tokens.expiries_from_ms = tokens.expiries_from_ms.min(expires_ms);
-            self.buffer.put(rows::token_expiry(expires_ms, tokens.last_serial), &());
-        }
+        self.add_token(self.meta.tokens.last_serial, token);
         if self.meta.catalog.keyring.token_key.is_none() {
             self.keyring().token_key = Some(signing_key.clone());
         }
@@ -116,7 +111,17 @@ impl Machine {
         Ok(())
     }
 
-    fn remove_token(&mut self, serial: TokenSerial) -> Result<()> {
+    pub(super) fn add_token(&mut self, serial: TokenSerial, token: &TokenRecord) {
+        let tokens = &mut self.meta.tokens;
+        tokens.count += 1;
+        self.buffer.put(rows::token(serial), token);
+        if let Some(expires_ms) = token.terms.expires_ms {
+            tokens.expiries_from_ms = tokens.expiries_from_ms.min(expires_ms);
+            self.buffer.put(rows::token_expiry(expires_ms, serial), &());
+        }
+    }
+
+    pub(super) fn remove_token(&mut self, serial: TokenSerial) -> Result<()> {
         if let Some(token) = self.buffer.get::<TokenRecord>(&rows::token(serial))? {
             self.buffer.remove(rows::token(serial));
             if self.meta.additions.write_ids.start > 0 {

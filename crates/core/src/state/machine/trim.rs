@@ -18,9 +18,11 @@ const HISTORY_BYTES: u64 = 4 << 20;
 
 impl Machine {
     pub(super) fn trim(&mut self, caps: Caps) -> Result<()> {
+        self.free_released()?;
         self.collect_parts()?;
         self.trim_appends()?;
         self.trim_history(caps.history_bytes)?;
+        self.trim_points(ROWS)?;
         self.trim_idempotency_keys(caps.idempotency_keys)
     }
 
@@ -33,10 +35,10 @@ impl Machine {
         let mut seen = 0;
         for row in self.view().scan(&table.key(from), &table.key(to)) {
             let (key, row) = row?;
-            let Value { extents, .. } = rows::decode(&row)?;
-            self.free(&extents)?;
+            let value: Value = rows::decode(&row)?;
+            self.free_unless_held(&key, &value)?;
             self.buffer.remove(key.to_vec());
-            seen += extents.len().max(1);
+            seen += value.extents.len().max(1);
             if seen >= EXTENTS {
                 self.meta.retained.appends_from = rows::position_in(&key)? + 1;
                 return Ok(());
@@ -48,7 +50,7 @@ impl Machine {
 
     fn trim_history(&mut self, cap_bytes: u64) -> Result<()> {
         let before = self.meta.retained;
-        if before.history_from >= before.trimmed_before && before.history_bytes <= cap_bytes {
+        if before.history_from >= before.unwanted_before() && before.history_bytes <= cap_bytes {
             return Ok(());
         }
         let table = ByPosition::History;
@@ -59,7 +61,7 @@ impl Machine {
             if last > self.meta.position || row.len() as u64 > retained.history_bytes {
                 return Err(miscounted());
             }
-            if last >= retained.trimmed_before && retained.history_bytes <= cap_bytes {
+            if last >= retained.unwanted_before() && retained.history_bytes <= cap_bytes {
                 // The trim may end inside this row. Then only the row's first lines are removed.
                 let mut ops: Vec<Op> = rows::decode(&row)?;
                 let kept = match ops[..] {

@@ -111,6 +111,7 @@ impl Machine {
         if parts != pending.parts {
             self.queue_part_gc(layout.clone());
         }
+        self.absorb(&attributes.headers);
         let info =
             Info { position: self.meta.position + 1, size, modified_ms, shares_second, attributes };
         self.buffer.put(

@@ -113,6 +113,7 @@ impl Machine {
     pub(super) fn add_history(&mut self, ops: &Vec<Op>) {
         if !ops.is_empty() {
             let row = rows::encode(ops);
+            self.absorb(&row);
             self.meta.retained.history_bytes += row.len() as u64;
             self.buffer.put_bytes(ByPosition::History.key(self.meta.position), row);
         }
@@ -151,6 +152,7 @@ impl Machine {
                     false => Ok(Verdict::Refused(Refusal::Revoked)),
                 }
             }
+            Command::Place { position, attributes } => self.place(position, attributes, incoming),
             Command::Once { id, command } => self.apply_once(id, *command, incoming),
         }
     }
@@ -207,7 +209,7 @@ impl Machine {
         }
         let Some(old) = old else { return Ok(Ok(None)) };
         self.count_removed(bucket, old.info.size);
-        self.free_value(&old)?;
+        self.free_unless_held(row, &old)?;
         Ok(Ok(Some(old.info.modified_ms)))
     }
 
@@ -304,7 +306,9 @@ impl Machine {
             (extents.iter().map(|extent| u64::from(extent.len)).sum(), attributes.etag);
         let position = self.meta.position + 1;
         let info = Info { position, size, modified_ms, shares_second, attributes };
-        self.buffer.put(row, &Value { info, extents, layout: None, gateway: incoming.gateway });
+        let value = Value { info, extents, layout: None, gateway: incoming.gateway };
+        self.absorb_value(&value);
+        self.buffer.put(row, &value);
         (size, etag)
     }
 

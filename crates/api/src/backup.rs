@@ -1,0 +1,243 @@
+//! What a cluster offers to `shardwright backup`: a name for each state of its history, snapshots
+//! that outlast overwrites and deletes, and the writes that only a restore makes.
+//!
+//! These types are replicated, and backups keep them as JSON, so this is a stored format twice over:
+//! add variants at the end, and give new fields a default.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use crate::{
+    BucketConfig, Credential, Key, Position, RevokedTokens, Secret, TokenRecord, TokenSerial,
+};
+
+/// 128 bits of BLAKE3. In JSON it is hexadecimal.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Digest(pub [u8; 16]);
+
+impl Digest {
+    /// The digest of these bytes.
+    pub fn of(bytes: &[u8]) -> Digest {
+        Digest(*blake3::hash(bytes).as_bytes().first_chunk().expect("it has 32 bytes"))
+    }
+}
+
+impl fmt::Display for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
+impl std::str::FromStr for Digest {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Digest, Self::Err> {
+        Ok(Digest(u128::from_str_radix(text, 16)?.to_be_bytes()))
+    }
+}
+
+impl Serialize for Digest {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { to.collect_str(self) } else { self.0.serialize(to) }
+    }
+}
+
+impl<'de> Deserialize<'de> for Digest {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Digest, D::Error> {
+        if !from.is_human_readable() {
+            return Deserialize::deserialize(from).map(Digest);
+        }
+        String::deserialize(from)?.parse().map_err(de::Error::custom)
+    }
+}
+
+/// One state of a history. Two clusters that have been at the same point had the same history until
+/// then, whatever has since been done to their disks, their memory or their clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Point {
+    /// Points are numbered 1, 2, 3…, from the cluster's first snapshot on.
+    pub serial: u64,
+    /// The position of the last write.
+    pub position: Position,
+    /// The running hash of all writes, with their values, and of all administrative changes.
+    pub digest: Digest,
+}
+
+/// A snapshot's name: a random number, which its owner draws.
+pub type SnapshotId = u64;
+
+/// A change that a backup or a restore asks for. Each is harmless if it is repeated.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the variants say it")]
+pub enum BackupChange {
+    /// Takes a snapshot of the values written `after` a position: they stay readable until it ends.
+    /// It is refused unless the history has passed through `parent`, the point of the backup's last head.
+    Take { id: SnapshotId, parent: Option<Point>, after: Position },
+    /// Shows that a snapshot's owner is alive. The cluster ends a snapshot that is not renewed.
+    Renew(SnapshotId),
+    /// Ends a snapshot. If it `is_head` of a backup, the cluster remembers its point.
+    Release { id: SnapshotId, is_head: bool },
+    /// Changes nothing, but notes in the audit trail that the author has read all secrets.
+    ReadSecrets,
+    /// Begins the restore of a head. If `skip_from` is given, it must be the next position, and the log
+    /// skips to the head's. Appends can then be placed there, and are not listed until the restore ends.
+    Begin { head: Point, skip_from: Option<Position> },
+    /// Replaces a bucket's whole configuration.
+    Configure { bucket: String, config: BucketConfig },
+    /// Adds credentials, other than those that the cluster has revoked, and adds revocations.
+    Merge(Access),
+    /// Finishes the restore of the head at this point.
+    Finish(Point),
+}
+
+/// What a backup or a restore wants to know.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the variants say it")]
+pub enum BackupQuery {
+    /// The cluster's [`Ancestry`].
+    Ancestry,
+    /// One page of the points with these serial numbers. They are trimmed with the log's history.
+    Points(Range<u64>),
+    /// A [`Snapshot`].
+    Snapshot(SnapshotId),
+    /// One page of all of a snapshot's values. A value that dies meanwhile may be listed twice.
+    Values { id: SnapshotId, from: Vec<u8> },
+    /// One page of the writes in a snapshot, in order. Some that have been superseded are left out.
+    Writes { id: SnapshotId, from: Vec<u8> },
+    /// One page of the tokens and the revoked keys. The last has the rest of the [`Access`].
+    Access { with_secrets: bool, from: Vec<u8> },
+}
+
+/// The answer to a [`BackupQuery`]. A page comes with the `from` of the next, if there is one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the queries say it")]
+pub enum BackupAnswer {
+    Ancestry(Ancestry),
+    Points(Vec<Point>),
+    Snapshot(Snapshot),
+    Items(Vec<Item>, Option<Vec<u8>>),
+    Access(Access, Option<Vec<u8>>),
+}
+
+/// Where a cluster's history is, and what it remembers of backups.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ancestry {
+    /// Its current point, unless it has never had a snapshot.
+    pub point: Option<Point>,
+    /// The points of its backups' latest heads. No trim removes these.
+    pub landmarks: Vec<Point>,
+    /// The point of the last head that was restored into it, which may be of another history.
+    pub restored: Option<Point>,
+}
+
+/// A cluster at one point, apart from its values.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// The point.
+    pub point: Point,
+    /// The log had been trimmed before this position.
+    pub trimmed_before: Position,
+    /// The buckets.
+    pub buckets: BTreeMap<String, Arc<BucketConfig>>,
+    /// The serial number of the point at which anyone but a restore last configured a bucket.
+    pub configured_at: u64,
+    /// The head whose restore has begun and is unfinished.
+    pub restoring: Option<Point>,
+    /// The positions that unfinished restores have skipped.
+    pub skipped: Range<Position>,
+    /// The position after the last that any restore has skipped.
+    pub skipped_before: Position,
+}
+
+/// One entry of a snapshot's listing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Item {
+    /// A value.
+    Value(Version),
+    /// A key was deleted.
+    Deleted(Key),
+}
+
+/// The value of one write. It is read as a [`Name::Version`](crate::Name).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    /// Its key, unless it was appended.
+    pub key: Option<Key>,
+    /// The write's position.
+    pub position: Position,
+    /// Its length in bytes.
+    pub size: u64,
+    /// Its entity tag, as [`Etag`](crate::Etag) displays it.
+    pub etag: String,
+    /// The lengths of its parts, if it was uploaded in parts.
+    pub parts: Vec<u64>,
+    /// Two versions with one fingerprint have the same bytes and headers. The reverse need not hold.
+    pub fingerprint: Digest,
+}
+
+/// An access key's identity. A revoked id can be imported again, and is then another key.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "as in `Credential`")]
+pub struct KeyIdentity {
+    pub id: String,
+    pub created_ms: u64,
+}
+
+/// Some of a cluster's credentials and revocations. Any two can be merged, and revocations win.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Access {
+    /// Access keys. One without its secret can only narrow the same key's grant.
+    pub keys: Vec<Arc<Credential>>,
+    /// Access keys that have been revoked.
+    pub revoked_keys: Vec<KeyIdentity>,
+    /// The ids of founding keys that have been revoked.
+    pub retired: BTreeSet<String>,
+    /// The digest of the key that signs the tokens. The fields below mean nothing under any other.
+    pub token_key_digest: Option<Digest>,
+    /// That key itself.
+    pub token_key: Option<Secret>,
+    /// The last serial number that has been given to a token.
+    pub last_token: TokenSerial,
+    /// Tokens.
+    pub tokens: Vec<(TokenSerial, TokenRecord)>,
+    /// Tokens that have been revoked.
+    pub revoked_tokens: RevokedTokens,
+}
+
+impl Access {
+    /// The same, with no key for tokens, and with empty secrets in the access keys.
+    pub fn without_secrets(mut self) -> Access {
+        self.keys.iter_mut().for_each(|key| Arc::make_mut(key).secret.0.clear());
+        Access { token_key: None, ..self }
+    }
+}
+
+impl KeyIdentity {
+    /// That of the key which signs tokens, given its digest. It is revoked with the last token.
+    pub fn of_tokens(key: Digest) -> KeyIdentity {
+        KeyIdentity { id: format!("tokens {key}"), created_ms: 0 }
+    }
+}
+
+impl Credential {
+    /// Its identity.
+    pub fn identity(&self) -> KeyIdentity {
+        KeyIdentity { id: self.id.clone(), created_ms: self.created_ms }
+    }
+}
+
+impl Secret {
+    /// A name for a random secret, which does not reveal it.
+    pub fn digest(&self) -> Digest {
+        Digest::of(self.0.as_bytes())
+    }
+}

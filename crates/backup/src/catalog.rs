@@ -1,0 +1,213 @@
+//! Which heads a backup has, and what is in each.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::format::{
+    Entry, FLOORS, FORMAT, HEADS, HeadName, Manifest, RECEIPTS, Record, Slot, padded,
+};
+use crate::store::{OBJECTS_IN_FLIGHT, Store, sound};
+
+/// How many manifests are read at once, in the hope that a chain leads through them.
+const READ_AHEAD: usize = 64;
+
+/// A head, as `backup list` shows it.
+pub struct Listed {
+    /// Its name.
+    pub name: HeadName,
+    /// When the store says that it was written. Nothing is decided by this.
+    pub written: String,
+    /// Its manifest, or what is wrong with that.
+    pub manifest: Result<Arc<Manifest>, String>,
+}
+
+/// A backup's heads, oldest first.
+pub async fn list(store: &Store) -> Result<Vec<Listed>> {
+    let catalog = &Catalog::read(store).await?;
+    let describe = async |name| {
+        let manifest = sound(catalog.fetch(name).await)?.map_err(|damage| damage.to_string());
+        Ok(Listed { name, written: catalog.names[&name].clone(), manifest })
+    };
+    stream::iter(catalog.heads()).map(describe).buffered(READ_AHEAD).try_collect().await
+}
+
+pub struct Catalog {
+    store: Store,
+    /// Every head of which there is a trace, even if it has been pruned, and its date.
+    pub names: BTreeMap<HeadName, String>,
+    pub receipts: BTreeSet<HeadName>,
+    /// The objects that prunes have written in place of these heads' manifests.
+    floors: BTreeMap<HeadName, String>,
+    manifests: BTreeMap<HeadName, Arc<Manifest>>,
+}
+
+impl Catalog {
+    pub fn new(store: &Store) -> Catalog {
+        Catalog {
+            store: store.clone(),
+            names: BTreeMap::new(),
+            receipts: BTreeSet::new(),
+            floors: BTreeMap::new(),
+            manifests: BTreeMap::new(),
+        }
+    }
+
+    /// The catalog of a backup that must exist.
+    pub async fn read(store: &Store) -> Result<Catalog> {
+        let mut catalog = Catalog::new(store);
+        catalog.list_from(0).await?;
+        ensure!(catalog.newest().is_some(), "there is no backup in {}", store.place());
+        Ok(catalog)
+    }
+
+    /// Lists what has been added since the last time, or everything if the newest head has vanished.
+    pub async fn refresh(&mut self) -> Result<()> {
+        let newest = self.newest();
+        self.list_from(newest.map_or(0, |head| head.number)).await?;
+        if newest.is_some_and(|head| !self.names.contains_key(&head)) {
+            self.list_from(0).await?;
+        }
+        Ok(())
+    }
+
+    /// Floors are listed last. So a head that no floor hides was there before any prune that will hide
+    /// it had begun to look for what to keep.
+    async fn list_from(&mut self, number: u64) -> Result<()> {
+        let mut found = Vec::new();
+        for folder in [HEADS, RECEIPTS] {
+            let after = format!("{folder}{}", padded(number));
+            for listed in self.store.list(folder, Some(&after)).await? {
+                let name = HeadName::parse(&listed.key[folder.len()..]);
+                found.extend(name.map(|name| (folder, name, listed.last_modified)));
+            }
+        }
+        let floors = self.store.list(FLOORS, None).await?;
+        self.names.retain(|name, _| name.number < number);
+        self.receipts.retain(|name| name.number < number);
+        self.floors.clear();
+        self.manifests.clear();
+        for (folder, name, written) in found {
+            self.names.entry(name).or_insert(written);
+            self.receipts.extend((folder == RECEIPTS).then_some(name));
+        }
+        for listed in floors {
+            let name = listed.key[FLOORS.len()..].rsplit_once('-');
+            if let Some(name) = name.and_then(|(name, _)| HeadName::parse(name)) {
+                self.names.entry(name).or_insert(listed.last_modified);
+                self.floors.insert(name, listed.key);
+            }
+        }
+        Ok(())
+    }
+
+    /// The oldest head that the last prune has kept.
+    pub fn floor(&self) -> Option<HeadName> {
+        self.floors.keys().next_back().copied()
+    }
+
+    /// The heads that have not been pruned, oldest first.
+    pub fn heads(&self) -> impl DoubleEndedIterator<Item = HeadName> {
+        let floor = self.floor();
+        let is_kept = move |name: &HeadName| {
+            floor.is_none_or(|floor| *name == floor || name.number > floor.number)
+        };
+        self.names.keys().copied().filter(is_kept)
+    }
+
+    pub fn newest(&self) -> Option<HeadName> {
+        self.heads().next_back()
+    }
+
+    /// The last head of each branch, oldest first.
+    pub fn tips(&self) -> BTreeSet<HeadName> {
+        BTreeMap::from_iter(self.heads().map(|name| (name.branch, name))).into_values().collect()
+    }
+
+    /// The head with this number or name. Without one it is the newest, if there is only one branch:
+    /// a newer branch may be of a cluster that has lost what an older one has.
+    pub fn choose(&self, wanted: Option<&str>) -> Result<HeadName> {
+        let is_wanted = |name: &HeadName| {
+            wanted.is_none_or(|it| it.parse() == Ok(name.number) || it == name.to_string())
+        };
+        let last = BTreeMap::from_iter(self.heads().filter(is_wanted).map(|it| (it.branch, it)));
+        match *Vec::from_iter(last.into_values()) {
+            [] => bail!("there is no head {}: see `backup list`", wanted.unwrap_or_default()),
+            [head] => Ok(head),
+            ref tips => {
+                let line = |it: &HeadName| {
+                    format!("\n  branch {} ends at position {}: {it}", it.branch, it.position)
+                };
+                let lines: String = tips.iter().map(line).collect();
+                bail!("the backup has several branches, so name a head with --head:{lines}")
+            }
+        }
+    }
+
+    /// The object that has a head's manifest.
+    pub fn object_of(&self, name: HeadName) -> String {
+        self.floors.get(&name).cloned().unwrap_or_else(|| format!("{HEADS}{name}"))
+    }
+
+    async fn fetch(&self, name: HeadName) -> Result<Arc<Manifest>> {
+        let manifest: Manifest = self.store.read_json(&self.object_of(name)).await?;
+        ensure!(manifest.format == FORMAT, "only a later release can read the head {name}");
+        Ok(Arc::new(manifest))
+    }
+
+    pub async fn manifest(&mut self, name: HeadName) -> Result<Arc<Manifest>> {
+        if !self.manifests.contains_key(&name) {
+            self.manifests.insert(name, self.fetch(name).await?);
+        }
+        Ok(self.manifests[&name].clone())
+    }
+
+    /// Like [`Catalog::manifest`], for a caller that will go on to earlier heads.
+    pub async fn manifest_going_back(&mut self, name: HeadName) -> Result<Arc<Manifest>> {
+        if !self.manifests.contains_key(&name) {
+            let names = self.names.range(..=name).rev().take(READ_AHEAD);
+            let reads = names.map(async |(&name, _)| Some((name, self.fetch(name).await.ok()?)));
+            let found = futures::future::join_all(reads).await;
+            self.manifests.extend(found.into_iter().flatten());
+        }
+        self.manifest(name).await
+    }
+
+    /// The manifests that make up a head, from its own back to a base. The walk ends early at a head
+    /// that is in `seen`, to which it adds the others.
+    pub async fn chain(
+        &mut self,
+        head: HeadName,
+        seen: &mut BTreeSet<HeadName>,
+    ) -> Result<Vec<Arc<Manifest>>> {
+        let mut chain = BTreeMap::new();
+        let mut next = Some(head);
+        while let Some(name) = next.filter(|name| !seen.contains(name)) {
+            let manifest = self.manifest_going_back(name).await?;
+            next = manifest.parent.filter(|_| !manifest.is_base);
+            chain.insert(name, manifest);
+        }
+        seen.extend(chain.keys());
+        Ok(chain.into_values().rev().collect())
+    }
+
+    /// All the values of a head.
+    pub async fn values(&mut self, head: HeadName) -> Result<BTreeMap<Slot, Entry>> {
+        let chain = self.chain(head, &mut BTreeSet::new()).await?;
+        let pages = chain.iter().rev().flat_map(|manifest| &manifest.pages);
+        let pages = stream::iter(pages).map(|it| self.store.read_json::<Vec<Record>>(&it.object));
+        let mut pages = pages.buffered(OBJECTS_IN_FLIGHT);
+        let mut values = BTreeMap::new();
+        while let Some(page) = pages.try_next().await? {
+            for record in page {
+                match record {
+                    Record::Value(entry) => values.insert(Slot::of(&entry.version), entry),
+                    Record::Deleted(key) => values.remove(&Slot::Object(key)),
+                };
+            }
+        }
+        Ok(values.split_off(&Slot::Append(chain[0].trimmed_before)))
+    }
+}

@@ -1,0 +1,121 @@
+//! `backup prune`: deleting old heads, and the objects that only they need. It takes no lock.
+//!
+//! 1. Write the oldest head that is to stay as a base, called the *floor*. That hides all other heads up
+//!    to its number, so no run that begins later builds on them.
+//! 2. List the heads again, and find all that they need. The hidden ones with the floor's number count
+//!    too, since a run that began earlier may be building on one.
+//! 3. Delete the other objects with numbers up to the floor's. A run that is under way writes higher
+//!    numbers, or else its head is hidden and it starts again. No name is ever used again, so a delete
+//!    that lands late strikes nothing.
+
+use std::collections::BTreeSet;
+use std::num::NonZero;
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use shardwright_api::Digest;
+
+use crate::catalog::Catalog;
+use crate::format::{DATA, FLOORS, HEADS, HeadName, Manifest, PAGES, RECEIPTS, Record};
+use crate::progress::{Amount, Progress};
+use crate::store::{Damage, OBJECTS_IN_FLIGHT, Store, json, sound};
+
+const UNSOUND: &str = "nothing is deleted, since a head that is to stay is not sound";
+
+/// What a prune has done.
+pub struct Pruned {
+    /// The oldest head that is left.
+    pub oldest: HeadName,
+    /// Whether that is only kept because it ends a branch.
+    pub ends_branch: bool,
+    /// The objects that it has deleted.
+    pub deleted: Amount,
+}
+
+/// Keeps the newest `keep` heads. Unless it `drops_branches`, it also keeps the last head of each
+/// branch and all later ones, since that may have the only copy of writes that the cluster has lost.
+pub async fn prune(
+    store: &Store,
+    keep: NonZero<usize>,
+    drops_branches: bool,
+    progress: &Progress,
+) -> Result<Pruned> {
+    let mut catalog = Catalog::read(store).await?;
+    let wanted = catalog.heads().rev().take(keep.get()).last().expect("a backup has a head");
+    let tip = catalog.tips().first().copied().filter(|&tip| tip < wanted && !drops_branches);
+    let oldest = tip.unwrap_or(wanted);
+    // A floor hides the other heads of its number, so it must be the last of those.
+    let is_last = !catalog.heads().any(|name| name.number == oldest.number && name > oldest);
+    let floor = catalog.heads().rfind(|name| name.number < oldest.number + u64::from(is_last));
+    progress.begin("reading the index", Amount::default());
+    if let Some(floor) = floor.filter(|&floor| catalog.heads().next() != Some(floor)) {
+        write_floor(store, &mut catalog, floor).await.context(UNSOUND)?;
+    }
+
+    let mut catalog = Catalog::read(store).await?;
+    let mut unwanted = Vec::new();
+    if let Some(floor) = catalog.floor() {
+        let needed = needed(store, &mut catalog, floor).await.context(UNSOUND)?;
+        for folder in [HEADS, RECEIPTS, FLOORS, PAGES, DATA] {
+            // Another prune may go by another object for the same floor.
+            let end = floor.number + u64::from(folder != FLOORS);
+            let is_old = |name: &str| {
+                let number = name[folder.len()..].split_once('-').map(|(it, _)| it.parse::<u64>());
+                matches!(number, Some(Ok(number)) if number < end)
+            };
+            let listed = store.list(folder, None).await?.into_iter();
+            unwanted.extend(listed.filter(|it| is_old(&it.key) && !needed.contains(&it.key)));
+        }
+    }
+    let deleted = unwanted.iter().map(|listed| listed.size).sum();
+    progress.begin("deleting", deleted);
+    let deletes = stream::iter(unwanted).map(async |listed| {
+        store.delete(&listed.key).await.inspect(|()| progress.advance(1, listed.size))
+    });
+    deletes.buffer_unordered(OBJECTS_IN_FLIGHT).try_collect::<()>().await?;
+    let oldest = catalog.heads().next().expect("a backup has a head");
+    Ok(Pruned { oldest, ends_branch: tip.is_some(), deleted })
+}
+
+async fn write_floor(store: &Store, catalog: &mut Catalog, floor: HeadName) -> Result<()> {
+    // The older heads may be the only sound ones.
+    let needed = needed(store, catalog, floor).await?;
+    let present = BTreeSet::from_iter(store.list(DATA, None).await?.into_iter().map(|it| it.key));
+    if let Some(name) = needed.difference(&present).find(|name| name.starts_with(DATA)) {
+        return Err(Damage::Missing(name.clone()).into());
+    }
+    let old = Manifest::clone(&*catalog.manifest(floor).await?);
+    let records = Vec::from_iter(catalog.values(floor).await?.into_values().map(Record::Value));
+    // With the next number, the pages are safe from another prune that has the same floor.
+    let pages = store.add_pages(floor.number + 1, &records).await?;
+    let bytes =
+        json(&Manifest { nonce: rand::random(), parent: None, is_base: true, pages, ..old });
+    store.put(&format!("{FLOORS}{floor}-{}", Digest::of(&bytes)), bytes).await
+}
+
+/// The names of all the objects that the heads need, from those with the floor's number on.
+async fn needed(store: &Store, catalog: &mut Catalog, floor: HeadName) -> Result<BTreeSet<String>> {
+    let (mut seen, mut manifests) = (BTreeSet::new(), Vec::new());
+    let names = catalog.names.keys().rev().copied().filter(|name| name.number >= floor.number);
+    for name in Vec::from_iter(names) {
+        match sound(catalog.chain(name, &mut seen).await)? {
+            Err(_) if name.number == floor.number && name != floor => {}
+            chain => manifests.extend(chain?),
+        }
+    }
+    let objects = seen.iter().flat_map(|&it| [catalog.object_of(it), format!("{RECEIPTS}{it}")]);
+    let mut needed = BTreeSet::from_iter(objects);
+    let pieces = manifests.iter().flat_map(|it| it.attachments().chain(&it.pages));
+    needed.extend(pieces.map(|piece| piece.object.to_string()));
+    let pages = manifests.iter().flat_map(|manifest| &manifest.pages);
+    let pages = stream::iter(pages).map(|page| store.read_json::<Vec<Record>>(&page.object));
+    let mut pages = pages.buffer_unordered(OBJECTS_IN_FLIGHT);
+    while let Some(page) = pages.try_next().await? {
+        for record in page {
+            if let Record::Value(entry) = record {
+                needed.extend(entry.pieces.iter().map(|piece| piece.object.to_string()));
+            }
+        }
+    }
+    Ok(needed)
+}

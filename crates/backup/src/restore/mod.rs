@@ -1,0 +1,269 @@
+//! `backup restore`: bringing a cluster to a head.
+//!
+//! It takes a snapshot of the cluster, finds where its [`history`] parts from the head's, and makes a
+//! [`plan`] from that. If the plan has conflicts, nothing is changed. Otherwise it writes the
+//! [`values`] and the [`credentials`]. Whatever is already as in the head needs nothing, so a restore
+//! that was interrupted is resumed by running it again.
+
+mod credentials;
+mod history;
+mod plan;
+mod values;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use shardwright_api::{BackupChange, BucketConfig, Secret, Version};
+use shardwright_client::Client;
+use tokio::sync::Semaphore;
+
+use self::credentials::Credentials;
+use self::history::Relation;
+use self::plan::{Cluster, Plan};
+use self::values::Writer;
+use crate::catalog::Catalog;
+use crate::format::{Entry, HeadName, Manifest, Slot};
+use crate::progress::{Amount, Progress};
+use crate::snapshot::{self, Held, Wanted, holding};
+use crate::store::{OBJECTS_IN_FLIGHT, Store};
+use crate::tasks::spawned;
+
+/// Which side wins where the cluster's own writes differ from the head.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Resolution {
+    /// The cluster.
+    Keep,
+    /// The head.
+    Overwrite,
+}
+
+/// What to restore, and how.
+pub struct RestoreOptions {
+    /// A head's number or name. By default it is the newest, if there is only one branch.
+    pub head: Option<String>,
+    /// Without this, a conflict stops the restore before it has changed anything.
+    pub resolution: Option<Resolution>,
+    /// Delete the objects and the buckets that the head does not have, whoever wrote them.
+    pub deletes_extra: bool,
+    /// Finish although the backup cannot give everything.
+    pub allows_missing: bool,
+    /// Whether to restore the secrets of keys and tokens.
+    pub with_secrets: bool,
+    /// It decrypts them.
+    pub passphrase: Option<Secret>,
+    /// The id of the access key that signs for the cluster.
+    pub own_key: String,
+    /// How many values are written at once.
+    pub parallel: usize,
+}
+
+/// What a restore has done.
+#[derive(Default)]
+pub struct Restored {
+    /// If there are any, it has changed nothing.
+    pub conflicts: Vec<String>,
+    /// The values that it has written.
+    pub written: Amount,
+    /// How many objects it has deleted.
+    pub deleted: usize,
+    /// How many appends have got new positions.
+    pub renumbered: usize,
+    /// Where the cluster still differs from the head, by its own writes.
+    pub kept: Vec<String>,
+    /// What the backup could not give. Unless that is allowed, the restore is unfinished.
+    pub missing: Vec<String>,
+    /// The ids of the head's keys and tokens that the cluster does not have.
+    pub absent_credentials: Vec<String>,
+}
+
+struct Restore<'a> {
+    writer: Arc<Writer>,
+    options: &'a RestoreOptions,
+    head: Arc<Manifest>,
+}
+
+/// Restores a head into the cluster, unless `stop` gives an error first.
+pub async fn restore(
+    client: &Client,
+    store: &Store,
+    options: &RestoreOptions,
+    progress: &Progress,
+    stop: impl Future<Output = anyhow::Error>,
+) -> Result<(HeadName, Restored)> {
+    let mut stop = pin!(stop);
+    progress.begin("reading the index", Amount::default());
+    let read = async {
+        snapshot::ancestry(client).await?;
+        let mut catalog = Catalog::read(store).await?;
+        let name = catalog.choose(options.head.as_deref())?;
+        let values = catalog.values(name).await;
+        let values = values.with_context(|| format!("cannot restore head {}", name.number))?;
+        let head = catalog.manifest(name).await?;
+        let credentials = Credentials::read(store, &mut catalog, &head, options).await?;
+        anyhow::Ok((catalog, name, head, values, credentials))
+    };
+    let (mut catalog, name, head, values, credentials) = tokio::select! {
+        read = read => read?,
+        error = &mut stop => return Err(error),
+    };
+    let writer = Writer {
+        client: client.clone(),
+        store: store.clone(),
+        turns: Semaphore::new(options.parallel),
+        progress: progress.clone(),
+    };
+    let restore = Restore { writer: Arc::new(writer), options, head };
+    let restored = holding(client, Wanted::default(), stop, async |held| {
+        let relation = Relation::find((client, held), (store, &mut catalog), name).await?;
+        let cluster = restore.survey(held, relation, &values).await?;
+        let plan = plan::plan(&restore.head, values, &cluster, options);
+        held.confirm().await?;
+        if !plan.conflicts.is_empty() {
+            return Ok(Restored { conflicts: plan.conflicts, kept: plan.kept, ..<_>::default() });
+        }
+        restore.carry_out(held, plan, credentials).await
+    });
+    Ok((name, restored.await?))
+}
+
+impl Restore<'_> {
+    /// Lists the cluster, and finds which of the head's values it has. An ETag alone proves nothing.
+    async fn survey<'a>(
+        &self,
+        held: &'a Held<'_>,
+        relation: Relation,
+        entries: &BTreeMap<Slot, Entry>,
+    ) -> Result<Cluster<'a>> {
+        let Writer { client, progress, .. } = &*self.writer;
+        let values = values_of(held, progress).await?;
+        let lost = snapshot::lost(client).await?;
+        let (mut same, mut alike) = (BTreeSet::new(), Vec::new());
+        for (slot, own) in &values {
+            let is_alike =
+                |it: &&Entry| (it.version.size, &it.version.etag) == (own.size, &own.etag);
+            let Some(entry) = entries.get(slot).filter(is_alike) else { continue };
+            if own.fingerprint == entry.version.fingerprint || lost.contains(&own.position) {
+                same.insert(slot.clone());
+            } else {
+                alike.push((own, entry));
+            }
+        }
+        progress.begin("comparing", alike.iter().map(|(own, _)| own.size).sum());
+        let compare = async |(own, entry): (&Version, &Entry)| {
+            let is_same = spawned(self.writer.clone().is_same(own.clone(), entry.clone())).await;
+            let slot = Slot::of(own);
+            anyhow::Ok(is_same.with_context(|| format!("cannot read {slot}"))?.then_some(slot))
+        };
+        let mut compared = stream::iter(alike).map(compare).buffer_unordered(4 * OBJECTS_IN_FLIGHT);
+        while let Some(slot) = compared.try_next().await? {
+            same.extend(slot);
+        }
+        drop(compared);
+        Ok(Cluster { snapshot: &held.snapshot, relation, values, same, lost })
+    }
+
+    async fn carry_out(
+        &self,
+        held: &Held<'_>,
+        plan: Plan,
+        credentials: Credentials,
+    ) -> Result<Restored> {
+        let (Writer { client, progress, .. }, head) = (&*self.writer, self.head.point);
+        // After a skip, a resumed restore may no longer know that these are only behind.
+        for bucket in &plan.configured {
+            self.configure(bucket).await?;
+        }
+        let begun = client
+            .change_for_backup(&BackupChange::Begin { head, skip_from: plan.skip_from })
+            .await;
+        begun.context("cannot begin the restore: are the writers kept out?")?;
+        for bucket in &plan.new_buckets {
+            client
+                .create_bucket(bucket)
+                .await
+                .with_context(|| format!("cannot create {bucket}"))?;
+            self.configure(bucket).await?;
+        }
+
+        let entries = plan.writes.iter().map(|(entry, _)| entry);
+        let tags = entries.clone().map(|it| (Slot::of(&it.version), Some(it.version.etag.clone())));
+        let deleted = plan.deletes.iter().map(|(key, _)| (Slot::Object(key.clone()), None));
+        let mut expected = BTreeMap::from_iter(tags.chain(deleted));
+        progress.begin("restoring", entries.chain(&plan.appends).map(|it| it.version.size).sum());
+        let mut damaged = self.writer.write_all(plan.writes).await?;
+        damaged.extend(self.writer.append_all(&plan.appends, self.options.allows_missing).await?);
+        let mut restored = Restored {
+            written: progress.report().done,
+            deleted: plan.deletes.len(),
+            renumbered: plan.appends.len(),
+            kept: plan.kept,
+            missing: credentials.damage.clone(),
+            ..Restored::default()
+        };
+        for (slot, damage) in damaged {
+            expected.remove(&slot);
+            restored.missing.push(format!("{slot}: {damage}"));
+        }
+        let unread = |slot| format!("{slot}: the cluster could not read it when the head was made");
+        restored.missing.extend(plan.lacking.iter().map(unread));
+
+        progress.begin("deleting", plan.deletes.iter().map(|_| 0).sum());
+        self.writer.delete_all(&plan.deletes).await?;
+        for bucket in &plan.old_buckets {
+            client
+                .delete_bucket(bucket)
+                .await
+                .with_context(|| format!("cannot delete {bucket}"))?;
+        }
+        // Otherwise a reader of appends would pass over the trimmed ones without a 410.
+        let has_skipped = !held.snapshot.skipped.is_empty();
+        let trimmed_before = self.head.trimmed_before;
+        if (has_skipped || plan.skip_from.is_some())
+            && trimmed_before > held.snapshot.trimmed_before
+        {
+            client.trim(trimmed_before.0).await.context("cannot trim the log")?;
+        }
+        restored.absent_credentials = credentials.add(client).await?;
+        self.check(expected, held).await?;
+        if restored.missing.is_empty() || self.options.allows_missing {
+            client.change_for_backup(&BackupChange::Finish(head)).await?;
+        }
+        credentials.revoke(client, &self.options.own_key).await?;
+        Ok(restored)
+    }
+
+    async fn configure(&self, bucket: &str) -> Result<()> {
+        let config = BucketConfig::clone(&self.head.buckets[bucket]);
+        let change = BackupChange::Configure { bucket: bucket.into(), config };
+        let configured = self.writer.client.change_for_backup(&change).await;
+        configured.with_context(|| format!("cannot configure {bucket}"))
+    }
+
+    /// Makes sure that the cluster has not gone back, and lost some of the restore's writes.
+    async fn check(
+        &self,
+        expected: BTreeMap<Slot, Option<String>>,
+        planned: &Held<'_>,
+    ) -> Result<()> {
+        let Writer { client, progress, .. } = &*self.writer;
+        let list = async |held: &Held| values_of(held, progress).await;
+        let values = holding(client, Wanted::default(), std::future::pending(), list).await?;
+        let may_expire = |slot: &Slot| matches!(slot, Slot::Object(key) if self.head.buckets[&key.bucket].expiry(&key.key, 0).is_some());
+        for (slot, etag) in &expected {
+            let found = values.get(slot).map(|version| &version.etag);
+            ensure!(
+                found == etag.as_ref() || found.is_none() && may_expire(slot),
+                "{slot} has changed since it was restored: keep the writers out, and restore again"
+            );
+        }
+        planned.confirm().await
+    }
+}
+
+async fn values_of(held: &Held<'_>, progress: &Progress) -> Result<BTreeMap<Slot, Version>> {
+    let versions = held.versions(None, progress).await?;
+    Ok(versions.into_iter().filter_map(|(slot, version)| Some((slot, version?))).collect())
+}

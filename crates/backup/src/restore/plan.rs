@@ -1,0 +1,256 @@
+//! Deciding what a restore does, before it changes anything.
+//!
+//! What the cluster has not touched since the fork becomes as it is in the head. What it has touched, and
+//! differs from the head, is a *conflict*. The one exception is a cluster that has been recovered, which
+//! keeps its own write if the head has none since the fork, or if it was made after the recovery.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shardwright_api::{Key, Position, Snapshot, Version};
+use shardwright_client::Condition;
+
+use super::history::Relation;
+use super::{Resolution, RestoreOptions};
+use crate::format::{Entry, Manifest, Slot};
+
+/// What is known of the cluster.
+pub struct Cluster<'a> {
+    pub snapshot: &'a Snapshot,
+    pub relation: Relation,
+    pub values: BTreeMap<Slot, Version>,
+    /// The slots in which it has the head's value.
+    pub same: BTreeSet<Slot>,
+    /// The positions of the values that it cannot read.
+    pub lost: BTreeSet<Position>,
+}
+
+#[derive(Default)]
+pub struct Plan {
+    /// If the cluster is to skip to the head's position: its next one.
+    pub skip_from: Option<Position>,
+    pub new_buckets: BTreeSet<String>,
+    /// The buckets that it has, and that get the head's configuration.
+    pub configured: Vec<String>,
+    /// The objects to put if they are still as they were seen, and the appends to place.
+    pub writes: Vec<(Entry, Condition)>,
+    /// The appends that get new positions, in order.
+    pub appends: Vec<Entry>,
+    pub deletes: Vec<(Key, Condition)>,
+    pub old_buckets: Vec<String>,
+    /// What stays as the cluster has it, although the head differs.
+    pub kept: Vec<String>,
+    pub conflicts: Vec<String>,
+    /// The values that neither the head nor the cluster can give.
+    pub lacking: Vec<Slot>,
+}
+
+/// What the history says of something that differs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    /// The cluster is only behind.
+    Behind,
+    /// The cluster has a later write.
+    Ahead,
+    Unknown,
+}
+
+struct Planner<'a> {
+    head: &'a Manifest,
+    cluster: &'a Cluster<'a>,
+    options: &'a RestoreOptions,
+    plan: Plan,
+}
+
+pub fn plan(
+    head: &Manifest,
+    values: BTreeMap<Slot, Entry>,
+    cluster: &Cluster,
+    options: &RestoreOptions,
+) -> Plan {
+    let mut planner = Planner { head, cluster, options, plan: Plan::default() };
+    planner.plan_extra_objects(&values);
+    let (appends, objects): (Vec<_>, _) =
+        values.into_values().partition(|it| it.version.key.is_none());
+    planner.plan_appends(appends);
+    objects.into_iter().for_each(|entry| planner.plan_object(entry));
+    planner.plan_buckets();
+    planner.plan
+}
+
+impl Planner<'_> {
+    /// Whether the head's version replaces the cluster's. If not, this notes why.
+    fn replaces(&mut self, standing: Standing, what: impl FnOnce() -> String) -> bool {
+        match (standing, self.options.resolution) {
+            (Standing::Behind, _) | (_, Some(Resolution::Overwrite)) => return true,
+            (Standing::Ahead, _) | (_, Some(Resolution::Keep)) => self.plan.kept.push(what()),
+            (Standing::Unknown, None) => self.plan.conflicts.push(what()),
+        }
+        false
+    }
+
+    /// Whether something that only the cluster has is deleted. If not, this notes why.
+    fn deletes(&mut self, is_shared: bool, what: &dyn std::fmt::Display) -> bool {
+        if is_shared || self.options.deletes_extra {
+            return true;
+        }
+        let is_kept = self.options.resolution.is_some() || self.own_change() == Standing::Ahead;
+        let list = if is_kept { &mut self.plan.kept } else { &mut self.plan.conflicts };
+        list.push(format!("{what} is only in the cluster"));
+        false
+    }
+
+    /// The standing of a change to something that the head has not written since the fork.
+    fn own_change(&self) -> Standing {
+        self.cluster.relation.recovered_at.map_or(Standing::Unknown, |_| Standing::Ahead)
+    }
+
+    fn plan_object(&mut self, entry: Entry) {
+        let Cluster { relation, values, same, lost, snapshot } = self.cluster;
+        let slot = Slot::of(&entry.version);
+        let key = entry.version.key.as_ref().expect("it is an object");
+        let held = values.get(&slot);
+        let own_write = held.map(|held| held.position).or(relation.deletes.get(key).copied());
+        let standing = match own_write {
+            Some(position) if same.contains(&slot) && !lost.contains(&position) => return,
+            Some(position) if same.contains(&slot) || relation.is_known(position) => {
+                Standing::Behind
+            }
+            None if relation.knows_deletes && !relation.deleted_buckets.contains(&key.bucket) => {
+                Standing::Behind
+            }
+            _ if relation.is_shared(entry.version.position) => self.own_change(),
+            Some(position) if relation.is_newer(position) => Standing::Ahead,
+            _ => Standing::Unknown,
+        };
+        let what = || match (held, own_write) {
+            (Some(_), _) => format!("{slot} has another value in the cluster"),
+            (None, Some(_)) => format!("{slot} was deleted in the cluster"),
+            (None, None) => format!("{slot} may have been deleted in the cluster"),
+        };
+        if self.replaces(standing, what) {
+            if !snapshot.buckets.contains_key(&key.bucket) {
+                self.plan.new_buckets.insert(key.bucket.clone());
+            }
+            self.plan.writes.push((entry, held.map_or(Condition::Absent, unchanged)));
+        }
+    }
+
+    fn plan_extra_objects(&mut self, values: &BTreeMap<Slot, Entry>) {
+        let Cluster { relation, values: own, lost, .. } = self.cluster;
+        let lacking = BTreeMap::from_iter(self.head.lacking.iter().map(|it| (Slot::of(it), it)));
+        for (slot, held) in own {
+            if let Slot::Object(key) = slot
+                && !values.contains_key(slot)
+                && !lacking.contains_key(slot)
+                && self.deletes(relation.is_known(held.position), slot)
+            {
+                self.plan.deletes.push((key.clone(), unchanged(held)));
+            }
+        }
+        for (slot, version) in lacking {
+            let readable = own.get(&slot).filter(|held| !lost.contains(&held.position));
+            if readable.is_none_or(|held| held.fingerprint != version.fingerprint) {
+                self.plan.lacking.push(slot);
+            }
+        }
+    }
+
+    /// Appends keep their positions if the cluster has not used those, since readers go by them.
+    fn plan_appends(&mut self, appends: Vec<Entry>) {
+        let Cluster { relation, values, same, lost, snapshot } = self.cluster;
+        let replayed = relation.replays.iter().filter_map(|(&at, &was)| {
+            let replay = values.get(&Slot::Append(at)).filter(|_| !lost.contains(&at))?;
+            Some((was, &replay.etag))
+        });
+        let replayed = BTreeMap::from_iter(replayed);
+        let open = &snapshot.skipped;
+        let was_trimmed = |position| {
+            position < snapshot.trimmed_before
+                && (open.contains(&position)
+                    || relation.restored.is_some_and(|head| position <= head.position))
+        };
+        let mut missing = Vec::new();
+        for entry in appends {
+            let Version { position, ref etag, .. } = entry.version;
+            if same.contains(&Slot::Append(position)) {
+                self.plan
+                    .writes
+                    .extend(lost.contains(&position).then_some((entry, Condition::Always)));
+            } else if !relation.is_shared(position)
+                && !was_trimmed(position)
+                && relation.restored != Some(self.head.point)
+                && replayed.get(&position) != Some(&etag)
+            {
+                missing.push(entry);
+            }
+        }
+        let unused = snapshot.point.position + 1..self.head.point.position + 1;
+        let fit = |range: &std::ops::Range<_>| {
+            missing.iter().all(|it| range.contains(&it.version.position))
+        };
+        if !relation.has_written && open.is_empty() && !unused.is_empty() && fit(&unused) {
+            self.plan.skip_from = Some(unused.start);
+        }
+        if self.plan.skip_from.is_some() || fit(open) {
+            return self.plan.writes.extend(missing.into_iter().map(|it| (it, Condition::Always)));
+        }
+        if self.options.resolution.is_none() && self.own_change() == Standing::Unknown {
+            let count = missing.len();
+            self.plan
+                .conflicts
+                .push(format!("{count} appends would get other positions than they had"));
+        }
+        self.plan.appends = missing;
+    }
+
+    fn plan_buckets(&mut self) {
+        let Cluster { relation, values, snapshot, .. } = self.cluster;
+        let is_untouched = snapshot.configured_at <= relation.fork.unwrap_or_default().serial;
+        for (bucket, config) in &self.head.buckets {
+            match snapshot.buckets.get(bucket) {
+                Some(own) if own == config => {}
+                Some(own) => {
+                    let is_blank = **own == <_>::default();
+                    let is_behind = is_untouched && (is_blank || self.is_shared(bucket));
+                    let standing = if is_behind { Standing::Behind } else { Standing::Unknown };
+                    let what =
+                        || format!("the bucket {bucket} is configured otherwise in the cluster");
+                    if self.replaces(standing, what) {
+                        self.plan.configured.push(bucket.clone());
+                    }
+                }
+                None if self.plan.new_buckets.contains(bucket) => {}
+                None => {
+                    let is_behind = !relation.deleted_buckets.contains(bucket);
+                    let standing = if is_behind { Standing::Behind } else { self.own_change() };
+                    if self.replaces(standing, || {
+                        format!("the bucket {bucket} was deleted in the cluster")
+                    }) {
+                        self.plan.new_buckets.insert(bucket.clone());
+                    }
+                }
+            }
+        }
+        let deleted = BTreeSet::from_iter(self.plan.deletes.iter().map(|(key, _)| key));
+        let keys = values.values().filter_map(|version| version.key.as_ref());
+        let in_use =
+            BTreeSet::from_iter(keys.filter(|key| !deleted.contains(key)).map(|key| &key.bucket));
+        for bucket in snapshot.buckets.keys() {
+            // An empty bucket hides no write, so one that the cluster has made is no conflict.
+            let is_old = self.is_shared(bucket) || self.options.deletes_extra;
+            if is_old && !self.head.buckets.contains_key(bucket) && !in_use.contains(bucket) {
+                self.plan.old_buckets.push(bucket.clone());
+            }
+        }
+    }
+
+    /// Whether the cluster has had a bucket ever since the fork.
+    fn is_shared(&self, bucket: &str) -> bool {
+        let Relation { fork, knows_deletes, created_buckets, .. } = &self.cluster.relation;
+        fork.is_some_and(|it| it.serial > 0) && *knows_deletes && !created_buckets.contains(bucket)
+    }
+}
+
+fn unchanged(held: &Version) -> Condition {
+    Condition::Matches(held.etag.clone())
+}

@@ -1,0 +1,273 @@
+//! Writing a head's values into the cluster. No byte is sent before its digest has been checked, and no
+//! object is replaced unless it is still the one that the plan saw.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, future, stream};
+use shardwright_api::{Digest, Key, Span, Version};
+use shardwright_client::{Client, Condition, Error, Payload};
+use tokio::io::AsyncWriteExt;
+use tokio::sync::Semaphore;
+
+use crate::format::{Entry, Piece, Slot};
+use crate::progress::Progress;
+use crate::store::{Damage, OBJECTS_IN_FLIGHT, Store, sound};
+use crate::tasks::spawned;
+
+/// A larger value or part passes through a temporary file.
+const MEMORY_BYTES: u64 = 16 << 20;
+/// This many pieces of a value are being read, and as many of its parts written.
+const PIECES_IN_FLIGHT: usize = 3;
+/// How often a conditional write is sent, if none of its attempts is answered.
+const ATTEMPTS: usize = 8;
+
+/// The values that could not be restored, and why.
+pub type Damaged = Vec<(Slot, Damage)>;
+
+pub struct Writer {
+    pub client: Client,
+    pub store: Store,
+    pub turns: Semaphore,
+    pub progress: Progress,
+}
+
+/// A value's verified bytes, on their way from the backup.
+struct Source {
+    pieces: BoxStream<'static, Result<Bytes>>,
+    rest: Bytes,
+}
+
+impl Source {
+    fn new(store: &Store, pieces: Vec<Piece>) -> Source {
+        let store = store.clone();
+        let read = move |piece| {
+            let store = store.clone();
+            spawned(async move { store.read(&piece).await })
+        };
+        let pieces = stream::iter(pieces).map(read).buffered(PIECES_IN_FLIGHT).boxed();
+        Source { pieces, rest: Bytes::new() }
+    }
+
+    async fn next(&mut self, most: u64) -> Result<Bytes> {
+        if self.rest.is_empty() {
+            self.rest = self.pieces.try_next().await?.context("its pieces are too few")?;
+        }
+        Ok(self.rest.split_to(most.min(self.rest.len() as u64) as usize))
+    }
+
+    async fn take(&mut self, mut len: u64) -> Result<Payload> {
+        let mut chunks = Vec::new();
+        let spool = (len > MEMORY_BYTES).then(tempfile::tempfile).transpose();
+        let mut spool = spool.context("cannot make a file in TMPDIR")?.map(tokio::fs::File::from);
+        while len > 0 {
+            let chunk = self.next(len).await?;
+            len -= chunk.len() as u64;
+            match &mut spool {
+                Some(file) => file.write_all(&chunk).await.context("cannot write to TMPDIR")?,
+                None => chunks.push(chunk),
+            }
+        }
+        let Some(mut file) = spool else {
+            return Ok(if chunks.len() == 1 {
+                chunks.remove(0).into()
+            } else {
+                chunks.concat().into()
+            });
+        };
+        file.flush().await.context("cannot write to TMPDIR")?;
+        let file = file.into_std().await;
+        Ok(tokio::task::spawn_blocking(|| Payload::file(file)).await??)
+    }
+}
+
+impl Writer {
+    /// Puts objects and places appends, in any order.
+    pub async fn write_all(self: &Arc<Self>, writes: Vec<(Entry, Condition)>) -> Result<Damaged> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for write in writes {
+            groups
+                .entry(write.0.pieces.first().map(|it| it.object.clone()))
+                .or_default()
+                .push(write);
+        }
+        let write = |group| spawned(self.clone().write_group(group));
+        stream::iter(groups.into_values())
+            .map(write)
+            .buffer_unordered(OBJECTS_IN_FLIGHT)
+            .try_concat()
+            .await
+    }
+
+    /// Writes the values that begin in one of the backup's objects, which is read once.
+    async fn write_group(self: Arc<Self>, group: Vec<(Entry, Condition)>) -> Result<Damaged> {
+        let firsts = Vec::from_iter(group.iter().filter_map(|(entry, _)| entry.pieces.first()));
+        let start = firsts.iter().map(|piece| piece.offset).min().unwrap_or(0);
+        let bytes = match firsts.iter().max_by_key(|piece| piece.end()) {
+            Some(last) => {
+                let span = Span::From { first: start, last: Some(last.end() - 1) };
+                sound(self.store.fetch(&last.object, Some(span)).await)?
+            }
+            None => Ok(Bytes::new()),
+        };
+        let writes = Vec::from_iter(group.iter().map(|write| self.write(write, &bytes, start)));
+        Ok(future::try_join_all(writes).await?.into_iter().flatten().collect())
+    }
+
+    async fn write(
+        &self,
+        (entry, condition): &(Entry, Condition),
+        object: &Result<Bytes, Damage>,
+        start: u64,
+    ) -> Result<Option<(Slot, Damage)>> {
+        let _turn = self.turns.acquire().await?;
+        let written = Box::pin(async {
+            let mut source =
+                Source::new(&self.store, entry.pieces.get(1..).unwrap_or_default().into());
+            if let Some(first) = entry.pieces.first() {
+                source.rest = first.cut_from(&object.clone()?, start)?;
+            }
+            let Entry { version, headers, .. } = entry;
+            let Some(key) = &version.key else {
+                let value = source.take(version.size).await?;
+                return Ok(self.client.place(version.position.0, value, headers).await?);
+            };
+            if !version.parts.is_empty() {
+                return self.upload(key, entry, source, condition).await;
+            }
+            let value = (source.take(version.size).await?, version.etag.parse::<Digest>()?.0);
+            let (client, Key { bucket, key: name }) = (&self.client, key);
+            let put = || {
+                client.put_with_metadata(bucket, name, value.clone(), headers, condition.clone())
+            };
+            self.insist(key, Some(&version.etag), put).await
+        });
+        self.conclude(entry, written.await)
+    }
+
+    fn conclude(&self, entry: &Entry, written: Result<()>) -> Result<Option<(Slot, Damage)>> {
+        let slot = Slot::of(&entry.version);
+        let written = sound(written).with_context(|| format!("cannot restore {slot}"))?;
+        if written.is_ok() {
+            self.progress.advance(1, entry.version.size);
+        }
+        Ok(written.err().map(|damage| (slot, damage)))
+    }
+
+    /// Uploads an object in the parts that it had, so that it gets the same ETag.
+    async fn upload(
+        &self,
+        key: &Key,
+        entry: &Entry,
+        mut source: Source,
+        condition: &Condition,
+    ) -> Result<()> {
+        let (client, headers) = (&self.client, entry.headers.for_upload());
+        let upload = client.begin_upload_with_metadata(&key.bucket, &key.key, &headers).await?;
+        let completed = async {
+            let (mut sending, mut parts) = (stream::FuturesOrdered::new(), Vec::new());
+            for (&len, number) in entry.version.parts.iter().zip(1..) {
+                let (client, upload, part) =
+                    (client.clone(), upload.clone(), source.take(len).await?);
+                sending.push_back(spawned(async move {
+                    Ok(client.put_part(&upload, number, part).await?)
+                }));
+                if sending.len() >= PIECES_IN_FLIGHT {
+                    parts.extend(sending.try_next().await?);
+                }
+            }
+            parts.extend(sending.try_collect::<Vec<_>>().await?);
+            let written = client.complete_upload(&upload, &parts, condition.clone()).await?;
+            ensure!(written.etag == entry.version.etag, "it has got another ETag than it had");
+            Ok(())
+        };
+        let completed = completed.await;
+        if completed.is_err() {
+            let _ = client.abort_upload(&upload).await;
+        }
+        completed
+    }
+
+    /// Appends values in order, each once however often the restore is run. Unless it `goes_on`, it
+    /// stops at a damaged one, which could otherwise never be put before the rest.
+    pub async fn append_all(&self, entries: &[Entry], goes_on: bool) -> Result<Damaged> {
+        let read = |entry: &Entry| {
+            let (mut source, size) =
+                (Source::new(&self.store, entry.pieces.clone()), entry.version.size);
+            spawned(async move { source.take(size).await })
+        };
+        let mut values = stream::iter(entries).map(read).buffered(OBJECTS_IN_FLIGHT);
+        let mut damaged = Damaged::new();
+        for entry in entries {
+            let appended = async {
+                let value = values.next().await.expect("there is one for each")?;
+                let once = format!("restore-{}", entry.version.fingerprint);
+                Ok(self
+                    .client
+                    .append_with_metadata(&once, value, &entry.headers)
+                    .await
+                    .map(drop)?)
+            };
+            damaged.extend(self.conclude(entry, appended.await)?);
+            if !damaged.is_empty() && !goes_on {
+                break;
+            }
+        }
+        Ok(damaged)
+    }
+
+    pub async fn delete_all(&self, deletes: &[(Key, Condition)]) -> Result<()> {
+        let delete = async |(key, condition): &(Key, Condition)| {
+            let delete = || self.client.delete_if(&key.bucket, &key.key, condition.clone());
+            let deleted = self.insist(key, None, delete).await;
+            self.progress.advance(1, 0);
+            deleted.with_context(|| format!("cannot delete {}", Slot::Object(key.clone())))
+        };
+        let at_once = self.turns.available_permits();
+        stream::iter(deletes).map(delete).buffer_unordered(at_once).try_collect().await
+    }
+
+    /// Makes a conditional write, after which `key` is to have this ETag or none. A repeat may be refused
+    /// because an unanswered attempt has succeeded.
+    async fn insist<T, F>(&self, key: &Key, etag: Option<&str>, write: impl Fn() -> F) -> Result<()>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        for attempt in 1.. {
+            match write().await.map(drop) {
+                Err(Error::Unknown(_)) if attempt < ATTEMPTS => {}
+                Err(error) if matches!(error.status(), Some(404 | 412)) => break,
+                written => return Ok(written?),
+            }
+        }
+        let held = self.client.head_with_metadata(&key.bucket, &key.key).await?;
+        if held.as_ref().map(|(info, _)| &*info.etag) != etag {
+            bail!(
+                "somebody else has written it meanwhile: keep the writers out, and restore again"
+            );
+        }
+        Ok(())
+    }
+
+    /// Whether a value of the cluster has the bytes and the headers of an entry that has its size.
+    pub async fn is_same(self: Arc<Self>, held: Version, entry: Entry) -> Result<bool> {
+        let mut headers = None;
+        let mut start = 0;
+        for piece in &entry.pieces {
+            let (bytes, found) = self.client.read_version(&held, start..start + piece.len).await?;
+            if Digest::of(&bytes) != piece.digest {
+                return Ok(false);
+            }
+            headers = (piece.len == held.size).then_some(found);
+            start += piece.len;
+        }
+        self.progress.advance(1, held.size);
+        Ok(match headers {
+            Some(headers) => headers == entry.headers,
+            None => self.client.head_version(&held).await? == entry.headers,
+        })
+    }
+}

@@ -1,0 +1,149 @@
+//! Reading a cluster as it was at one point, while its writers go on.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::TryStreamExt;
+use shardwright_api::{
+    Ancestry, BackupAnswer, BackupChange, BackupQuery, ClusterIdentity, Item, LostValue, Point,
+    Position, Snapshot, SnapshotId, ValueName, Version,
+};
+use shardwright_client::Client;
+use tokio::time::{sleep, timeout};
+
+use crate::format::Slot;
+use crate::progress::{Amount, Progress};
+
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
+/// If a snapshot cannot be released in this time, the cluster ends it a little later by itself.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
+pub const UNEXPECTED: &str = "the cluster has answered another question";
+
+/// What slots hold. `None` stands for a delete.
+pub type Versions = BTreeMap<Slot, Option<Version>>;
+
+/// A snapshot that the cluster is holding.
+pub struct Held<'a> {
+    client: &'a Client,
+    id: SnapshotId,
+    pub cluster: ClusterIdentity,
+    pub snapshot: Snapshot,
+}
+
+/// Which snapshot to take.
+#[derive(Default)]
+pub struct Wanted {
+    /// Whether it is to become a head.
+    pub is_head: bool,
+    /// The point of that head's parent.
+    pub parent: Option<Point>,
+    /// Only the values written after this position are needed.
+    pub after: Position,
+}
+
+/// Takes a snapshot, and holds it until `work` is done, or `stop` gives an error.
+pub async fn holding<T>(
+    client: &Client,
+    Wanted { is_head, parent, after }: Wanted,
+    stop: impl Future<Output = anyhow::Error>,
+    work: impl AsyncFnOnce(&Held) -> Result<T>,
+) -> Result<T> {
+    let id = rand::random();
+    let keep_renewing = async {
+        loop {
+            sleep(RENEWAL_INTERVAL).await;
+            // If the snapshot has ended, the work finds that out.
+            let _ = client.change_for_backup(&BackupChange::Renew(id)).await;
+        }
+    };
+    let work = async {
+        let taken = client.change_for_backup(&BackupChange::Take { id, parent, after }).await;
+        taken.context("cannot take a snapshot of the cluster")?;
+        let cluster = client.identity().await?.context("the cluster does not say which it is")?;
+        work(&Held { client, id, cluster, snapshot: describe(client, id).await? }).await
+    };
+    let outcome = tokio::select! {
+        outcome = work => outcome,
+        error = stop => Err(error),
+        never = keep_renewing => never,
+    };
+    let release = BackupChange::Release { id, is_head };
+    let _ = timeout(RELEASE_TIMEOUT, client.change_for_backup(&release)).await;
+    outcome
+}
+
+async fn describe(client: &Client, id: SnapshotId) -> Result<Snapshot> {
+    match client.ask_for_backup(&BackupQuery::Snapshot(id)).await? {
+        BackupAnswer::Snapshot(snapshot) => Ok(snapshot),
+        _ => bail!(UNEXPECTED),
+    }
+}
+
+impl Held<'_> {
+    /// Succeeds if the cluster still has the snapshot, so that all that was read so far is of it.
+    pub async fn confirm(&self) -> Result<()> {
+        let point = describe(self.client, self.id).await?.point;
+        ensure!(point == self.snapshot.point, "the cluster has gone back to before the snapshot");
+        Ok(())
+    }
+
+    /// All its values; or, if `since` is given, the last write to each slot after that position.
+    pub async fn versions(&self, since: Option<Position>, progress: &Progress) -> Result<Versions> {
+        progress.begin("listing the cluster", Amount::default());
+        let (id, mut versions) = (self.id, Versions::new());
+        let mut next = Some(since.map_or(Vec::new(), |it| (it.0 + 1).to_be_bytes().into()));
+        while let Some(from) = next {
+            let query = match since {
+                Some(_) => BackupQuery::Writes { id, from },
+                None => BackupQuery::Values { id, from },
+            };
+            let BackupAnswer::Items(items, from) = self.client.ask_for_backup(&query).await? else {
+                bail!(UNEXPECTED)
+            };
+            progress.advance(items.len(), 0);
+            versions.extend(items.into_iter().map(|item| match item {
+                Item::Value(version) => (Slot::of(&version), Some(version)),
+                Item::Deleted(key) => (Slot::Object(key), None),
+            }));
+            next = from;
+        }
+        Ok(versions)
+    }
+}
+
+pub async fn ancestry(client: &Client) -> Result<Ancestry> {
+    match client.ask_for_backup(&BackupQuery::Ancestry).await {
+        Ok(BackupAnswer::Ancestry(ancestry)) => Ok(ancestry),
+        Ok(_) => bail!(UNEXPECTED),
+        Err(error) if error.has_code("AccessDenied") => {
+            Err(error).context("backups need an admin key for the whole cluster")
+        }
+        Err(error) => Err(error).context("cannot read the cluster's history"),
+    }
+}
+
+/// Those of these points that the cluster still has.
+pub async fn points(client: &Client, mut serials: Range<u64>) -> Result<Vec<Point>> {
+    let mut points = Vec::new();
+    while !serials.is_empty() {
+        let page = client.ask_for_backup(&BackupQuery::Points(serials.clone())).await?;
+        let BackupAnswer::Points(page) = page else { bail!(UNEXPECTED) };
+        serials.start = page.last().map_or(serials.end, |last| last.serial + 1);
+        points.extend(page);
+    }
+    Ok(points)
+}
+
+/// The positions of the values whose bytes the cluster cannot rebuild.
+pub async fn lost(client: &Client) -> Result<BTreeSet<Position>> {
+    let position = async |LostValue { name, .. }| match name {
+        ValueName::Object { position, .. } | ValueName::Append { position } => {
+            Ok(Some(Position(position)))
+        }
+        ValueName::Part { .. } => Ok(None),
+    };
+    let lost = client.lost_values().try_filter_map(position).try_collect().await;
+    lost.context("cannot list the cluster's lost values")
+}

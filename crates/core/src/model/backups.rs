@@ -1,0 +1,114 @@
+//! What the replicated state keeps for backups. A cluster that has never had one keeps nothing.
+//!
+//! | key | value |
+//! |---|---|
+//! | `Bk` when it was made, id | nothing: an access key that has been revoked |
+//! | `Bp` serial number | a [`Point`] |
+//! | `Bq` number | the `Name` of a *kept* value, in the order of their deaths |
+//! | `Bs` id | a [`Snapshot`](shardwright_api::Snapshot) |
+//! | `Bv` its former row's key, position | a kept [`Value`](super::rows::Value): one that has died, but is in a snapshot |
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shardwright_api::{KeyIdentity, Point, Position, SnapshotId};
+
+use crate::model::ids::COUNTER_LIMIT;
+use crate::model::index::{IndexError, Result};
+
+/// The part that is in memory.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backups {
+    /// The history's current point. There is none before the first snapshot.
+    pub point: Option<Point>,
+    /// How many of the oldest points have been removed from the index.
+    pub forgotten_points: u64,
+    /// The snapshots that have not ended, oldest first.
+    pub holds: Arc<Vec<Hold>>,
+    /// What remains of the latest snapshots, oldest first.
+    pub landmarks: Arc<Vec<Landmark>>,
+    /// As in [`Snapshot`](shardwright_api::Snapshot).
+    pub configured_at: u64,
+    /// As in [`Snapshot`](shardwright_api::Snapshot).
+    pub skipped: Range<Position>,
+    /// As in [`Snapshot`](shardwright_api::Snapshot).
+    pub restoring: Option<Point>,
+    /// The point of the last head that was restored.
+    pub restored: Option<Point>,
+}
+
+/// A snapshot's claim on values.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    /// The snapshot.
+    pub id: SnapshotId,
+    /// It holds the values that were written at these positions.
+    pub positions: Range<Position>,
+    /// The kept values from this number on have died since it was taken.
+    pub kept_from: u64,
+    /// The Raft index at which it was last renewed.
+    pub renewed_at: u64,
+}
+
+/// The points of a snapshot and of its parent. One of the two is a backup's latest head: the cluster
+/// cannot know whether the snapshot's manifest has been written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "said above")]
+pub struct Landmark {
+    pub id: SnapshotId,
+    pub point: Point,
+    pub parent: Option<Point>,
+}
+
+impl Landmark {
+    pub(crate) fn points(&self) -> impl Iterator<Item = Point> + use<> {
+        self.parent.into_iter().chain([self.point])
+    }
+}
+
+impl Backups {
+    pub(crate) fn hold(&self, id: SnapshotId) -> Option<&Hold> {
+        self.holds.iter().find(|hold| hold.id == id)
+    }
+
+    /// Whether records could have led to these counters.
+    pub(crate) fn is_valid(&self) -> bool {
+        let serial = self.point.map_or(0, |point| point.serial);
+        self.forgotten_points <= serial && serial < COUNTER_LIMIT
+    }
+}
+
+/// The tables whose rows are keyed by a number.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub(crate) enum Table {
+    RevokedKeys = b'k',
+    Points = b'p',
+    Queue = b'q',
+    Snapshots = b's',
+}
+
+impl Table {
+    pub(crate) fn key(self, number: u64) -> Vec<u8> {
+        [&[b'B', self as u8], &number.to_be_bytes()[..]].concat()
+    }
+
+    pub(crate) fn end(self) -> Vec<u8> {
+        vec![b'B', self as u8 + 1]
+    }
+}
+
+pub(crate) fn revoked_key(key: &KeyIdentity) -> Vec<u8> {
+    [&Table::RevokedKeys.key(key.created_ms), key.id.as_bytes()].concat()
+}
+
+/// The reverse of [`revoked_key`].
+pub(crate) fn revoked_key_in(row: &[u8]) -> Result<KeyIdentity> {
+    let too_short = || IndexError::Invalid("a revoked key has no date".into());
+    let ([_, _, date @ ..], id) = row.split_first_chunk::<10>().ok_or_else(too_short)?;
+    Ok(KeyIdentity {
+        id: String::from_utf8_lossy(id).into(),
+        created_ms: u64::from_be_bytes(*date),
+    })
+}

@@ -1,0 +1,233 @@
+//! The changes that backups ask for, and above all the writes that only a restore makes: appends at
+//! their old positions, and credentials with their old secrets.
+//!
+//! A restore never lifts a revocation. For that, a cluster that has backups remembers each key that it
+//! has revoked.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use shardwright_api::{
+    Access, Attributes, BackupChange, BucketConfig, Info, KeyIdentity, Keyring, MAX_TOKENS, Point,
+    Position, Refusal, Secret,
+};
+
+use super::Machine;
+use super::writes::{Incoming, Verdict};
+use crate::model::backups::revoked_key;
+use crate::model::ids::COUNTER_LIMIT;
+use crate::model::index::Result;
+use crate::model::rows::{self, ByPosition, Value};
+use crate::state::read::Answer;
+
+/// A restore may raise no counter beyond this, which leaves room for any number of recoveries.
+const RESTORED_LIMIT: u64 = COUNTER_LIMIT / 2;
+
+impl Machine {
+    /// Returns whether the change belongs in the audit trail.
+    pub(super) fn change_for_backup(
+        &mut self,
+        change: BackupChange,
+        founder: &str,
+    ) -> Answer<bool> {
+        Ok(match change {
+            BackupChange::Take { id, parent, after } => {
+                self.take_snapshot(id, parent, after)?.map(|()| false)
+            }
+            BackupChange::Renew(id) => self.renew_snapshot(id)?.map(|()| false),
+            BackupChange::Release { id, is_head } => {
+                self.release_snapshot(id, is_head);
+                Ok(false)
+            }
+            BackupChange::ReadSecrets => Ok(true),
+            BackupChange::Begin { head, skip_from } => self.begin_restore(head, skip_from),
+            BackupChange::Configure { bucket, config } => self.configure_wholly(&bucket, config),
+            BackupChange::Merge(access) => self.merge(access, founder)?,
+            BackupChange::Finish(head) => {
+                let backups = &mut self.meta.backups;
+                if backups.restoring.take_if(|begun| *begun == head).is_some() {
+                    backups.skipped = Range::default();
+                    backups.restored = Some(head);
+                    return Ok(Ok(true));
+                }
+                (backups.restored == Some(head)).then_some(false).ok_or(Refusal::ConditionFailed)
+            }
+        })
+    }
+
+    /// To readers of the log, skipped positions are as lines that have passed the cap on history.
+    fn begin_restore(
+        &mut self,
+        head: Point,
+        skip_from: Option<Position>,
+    ) -> std::result::Result<bool, Refusal> {
+        let skipped = skip_from.map(|from| from..head.position.saturating_add(1));
+        if let Some(skipped) = skipped.filter(|it| *it != self.meta.backups.skipped) {
+            let is_next = skipped.start == self.meta.position + 1;
+            if !is_next || skipped.is_empty() || skipped.end.0 > RESTORED_LIMIT {
+                return Err(Refusal::ConditionFailed);
+            }
+            self.meta.retained.skipped_before = skipped.end;
+            self.meta.backups.skipped = skipped;
+        }
+        self.meta.backups.restoring = Some(head);
+        Ok(true)
+    }
+
+    /// Takes the positions that this entry has skipped. That waits until its end, since the lines of a batch
+    /// must be consecutive.
+    pub(super) fn take_skipped_positions(&mut self) {
+        let last = self.meta.retained.skipped_before.saturating_sub(1);
+        self.meta.position = self.meta.position.max(last);
+    }
+
+    /// Stores an append at a skipped position, or gives one that is there new bytes with the same tag.
+    pub(super) fn place(
+        &mut self,
+        position: Position,
+        attributes: Attributes,
+        incoming: &mut Incoming,
+    ) -> Result<Verdict> {
+        let row = ByPosition::Appends.key(position);
+        let size = incoming.extents.iter().map(|extent| u64::from(extent.len)).sum();
+        let is_open = self.meta.backups.skipped.contains(&position);
+        let info = match self.buffer.get::<Value>(&row)? {
+            _ if position < self.meta.retained.trimmed_before => {
+                return Ok(Verdict::Refused(Refusal::Gone));
+            }
+            Some(old) if (old.info.size, old.info.attributes.etag) == (size, attributes.etag) => {
+                self.free_value(&old)?;
+                old.info
+            }
+            None if is_open => Info {
+                position,
+                size,
+                modified_ms: incoming.time_ms,
+                shares_second: false,
+                attributes,
+            },
+            _ => return Ok(Verdict::Refused(Refusal::ConditionFailed)),
+        };
+        let extents = std::mem::take(&mut incoming.extents);
+        let value = Value { info, extents, layout: None, gateway: incoming.gateway };
+        self.absorb_value(&value);
+        self.buffer.put(row, &value);
+        Ok(Verdict::Done(position))
+    }
+
+    fn configure_wholly(
+        &mut self,
+        bucket: &str,
+        config: BucketConfig,
+    ) -> std::result::Result<bool, Refusal> {
+        let mut has_changed = false;
+        for setting in config.into_settings() {
+            has_changed |= self.configure(bucket.into(), setting, None)?;
+        }
+        Ok(has_changed)
+    }
+
+    /// Remembers the keys that this entry has removed from the keyring.
+    pub(super) fn remember_revoked(&mut self, before: &Keyring) {
+        let now = self.meta.catalog.keyring.clone();
+        if self.meta.backups.point.is_none() || now.revision == before.revision {
+            return;
+        }
+        let keys = before.credentials.values().filter(|key| !now.holds(&key.id, key.created_ms));
+        let token_key = before.token_key.as_ref().filter(|_| now.token_key != before.token_key);
+        let token_key = token_key.map(|key| KeyIdentity::of_tokens(key.digest()));
+        for key in keys.map(|key| key.identity()).chain(token_key) {
+            self.buffer.put(revoked_key(&key), &());
+        }
+    }
+
+    fn is_revoked(&self, key: &KeyIdentity) -> Result<bool> {
+        Ok(self.buffer.get::<()>(&revoked_key(key))?.is_some())
+    }
+
+    /// Takes all the credentials that it can. The restore sees from a listing which it could not.
+    fn merge(&mut self, access: Access, founder: &str) -> Answer<bool> {
+        let before = (self.meta.catalog.keyring.revision, self.meta.tokens);
+        let mut keyring = Keyring::clone(&self.meta.catalog.keyring);
+        for key in &access.keys {
+            if let Some(own) =
+                keyring.credentials.get_mut(&key.id).filter(|own| own.identity() == key.identity())
+            {
+                // It has lost its right to each bucket that was deleted.
+                if let Some(buckets) = &mut Arc::make_mut(own).grant.buckets {
+                    keyring.revision +=
+                        buckets.extract_if(.., |it| !key.grant.names(it)).count() as u64;
+                }
+            } else if !key.secret.0.is_empty() && !self.is_revoked(&key.identity())? {
+                // Its id may be another key's by now.
+                let _ = keyring.issue(key.clone());
+            }
+        }
+        let held = access.revoked_keys.iter().filter(|key| keyring.holds(&key.id, key.created_ms));
+        let mut ids = Vec::from_iter(held.map(|key| &*key.id));
+        ids.extend(access.retired.contains(founder).then_some(founder));
+        if ids.into_iter().any(|id| keyring.revoke(id, founder) == Err(Refusal::LastAdmin)) {
+            return Ok(Err(Refusal::LastAdmin));
+        }
+        if keyring.revision != before.0 {
+            self.catalog().keyring = Arc::new(keyring);
+        }
+        for key in &access.revoked_keys {
+            self.buffer.put(revoked_key(key), &());
+        }
+        self.merge_tokens(access)?;
+        Ok(Ok((self.meta.catalog.keyring.revision, self.meta.tokens) != before))
+    }
+
+    fn merge_tokens(&mut self, access: Access) -> Result<()> {
+        if let Some(key) = &self.meta.catalog.keyring.token_key
+            && self.is_revoked(&KeyIdentity::of_tokens(key.digest()))?
+        {
+            self.revoke_tokens(1..self.meta.tokens.last_serial + 1)?;
+            self.keyring().token_key = None;
+        }
+        let mut is_adopted = false;
+        if let (None, Some(key)) = (&self.meta.catalog.keyring.token_key, access.token_key)
+            && Some(key.digest()) == access.token_key_digest
+            && !self.is_revoked(&KeyIdentity::of_tokens(key.digest()))?
+        {
+            self.keyring().token_key = Some(key);
+            is_adopted = true;
+        }
+        let own_key = self.meta.catalog.keyring.token_key.as_ref().map(Secret::digest);
+        if own_key.is_none() || own_key != access.token_key_digest {
+            return Ok(());
+        }
+        let last_token = access.last_token.min(RESTORED_LIMIT);
+        if is_adopted || last_token > self.meta.tokens.last_serial {
+            // The same key may have signed more tokens after the backup was made.
+            self.meta.tokens.last_serial = last_token.max(self.meta.tokens.last_serial);
+            self.revoke_lost_tokens(1);
+        }
+        let issued = 1..self.meta.tokens.last_serial + 1;
+        for serials in access.revoked_tokens.iter() {
+            self.revoke_tokens(serials.start..serials.end.min(issued.end))?;
+        }
+        for (serial, token) in access.tokens {
+            if issued.contains(&serial)
+                && self.meta.tokens.count < MAX_TOKENS
+                && !self.meta.catalog.keyring.revoked_tokens.contains(serial)
+            {
+                self.remove_token(serial)?;
+                self.add_token(serial, &token);
+            }
+        }
+        Ok(())
+    }
+
+    fn revoke_tokens(&mut self, serials: Range<u64>) -> Result<()> {
+        if serials.is_empty() || self.meta.catalog.keyring.revoked_tokens.covers(&serials) {
+            return Ok(());
+        }
+        for row in self.view().scan(&rows::token(serials.start), &rows::token(serials.end)) {
+            self.remove_token(rows::token_in(&row?.0)?)?;
+        }
+        self.keyring().revoked_tokens.insert(serials);
+        Ok(())
+    }
+}

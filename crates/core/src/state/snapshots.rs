@@ -1,0 +1,236 @@
+//! Reading a backup's snapshot, a page at a time, from states that are later than it.
+
+use std::ops::Range;
+
+use shardwright_api::{
+    Access, Ancestry, BackupAnswer, BackupQuery, Digest, Item, Key, Line, LogRequest, Name, Op,
+    Point, Position, Refusal, Secret, Snapshot, SnapshotId, TOKENS_PER_PAGE, Version,
+};
+
+use crate::model::backups::{self, Hold, Landmark, Table};
+use crate::model::index::{Result, Row};
+use crate::model::rows::{self, Unlisted, Value};
+use crate::state::read::{Answer, State};
+
+/// A page ends once it has read this many rows. It does not end among an object's parts.
+const PAGE_ROWS: usize = 1000;
+const PAGE_POINTS: usize = 8192;
+
+/// A page that is being filled.
+#[derive(Default)]
+struct Page {
+    items: Vec<Item>,
+    rows: usize,
+}
+
+impl State {
+    /// Answers a backup or a restore.
+    pub fn answer_backup(&self, query: &BackupQuery) -> Answer<BackupAnswer> {
+        let backups = &self.meta.backups;
+        Ok(Ok(match query {
+            BackupQuery::Ancestry => BackupAnswer::Ancestry(Ancestry {
+                point: backups.point,
+                landmarks: backups.landmarks.iter().flat_map(Landmark::points).collect(),
+                restored: backups.restored,
+            }),
+            BackupQuery::Points(serials) => BackupAnswer::Points(self.points(serials)?),
+            BackupQuery::Access { with_secrets, from } => self.access(*with_secrets, from)?,
+            BackupQuery::Snapshot(id)
+            | BackupQuery::Values { id, .. }
+            | BackupQuery::Writes { id, .. } => match (self.snapshot(*id)?, query) {
+                (None, _) => return Ok(Err(Refusal::NoSuchSnapshot)),
+                (Some((hold, snapshot)), BackupQuery::Values { from, .. }) => {
+                    self.snapshot_values(hold, &snapshot, from)?
+                }
+                (Some((hold, snapshot)), BackupQuery::Writes { from, .. }) => {
+                    return self.snapshot_writes(hold, &snapshot, from);
+                }
+                (Some((_, snapshot)), _) => BackupAnswer::Snapshot(snapshot),
+            },
+        }))
+    }
+
+    /// The value of one write, if it lives or is kept.
+    pub(crate) fn version(&self, key: Option<&Key>, position: Position) -> Result<Option<Value>> {
+        let row = rows::live(key, position);
+        match self.get(&row)? {
+            Some(value) if value.info.position == position => Ok(Some(value)),
+            _ => self.get(&rows::kept(&row, position)),
+        }
+    }
+
+    /// The kept values that a pack may have, given the names under which it was written.
+    pub(crate) fn kept_under<'a>(
+        &self,
+        names: impl Iterator<Item = &'a Name>,
+        unlisted: &Unlisted,
+    ) -> Result<Vec<(Name, Value)>> {
+        let mut ranges = Vec::from_iter(names.map(|name| [name; 2].map(rows::value)));
+        ranges.extend(match unlisted {
+            Unlisted::Nothing => None,
+            Unlisted::Whole(name) => Some([name; 2].map(rows::value)),
+            &Unlisted::Appends { first, count } => {
+                Some([first, first.saturating_add(count.into())].map(|at| rows::live(None, at)))
+            }
+        });
+        let scan = |[first, last]: [Vec<u8>; 2]| {
+            // Positions are below this, so the scan passes few longer keys.
+            self.view
+                .scan(&rows::kept(&first, Position(0)), &rows::kept(&last, self.meta.position + 1))
+        };
+        let decode = |(key, row): Row| Ok((rows::name_in(&key)?, rows::decode(&row)?));
+        ranges.into_iter().flat_map(scan).take(4 * PAGE_ROWS).map(|row| decode(row?)).collect()
+    }
+
+    fn snapshot(&self, id: SnapshotId) -> Result<Option<(&Hold, Snapshot)>> {
+        let row = self.view.get(&Table::Snapshots.key(id))?;
+        Ok(self.meta.backups.hold(id).zip(row.as_deref().map(rows::decode).transpose()?))
+    }
+
+    fn points(&self, serials: &Range<u64>) -> Result<Vec<Point>> {
+        let start = serials.start.max(self.meta.backups.forgotten_points);
+        if start >= serials.end {
+            return Ok(Vec::new());
+        }
+        let rows = self.view.scan(&Table::Points.key(start), &Table::Points.key(serials.end));
+        rows.take(PAGE_POINTS).map(|row| rows::decode(&row?.1)).collect()
+    }
+
+    /// Lists the live values first, and then those that have died since the snapshot was taken. So a
+    /// value that the first pass misses is found by the second.
+    fn snapshot_values(
+        &self,
+        hold: &Hold,
+        snapshot: &Snapshot,
+        from: &[u8],
+    ) -> Result<BackupAnswer> {
+        let queue = (Table::Queue.key(hold.kept_from), Table::Queue.end());
+        let tables = [(b"a".to_vec(), b"b".to_vec()), (b"o".to_vec(), b"p".to_vec()), queue];
+        let has_cursor = |(start, end): &(Vec<u8>, Vec<u8>)| (&start[..]..&end[..]).contains(&from);
+        let mut page = Page::default();
+        for table in &tables[tables.iter().position(has_cursor).unwrap_or(0)..] {
+            for row in self.view.scan(if has_cursor(table) { from } else { &table.0 }, &table.1) {
+                let (key, row) = row?;
+                if page.rows >= PAGE_ROWS {
+                    return Ok(BackupAnswer::Items(page.items, Some(key.into())));
+                }
+                let (key, value) = match key.first() {
+                    Some(b'B') => {
+                        let name = rows::decode(&row)?;
+                        let value = self.get(&rows::value(&name))?;
+                        (key_of(name), value)
+                    }
+                    _ => (key_of(rows::name_in(&key)?), Some(rows::decode(&row)?)),
+                };
+                let value = value.filter(|it| hold.positions.contains(&it.info.position));
+                self.add_version(&mut page, snapshot, key, value)?;
+            }
+        }
+        Ok(BackupAnswer::Items(page.items, None))
+    }
+
+    fn snapshot_writes(
+        &self,
+        hold: &Hold,
+        snapshot: &Snapshot,
+        from: &[u8],
+    ) -> Answer<BackupAnswer> {
+        let mut next = rows::position_in(from).unwrap_or_default().max(hold.positions.start);
+        let mut page = Page::default();
+        let request = LogRequest { from: next, limit: PAGE_ROWS, appends_only: false };
+        let lines = match self.log(request)? {
+            _ if next >= hold.positions.end => Vec::new(),
+            Ok(lines) => lines,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
+        for Line { position, op, .. } in lines {
+            if page.rows >= PAGE_ROWS {
+                break;
+            }
+            next = position + 1;
+            let key = match op {
+                _ if position >= hold.positions.end => break,
+                Op::Put { key, .. } => Some(key),
+                Op::Append { .. } => None,
+                Op::Delete { key, .. } => {
+                    page.items.push(Item::Deleted(key));
+                    continue;
+                }
+                Op::CreateBucket { .. } | Op::DeleteBucket { .. } | Op::Trim { .. } => continue,
+                Op::Recover { .. } | Op::RecoverInDoubt { .. } => continue,
+            };
+            let value = self.version(key.as_ref(), position)?;
+            self.add_version(&mut page, snapshot, key, value)?;
+        }
+        let next = (next < hold.positions.end).then(|| next.0.to_be_bytes().into());
+        Ok(Ok(BackupAnswer::Items(page.items, next)))
+    }
+
+    fn add_version(
+        &self,
+        page: &mut Page,
+        snapshot: &Snapshot,
+        key: Option<Key>,
+        value: Option<Value>,
+    ) -> Result<()> {
+        page.rows += 1;
+        // An append's row outlasts its trim by a moment.
+        let is_in = |value: &Value| key.is_some() || value.info.position >= snapshot.trimmed_before;
+        let Some(value) = value.filter(is_in) else { return Ok(()) };
+        let mut description = Vec::new();
+        value.describe_to(&mut description);
+        let mut parts = Vec::new();
+        if let Some(layout) = &value.layout {
+            for (number, bytes) in layout.parts() {
+                let part = self.get(&rows::part(layout.upload, number))?;
+                part.iter().for_each(|part| part.describe_to(&mut description));
+                parts.push(bytes.end - bytes.start);
+            }
+        }
+        page.rows += parts.len();
+        page.items.push(Item::Value(Version {
+            key,
+            position: value.info.position,
+            size: value.info.size,
+            etag: value.info.attributes.etag.to_string(),
+            parts,
+            fingerprint: Digest::of(&description),
+        }));
+        Ok(())
+    }
+
+    /// The keyring comes last, so that it has the revocation of every token that the pages lack.
+    fn access(&self, with_secrets: bool, from: &[u8]) -> Result<BackupAnswer> {
+        let revoked = (Table::RevokedKeys.key(0), Table::RevokedKeys.end());
+        let tables = [revoked, (rows::token(0), rows::token(u64::MAX))];
+        let tables = tables.iter().filter(|(_, end)| from < &end[..]);
+        let mut found = tables.flat_map(|(start, end)| self.view.scan(from.max(start), end));
+        let mut access = Access::default();
+        for row in found.by_ref().take(TOKENS_PER_PAGE) {
+            let (key, row) = row?;
+            match key.first() {
+                Some(b'B') => access.revoked_keys.push(backups::revoked_key_in(&key)?),
+                _ => access.tokens.push((rows::token_in(&key)?, rows::decode(&row)?)),
+            }
+        }
+        if let Some((next, _)) = found.next().transpose()? {
+            return Ok(BackupAnswer::Access(access, Some(next.into())));
+        }
+        let keyring = &self.meta.catalog.keyring;
+        access.retired = keyring.retired.clone();
+        access.token_key_digest = keyring.token_key.as_ref().map(Secret::digest);
+        access.last_token = self.meta.tokens.last_serial;
+        access.revoked_tokens = keyring.revoked_tokens.clone();
+        access.keys = keyring.credentials.values().cloned().collect();
+        access.token_key = keyring.token_key.clone();
+        Ok(BackupAnswer::Access(if with_secrets { access } else { access.without_secrets() }, None))
+    }
+}
+
+fn key_of(name: Name) -> Option<Key> {
+    match name {
+        Name::Key(key) => Some(key),
+        Name::Version { key, .. } => key,
+        Name::Position(_) | Name::Part { .. } => None,
+    }
+}

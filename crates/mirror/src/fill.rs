@@ -1,0 +1,128 @@
+//! Filling a new cluster from the copy.
+//!
+//! A copy does not say how new its objects are, so it is never merged with a cluster's own history. This
+//! only adds objects, and refuses a cluster that has another value for any key of the copy.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::timeout;
+use tracing::warn;
+
+use crate::copier::{Copied, Copier};
+use crate::listing::{self, Page, Pair};
+use crate::schedule::Key;
+use crate::stores::Stores;
+use crate::{Mirror, STOP_TIMEOUT, history, is_other_cluster};
+
+struct Fill<'a> {
+    mirror: &'a Mirror,
+    /// Their source is the copy, and their destination the cluster.
+    copiers: Vec<Copier>,
+    /// Each bucket of the cluster, and the name of its copy.
+    buckets: BTreeMap<String, String>,
+}
+
+/// An object of the copy.
+struct Object<'a> {
+    key: Key,
+    /// The cluster's bucket for it.
+    bucket: &'a str,
+    /// Whether that has its key.
+    is_held: bool,
+}
+
+pub async fn run(mirror: &Mirror) -> Result<()> {
+    let (options, stores) = (&mirror.options, Stores::identify(&mirror.options).await?);
+    let (known, cluster) = (mirror.state.known.lock().clone(), stores.source_cluster());
+    ensure!(
+        cluster.generation == 0 && known.source_cluster.is_none_or(|it| it.id != cluster.id),
+        "a copy can only fill a new cluster, and this one has a history of its own. \
+         `shardwright backup restore` can bring such a cluster up to date"
+    );
+    mirror.shared.leases.offer(true);
+    let copier = |_| Copier::new(&stores.destination, &stores.source, &mirror.shared);
+    let copiers = (0..options.workers).map(copier).collect::<Result<Vec<_>>>()?;
+    let copy = mirror.copier(&stores)?.destination;
+    let confirm_copy = async |mark| match stores.destination.config.cluster {
+        Some(_) => history::confirm_copy(&copy, mark).await,
+        None => Ok(None),
+    };
+    let mark = confirm_copy(known.destination_mark).await?;
+    let mut buckets = options.buckets.clone();
+    if buckets.is_empty() {
+        let names = copiers[0].source.buckets().await.context("listing the copy's buckets")?;
+        buckets = names.into_iter().map(|name| (name.clone(), name)).collect();
+    }
+    let fill = Fill { mirror, copiers, buckets };
+    let outcome = fill.all().await;
+    let _ = timeout(STOP_TIMEOUT, fill.copiers[0].destination.tidy_up()).await;
+    outcome?;
+    confirm_copy(mark).await.map(drop)
+}
+
+impl Fill<'_> {
+    async fn all(&self) -> Result<()> {
+        let Copier { source: copy, destination: cluster, .. } = &self.copiers[0];
+        for name in self.buckets.values() {
+            let exists = copy.has_bucket(name).await.context("reading the copy")?;
+            ensure!(exists, "the copy has no bucket {name}");
+        }
+        let compare = async |copier: &Copier, Object { key, bucket, is_held }: &Object| {
+            ensure!(!is_held || copier.has_same_bytes(key, bucket).await?, "it has another value");
+            Ok(())
+        };
+        self.each(compare).await.context("the cluster is not empty, so nothing is changed")?;
+
+        for bucket in self.buckets.keys() {
+            cluster.prepare(bucket).await.with_context(|| format!("preparing {bucket}"))?;
+        }
+        let add = async |copier: &Copier, Object { key, bucket, is_held }: &Object| {
+            if !is_held {
+                let bytes = copier.copy(key, bucket).await?.context("it has left the copy")?;
+                self.mirror.totals.lock().count(&Copied::Object { bytes });
+            }
+            Ok(())
+        };
+        self.each(add).await.context("the cluster is not filled yet")?;
+
+        let check = async |_: &Copier, object: &Object| match object.is_held {
+            true => Ok(()),
+            false => bail!("the cluster has lost it again"),
+        };
+        self.each(check).await.context("the cluster is not filled yet")
+    }
+
+    /// Does `work` for every object of the copy, and then fails if that has failed for any.
+    async fn each(&self, work: impl AsyncFn(&Copier, &Object) -> Result<()>) -> Result<()> {
+        let Copier { source: copy, destination: cluster, .. } = &self.copiers[0];
+        for (bucket, name) in &self.buckets {
+            let attempt = async |(pair, copier): (Pair, _)| {
+                let key = Key { bucket: name.clone(), key: pair.key };
+                let object = Object { key, bucket, is_held: pair.original.is_some() };
+                match work(copier, &object).await {
+                    Err(error) if !is_other_cluster(&error) => {
+                        warn!("cannot fill in {:?} of bucket {bucket}: {error:#}", object.key.key);
+                        self.mirror.totals.lock().failures += 1;
+                        Ok(())
+                    }
+                    outcome => outcome,
+                }
+            };
+            let mut after = Some(String::new());
+            while let Some(start) = after {
+                let held = cluster.ask(|| Page::read(&cluster.client, bucket, &start)).await;
+                let copied = Page::read(copy, name, &start).await.context("listing the copy")?;
+                let comparison = listing::compare(&held.context("listing the cluster")?, &copied);
+                after = comparison.end;
+                let pairs = comparison.keys.into_iter().filter(|pair| pair.copy.is_some());
+                let attempts = stream::iter(pairs.zip(self.copiers.iter().cycle())).map(attempt);
+                attempts.buffer_unordered(self.copiers.len()).try_collect::<()>().await?;
+            }
+        }
+        let failures = self.mirror.totals.lock().failures;
+        ensure!(failures == 0, "{failures} keys have failed, as the warnings above say");
+        Ok(())
+    }
+}

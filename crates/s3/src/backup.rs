@@ -1,0 +1,90 @@
+//! The routes that `shardwright backup` uses. All need an admin of the whole cluster.
+
+use hyper::{HeaderMap, StatusCode};
+use s3s::{S3Result, s3_error};
+use serde::de::DeserializeOwned;
+use shardwright_api::{
+    Author, BackupAnswer, BackupChange, BackupQuery, Change, Command, Credential, Key, Name,
+    Position, Service,
+};
+
+use crate::auth::keys;
+use crate::body::payload::Payload;
+use crate::object::stored;
+use crate::query::Query;
+use crate::reply::error::from_service;
+use crate::reply::{self, Reply};
+
+pub async fn ask(
+    service: &dyn Service,
+    founder: &Credential,
+    author: Author,
+    document: &[u8],
+) -> S3Result<Reply> {
+    let query = parse(document)?;
+    let has_secrets = matches!(query, BackupQuery::Access { with_secrets: true, .. });
+    let answer = service.backup(query).await.map_err(from_service)?;
+    if has_secrets && matches!(answer, BackupAnswer::Access(_, None)) {
+        // This comes after the read, so a revoked key never sees a secret that is newer than its end.
+        commit(service, founder, author, Box::new(BackupChange::ReadSecrets)).await?;
+    }
+    Ok(reply::json(&answer))
+}
+
+pub async fn change(
+    service: &dyn Service,
+    founder: &Credential,
+    author: Author,
+    document: &[u8],
+) -> S3Result<Reply> {
+    let mut change: Box<BackupChange> = parse(document)?;
+    if let BackupChange::Merge(access) = &mut *change {
+        access.keys.retain(|key| key.id != founder.id);
+        for key in access.keys.iter().filter(|key| !key.secret.0.is_empty()) {
+            keys::check_restored(key).map_err(|why| s3_error!(InvalidArgument, "{why}"))?;
+        }
+    }
+    commit(service, founder, author, change).await?;
+    Ok(reply::empty(StatusCode::NO_CONTENT))
+}
+
+async fn commit(
+    service: &dyn Service,
+    founder: &Credential,
+    author: Author,
+    change: Box<BackupChange>,
+) -> S3Result<()> {
+    let change = Change::Backup { change, founder: founder.id.clone() };
+    service.change(author, change).await.map_err(from_service)
+}
+
+/// Gives an append back its old position.
+pub async fn place(
+    service: &dyn Service,
+    position: Position,
+    request: &HeaderMap,
+    payload: &mut Payload<'_>,
+) -> S3Result<Reply> {
+    let headers = stored::encode(request)?;
+    let (upload, verified) = payload.upload(service).await?;
+    let attributes = stored::attributes(headers, &verified);
+    upload.finish(Command::Place { position, attributes }).await.map_err(from_service)?;
+    Ok(reply::at(position, reply::empty(StatusCode::NO_CONTENT)))
+}
+
+/// The version that a request names.
+pub fn version(position: Position, query: &Query) -> S3Result<Name> {
+    let key = match (query.get("bucket"), query.get("key")) {
+        (Some(bucket), Some(key)) => Some(Key { bucket: bucket.into(), key: key.into() }),
+        (None, None) => None,
+        _ => return Err(s3_error!(InvalidArgument, "give both a bucket and a key, or neither")),
+    };
+    Ok(Name::Version { key, position })
+}
+
+/// The parser's message is left out, since it could quote a secret.
+fn parse<T: DeserializeOwned>(document: &[u8]) -> S3Result<T> {
+    serde_json::from_slice(document).map_err(|error| {
+        s3_error!(InvalidArgument, "the body is not understood at its byte {}", error.column())
+    })
+}

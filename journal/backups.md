@@ -1,0 +1,56 @@
+# Backups that never overwrite
+
+**What holds now.** [`shardwright backup`](../docs/backups.md) stores true snapshots as immutable objects. The cluster names each state of its history by a running hash, and keeps a snapshot's values while they are copied.
+The mirror is only a copy to serve from.
+
+## The problem
+
+The mirror was also the backup. It overwrote old values, and kept their provenance in a state directory. So its restore had to guess which side was newer, from notes, epochs, ETags and dates.
+Some twenty bugs came from those guesses, and four could not be closed: [a late write](bug-mirror-complete-before-late-write.md), [resumed voters](bug-restore-misses-a-resumed-source.md),
+[an old state directory](bug-mirror-old-state-hides-a-write.md) and [wrong clocks](bug-restore-trusts-clocks.md). Nothing saved appends, configuration or revocations.
+
+## Options
+
+None of the rejected ones was built.
+
+**How a head becomes a snapshot.** Live video overwrites each playlist every few seconds.
+
+| option | verdict |
+|---|---|
+| Copy what is still there, and list the rest as lacking. | Every head of a live cluster would lack its playlists. |
+| Chase the log until a position comes at which all has been copied. | With thousands of streams, no such position comes. |
+| Keep every dead value until the next head. | A nightly backup would keep a day of video. |
+| **Keep the values that lived at the snapshot, while it is being copied.** | Chosen. It is bounded by the data at that moment, and after the first head by what is new. |
+
+A kept value is a row with a name of its own, so compaction and drains move it like any other. Holding whole packs instead would have stopped a drain. A listing reads the live rows first and the kept ones last, so it needs no frozen view, and any voter can serve any page.
+The leader ends a snapshot that is not renewed for a minute, by counting its own ticks.
+
+**How ancestry is shown.**
+
+| option | verdict |
+|---|---|
+| Epochs and pins, as the mirror has. | They say that a cluster lacks a head, but not where it parted from it. |
+| A hash of the lines, which the backup recomputes. | Each line would need its value's hash, and changes that take no position would be missed. |
+| **The cluster records its hash after each entry that changes something, and the backup copies those *points*.** | Chosen. The hash stays private to the server, and covers keys and configuration. |
+
+The hash begins at a cluster's first snapshot, from that snapshot's random id. So a cluster without backups pays nothing, and voters that were upgraded at different entries agree. Points are trimmed with history.
+The log is not held for a backup: the cluster remembers the last head of up to 64 backups, so a gap costs one listing, and neither a copy nor the branch.
+
+**Appends.** Readers go by positions, so a new cluster skips to the head's position, as if those lines had passed the cap on history, and appends are placed where they were, in parallel.
+Appending them again would renumber them, and takes a round trip each. A recovered cluster has promised that its lost positions stay unused, so there they are appended again.
+
+**Credentials** merge without any ancestry: the union of the keys, less the union of the revocations. For that a cluster with backups keeps a row for each revoked key. Encrypting the secrets with the
+cluster's own key was rejected, since that is lost with the cluster. The price is that an admin can now read all secrets, which the audit trail records.
+
+**A missing manifest** looks like a run that was killed, and a restore would silently take the head before. So an empty receipt follows each manifest. If both are lost, nothing shows it.
+
+**Pruning** takes no lock and reads no date. [`prune.rs`](../crates/backup/src/prune.rs) has the argument.
+
+## What went wrong
+
+The skip first raised the position inside a batch. That broke the assertion that each position has a line, and stopped the server in every test with an empty cluster. It now takes effect at the entry's end.
+
+## What the mirror lost
+
+Its restore, its ledger and trail, its computing of ETags, and the second pin after an unanswered one. So it no longer notices a state directory that has gone back with the source's disks, nor a pin that reaches resumed voters late.
+Its copy then follows the source, which is right for a copy to serve from. Entries about those mechanisms stay in this journal, and name their tests as of `16c6663`.

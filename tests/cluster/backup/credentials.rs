@@ -1,0 +1,153 @@
+//! Keys, tokens and revocations in a backup.
+
+use shardwright_client::{
+    Config, CredentialKind, Grant, IssuedCredential, NewCredential, Right, SingleClient,
+};
+
+use super::{command, objects, ok, signed};
+use crate::harness::backup::{PLACE, empty_cluster};
+use crate::harness::{BUCKET, Cluster, Request, eventually, fails, succeeds};
+use crate::mirror::{go_back, keep_disk, put};
+
+/// A key and a token that may read.
+async fn issue(cluster: &Cluster) -> [IssuedCredential; 2] {
+    let create = async |kind, prefix| {
+        let grant = Grant { right: Right::Read, buckets: Some([BUCKET.into()].into()), prefix };
+        cluster.client().create_credential(&NewCredential::new(kind, grant)).await.unwrap()
+    };
+    [create(CredentialKind::Key, None).await, create(CredentialKind::Token, Some("k".into())).await]
+}
+
+async fn revoke(cluster: &Cluster, credentials: &[IssuedCredential]) {
+    for credential in credentials {
+        cluster.client().revoke_credential(&credential.id).await.unwrap();
+    }
+}
+
+/// The statuses of reads with a key and a token.
+async fn statuses(cluster: &Cluster, [key, token]: &[IssuedCredential; 2]) -> [u16; 2] {
+    let get = || Request::get(&format!("http://{}/{BUCKET}/key", cluster.endpoint(0)));
+    let signed = get().signed(&Config::new(&key.id, &key.secret.0));
+    let with_token = get().header(&format!("authorization: Bearer {}", token.secret.0));
+    [signed.send().await.0, with_token.send().await.0]
+}
+
+#[tokio::test]
+async fn credentials_work_in_a_new_cluster_unless_any_head_has_revoked_them() {
+    let (source, store, new) =
+        (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
+    put(&source, "key", "value").await;
+    let (good, revoked, revoked_later) =
+        (issue(&source).await, issue(&source).await, issue(&source).await);
+    revoke(&source, &revoked).await;
+    ok(&source, &store, "run").await;
+    revoke(&source, &revoked_later).await;
+    ok(&source, &store, "run").await;
+    let unknown = issue(&source).await;
+    for name in objects(&store, "").await {
+        let bytes = store.client().get(PLACE, &name).await.unwrap().unwrap().bytes;
+        let text = String::from_utf8_lossy(&bytes);
+        assert!(!text.contains(&good[0].secret.0) && !text.contains("\"token_key\":\""), "{text}");
+    }
+
+    let restore = || command(&new, &store, "restore --head 1");
+    assert!(fails(restore().env_remove("BACKUP_PASSPHRASE")).await.contains("BACKUP_PASSPHRASE"));
+    assert!(fails(restore().env("BACKUP_PASSPHRASE", "wrong")).await.contains("is not the one"));
+    assert_eq!(new.client().log_end().await.unwrap(), 0);
+    assert!(!succeeds(&mut restore()).await.contains("not restored"));
+    assert_eq!(statuses(&new, &good).await, [200; 2]);
+    for credentials in [revoked, revoked_later, unknown] {
+        assert_eq!(statuses(&new, &credentials).await, [403; 2]);
+    }
+    assert_eq!(statuses(&new, &issue(&new).await).await, [200; 2]);
+
+    revoke(&new, &good).await;
+    assert!(succeeds(&mut restore()).await.contains(&format!("not restored: {}", good[0].id)));
+    assert_eq!(statuses(&new, &good).await, [403; 2]);
+}
+
+#[tokio::test]
+async fn without_a_passphrase_no_secret_is_stored_but_lost_revocations_are_made_again() {
+    let (mut source, store) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "key", "value").await;
+    source.client().open_bucket(BUCKET, &["k".into()]).await.unwrap();
+    let back_up = async |source: &Cluster| {
+        succeeds(command(source, &store, "run").env_remove("BACKUP_PASSPHRASE")).await
+    };
+    back_up(&source).await;
+    let leaked = issue(&source).await;
+    keep_disk(&mut source).await;
+    revoke(&source, &leaked).await;
+    source.client().close_bucket(BUCKET).await.unwrap();
+    let lost = issue(&source).await;
+    back_up(&source).await;
+    assert!(!source.log(0).contains("read the secrets"));
+
+    go_back(&mut source).await;
+    assert_eq!(statuses(&source, &leaked).await, [200; 2]);
+    let report = ok(&source, &store, "restore").await;
+    assert!(report.contains(&format!("not restored: {}", lost[0].id)), "{report}");
+    assert_eq!(statuses(&source, &leaked).await, [403; 2]);
+    assert_eq!(signed(&source, |at| Request::get(&format!("{at}/{BUCKET}?policy"))).await.0, 404);
+}
+
+#[tokio::test]
+async fn a_lost_revocation_of_the_founding_key_is_made_again_with_that_key() {
+    let (mut source, store) = (Cluster::new(1).await, Cluster::new(1).await);
+    ok(&source, &store, "run").await;
+    keep_disk(&mut source).await;
+    let wanted = NewCredential::new(CredentialKind::Key, Grant::everywhere(Right::Admin));
+    let admin = source.client().create_credential(&wanted).await.unwrap();
+    source.client().revoke_credential(&source.credentials().access_key).await.unwrap();
+    let mut run = crate::harness::shardwright("backup run --to-cluster");
+    run.arg(store.site.dir()).args(["--endpoints", source.endpoint(0)]);
+    run.env("AWS_ACCESS_KEY_ID", &admin.id).env("AWS_SECRET_ACCESS_KEY", &admin.secret.0);
+    succeeds(run.env("BACKUP_PASSPHRASE", "sesame")).await;
+    eventually("the audit trail to show it", async || {
+        anyhow::ensure!(source.log(0).contains("read the secrets"));
+        Ok(())
+    })
+    .await;
+
+    go_back(&mut source).await;
+    ok(&source, &store, "restore").await;
+    assert_eq!(source.at(0).buckets().await.unwrap_err().status(), Some(403));
+    let admin = SingleClient::single(source.endpoint(0), &Config::new(admin.id, admin.secret.0));
+    assert_eq!(admin.unwrap().buckets().await.unwrap(), [BUCKET]);
+}
+
+#[tokio::test]
+async fn a_restore_gives_no_credential_a_later_bucket_of_its_buckets_name() {
+    let (mut source, store, new) =
+        (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
+    let former = issue(&source).await;
+    ok(&source, &store, "run").await;
+    keep_disk(&mut source).await;
+    source.client().delete_bucket(BUCKET).await.unwrap();
+    source.client().create_bucket(BUCKET).await.unwrap();
+    put(&source, "key", "private").await;
+    ok(&source, &store, "run").await;
+    go_back(&mut source).await;
+    for cluster in [&source, &new] {
+        ok(cluster, &store, "restore").await;
+        assert_eq!(statuses(cluster, &former).await, [403; 2]);
+    }
+}
+
+#[tokio::test]
+async fn only_an_admin_of_the_whole_cluster_may_use_the_routes_of_backups() {
+    let cluster = Cluster::new(1).await;
+    let of_bucket =
+        Grant { buckets: Some([BUCKET.into()].into()), ..Grant::everywhere(Right::Admin) };
+    for grant in [Grant::everywhere(Right::Write), of_bucket] {
+        let wanted = NewCredential::new(CredentialKind::Key, grant);
+        let key = cluster.client().create_credential(&wanted).await.unwrap();
+        let key = Config::new(key.id, key.secret.0);
+        for (method, route) in
+            [("POST", "query"), ("POST", "change"), ("GET", "value/1"), ("PUT", "value/1")]
+        {
+            let url = format!("http://{}/shardwright/backup/{route}", cluster.endpoint(0));
+            assert_eq!(Request::new(method, &url).signed(&key).send().await.0, 403, "{route}");
+        }
+    }
+}
