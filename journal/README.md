@@ -70,7 +70,7 @@ In this order, they explain why the system is as it is.
 - [Rotating certificates, and expiry without a clock](certificates.md)
 - [Keys and revocation](keys.md), [a token for each stream](tokens.md), and [administration in the replicated order](administration.md)
 - [Expiry, open buckets and encoders](lifecycle.md), and [reads that wait for a put](waiting-reads.md)
-- [Load balancers](load-balancers.md), and [which writes the client repeats](client-retries.md)
+- [A proxy of our own for encoders](front.md), [load balancers](load-balancers.md), and [which writes the client repeats](client-retries.md)
 
 **Operations**
 
@@ -304,10 +304,10 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [HAProxy made no second attempt for an encoder that hung up at once](bug-haproxy-skips-retry.md)
 - [Behind HAProxy, an object with many headers could not be read](bug-haproxy-refuses-many-headers.md)
 - [A reload or a graceful stop of HAProxy lost encoders' writes](bug-haproxy-reload-drops-writes.md)
-- [HAProxy may make no second attempt while it is being stopped or reloaded](bug-stopping-haproxy-skips-retry.md) (open)
-- [A balancer drops an encoder's pipelined writes when it hangs up](bug-balancer-drops-pipelined-writes.md) (open)
+- [HAProxy may make no second attempt while it is being stopped or reloaded](bug-stopping-haproxy-skips-retry.md)
+- [A balancer drops an encoder's pipelined writes when it hangs up](bug-balancer-drops-pipelined-writes.md)
 - [Over HTTPS, one late answer made a persistent encoder lose its last segment](bug-late-answers-cut-last-segment.md)
-- [A persistent encoder that closes with an answer unread cuts its own last write](bug-unread-answer-cuts-last-write.md) (open)
+- [A persistent encoder that closes with an answer unread cuts its own last write](bug-unread-answer-cuts-last-write.md)
 - [After nginx's clock was set back, it got writes on reused connections refused](bug-nginx-clock-set-back.md)
 - [A graceful stop cut a few requests](bug-requests-cut-by-a-stop.md)
 - [Just after a bucket was opened, another server could call its objects private](bug-open-object-called-private.md)

@@ -1,6 +1,6 @@
 # A balancer drops an encoder's pipelined writes when it hangs up
 
-**This bug is open,** and no configuration of either program can close it.
+No configuration of either program can mend this, so encoders now publish through [a proxy of our own](front.md).
 
 **How it shows.** An encoder sends several writes on one connection to HAProxy or nginx and closes it, as ffmpeg does with `-http_persistent` at the end of a stream. Only the first one or two reach a server. None of the others was acknowledged, but an encoder does not look.
 
@@ -30,10 +30,8 @@ We then tried to keep the failed answer from the program, and to send no answer.
    `User-Agent` does not tell: it passes through other proxies, which do wait, and it says nothing of what the next version of ffmpeg does. A client that can be told to send a header can be told not to pipeline.
 4. Passing the connection through to one server, as TCP, would let that server do the work. But then nothing repeats a write when the server dies, which is [what the balancer is for](../docs/load-balancers.md).
 
-What would work is a proxy of our own in front, or a script inside each program that replaces its handling of the socket. We have built neither.
-Such a proxy would read all that an encoder sends, hold answers back as a server does, ignore a failure to send one, and keep its connection to the balancer open until the last answer. It would also have to end TLS.
-Without `-http_persistent`, which is ffmpeg's default, nothing is lost.
+**Fix.** `shardwright front` reads all that an encoder sends, holds answers back as a server does, ignores a failure to send one, and ends TLS. The guide to balancers says that they cannot do this.
 
-**Cost.** None, since nothing has changed.
+**Cost.** One more process beside each encoder.
 
-**Test.** `pipelined_writes_are_passed_on_though_their_encoder_has_hung_up`, which is expected to fail.
+**Tests.** `pipelined_writes_are_passed_on_though_their_encoder_has_hung_up` now goes through the front, as does `a_stream_outlasts_the_death_of_every_server_and_a_stop_and_keeps_its_order`.

@@ -11,4 +11,4 @@ Six such streams had each lost their last segment, and now none did. It has no t
 
 **Cost.** A client that pipelines writes with a token over HTTPS, and reads the answers, gets them up to 250 ms after its last write is made. Before, that was so only while its bytes were waiting in the kernel.
 
-**Test.** `an_encoders_pipelined_writes_are_answered_in_one_record`.
+**Since then,** such an encoder [gets no answers at all](bug-unread-answer-cuts-last-write.md), and the gathering and its test are gone.

@@ -1,6 +1,6 @@
 # HAProxy may make no second attempt while it is being stopped or reloaded
 
-**This is open.**
+HAProxy still does this, so encoders now publish through [a proxy of our own](front.md).
 
 **How it shows.** An encoder's write is arriving when HAProxy is reloaded or stopped gracefully. The encoder hangs up after its last byte, as ffmpeg does, and the server that gets the write fails before it has stored it.
 HAProxy may then not send it to another. It was never acknowledged, but an encoder does not look.
@@ -10,6 +10,8 @@ HAProxy may then not send it to another. It was never acknowledged, but an encod
 **What was tried.** To hand the write over all the same [lost it even with no server failing](bug-haproxy-reload-drops-writes.md). With an abstract socket in place of the port, HAProxy 2.6.12 crashed in a reload.
 A delay before forwarding made little difference.
 
-**Cost.** None, since nothing has changed.
+**Fix.** `shardwright front` needs no reload when the servers change, and at a stop it goes on repeating writes until its spool is empty.
 
-**Test.** `haproxy_repeats_a_write_whose_server_fails_during_a_graceful_stop`, an expected failure.
+**Cost.** One more process beside each encoder.
+
+**Test.** `the_front_repeats_a_write_whose_server_fails_during_a_graceful_stop`.

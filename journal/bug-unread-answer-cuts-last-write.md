@@ -1,7 +1,5 @@
 # A persistent encoder that closes with an answer unread cuts its own last write
 
-**This bug is open,** and no server that answers can close it.
-
 **How it shows.** ffmpeg 5.1 with `-http_persistent` published straight to a server, over HTTPS and a link with a round trip of 80 ms. The server was paused until a second or less before the end of the stream.
 Three streams of four lost their last segment or their last playlist. Neither write was acknowledged, but an encoder does not look.
 
@@ -12,6 +10,11 @@ The server cannot know when that is. A longer wait only moves the moment, and [n
 
 By default ffmpeg does not use `-http_persistent`. Then each write has its own connection, and its answer comes after its last byte.
 
-**Cost.** None, since nothing has changed.
+**Fix.** Once a connection has pipelined two writes *and* they say `User-Agent: Lavf/`, it gets no more answers (`s3/src/silence.rs`, which the front shares). We had rejected each sign alone. But a proxy that passes the name on does not pipeline, and other clients that pipeline have other names.
+A read, or a write with `Expect`, is still answered. This replaces the gathering of answers into one TLS record.
 
-**Test.** `an_encoders_last_write_is_made_though_it_has_left_an_earlier_answer_unread`, which is expected to fail.
+An answer that goes out before the first pipelined pair is still sent. ffmpeg discards that after its next request. A client that leaves it unread and closes loses whatever is still in its kernel, and no server can prevent that.
+
+**Cost.** A client that calls itself `Lavf/`, pipelines and then waits for answers would wait for ever. We know of none. Only ffmpeg 5.1 was tried.
+
+**Tests.** `an_encoders_last_write_is_made_though_it_reads_no_answer`, and `once_ffmpeg_has_pipelined_neither_a_server_nor_the_front_answers_it`. The earlier test waited for an answer and then reset its connection, which nothing can pass.

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use syn::{Item, UseTree};
 use walkdir::WalkDir;
 
-const CRATES: [&str; 6] = ["core", "runtime", "consensus", "node", "s3", "cli"];
+const CRATES: [&str; 7] = ["core", "runtime", "consensus", "node", "s3", "front", "cli"];
 
 /// The path of a module or an item, from its crate's root.
 type ItemPath = Vec<String>;

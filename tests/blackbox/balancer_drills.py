@@ -51,7 +51,7 @@ def _write_through(drill, program):
         paused = drill.others([drill.await_leader()])[:1]
         drill.do("pause", paused)
         firsts = list(pool.map(lambda n: encode("balanced", n, deletes=n % 2), range(KEYS)))
-        drill.felt("writes sent twice", sum(succeeded(w) and w["end"] - w["begin"] > 10**10 for w in firsts))
+        drill.felt("writes sent twice", sum(succeeded(w) and w["end"] - w["begin"] > 10**9 for w in firsts))
         reader = drill.reader("balanced", drill.others(paused))
         with reader.open() as recorder:
             for first in firsts:

@@ -9,18 +9,15 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::harness::{
-    BUCKET, Cluster, MIB, eventually, expect_failure, fails, shardwright, succeeds,
-};
+use crate::harness::front::{ffmpegs_put, send_to};
+use crate::harness::{BUCKET, Cluster, MIB, PATIENCE, eventually, fails, shardwright, succeeds};
 
 async fn run(cluster: &Cluster, arguments: &str) -> String {
     succeeds(shardwright(arguments).arg("--cluster").arg(cluster.site.dir())).await
 }
 
 async fn send(cluster: &Cluster, id: usize, request: &str) -> TcpStream {
-    let mut stream = TcpStream::connect(cluster.endpoint(id)).await.unwrap();
-    stream.write_all(request.as_bytes()).await.unwrap();
-    stream
+    send_to(cluster.endpoint(id), request.as_bytes()).await
 }
 
 /// The whole answer to a GET without credentials.
@@ -235,26 +232,26 @@ async fn an_encoders_pipelined_writes_are_all_made_in_order_though_it_has_hung_u
 
 /// The paused server stands for a slow link: the encoder closes with bytes that it has yet to send.
 #[tokio::test]
-async fn an_encoders_last_write_is_made_though_it_has_left_an_earlier_answer_unread() {
+async fn an_encoders_last_write_is_made_though_it_reads_no_answer() {
     let mut cluster = Cluster::new(3).await;
     let token = run(&cluster, "token create --bucket test --prefix live/").await;
-    let mut stream = send(&cluster, 0, &whole_put(&token, "1.ts", "x")).await;
-    stream.peek(&mut [0]).await.unwrap();
+    let put = |name, bytes| ffmpegs_put(token.trim(), name, &vec![b'x'; bytes]);
+    let first = [put("1.ts", 1), put("index.m3u8", 1)].concat();
+    let mut stream = send_to(cluster.endpoint(0), &first).await;
+    logged_puts(&cluster, 2).await;
     cluster.pause(&[0]);
-    let last = whole_put(&token, "2.ts", &"x".repeat(MIB));
-    let sent = timeout(Duration::from_secs(2), stream.write_all(last.as_bytes())).await;
+    let sent = timeout(PATIENCE, stream.write_all(&put("2.ts", MIB))).await;
+    sent.expect("the kernel takes the segment").unwrap();
     drop(stream);
     cluster.resume(&[0]);
 
     // A playlist waits for the segments that came before it.
-    drop(send(&cluster, 0, &whole_put(&token, "index.m3u8", "x")).await);
+    drop(send_to(cluster.endpoint(0), &put("last.m3u8", 1)).await);
     let client = cluster.client();
     let read = async |name| client.get(BUCKET, &format!("live/{name}")).await;
-    eventually("the playlist", async || read("index.m3u8").await?.context("absent")).await;
+    eventually("the playlist", async || read("last.m3u8").await?.context("absent")).await;
     let segment = eventually("a read", async || Ok(read("2.ts").await?)).await;
-    let verdict = sent.context("the kernel did not take the segment");
-    let verdict = verdict.and_then(|_| segment.map(drop).context("the last segment is lost"));
-    expect_failure("unread-answer-cuts-last-write", "the last segment is lost", verdict);
+    assert_eq!(segment.expect("the last segment is lost").bytes.len(), MIB);
 }
 
 /// A playlist of N bytes is the Nth version, and names the segments up to `N.ts`.

@@ -29,6 +29,7 @@ mod failing_disks;
 mod faults;
 mod foreign_shares;
 #[cfg(target_os = "linux")]
+mod front;
 mod full_voters;
 #[cfg(target_os = "linux")]
 mod idle_servers;

@@ -82,3 +82,19 @@ async fn a_copy_that_a_balancer_might_repeat_is_refused() {
     assert_eq!((status, value().await), (400, "later".into()));
     assert_eq!((request().send().await.0, value().await), (200, "earlier".into()));
 }
+
+#[tokio::test]
+async fn copies_of_a_signed_and_conditional_write_get_the_first_ones_answer() {
+    let cluster = Cluster::new(1).await;
+    let url = format!("http://{}/{BUCKET}/key", cluster.endpoint(0));
+    let send = async |ms: u64| {
+        let put = Request::new("PUT", &url).header("If-None-Match: *").chunked("first");
+        let id = format!("Shardwright-Write-Id: {ms} front 1");
+        put.signed(&cluster.credentials()).header(&id).send().await.0
+    };
+    assert_eq!(send(5).await, 200);
+    assert_eq!((send(5).await, send(6).await), (200, 412));
+    cluster.client().delete(BUCKET, "key").await.unwrap();
+    assert_eq!((send(5).await, send(u64::MAX).await), (200, 400));
+    assert!(cluster.client().get(BUCKET, "key").await.unwrap().is_none());
+}

@@ -11,6 +11,7 @@ mod clock;
 mod cluster;
 pub mod drill;
 pub mod files;
+pub mod front;
 mod http;
 mod known_issue;
 mod load;

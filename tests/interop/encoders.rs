@@ -10,17 +10,19 @@ use shardwright_client::LogQuery;
 use crate::aws::require;
 use crate::harness::{BUCKET, Cluster, eventually, shardwright, succeeds};
 
-const SEGMENTS: usize = 4;
+pub const SEGMENTS: usize = 4;
 
 /// A cluster, a token for `live/`, and a film to publish there in segments of one second.
-struct Studio {
-    cluster: Cluster,
-    token: String,
-    film: PathBuf,
+pub struct Studio {
+    pub cluster: Cluster,
+    pub token: String,
+    pub film: PathBuf,
+    /// Where it is published to.
+    pub address: String,
 }
 
 impl Studio {
-    async fn new() -> Studio {
+    pub async fn new() -> Studio {
         require("ffmpeg", "ffmpeg", &["-version"]);
         let cluster = Cluster::new(3).await;
         let mut create = shardwright(&format!("token create --bucket {BUCKET} --prefix live/"));
@@ -28,22 +30,22 @@ impl Studio {
         let film = cluster.site.path("film.mp4");
         let source = "-f lavfi -i testsrc2=size=320x180:rate=25 -c:v libx264 -preset ultrafast";
         succeeds(ffmpeg(&format!("{source} -g 25 -t {SEGMENTS}")).arg(&film)).await;
-        Studio { cluster, token: token.trim().into(), film }
+        Studio { address: cluster.endpoint(1).into(), cluster, token: token.trim().into(), film }
     }
 
-    fn url(&self, name: &str) -> String {
-        format!("http://encoder:{}@{}/{BUCKET}/live/{name}", self.token, self.cluster.endpoint(1))
+    pub fn url(&self, name: &str) -> String {
+        format!("http://encoder:{}@{}/{BUCKET}/live/{name}", self.token, self.address)
     }
 
     /// The media type and the bytes of an object. ffmpeg exits without waiting for its last writes.
-    async fn stored(&self, name: &str) -> (String, Vec<u8>) {
+    pub async fn stored(&self, name: &str) -> (String, Vec<u8>) {
         let (client, key) = (self.cluster.client(), format!("live/{name}"));
         let object = eventually(name, async || client.get(BUCKET, &key).await?.context("absent"));
         let object = object.await;
         (object.info.content_type.unwrap_or_default(), object.bytes.to_vec())
     }
 
-    async fn assert_every_frame_is_stored(&self, directory: &str) {
+    pub async fn assert_every_frame_is_stored(&self, directory: &str) {
         let mut joined = self.stored(&format!("{directory}/init.mp4")).await.1;
         for number in 1..=SEGMENTS {
             let (media_type, bytes) = self.stored(&format!("{directory}/{number}.m4s")).await;
@@ -64,7 +66,7 @@ impl Studio {
     }
 }
 
-fn ffmpeg(arguments: &str) -> Command {
+pub fn ffmpeg(arguments: &str) -> Command {
     let mut command = Command::new("ffmpeg");
     command.args(["-nostdin", "-loglevel", "error"]).args(arguments.split_whitespace());
     command.env("no_proxy", "127.0.0.1");

@@ -13,6 +13,7 @@ mod balancers;
 mod cache;
 mod encoders;
 mod examples;
+mod front;
 mod minio;
 mod mirror;
 mod monitoring;

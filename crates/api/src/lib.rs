@@ -70,8 +70,8 @@ pub use status::{
 pub use tenure::Grantee;
 pub use time::Time;
 pub use token::{
-    MAX_TOKENS, RevokedTokens, TOKENS_PER_PAGE, Terms, TokenRecord, TokenSerial, token_id,
-    token_serial,
+    FIRST_KEY_SERIAL, MAX_TOKENS, RevokedTokens, TOKENS_PER_PAGE, Terms, TokenRecord, TokenSerial,
+    token_id, token_serial,
 };
 pub use traffic::{Meter, RequestCounters, RequestStats, Tally, Traffic};
 

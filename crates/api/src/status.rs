@@ -147,6 +147,9 @@ pub struct NodeStatus {
     /// Its machine. It is empty if no server of its set answers.
     #[serde(default)]
     pub host: String,
+    /// The `host:port` at which it serves clients. It is empty if it has not been heard from.
+    #[serde(default)]
+    pub endpoint: String,
     /// Its rack, if it has that label.
     #[serde(default)]
     pub rack: Option<String>,

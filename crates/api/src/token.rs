@@ -18,6 +18,8 @@ const ID_PREFIX: &str = "TOKEN";
 
 /// Tokens are numbered 1, 2, 3… as they are issued. No number is used twice.
 pub type TokenSerial = u64;
+/// In a write's id, a number from this one on stands for an access key. No token's is so high.
+pub const FIRST_KEY_SERIAL: TokenSerial = 1 << 63;
 
 /// The public name of a token. It is as long as an access key's id.
 pub fn token_id(serial: TokenSerial) -> String {

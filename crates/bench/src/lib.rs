@@ -21,7 +21,7 @@ mod workload;
 use anyhow::Result;
 use shardwright_client::Config;
 
-pub use options::Workload;
+pub use options::{Workload, bytes as parse_bytes};
 pub use report::{Imported, Report};
 pub use tally::{Class, Tally};
 

@@ -289,7 +289,8 @@ impl FromStr for Sizes {
     }
 }
 
-fn bytes(text: &str) -> Result<usize, String> {
+/// Parses a size such as `64K` or `1.5G`.
+pub fn bytes(text: &str) -> Result<usize, String> {
     let number = text.trim_end_matches(char::is_alphabetic);
     let shift = match text[number.len()..].to_lowercase().as_str() {
         "" | "b" => 0,

@@ -46,6 +46,8 @@ enum Command {
     Drive(server::drives::Command),
     /// Run one server. If its data directory is empty, it recovers from the others.
     Node(server::node::Args),
+    /// Run a proxy beside an encoder, which keeps each write until a server has acknowledged it.
+    Front(server::front::Args),
 
     #[command(flatten)]
     Client(client::Command),
@@ -69,6 +71,7 @@ fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Format(args) => server::data_dir::run(args),
         Command::Drive(command) => server::drives::run(command),
         Command::Node(args) => server::node::run(args),
+        Command::Front(args) => server::front::run(args),
 
         Command::Client(command) => command.run(),
 
@@ -87,7 +90,7 @@ fn run(cli: Cli) -> anyhow::Result<()> {
 /// Runs the command that this process's arguments name.
 pub fn main() -> ExitCode {
     let cli = Cli::parse();
-    let is_server = matches!(cli.command, Command::Node(_));
+    let is_server = matches!(cli.command, Command::Node(_) | Command::Front(_));
     let report =
         |error: &_| eprintln!("error: {}", terminal::printable_lines(&format!("{error:#}")));
     let has_failed = run(cli).inspect_err(report).is_err();

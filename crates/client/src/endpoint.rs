@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use hyper::body::Incoming;
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
@@ -77,7 +78,8 @@ impl Route for Endpoint {
 }
 
 impl Endpoint {
-    pub(crate) fn new(address: &str, config: &Config) -> Result<Endpoint> {
+    /// The server at `host:port`, perhaps after `http://` or `https://`. It connects when it is used.
+    pub fn new(address: &str, config: &Config) -> Result<Endpoint> {
         let invalid = || Error::Invalid(format!("{address:?} is not [http[s]://]host:port"));
         let (is_secure, bare) = match address.split_once("://") {
             None => (config.https, address),
@@ -102,8 +104,14 @@ impl Endpoint {
         })))
     }
 
-    pub(crate) fn address(&self) -> &str {
+    /// Its `host:port`.
+    pub fn address(&self) -> &str {
         &self.0.address
+    }
+
+    /// Either `http` or `https`.
+    pub fn scheme(&self) -> &'static str {
+        if self.0.tls.is_some() { "https" } else { "http" }
     }
 
     pub(crate) fn timeout(&self) -> Duration {
@@ -130,7 +138,17 @@ impl Endpoint {
 
     async fn send(&self, request: &Request) -> Result<Answer> {
         let sent_bytes = Arc::new(AtomicU64::new(0));
-        let mut message = self.sign(request, &sent_bytes)?;
+        let message = self.sign(request, &sent_bytes)?;
+        let (response, connection) = self.transmit(message, &sent_bytes).await?;
+        Ok(Answer::new(response, connection, self.clone()))
+    }
+
+    /// Sends a message, and waits for the head of its answer.
+    pub(crate) async fn transmit(
+        &self,
+        mut message: hyper::Request<Body>,
+        sent_bytes: &AtomicU64,
+    ) -> Result<(hyper::Response<Incoming>, Connection)> {
         loop {
             let pooled = self.reuse().await;
             let reused = pooled.is_some();
@@ -139,8 +157,8 @@ impl Endpoint {
                 None => self.connect().await?,
             };
             let response = connection.sender.try_send_request(message);
-            match self.while_progressing(response, &sent_bytes).await? {
-                Ok(response) => return Ok(Answer::new(response, connection, self.clone())),
+            match self.while_progressing(response, sent_bytes).await? {
+                Ok(response) => return Ok((response, connection)),
                 Err(mut failure) => match failure.take_message() {
                     Some(unsent) if reused => message = unsent,
                     Some(_) => return Err(self.unreachable(failure.error())),

@@ -48,6 +48,7 @@ pub struct Context {
     pub network: Arc<dyn Network>,
     /// The `host:port` at which other servers reach this one.
     pub address: String,
+    endpoint: String,
     locations: Vec<Location>,
     /// The erasure code for this size of set.
     pub code: Code,
@@ -78,8 +79,17 @@ pub struct Context {
 impl Context {
     /// The context of a server that is about to start. It does not listen to its peers yet.
     pub fn new(identity: Identity, settings: Settings, surroundings: Surroundings) -> Context {
-        let Surroundings { env, disk, index, drives, network, address, locations, generation } =
-            surroundings;
+        let Surroundings {
+            env,
+            disk,
+            index,
+            drives,
+            network,
+            address,
+            endpoint,
+            locations,
+            generation,
+        } = surroundings;
         let peers = Arc::new(Peers::new(identity, &settings, env.clone(), network.clone()));
         peers.enter_generation(generation);
         let code = Code::new(identity.shape);
@@ -94,6 +104,7 @@ impl Context {
             drives,
             network,
             address,
+            endpoint,
             locations,
             code,
             peers,
@@ -118,7 +129,7 @@ impl Context {
     /// A status for this server that says only which machine it is, and where.
     pub fn blank_status(&self) -> NodeStatus {
         let cert_version = self.network.cert_version();
-        NodeStatus { cert_version, ..NodeStatus::default() }
+        NodeStatus { cert_version, endpoint: self.endpoint.clone(), ..NodeStatus::default() }
             .at(self.configured_location(self.identity.me))
     }
 

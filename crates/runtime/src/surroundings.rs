@@ -24,6 +24,8 @@ pub struct Surroundings {
     pub network: Arc<dyn Network>,
     /// The `host:port` at which they can reach this one.
     pub address: String,
+    /// The same for its clients.
+    pub endpoint: String,
     /// Where each server of its set is, in order, as far as its configuration says.
     pub locations: Vec<Location>,
     /// The cluster's generation, as the configuration has it. The disk or a peer may know a later

@@ -4,6 +4,8 @@ use hyper::header::{CONTENT_LENGTH, USER_AGENT};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method};
 
+/// ffmpeg, and whatever else is built on libavformat.
+pub const FFMPEG: &str = "Lavf/";
 /// GStreamer's `souphttpclientsink`.
 pub const SOUP_SINK: &str = "GStreamer";
 

@@ -61,7 +61,7 @@ pub struct Turn {
 
 impl Arrivals {
     /// Numbers a connection that has just been accepted.
-    pub fn accept(self: &Arc<Self>) -> Arc<Arrival> {
+    pub(crate) fn accept(self: &Arc<Self>) -> Arc<Arrival> {
         let state = Mutex::new(State { is_unnoticed: true, ..State::default() });
         let arrival = Arc::new(Arrival { all: self.clone(), state, task: AtomicWaker::new() });
         arrival.renumber();

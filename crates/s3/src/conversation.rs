@@ -6,10 +6,10 @@
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
+use std::net::IpAddr;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -20,40 +20,57 @@ use hyper::header::CONTENT_LENGTH;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
-use crate::arrivals::Arrival;
+use crate::arrivals::Arrivals;
 use crate::connections::{CloseSignal, Connection};
 use crate::encoder::{self, DetachedWrite};
+use crate::host::{Host, Link};
 use crate::reply::Reply;
 use crate::router::{Answered, Router};
+use crate::silence::{Silence, Silenced};
 use crate::socket::Latest;
+use crate::soup_sink::{self, Challenged};
 use crate::suspension::{Pause, Suspension};
 
 /// The largest single read, which also bounds a request's headers. A connection keeps about twice
 /// this while a request arrives.
-const BUFFER_BYTES: usize = 32 << 10;
+pub const BUFFER_BYTES: usize = 32 << 10;
 /// Room for all that a value may keep, and for the headers that write it and sign for that.
-const MAX_HEADERS: usize = shardwright_api::MAX_STORED_HEADERS + 28;
+pub const MAX_HEADERS: usize = shardwright_api::MAX_STORED_HEADERS + 28;
 
-/// What a connection's requests share.
-pub struct Conversation<'a> {
-    pub router: &'a Router,
-    pub connection: &'a Arc<Connection>,
-    pub arrival: &'a Arrival,
-    pub latest: &'a Mutex<Latest>,
-    pub header_timeout: Duration,
-}
+impl Host for Router {
+    fn arrivals(&self) -> &Arc<Arrivals> {
+        &self.encoders.arrivals
+    }
 
-impl Conversation<'_> {
-    /// Serves until the connection ends. After an error, no answer is on its way to the client.
-    pub async fn serve<S>(self, socket: S, close_signal: &mut CloseSignal) -> io::Result<()>
+    fn trusts(&self, peer: IpAddr) -> bool {
+        self.trusted_proxies.contains(peer)
+    }
+
+    fn count_connection(&self) -> Box<dyn Send> {
+        Box::new(self.requests.connected())
+    }
+
+    fn begin_closing(&self) {
+        Router::begin_closing(self)
+    }
+
+    async fn converse<S>(
+        &self,
+        socket: S,
+        link: Link<'_>,
+        close_signal: &mut CloseSignal,
+    ) -> io::Result<()>
     where
-        S: AsyncRead + AsyncWrite + Unpin,
+        S: AsyncRead + AsyncWrite + Send + Unpin,
     {
-        let Conversation { router, connection, arrival, latest, header_timeout } = self;
+        let router = self;
+        let header_timeout = router.limits.header_timeout;
+        let Link { connection, arrival, latest } = link;
+        let silence = &Silence::default();
+        let challenged = &OnceLock::new();
         let detached = &DetachedWrite::default();
         let suspension = &Suspension::default();
         let send = |mut reply: Reply| {
@@ -62,8 +79,13 @@ impl Conversation<'_> {
         };
         let sender = connection.client_address();
         let is_from_proxy = router.trusted_proxies.contains(sender);
-        let answer = |request: hyper::Request<_>| {
+        let answer = |mut request: hyper::Request<_>| {
             connection.note_request();
+            if soup_sink::is_direct(request.headers()) {
+                request
+                    .extensions_mut()
+                    .insert(challenged.get_or_init(Challenged::default).clone());
+            }
             if is_from_proxy {
                 let address = router.trusted_proxies.client_address(sender, request.headers());
                 if address != connection.client_address() {
@@ -72,6 +94,7 @@ impl Conversation<'_> {
             }
             let lacks_chunks = request.version() == Version::HTTP_10;
             let is_encoder = encoder::is_writing(&request);
+            silence.note_request(request.headers(), is_encoder, silence.is_answer_held());
             *latest.lock() = if is_encoder { Latest::Unanswered } else { Latest::Ordinary };
             let ordinary = if is_encoder {
                 detached.hold(Box::pin(router.answer_encoder(connection, arrival, request)));
@@ -101,7 +124,7 @@ impl Conversation<'_> {
             Some(reply) => Either::Left(ok(send(reply))),
             None => Either::Right(answer(request)),
         };
-        let mut socket = suspension.wrap(socket);
+        let mut socket = suspension.wrap(Silenced::new(socket, silence));
         let outcome = loop {
             let has_request = tokio::select! {
                 biased;

@@ -12,10 +12,10 @@ use futures::future::{self, BoxFuture};
 use hyper::body::{Body, Incoming};
 use hyper::header::{AUTHORIZATION, CONNECTION, DATE, HeaderValue, X_CONTENT_TYPE_OPTIONS};
 use hyper::http::request::Parts;
-use hyper::{HeaderMap, Method};
+use hyper::{HeaderMap, Method, StatusCode};
 use s3s::{S3Result, s3_error};
 use serde_json::json;
-use shardwright_api::{ClusterIdentity, Right, Service, Time};
+use shardwright_api::{ClusterIdentity, Key, Right, Service, Time};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -39,6 +39,7 @@ use crate::options::Options;
 use crate::proxies::TrustedProxies;
 use crate::reply::{self, Finding, Reply};
 use crate::request::Request;
+use crate::soup_sink::{self, Challenged};
 use crate::supported::Operation;
 use crate::suspension::{self, WaitingRead};
 use crate::waiting::{self, Wait};
@@ -59,7 +60,7 @@ pub struct Router {
     is_closing: Arc<AtomicBool>,
     /// Wakes the waiting reads when the server begins to close.
     ends_waits: watch::Sender<bool>,
-    limits: Limits,
+    pub limits: Limits,
 }
 
 pub enum Answered<'a> {
@@ -253,7 +254,13 @@ impl Router {
         reply.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
         counted.answered(&reply, raw_body.sent_bytes());
         entry.answered(&mut reply, raw_body.sent_bytes());
-        if !raw_body.drain().await || self.is_closing.load(Ordering::Relaxed) {
+        let is_reusable = match head.extensions.get::<Challenged>() {
+            Some(challenged) if reply.status() == StatusCode::UNAUTHORIZED => {
+                Box::pin(challenged.keep(&head, raw_body)).await
+            }
+            _ => raw_body.drain().await,
+        };
+        if !is_reusable || self.is_closing.load(Ordering::Relaxed) {
             reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         reply
@@ -287,11 +294,19 @@ impl Router {
         if head.method == Method::OPTIONS {
             return config::preflight(service, head, path);
         }
+        Challenged::restore(head, raw_body);
         let request = &Request::new(head, path)?;
         *kind = Kind::of(request);
         entry.routed(*kind, &head.uri);
         if let Some(view) = View::of(request) {
             return Box::pin(self.watch(view, request, raw_body, entry)).await;
+        }
+        if let Some(start) = soup_sink::continues_from(head) {
+            let key = Key { bucket: request.bucket.into(), key: request.key.into() };
+            Box::pin(self.admit(request, raw_body, entry)).await?;
+            Box::pin(soup_sink::make_whole(service, key, start, &mut head.headers, raw_body))
+                .await?;
+            return Box::pin(self.serve(&Request::new(head, path)?, raw_body, entry)).await;
         }
 
         self.serve(request, raw_body, entry).await
@@ -313,7 +328,7 @@ impl Router {
         self.watch_for_revocation(raw_body, &caller);
         let mut payload = Payload::new(&head.headers, raw_body, claim, self.limits.value_bytes)?;
         payload.class = caller.class();
-        payload.write_id = write_id::of(request, &caller)?;
+        payload.write_id = write_id::of(request, &caller, service)?;
         payload.grantee = caller.grantee();
         let reader = payload.grantee.take_if(|_| request.reads() && basis == Basis::Credential);
         let waiter = waiting::may_wait(service, request, &operation).then(|| caller.clone());

@@ -20,7 +20,7 @@ use tokio::time::{Sleep, sleep};
 
 use crate::arrivals::Arrival;
 use crate::connections::Connection;
-use crate::stream::{Unread, write_only_vectors};
+use crate::stream::{Unread, total_bytes, write_only_vectors};
 
 /// Answers that are held back are sent once nothing has arrived for this long.
 pub const QUIET: Duration = Duration::from_millis(250);
@@ -35,6 +35,8 @@ pub enum Latest {
     Unanswered,
     /// It is an encoder's write, whose answer is ready.
     Answered,
+    /// The same, but a further request has been read ahead.
+    Followed,
     /// It is any other, and pointless once its client has gone.
     Ordinary,
     /// It is such a request in HTTP/1.0, and only the end of the connection will end its answer. Until
@@ -43,8 +45,8 @@ pub enum Latest {
 }
 
 impl Latest {
-    pub fn is_encoders(self) -> bool {
-        matches!(self, Latest::Unanswered | Latest::Answered)
+    fn is_encoders(self) -> bool {
+        matches!(self, Latest::Unanswered | Latest::Answered | Latest::Followed)
     }
 }
 
@@ -113,10 +115,6 @@ impl<'a> Socket<'a> {
     }
 }
 
-fn total_bytes(slices: &[IoSlice]) -> usize {
-    slices.iter().map(|slice| slice.len()).sum()
-}
-
 impl AsyncRead for Socket<'_> {
     fn poll_read(
         mut self: Pin<&mut Self>,
@@ -155,9 +153,11 @@ impl AsyncWrite for Socket<'_> {
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let may_hold = *self.latest.lock() == Latest::Answered
-            && self.held.len() + total_bytes(slices) <= MAX_HELD_BYTES;
-        if may_hold && (!self.held.is_empty() || peek(self.stream).is_ok_and(|bytes| bytes > 0)) {
+        let is_more_coming = match *self.latest.lock() {
+            Latest::Answered => !self.held.is_empty() || peek(self.stream).is_ok_and(|it| it > 0),
+            latest => latest == Latest::Followed,
+        };
+        if is_more_coming && self.held.len() + total_bytes(slices) <= MAX_HELD_BYTES {
             slices.iter().for_each(|slice| self.held.extend_from_slice(slice));
             // The read that will end the wait may have been made already, and must be made again.
             cx.waker().wake_by_ref();

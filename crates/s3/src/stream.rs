@@ -1,5 +1,7 @@
 //! What the wrappers around a client's socket have in common.
 
+use std::io::IoSlice;
+
 use bytes::Bytes;
 use tokio::io::ReadBuf;
 
@@ -14,6 +16,10 @@ impl Unread {
         buffer.put_slice(&self.0.split_to(self.0.len().min(buffer.remaining())));
         had_some
     }
+}
+
+pub fn total_bytes(slices: &[IoSlice]) -> usize {
+    slices.iter().map(|slice| slice.len()).sum()
 }
 
 /// The methods of `AsyncWrite` that send every write through `poll_write_vectored`.

@@ -311,6 +311,7 @@ impl Cluster {
             index: Arc::new(self.index_on(id, &disk)),
             network: self.network.port(id, server.cert_version),
             address: format!("s{id}"),
+            endpoint: String::new(),
             locations: Vec::new(),
             generation: Generation(0),
         };

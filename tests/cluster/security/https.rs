@@ -5,8 +5,6 @@ use std::fs;
 use anyhow::ensure;
 use shardwright_client::{Config, Error, Trust};
 use shardwright_net::HttpsAuthority;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 
 use super::Up;
 use crate::harness::{BUCKET, MIB, Value, eventually, shardwright, succeeds, tls};
@@ -76,31 +74,4 @@ async fn a_server_sends_nothing_between_its_handshake_and_its_answer() {
     let up = Up::new(1, "--https").await;
     let ca = up.file.ca.as_ref().unwrap();
     assert_eq!(tls::tickets_sent_by(&up.file.nodes[0].endpoint, ca).await, 0);
-}
-
-/// ffmpeg discards one record for each request, so only this lets it catch up with late answers.
-#[tokio::test]
-async fn an_encoders_pipelined_writes_are_answered_in_one_record() {
-    let up = Up::new(1, "--https").await;
-    let token =
-        succeeds(&mut up.command(&format!("token create --bucket {BUCKET} --prefix a"))).await;
-    let delete = format!("DELETE /{BUCKET}/a HTTP/1.1\r\nhost: h\r\nauthorization: Bearer");
-    let delete = format!("{delete} {}\r\n\r\n", token.trim());
-    let first_record_bytes = async |writes: usize| -> anyhow::Result<u16> {
-        let stream = TcpStream::connect(&up.file.nodes[0].endpoint).await?;
-        let trust = tls::trusting(up.file.ca.as_ref().unwrap());
-        let mut secured = tls::handshake(stream, trust, "127.0.0.1").await?;
-        secured.write_all(delete.repeat(writes).as_bytes()).await?;
-        secured.flush().await?;
-        let mut header = [0; 5];
-        secured.get_mut().0.read_exact(&mut header).await?;
-        Ok(u16::from_be_bytes([header[3], header[4]]))
-    };
-    // An answer does not wait for a next one that is slow.
-    eventually("a record with many answers", async || {
-        let (one, many) = (first_record_bytes(1).await?, first_record_bytes(10).await?);
-        ensure!(many > one + one / 2, "{many} bytes, and {one} for one answer");
-        Ok(())
-    })
-    .await;
 }

@@ -1,4 +1,5 @@
-//! HAProxy and nginx, with the configurations that `cluster balancer` prints.
+//! HAProxy and nginx, with the configurations that `cluster balancer` prints. Our own front must do
+//! whatever they do.
 
 mod cluster;
 mod scripted;
@@ -10,15 +11,17 @@ use rustix::process::Signal;
 use tokio::net::TcpStream;
 
 use crate::aws::require;
+use crate::harness::front::Front;
 use crate::harness::{Clocks, Process, Site, eventually, shardwright, succeeds};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Program {
     Haproxy,
     Nginx,
+    Front,
 }
 
-/// Makes two tests of each of these functions, one for each program.
+/// Makes a test of each of these functions for each program.
 macro_rules! with_each_program {
     ($($name:ident),* $(,)?) => {$(
         mod $name {
@@ -30,6 +33,11 @@ macro_rules! with_each_program {
             #[tokio::test]
             async fn nginx() {
                 super::$name(super::Program::Nginx).await
+            }
+
+            #[tokio::test]
+            async fn front() {
+                super::$name(super::Program::Front).await
             }
         }
     )*};
@@ -56,6 +64,12 @@ impl Balancer {
         clocks: Option<&Clocks>,
     ) -> Balancer {
         let address = format!("127.0.0.1:{}", site.more_ports(2 * servers, 1));
+        if program == Program::Front {
+            let mut command = shardwright(&format!("front {options} --cluster"));
+            clocks.inspect(|clocks| clocks.give(0, &mut command));
+            let Front { address, process, .. } = Front::run(site, command.arg(site.dir())).await;
+            return Balancer { address, process };
+        }
         let name = if program == Program::Haproxy { "haproxy" } else { "nginx" };
         let mut print = shardwright(&format!("cluster balancer {name} --listen {address}"));
         print.args(options.split_whitespace()).arg("--cluster").arg(site.dir());
@@ -87,6 +101,7 @@ impl Balancer {
                 command.arg("-c").arg(&path);
                 command
             }
+            Program::Front => unreachable!("it has no configuration"),
         };
         clocks.inspect(|clocks| clocks.give(0, &mut command));
         let mut process = Process::logged(&mut command, &site.path("balancer.log"));
@@ -111,12 +126,10 @@ fn confined(config: &str) -> String {
 }
 
 impl Drop for Balancer {
-    /// nginx's workers would outlive a master that was killed outright.
+    /// nginx's workers would outlive a master that was killed outright. A front may need two signals.
     fn drop(&mut self) {
-        if self.process.ended().is_none() {
-            self.process.signal(Signal::TERM);
-        }
         while self.process.ended().is_none() {
+            self.process.signal(Signal::TERM);
             std::thread::sleep(std::time::Duration::from_millis(10));
         }
     }

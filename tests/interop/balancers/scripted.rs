@@ -14,11 +14,12 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::{Balancer, Program, with_each_program};
-use crate::harness::{KIB, Request, Site, eventually, expect_failure, within};
+use crate::harness::{KIB, Request, Site, eventually};
 
 const SERVERS: usize = 5;
 const TOKEN: &str = "Authorization: Bearer token";
-const SIGNATURE: &str = "Authorization: AWS4-HMAC-SHA256 Credential=key";
+const SIGNATURE: &str = "Authorization: AWS4-HMAC-SHA256 Credential=key/20270101/r/s3/aws4_request, \
+    SignedHeaders=host, Signature=0";
 
 with_each_program!(
     a_key_has_one_server_and_a_crowd_is_spread,
@@ -27,7 +28,6 @@ with_each_program!(
     a_write_that_no_server_has_received_goes_to_another,
     a_write_that_is_arriving_outlasts_a_graceful_stop,
     a_server_that_cannot_serve_is_left_out,
-    pipelined_writes_are_passed_on_though_their_encoder_has_hung_up,
 );
 
 #[derive(Default)]
@@ -124,7 +124,7 @@ impl Stage {
     }
 
     fn request(&self, method: &str, path: &str) -> Request {
-        Request::new(method, &self.balancer.url(path))
+        Request::new(method, &self.balancer.url(path)).header("x-amz-date: 20270101T000000Z")
     }
 
     fn servers_of(&self, path: &str) -> Vec<usize> {
@@ -171,13 +171,18 @@ async fn a_key_has_one_server_and_a_crowd_is_spread(program: Program) {
 
 async fn only_reads_and_encoders_writes_are_sent_twice(program: Program) {
     let stage = Stage::new(program, &[]).await;
+    // The front gives an id to every write that the servers can tell the copies of.
+    let by_front = if program == Program::Front { 2 } else { 1 };
     let cases = [
-        ("PUT", &[SIGNATURE][..], 1),
-        ("DELETE", &[SIGNATURE], 1),
-        ("POST", &[SIGNATURE], 1),
+        ("PUT", &[SIGNATURE][..], by_front),
+        ("DELETE", &[SIGNATURE], by_front),
+        ("POST", &[SIGNATURE], by_front),
+        ("POST?uploads", &[TOKEN], 1),
+        ("POST?a=b&upload%49d=1", &[TOKEN], 1),
+        ("POST", &[TOKEN], 2),
         ("PUT", &[], 1),
-        ("PUT", &[TOKEN, "If-None-Match: *"], 1),
-        ("PUT", &[TOKEN, "If-Match: \"etag\""], 1),
+        ("PUT", &[TOKEN, "If-None-Match: *"], by_front),
+        ("PUT", &[TOKEN, "If-Match: \"etag\""], by_front),
         ("PUT", &[TOKEN, "x-amz-copy-source: b/k"], 1),
         ("PUT", &[TOKEN], 2),
         ("PUT", &[TOKEN, "Shardwright-Write-Id: 1 forged 1"], 2),
@@ -186,10 +191,12 @@ async fn only_reads_and_encoders_writes_are_sent_twice(program: Program) {
         ("GET", &[], 2),
     ];
     for (number, (method, headers, attempts)) in cases.into_iter().enumerate() {
-        let path = format!("/b/fatal/{number}");
+        let (method, query) = method.split_at(method.find('?').unwrap_or(method.len()));
+        let path = format!("/b/fatal/{number}{query}");
         let mut request = stage.request(method, &path);
         if method == "PUT" {
-            request = request.chunked(vec![b'x'; 1500 * KIB]);
+            let kib = if headers == [TOKEN] { 16 * KIB } else { 1500 };
+            request = request.chunked(vec![b'x'; kib * KIB]);
         }
         let (status, _) = headers.iter().fold(request, |it, line| it.header(line)).send().await;
         let case = format!("{method} with {headers:?} got {status}");
@@ -248,9 +255,11 @@ async fn only_reads_and_encoders_writes_are_sent_twice(program: Program) {
     }
 }
 
-async fn pipelined_writes_are_passed_on_though_their_encoder_has_hung_up(program: Program) {
+/// No balancer can do this.
+#[tokio::test]
+async fn pipelined_writes_are_passed_on_though_their_encoder_has_hung_up() {
     const WRITES: usize = 20;
-    let stage = Stage::new(program, &[]).await;
+    let stage = Stage::new(Program::Front, &[]).await;
     let put = "PUT /b/pipelined HTTP/1.1\r\nhost: h\r\ncontent-length: 1";
     let mut encoder = TcpStream::connect(&stage.balancer.address).await.unwrap();
     encoder
@@ -258,21 +267,19 @@ async fn pipelined_writes_are_passed_on_though_their_encoder_has_hung_up(program
         .await
         .unwrap();
     drop(encoder);
-    let have_arrived = async |least: usize| {
+    eventually("all the writes", async || {
         let count = stage.servers_of("/b/pipelined").len();
-        ensure!(count >= least, "{count} of {WRITES} have reached a server");
+        ensure!(count >= WRITES, "{count} of {WRITES} have reached a server");
         Ok(())
-    };
-    eventually("the first write", async || have_arrived(1).await).await;
-    let verdict = within(Duration::from_secs(3), async || have_arrived(WRITES).await).await;
-    expect_failure("balancer-drops-pipelined-writes", "have reached a server", verdict);
+    })
+    .await;
 }
 
 async fn a_write_that_is_cut_short_reaches_no_server_as_a_whole_one(program: Program) {
     let stage = Stage::new(program, &[]).await;
     let head = format!("PUT /b/cut HTTP/1.1\r\nhost: h\r\ntransfer-encoding: chunked\r\n{TOKEN}");
     // The larger does not fit in HAProxy's buffer, so it is passed on before it has ended.
-    for bytes in [KIB, 3000 * KIB].repeat(10) {
+    for bytes in [KIB, 3000 * KIB, 18_000 * KIB].repeat(10) {
         let mut encoder = TcpStream::connect(&stage.balancer.address).await.unwrap();
         let start = format!("{head}\r\n\r\n{bytes:x}\r\n{}\r\n", "x".repeat(bytes));
         encoder.write_all(start.as_bytes()).await.unwrap();
@@ -280,7 +287,7 @@ async fn a_write_that_is_cut_short_reaches_no_server_as_a_whole_one(program: Pro
         encoder.shutdown().await.unwrap();
         _ = encoder.read_to_end(&mut Vec::new()).await;
     }
-    let whole = stage.request("PUT", "/b/whole").header(TOKEN).chunked(vec![b'x'; 3000 * KIB]);
+    let whole = stage.request("PUT", "/b/whole").header(TOKEN).chunked(vec![b'x'; 18_000 * KIB]);
     assert_eq!(whole.send().await.0, 200);
     assert_eq!(stage.servers_of("/b/cut"), [0; 0]);
 }
@@ -299,8 +306,11 @@ async fn begin_write(stage: &Stage, path: &str) -> BufReader<TcpStream> {
 
 /// A reload stops the old process in this way.
 async fn stop_gracefully(stage: &Stage, program: Program) {
-    let stop = if program == Program::Haproxy { Signal::USR1 } else { Signal::QUIT };
-    stage.balancer.process.signal(stop);
+    stage.balancer.process.signal(match program {
+        Program::Haproxy => Signal::USR1,
+        Program::Nginx => Signal::QUIT,
+        Program::Front => Signal::TERM,
+    });
     eventually("the port to close", async || {
         ensure!(TcpStream::connect(&stage.balancer.address).await.is_err());
         Ok(())
@@ -308,25 +318,26 @@ async fn stop_gracefully(stage: &Stage, program: Program) {
     .await;
 }
 
+/// HAProxy cannot do this.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn haproxy_repeats_a_write_whose_server_fails_during_a_graceful_stop() {
-    let stage = Stage::new(Program::Haproxy, &[]).await;
+async fn the_front_repeats_a_write_whose_server_fails_during_a_graceful_stop() {
+    let stage = Stage::new(Program::Front, &[]).await;
     let paths = Vec::from_iter((0..40).map(|number| format!("/b/fatal/{number}")));
     let mut encoders = Vec::new();
     for path in &paths {
         encoders.push(begin_write(&stage, path).await);
     }
-    stop_gracefully(&stage, Program::Haproxy).await;
+    stop_gracefully(&stage, Program::Front).await;
     for mut encoder in encoders {
         // Like ffmpeg, each goes at once.
         _ = encoder.write_all(b"1\r\nx\r\n0\r\n\r\n").await;
     }
-    let verdict = within(Duration::from_secs(3), async || {
+    eventually("the second attempts", async || {
         let sent = |times| paths.iter().filter(|it| stage.servers_of(it).len() >= times).count();
         ensure!(sent(2) == paths.len(), "{} writes were sent, and {} again", sent(1), sent(2));
         Ok(())
-    });
-    expect_failure("stopping-haproxy-skips-retry", "writes were sent", verdict.await);
+    })
+    .await;
 }
 
 /// A DASH encoder always has a write open.
@@ -375,7 +386,12 @@ async fn a_server_that_cannot_serve_is_left_out(program: Program) {
     tokio::time::sleep(std::time::Duration::from_secs(5)).await;
     for number in 0..3 {
         let path = format!("/b/election-{number}");
-        stage.request("PUT", &path).header(TOKEN).send().await;
-        assert!(!stage.servers_of(&path).is_empty());
+        // A front does not answer until a server has taken the write.
+        tokio::spawn(stage.request("PUT", &path).header(TOKEN).send());
+        eventually("an attempt", async || {
+            ensure!(!stage.servers_of(&path).is_empty());
+            Ok(())
+        })
+        .await;
     }
 }

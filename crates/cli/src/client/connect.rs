@@ -25,7 +25,7 @@ pub struct Connected<Action: Subcommand> {
     pub connect: Connect,
 }
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 #[command(next_help_heading = "Finding the cluster")]
 pub struct Connect {
     /// The cluster's cluster.json, or its directory [default: shardwright-data].
@@ -40,11 +40,21 @@ pub struct Connect {
 impl Connect {
     /// The servers' addresses, and how to sign for them.
     pub fn resolve(&self) -> Result<(Vec<String>, Config)> {
+        self.resolve_with(|name| {
+            env::var(name).with_context(|| format!("--endpoints needs {name}"))
+        })
+    }
+
+    /// The same, for a command that can do without a key. That is then empty.
+    pub fn resolve_keyless(&self) -> Result<(Vec<String>, Config)> {
+        self.resolve_with(|name| Ok(env::var(name).unwrap_or_default()))
+    }
+
+    fn resolve_with(&self, variable: fn(&str) -> Result<String>) -> Result<(Vec<String>, Config)> {
         if self.endpoints.is_empty() {
             let cluster = self.cluster_file()?;
             return Ok((cluster.endpoints(), Config::from(&cluster)));
         }
-        let variable = |name| env::var(name).with_context(|| format!("--endpoints needs {name}"));
         let mut config = match self.cluster {
             Some(_) => Config::from(&self.cluster_file()?),
             None => Config::new(variable("AWS_ACCESS_KEY_ID")?, variable("AWS_SECRET_ACCESS_KEY")?),

@@ -209,6 +209,15 @@ impl Config {
         Ok(&self.peers[self.id.place(self.identity()?.shape)])
     }
 
+    /// Where clients reach it: at the host that its peers use, unless it listens on only one.
+    pub fn endpoint(&self) -> Result<String> {
+        let (host, _) = self.address()?.rsplit_once(':').unwrap_or_default();
+        Ok(match self.s3_listen.parse::<std::net::SocketAddr>() {
+            Ok(any) if any.ip().is_unspecified() => format!("{host}:{}", any.port()),
+            _ => self.s3_listen.clone(),
+        })
+    }
+
     /// The host, rack and zone of each server of its set, in order.
     pub fn locations(&self) -> Result<Vec<Location>> {
         ensure!(

@@ -7,6 +7,7 @@ mod configured_drives;
 pub mod data_dir;
 mod descriptors;
 pub mod drives;
+pub mod front;
 mod logging;
 mod metrics;
 pub mod node;

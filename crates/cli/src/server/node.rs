@@ -142,6 +142,7 @@ async fn serve(
         drives: Some(Arc::new(ConfiguredDrives::new(config_path, config, disks)?)),
         network: mesh.clone(),
         address: config.address()?.into(),
+        endpoint: config.endpoint()?,
         locations: config.locations()?,
         generation: config.generation,
     };

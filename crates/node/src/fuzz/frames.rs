@@ -86,6 +86,7 @@ pub(super) fn start(
             index,
             network,
             address: me.to_string(),
+            endpoint: String::new(),
             locations: Vec::new(),
             generation: Generation(0),
         },

@@ -21,6 +21,8 @@ use crate::reply::Reply;
 
 /// Every token starts with this. Scanners for leaked secrets look for such prefixes.
 pub const PREFIX: &str = crate::redact::TOKEN_PREFIX;
+/// What a 401 asks for.
+pub const CHALLENGE: &str = "Basic realm=\"Shardwright token\"";
 const MAC_BYTES: usize = 20;
 
 /// A token that this cluster has signed. It may since have expired, or been revoked.
@@ -102,8 +104,7 @@ pub fn awaits_challenge(head: &Parts) -> bool {
 pub fn challenge(head: &Parts, reply: &mut Reply) {
     if reply.status() == StatusCode::FORBIDDEN && awaits_challenge(head) {
         *reply.status_mut() = StatusCode::UNAUTHORIZED;
-        let scheme = HeaderValue::from_static("Basic realm=\"Shardwright token\"");
-        reply.headers_mut().insert(WWW_AUTHENTICATE, scheme);
+        reply.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static(CHALLENGE));
     }
 }
 

@@ -101,8 +101,10 @@ impl Machine {
         }
     }
 
+    /// An access key always counts as listed, so its one row outlasts it.
     fn is_listed(&self, id: &WriteId) -> Result<bool> {
-        Ok(self.buffer.get::<TokenRecord>(&rows::token(id.token))?.is_some())
+        Ok(id.token >= shardwright_api::FIRST_KEY_SERIAL
+            || self.buffer.get::<TokenRecord>(&rows::token(id.token))?.is_some())
     }
 
     fn latest_of_series(&self, id: &WriteId) -> Result<Option<Sent>> {

@@ -8,6 +8,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use shardwright_bench::parse_bytes;
 use shardwright_client::{ClusterFile, ClusterNode, Phase};
 use shardwright_core::model::ids::SetId;
 use shardwright_core::model::seal::checksum;
@@ -17,6 +18,10 @@ use crate::client::fetch_status::fetch_status;
 use crate::server::config::Config;
 
 const DEFAULT_PORT: u16 = 8080;
+/// How the names of segments and playlists end.
+const MEDIA_SUFFIXES: &str = "m3u8|mpd|ts|m4s|mp4|m4v|m4a|cmfv|cmfa|aac|vtt|webm";
+/// HAProxy cannot have a buffer of twice this.
+const MAX_SEGMENT_BYTES: usize = 128 << 20;
 /// Where Debian and its relatives keep the CA certificates that the system trusts.
 const SYSTEM_AUTHORITIES: &str = "/etc/ssl/certs/ca-certificates.crt";
 
@@ -39,12 +44,16 @@ pub struct Args {
     /// If the servers speak HTTPS, a name that all their certificates have: one of their `domains`.
     #[arg(long, value_name = "NAME", default_value = "localhost")]
     server_name: String,
+    /// The largest write that HAProxy can send again. It costs this much memory for each request.
+    #[arg(long, value_name = "BYTES", default_value = "16M", value_parser = parse_bytes)]
+    largest_segment: usize,
     #[command(flatten)]
     connect: Connect,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     ensure!(args.connect.cluster_file_path().is_some(), "this needs --cluster, not --endpoints");
+    ensure!(args.largest_segment <= MAX_SEGMENT_BYTES, "--largest-segment can be at most 128M");
     let mut cluster = args.connect.cluster_file()?;
     ensure!(
         args.cert.is_some() || !cluster.https,
@@ -113,9 +122,14 @@ fn render(args: &Args, cluster: &ClusterFile) -> Result<String> {
     let listen = args.listen.unwrap_or_else(|| default_address(&cluster.nodes));
     // nginx keeps each server's state in shared memory, with a TLS session if there is one.
     let zone_kib = 256 + 8 * cluster.nodes.len();
+    // A buffer also holds the headers, and eight bytes for each block of the body.
+    let buffer_bytes =
+        (args.largest_segment + args.largest_segment / 128 + (64 << 10)).next_multiple_of(4096);
     Ok(repeat_for_servers(template, &cluster.nodes)
         .replace("{listen}", &listen.to_string())
         .replace("{carrier}", &carrier_address(listen).to_string())
+        .replace("{buffer_bytes}", &buffer_bytes.to_string())
+        .replace("{media}", MEDIA_SUFFIXES)
         .replace("{zone_kib}", &zone_kib.to_string())
         .replace("{s}", if cluster.https { "s" } else { "" })
         .replace("{certificate}", &certificate.unwrap_or_default())

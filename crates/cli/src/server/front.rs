@@ -1,0 +1,95 @@
+//! `shardwright front`: a proxy for encoders.
+
+use std::io;
+use std::mem::ManuallyDrop;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use shardwright_bench::parse_bytes;
+use shardwright_front::{MIN_SPOOL_BYTES, Options};
+use shardwright_s3::{Https, Limits};
+use tokio::sync::oneshot;
+use tracing::info;
+
+use super::config::default_domains;
+use super::logging::{self, LogFormat, LogLevel};
+use super::port::ReservedPort;
+use crate::client::connect::Connect;
+use crate::process;
+
+/// A client's connection takes one file, and each attempt at its request another.
+const FILES_PER_CLIENT: usize = 4;
+
+/// The options of `front`.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where encoders reach it.
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:8080")]
+    listen: String,
+    /// The most memory for writes that no server has acknowledged. A write of up to half of this, and
+    /// at most 256M, can be sent again.
+    #[arg(long, value_name = "BYTES", default_value = "512M", value_parser = parse_bytes)]
+    spool: usize,
+    /// Serve HTTPS with the certificates in this PEM file. It is read again when it changes.
+    #[arg(long, value_name = "FILE")]
+    cert: Option<PathBuf>,
+    /// The PEM file of their private key [default: the same file]
+    #[arg(long, value_name = "FILE", requires = "cert")]
+    key: Option<PathBuf>,
+    /// The servers' `domains`, if encoders name their bucket as BUCKET.DOMAIN.
+    #[arg(long, value_name = "DOMAIN,…", value_delimiter = ',', default_values_t = default_domains())]
+    domains: Vec<String>,
+    /// Log one JSON object a line.
+    #[arg(long)]
+    log_json: bool,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+/// Runs `front`.
+pub fn run(args: Args) -> Result<()> {
+    let Args { listen, spool: spool_bytes, cert, key, domains, log_json, connect } = args;
+    ensure!(spool_bytes >= MIN_SPOOL_BYTES, "--spool must be at least {MIN_SPOOL_BYTES} bytes");
+    let https = cert.map(|cert| Https::load(&cert, key.as_ref().unwrap_or(&cert))).transpose()?;
+    let (_, config) = connect.resolve_keyless()?;
+    logging::start(if log_json { LogFormat::Json } else { LogFormat::Text }, LogLevel::Info);
+    process::prepare();
+    let options = Options {
+        name: machine_name(),
+        listing: Arc::new(move || Ok(connect.resolve_keyless().map_err(io::Error::other)?.0)),
+        config,
+        domains,
+        spool_bytes,
+        connections: Limits::default()
+            .connections
+            .min(process::open_file_limit() / FILES_PER_CLIENT),
+        https,
+    };
+    ManuallyDrop::new(tokio::runtime::Runtime::new()?).block_on(serve(&listen, options))
+}
+
+async fn serve(listen: &str, options: Options) -> Result<()> {
+    let mut signals = process::StopSignals::catch()?;
+    let listener = ReservedPort::reserve(listen).await.and_then(ReservedPort::open);
+    let listener = listener.with_context(|| format!("cannot listen on {listen}"))?;
+    info!(address = %listener.local_addr()?, spool_bytes = options.spool_bytes, "listening");
+    let (stop, stopped) = oneshot::channel::<()>();
+    let second_signal = async {
+        signals.next().await;
+        info!("stopping once the spool is empty; a second signal abandons it");
+        drop(stop);
+        signals.next().await;
+    };
+    tokio::select! {
+        served = shardwright_front::serve(listener, options, async { _ = stopped.await }) => served?,
+        () = second_signal => bail!("stopped at once, so the writes in the spool may be lost"),
+    }
+    info!("stopped");
+    Ok(())
+}
+
+fn machine_name() -> String {
+    let name = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    format!("front@{}", name.replace(|letter: char| !letter.is_ascii_graphic(), "_"))
+}

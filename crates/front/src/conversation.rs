@@ -1,0 +1,286 @@
+//! The requests on one connection. One half reads them, and goes on to the next as soon as a write is
+//! in the spool. The other half sends the answers, in order.
+//!
+//! Any other request takes its turn as it would at a server: after the writes before it have been
+//! stored, and before the next request is read.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use http::request::Parts;
+use http::{Method, StatusCode, Version};
+use shardwright_s3::proxying::{
+    Arrivals, CloseSignal, Host, Latest, Link, ObjectWrite, Silence, WRITE_ID_HEADER,
+};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::unconstrained;
+use tokio::time::sleep;
+
+use crate::challenged::Challenged;
+use crate::gateway::{Awaited, Gateway, ready};
+use crate::http1::{self, Framing, Head, Input};
+use crate::order::Predecessors;
+use crate::reply::Reply;
+use crate::tape::{Recorder, Tape};
+
+/// The most requests that are read ahead of their answers.
+const MAX_UNANSWERED: usize = 4096;
+/// What a spooled write costs beside its head and its body.
+const WRITE_BYTES: usize = 4 << 10;
+/// So much of a refused body is read and discarded. After that, the connection is closed.
+const MAX_DISCARDED_BYTES: usize = 32 << 20;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// After a stop, an encoder that keeps its connection busy may begin further writes for this long.
+const STOP_GRACE: Duration = Duration::from_secs(5);
+
+pub struct Conversations(pub Arc<Gateway>);
+
+impl Host for Conversations {
+    fn arrivals(&self) -> &Arc<Arrivals> {
+        &self.0.order.arrivals
+    }
+
+    fn begin_closing(&self) {
+        self.0.stopped_at.get_or_init(tokio::time::Instant::now);
+    }
+
+    async fn converse<S>(
+        &self,
+        stream: S,
+        link: Link<'_>,
+        close: &mut CloseSignal,
+    ) -> io::Result<()>
+    where
+        S: AsyncRead + AsyncWrite + Send + Unpin,
+    {
+        let (input, mut output) = tokio::io::split(stream);
+        let (owe, owed) = mpsc::channel(MAX_UNANSWERED);
+        let conversation = Conversation {
+            gateway: &self.0,
+            link,
+            silence: Silence::default(),
+            unanswered: AtomicUsize::new(0),
+        };
+        let read = async {
+            conversation.read(Input::new(input), owe, close).await?;
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            abandoned = read => return abandoned,
+            answered = conversation.answer(&mut output, owed) => answered?,
+        }
+        output.shutdown().await
+    }
+}
+
+struct Conversation<'a> {
+    gateway: &'a Arc<Gateway>,
+    link: Link<'a>,
+    silence: Silence,
+    unanswered: AtomicUsize,
+}
+
+/// An answer that the client is owed.
+struct Owed {
+    reply: Awaited,
+    method: Method,
+    version: Version,
+    is_spooled: bool,
+    is_last: bool,
+    awaits_continue: bool,
+    /// The body, which is of no more use once the answer has been sent.
+    tape: Tape,
+    /// It is dropped then.
+    _sent: oneshot::Sender<()>,
+}
+
+impl Conversation<'_> {
+    /// Reads requests until there are no more. It fails if the last needs no answer any more.
+    async fn read(
+        &self,
+        mut input: Input<impl AsyncRead + Unpin>,
+        owe: mpsc::Sender<Owed>,
+        close: &mut CloseSignal,
+    ) -> io::Result<()> {
+        let mut predecessors = Predecessors::default();
+        let mut challenged: Option<Challenged> = None;
+        while self.await_request(&mut input, close).await {
+            let mut head = match input.head().await {
+                Ok(head) => head,
+                Err(error) => {
+                    if error.kind() == ErrorKind::InvalidData {
+                        self.unanswered.fetch_add(1, Ordering::Relaxed);
+                        let _ = owe.send(refusal(&error)).await;
+                    }
+                    break;
+                }
+            };
+            if let Some(challenged) = challenged.take() {
+                challenged.restore(&mut head.parts, &mut input);
+            }
+            challenged = Challenged::keep(&head, &mut input).await;
+            let head_bytes = head.bytes;
+            let (mut recorder, owed, sent) = self.begin(head, &mut predecessors).await;
+            let (is_spooled, is_last, is_read) =
+                (owed.is_spooled, owed.is_last, owed.method.is_safe());
+            // Yielding here would let a later connection's write be taken before this one's next.
+            if self.silence.is_kept() {
+                self.unanswered.fetch_sub(1, Ordering::Relaxed);
+            } else if unconstrained(owe.send(owed)).await.is_err() {
+                break;
+            }
+            recorder.reserve(2 * head_bytes + WRITE_BYTES).await;
+            if record(&mut input, recorder).await.is_err() {
+                break;
+            }
+            if !is_spooled {
+                // A read may wait for minutes, and ends with its client, or with the front.
+                tokio::select! {
+                    biased;
+                    _ = sent => {}
+                    false = input.await_bytes(), if is_read => return Err(ErrorKind::BrokenPipe.into()),
+                    () = self.link.until_due(close), if is_read => return Err(ErrorKind::Interrupted.into()),
+                }
+            }
+            if is_last {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn await_request(
+        &self,
+        input: &mut Input<impl AsyncRead + Unpin>,
+        close: &mut CloseSignal,
+    ) -> bool {
+        if self.gateway.stopped_at.get().is_some_and(|&at| input.caught_up_at > at + STOP_GRACE) {
+            return false;
+        }
+        let idle = async {
+            sleep(IDLE_TIMEOUT).await;
+            while self.unanswered.load(Ordering::Relaxed) > 0 {
+                sleep(IDLE_TIMEOUT).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            has_bytes = input.await_bytes() => has_bytes,
+            () = self.link.until_due(close) => false,
+            () = idle => false,
+        }
+    }
+
+    /// Sets a request going, before its body has come.
+    async fn begin(
+        &self,
+        Head { mut parts, version, mut is_last, mut awaits_continue, .. }: Head,
+        predecessors: &mut Predecessors,
+    ) -> (Recorder, Owed, oneshot::Receiver<()>) {
+        let Conversation { gateway, link, silence, unanswered } = self;
+        let write = ObjectWrite::of(&parts, &gateway.domains);
+        let is_spooled = write.is_some();
+        let turn = link.note_request(write.as_ref());
+        let is_pipelined = unanswered.fetch_add(1, Ordering::Relaxed) > 0;
+        silence.note_request(&parts.headers, is_spooled, is_pipelined);
+        let method = parts.method.clone();
+        self.prepare(&mut parts);
+        let (recorder, reply) = if let Some(write) = write {
+            gateway.spool(parts, write, turn, predecessors)
+        } else if let Some(reply) = gateway.own_answer(&parts) {
+            // Whether the client sends its body all the same cannot be known.
+            is_last |= std::mem::take(&mut awaits_continue);
+            (Recorder::new(None), ready(reply))
+        } else {
+            predecessors.settled().await;
+            gateway.pass(parts)
+        };
+        let (_sent, sent) = oneshot::channel();
+        let tape = recorder.tape().clone();
+        let owed =
+            Owed { reply, method, version, is_spooled, is_last, awaits_continue, tape, _sent };
+        (recorder, owed, sent)
+    }
+
+    /// Makes a head fit to be passed on. A signature covers the rest, so that stays as it is.
+    fn prepare(&self, head: &mut Parts) {
+        http1::remove_hop_headers(&mut head.headers);
+        head.headers.remove(WRITE_ID_HEADER);
+        let address = self.link.client_address().to_canonical().to_string();
+        head.headers.append("x-forwarded-for", address.try_into().expect("an address is ASCII"));
+    }
+
+    async fn answer(
+        &self,
+        output: &mut (impl AsyncWrite + Unpin),
+        mut all_owed: mpsc::Receiver<Owed>,
+    ) -> io::Result<()> {
+        let Conversation { gateway, link, silence, unanswered } = self;
+        while let Some(owed) = all_owed.recv().await {
+            if owed.awaits_continue {
+                link.set_latest(Latest::Unanswered);
+                output.write_all(b"HTTP/1.1 100 Continue\r\n\r\n").await?;
+                output.flush().await?;
+            }
+            let reply = owed.reply.await;
+            let is_followed = unanswered.fetch_sub(1, Ordering::Relaxed) > 1;
+            if silence.is_kept() {
+                continue;
+            }
+            let framing = Framing::of(&reply, &owed.method, owed.version);
+            link.set_latest(match (owed.is_spooled, framing) {
+                (true, _) if is_followed => Latest::Followed,
+                (true, _) => Latest::Answered,
+                (false, Framing::Unframed) => Latest::Unframed,
+                (false, _) => Latest::Ordinary,
+            });
+            // An encoder would not see that it should close, and may have sent its next write.
+            let is_last = owed.is_last || !owed.is_spooled && gateway.stopped_at.get().is_some();
+            http1::send(output, reply, framing, is_last).await?;
+            owed.tape.settle();
+            if is_last {
+                break;
+            }
+            if unanswered.load(Ordering::Relaxed) == 0 {
+                link.note_idle();
+                output.flush().await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Reads a body onto its tape. If this fails, the tape is cut, and no further request can be read.
+async fn record(
+    input: &mut Input<impl AsyncRead + Unpin>,
+    mut recorder: Recorder,
+) -> io::Result<()> {
+    let mut discarded_bytes = 0;
+    while discarded_bytes <= MAX_DISCARDED_BYTES {
+        let (piece, is_last) = input.piece().await?;
+        discarded_bytes += if recorder.tape().is_settled() { piece.len() } else { 0 };
+        recorder.push(piece, is_last).await;
+        if is_last {
+            return Ok(());
+        }
+    }
+    Err(ErrorKind::FileTooLarge.into())
+}
+
+/// The answer to a head that cannot be parsed.
+fn refusal(error: &io::Error) -> Owed {
+    Owed {
+        reply: ready(Reply::error(StatusCode::BAD_REQUEST, "InvalidRequest", &error.to_string())),
+        method: Method::GET,
+        version: Version::HTTP_11,
+        is_spooled: false,
+        is_last: true,
+        awaits_continue: false,
+        tape: Recorder::new(None).tape().clone(),
+        _sent: oneshot::channel().0,
+    }
+}

@@ -1,0 +1,113 @@
+//! The body of an answer, as it comes from a server. If that server fails in the middle of a value,
+//! the rest of the same version is fetched from another.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, future};
+use http::header::{CONTENT_LENGTH, CONTENT_RANGE, RANGE};
+use http::request::Parts;
+use http::{HeaderValue, Method, StatusCode};
+use tokio::time::timeout;
+
+use crate::delivery::{Body, Delivery, Repeat, Source, TICK};
+use crate::reply::Reply;
+use crate::servers::Servers;
+use crate::tape::Recorder;
+
+const POSITION: &str = "x-shardwright-position";
+/// A body that no other server can continue is given up once its server has been silent for this long.
+const SILENT_SERVER: Duration = Duration::from_secs(10);
+
+pub type Pieces = BoxStream<'static, io::Result<Bytes>>;
+
+struct Download {
+    servers: Arc<Servers>,
+    head: Parts,
+    source: Box<Source>,
+    /// For a value, its position and the bytes that have yet to come.
+    rest: Option<(HeaderValue, Range<u64>)>,
+}
+
+pub fn whole(body: Bytes) -> Pieces {
+    stream::once(future::ok(body)).boxed()
+}
+
+/// Turns the body of the answer to `head` into a stream.
+pub fn stream(reply: Reply<Body>, servers: Arc<Servers>, head: Parts) -> Reply<Pieces> {
+    let rest = part_in(&reply).filter(|_| head.method == Method::GET);
+    reply.map(|body| match body {
+        Body::Whole(bytes) => whole(bytes),
+        Body::Arriving(source) => {
+            let next = async |mut download: Download| {
+                Ok(download.next().await?.map(|piece| (piece, download)))
+            };
+            stream::try_unfold(Download { servers, head, source, rest }, next).boxed()
+        }
+    })
+}
+
+/// The position of the value that an answer has, and which of its bytes.
+fn part_in(reply: &Reply<Body>) -> Option<(HeaderValue, Range<u64>)> {
+    let text = |name| reply.headers.get(name)?.to_str().ok();
+    let start: u64 = match reply.status {
+        StatusCode::OK => 0,
+        _ => text(CONTENT_RANGE)?.strip_prefix("bytes ")?.split_once('-')?.0.parse().ok()?,
+    };
+    let end = start.checked_add(text(CONTENT_LENGTH)?.parse().ok()?)?;
+    Some((reply.headers.get(POSITION)?.clone(), start..end))
+}
+
+impl Download {
+    async fn next(&mut self) -> io::Result<Option<Bytes>> {
+        loop {
+            match timeout(TICK, self.source.answer.piece()).await {
+                Ok(Ok(piece)) => {
+                    if let Some((_, rest)) = &mut self.rest {
+                        rest.start += piece.as_ref().map_or(0, Bytes::len) as u64;
+                    }
+                    return Ok(piece);
+                }
+                Ok(Err(error)) => {
+                    self.source.server.watch();
+                    if let Some(piece) = self.resume().await {
+                        return Ok(Some(piece));
+                    }
+                    return Err(io::Error::other(error));
+                }
+                Err(_) if self.source.server.is_silent_for(SILENT_SERVER) => {
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
+                Err(_) => {
+                    self.source.server.watch();
+                    if self.source.server.is_silent_for(Duration::ZERO)
+                        && let Some(piece) = self.resume().await
+                    {
+                        return Ok(Some(piece));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Changes to another source, if that has the same version and yields its next bytes. After a
+    /// failure this is not tried again.
+    async fn resume(&mut self) -> Option<Bytes> {
+        let (position, rest) = self.rest.take().filter(|(_, rest)| !rest.is_empty())?;
+        let range = format!("bytes={}-{}", rest.start, rest.end - 1);
+        self.head.headers.insert(RANGE, range.try_into().ok()?);
+        let no_body = Recorder::new(None);
+        let mut delivery = Delivery::new(&self.servers, &self.head, no_body.tape(), Repeat::Freely);
+        let reply = delivery.run().await;
+        part_in(&reply).filter(|(found, part)| *found == position && *part == rest)?;
+        let Body::Arriving(mut source) = reply.body else { return None };
+        let piece = timeout(SILENT_SERVER, source.answer.piece()).await.ok()?.ok()??;
+        self.rest = Some((position, rest.start + piece.len() as u64..rest.end));
+        self.source = source;
+        Some(piece)
+    }
+}

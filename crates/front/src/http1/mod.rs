@@ -1,0 +1,27 @@
+//! HTTP/1.1 towards clients. `hyper` reads a request only when it has answered the last, so an
+//! encoder's next writes would wait in its kernel, and be lost when it exits. Here the two directions
+//! are independent.
+//!
+//! Requests are framed anew for the servers, so the two cannot disagree about where one ends.
+
+mod input;
+mod output;
+
+use http::HeaderMap;
+use http::header::{CONNECTION, CONTENT_LENGTH, TE, TRANSFER_ENCODING, UPGRADE};
+
+pub use self::input::{Head, Input};
+pub use self::output::{Framing, send};
+
+/// Whether a request that [`Input`] has read declares a body.
+pub fn has_body(headers: &HeaderMap) -> bool {
+    headers.contains_key(TRANSFER_ENCODING)
+        || headers.get(CONTENT_LENGTH).is_some_and(|length| length != "0")
+}
+
+/// Removes the headers that are about one connection.
+pub fn remove_hop_headers(headers: &mut HeaderMap) {
+    for name in [CONNECTION.as_str(), TE.as_str(), UPGRADE.as_str(), "keep-alive"] {
+        headers.remove(name);
+    }
+}

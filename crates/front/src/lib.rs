@@ -1,0 +1,80 @@
+//! A proxy that keeps an encoder's writes until a server has acknowledged them.
+//!
+//! An encoder knows one address, reads no answers and never retries, so a write is lost if the server
+//! that took it dies. The front runs beside the encoder, and does what a careful client would:
+//!
+//! 1. `conversation` reads requests as fast as they come, with `http1`, and answers them in order.
+//! 2. A body is recorded on a `tape`, whose memory comes from the `spool`.
+//! 3. `order` holds a write back until those that must precede it are stored.
+//! 4. `delivery` plays the tape to one of the `servers` while it is still being recorded, and to
+//!    others if that one fails. All copies have one write id, so only one takes effect.
+//!
+//! The front checks no credential: each request keeps its own, and the servers judge it.
+
+mod challenged;
+mod conversation;
+mod delivery;
+mod download;
+mod gateway;
+mod http1;
+mod membership;
+mod order;
+mod reply;
+mod servers;
+mod spool;
+mod tape;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_client::Config;
+use shardwright_s3::{Https, Limits, proxying};
+use tokio::net::TcpListener;
+
+use crate::gateway::Gateway;
+pub use crate::membership::Listing;
+use crate::servers::Servers;
+pub use crate::spool::MIN_SPOOL_BYTES;
+
+/// At a stop, a connection stays open for another request until it has been silent for this long.
+const LAST_REQUEST_WAIT: Duration = Duration::from_millis(500);
+
+/// The settings of a front.
+pub struct Options {
+    /// What tells this front from those on other machines. It is one word, and outlasts a restart.
+    pub name: String,
+    /// The servers' addresses, as the operator lists them. It is asked again every second.
+    pub listing: Listing,
+    /// How to reach the servers. Its key is used only to ask for their status, and may be empty.
+    pub config: Config,
+    /// The domains under which a host's name begins with a bucket's.
+    pub domains: Vec<String>,
+    /// The most memory for writes that no server has acknowledged.
+    pub spool_bytes: usize,
+    /// The most clients' connections.
+    pub connections: usize,
+    /// If given, only HTTPS is served.
+    pub https: Option<Arc<Https>>,
+}
+
+/// Serves until `stop`. It then closes the port, and returns once every write that it has taken has
+/// been stored or refused.
+pub async fn serve(
+    listener: TcpListener,
+    options: Options,
+    stop: impl Future<Output = ()>,
+) -> io::Result<()> {
+    let Options { name, listing, config, domains, spool_bytes, connections, https } = options;
+    let servers = Arc::new(Servers::new(config));
+    let listed = listing()?;
+    servers.replace(&listed, &[]).map_err(io::Error::other)?;
+    let following = tokio::spawn(membership::follow(servers.clone(), listing, listed));
+    let gateway = Arc::new(Gateway::new(name, domains, servers, spool_bytes));
+    let limits = Limits { connections, last_request_wait: LAST_REQUEST_WAIT, ..Limits::default() };
+    let host = Arc::new(conversation::Conversations(gateway.clone()));
+    let served = proxying::accept(listener, host, https, limits, stop).await;
+    gateway.finish().await;
+    following.abort();
+    served
+}

@@ -1,0 +1,98 @@
+//! Keeping the list of servers current, from two sources.
+//!
+//! The operator's listing, such as `cluster.json`, has the addresses that clients are meant to use.
+//! But a copy of it goes stale, so the cluster is asked for its status too. The servers that only the
+//! status names are spares, since the front may have no route to the addresses that they know
+//! themselves by. So are those whose set takes no values.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_client::{Phase, SingleClient, Status};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::servers::{Health, Servers};
+
+/// Reads the servers' addresses, each `host:port`, perhaps after `http://` or `https://`.
+pub type Listing = Arc<dyn Fn() -> io::Result<Vec<String>> + Send + Sync>;
+
+const LISTING_PERIOD: Duration = Duration::from_secs(1);
+const STATUS_PERIOD: Duration = Duration::from_secs(5);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A server's address in the status, and the phase of its set.
+type Reported = (String, Phase);
+
+pub async fn follow(servers: Arc<Servers>, listing: Listing, mut listed: Vec<String>) {
+    let mut reported = Vec::new();
+    let mut status_due = Instant::now();
+    let mut has_warned = false;
+    let mut current = (listed.clone(), Vec::new());
+    loop {
+        // `cluster up` takes its file away while it is stopped.
+        let listing = listing.clone();
+        if let Ok(Ok(addresses)) = tokio::task::spawn_blocking(move || listing()).await {
+            listed = addresses;
+        }
+        if Instant::now() >= status_due && !servers.config.access_key.is_empty() {
+            match fetch_reported(&servers).await {
+                Some(Ok(found)) => {
+                    reported = found;
+                    status_due = Instant::now() + STATUS_PERIOD;
+                }
+                Some(Err(error)) if !error.is_transient() => {
+                    if !std::mem::replace(&mut has_warned, true) {
+                        tracing::warn!(%error, "cannot ask the cluster which servers it has");
+                    }
+                    status_due = Instant::now() + STATUS_PERIOD;
+                }
+                _ => {}
+            }
+        }
+        let members = divide(&listed, &reported);
+        if members != current {
+            let (preferred, spares) = (members.0.len(), members.1.len());
+            match servers.replace(&members.0, &members.1) {
+                Ok(()) => tracing::info!(preferred, spares, "the list of servers has changed"),
+                Err(error) => tracing::warn!(%error, "keeping the earlier list of servers"),
+            }
+            current = members;
+        }
+        sleep(LISTING_PERIOD).await;
+    }
+}
+
+async fn fetch_reported(servers: &Servers) -> Option<shardwright_client::Result<Vec<Reported>>> {
+    let any = rand::random::<u64>().to_string();
+    let (server, _routed) = servers.choose(&any, Health::Good, |_| true)?;
+    server.watch();
+    let client = SingleClient::from(server.endpoint.clone());
+    match timeout(STATUS_TIMEOUT, client.status()).await.ok()? {
+        // A server that is cut off knows nothing of the others.
+        Ok(status) if status.problem.is_some() => None,
+        status => Some(status.map(|status| reported_in(&status, server.endpoint.scheme()))),
+    }
+}
+
+fn reported_in(status: &Status, scheme: &str) -> Vec<Reported> {
+    let nodes = status.nodes.iter().filter(|node| !node.endpoint.is_empty());
+    let phase = |id| status.sets.iter().find(|set| set.id == id).map(|set| set.phase);
+    nodes
+        .filter_map(|node| Some((format!("{scheme}://{}", node.endpoint), phase(node.set)?)))
+        .collect()
+}
+
+/// The preferred addresses, and the spares.
+fn divide(listed: &[String], reported: &[Reported]) -> (Vec<String>, Vec<String>) {
+    fn bare(address: &str) -> &str {
+        address.rsplit("://").next().unwrap_or(address).trim_end_matches('/')
+    }
+    let mut unlisted: std::collections::BTreeMap<_, _> =
+        reported.iter().map(|(address, phase)| (bare(address), (address, *phase))).collect();
+    let (preferred, mut spares): (Vec<_>, Vec<_>) = listed.iter().cloned().partition(|address| {
+        unlisted.remove(bare(address)).is_none_or(|(_, phase)| phase == Phase::Active)
+    });
+    spares.extend(unlisted.into_values().map(|(address, _)| address.clone()));
+    (preferred, spares)
+}

@@ -1,0 +1,52 @@
+//! An answer on its way to a client: a server's, or the front's own.
+
+use bytes::Bytes;
+use http::header::{CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE};
+use http::{HeaderMap, HeaderValue, StatusCode};
+use quick_xml::escape::escape;
+
+pub struct Reply<B = Bytes> {
+    pub status: StatusCode,
+    pub headers: HeaderMap,
+    pub body: B,
+}
+
+impl<B> Reply<B> {
+    pub fn map<C>(self, change: impl FnOnce(B) -> C) -> Reply<C> {
+        Reply { status: self.status, headers: self.headers, body: change(self.body) }
+    }
+}
+
+impl Reply {
+    pub fn new(status: StatusCode, media_type: &'static str, body: String) -> Reply {
+        let headers = HeaderMap::from_iter([
+            (CONTENT_TYPE, HeaderValue::from_static(media_type)),
+            (CONTENT_LENGTH, body.len().into()),
+            (CACHE_CONTROL, HeaderValue::from_static("no-store")),
+        ]);
+        Reply { status, headers, body: body.into() }
+    }
+
+    /// A failure, in S3's form.
+    pub fn error(status: StatusCode, code: &str, message: &str) -> Reply {
+        let message = escape(message);
+        let body = format!("<Error><Code>{code}</Code><Message>{message}</Message></Error>");
+        Reply::new(status, "application/xml", body)
+    }
+
+    pub fn unavailable(why: &str) -> Reply {
+        Reply::error(StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable", why)
+    }
+
+    pub fn cut_short() -> Reply {
+        let why = "the body was cut short, or is malformed";
+        Reply::error(StatusCode::BAD_REQUEST, "IncompleteBody", why)
+    }
+
+    /// The text of an element of a failure, such as its `Code`, or nothing.
+    pub fn field(&self, name: &str) -> &str {
+        let text = str::from_utf8(&self.body).unwrap_or_default();
+        let rest = text.split_once(&format!("<{name}>")).unwrap_or_default().1;
+        rest.split('<').next().unwrap_or_default()
+    }
+}

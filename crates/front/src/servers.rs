@@ -1,0 +1,191 @@
+//! The servers, what is known of their health, and which gets the next attempt.
+//!
+//! A frozen server looks like a slow request, a waiting read or a slow upload. So a server is asked
+//! for its health whenever a request there takes a while, and then until it is healthy. An idle front
+//! asks nobody, however large the cluster is.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use shardwright_client::{Config, Endpoint, Error, KeyRouter, Routed};
+use tokio::time::{Instant, sleep, timeout};
+
+/// A server that has not answered a health check for this long is silent.
+const SILENCE: Duration = Duration::from_millis(500);
+/// The check goes on for this long, since a distant server may need it.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+const CHECK_PAUSE: Duration = Duration::from_millis(150);
+/// A server that has been unhealthy for long is checked less often, down to this.
+const LONGEST_CHECK_PAUSE: Duration = Duration::from_secs(2);
+/// For so long after an answer, a server is given a request that has only one attempt without a check.
+const TRUSTED_FOR: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Health {
+    Good,
+    /// It says that it cannot serve, as all do in an election.
+    Unready,
+    Silent,
+}
+
+pub struct Server {
+    pub endpoint: Endpoint,
+    /// Its health, and since when it has had that.
+    health: Mutex<(Health, Instant)>,
+    heard_at: Mutex<Option<Instant>>,
+    is_watched: AtomicBool,
+}
+
+pub struct Servers {
+    pub config: Config,
+    members: RwLock<Members>,
+}
+
+struct Members {
+    /// The preferred ones come first.
+    servers: Vec<(String, Arc<Server>)>,
+    preferred: usize,
+    router: KeyRouter,
+}
+
+impl Servers {
+    pub fn new(config: Config) -> Servers {
+        let members = Members { servers: Vec::new(), preferred: 0, router: KeyRouter::new([]) };
+        // Health checks find a server that has failed. A request itself may take any time.
+        let config = config.with_timeout(Duration::MAX);
+        Servers { config, members: RwLock::new(members) }
+    }
+
+    /// Sets the addresses. A spare is used only while none of the preferred is healthy.
+    pub fn replace(&self, preferred: &[String], spares: &[String]) -> Result<(), Error> {
+        if preferred.is_empty() && spares.is_empty() {
+            return Err(Error::Invalid("no server is listed".into()));
+        }
+        let known: BTreeMap<_, _> = self.members.read().servers.iter().cloned().collect();
+        let mut servers = Vec::new();
+        for address in preferred.iter().chain(spares) {
+            let server = match known.get(address) {
+                Some(server) => server.clone(),
+                None => Server::new(Endpoint::new(address, &self.config)?),
+            };
+            servers.push((address.clone(), server));
+        }
+        let router = KeyRouter::new(servers.iter().map(|(_, server)| server.endpoint.address()));
+        *self.members.write() = Members { servers, preferred: preferred.len(), router };
+        Ok(())
+    }
+
+    /// The healthiest server that is allowed and no worse than `worst`. Among equals the path decides,
+    /// so that a GET finds the server that took the PUT.
+    pub fn choose(
+        &self,
+        path: &str,
+        worst: Health,
+        is_allowed: impl Fn(&Arc<Server>) -> bool,
+    ) -> Option<(Arc<Server>, Routed)> {
+        let Members { servers, preferred, router } = &*self.members.read();
+        let all = servers.len();
+        let tiers = [
+            (Health::Good, *preferred),
+            (Health::Good, all),
+            (Health::Unready, all),
+            (Health::Silent, all),
+        ];
+        let route = |(health, among)| {
+            router.route(path, |index| {
+                let (_, server) = &servers[index];
+                index < among && server.health() == health && is_allowed(server)
+            })
+        };
+        let routed = tiers.into_iter().filter(|&(health, _)| health <= worst).find_map(route)?;
+        Some((servers[routed.server].1.clone(), routed))
+    }
+}
+
+impl Server {
+    fn new(endpoint: Endpoint) -> Arc<Server> {
+        let health = Mutex::new((Health::Good, Instant::now()));
+        Arc::new(Server { endpoint, health, heard_at: None.into(), is_watched: false.into() })
+    }
+
+    pub fn health(&self) -> Health {
+        self.health.lock().0
+    }
+
+    pub fn is_silent_for(&self, time: Duration) -> bool {
+        let (health, since) = *self.health.lock();
+        health == Health::Silent && since.elapsed() >= time
+    }
+
+    pub fn note_answer(&self) {
+        *self.heard_at.lock() = Some(Instant::now());
+    }
+
+    /// Whether it has just answered, or does so now.
+    pub async fn is_alive(&self) -> bool {
+        let is_trusted = self.heard_at.lock().is_some_and(|at| at.elapsed() < TRUSTED_FOR);
+        let patience = if self.health() == Health::Good { SILENCE } else { CHECK_TIMEOUT };
+        is_trusted || self.check(patience).await != Health::Silent
+    }
+
+    /// Has its health checked until that is good, unless this is being done.
+    pub fn watch(self: &Arc<Self>) {
+        if !self.is_watched.swap(true, Ordering::Relaxed) {
+            tokio::spawn(keep_checking(Arc::downgrade(self)));
+        }
+    }
+
+    async fn check(&self, patience: Duration) -> Health {
+        let ask = async {
+            let request = http::Request::get("/shardwright/health").body(None);
+            let mut answer = self.endpoint.forward(request.expect("it is valid")).await?;
+            answer.bytes().await?;
+            Ok::<_, Error>(answer.status())
+        };
+        let mut ask = std::pin::pin!(ask);
+        let mut outcome = timeout(SILENCE, &mut ask).await;
+        if outcome.is_err() {
+            self.set_health(Health::Silent, "it does not answer");
+            outcome = timeout(patience - SILENCE, ask).await;
+        }
+        match outcome {
+            Ok(Ok(status)) if status.is_success() => self.set_health(Health::Good, ""),
+            Ok(Ok(_)) => self.set_health(Health::Unready, "it fails its health check"),
+            Ok(Err(error)) => self.set_health(Health::Silent, &error.to_string()),
+            Err(_) => {}
+        }
+        self.health()
+    }
+
+    fn set_health(&self, new: Health, why: &str) {
+        let mut health = self.health.lock();
+        let server = self.endpoint.address();
+        match (health.0, new) {
+            (old, _) if old == new => return,
+            (_, Health::Good) => tracing::info!(server, "a server is healthy again"),
+            (Health::Good, _) => tracing::warn!(server, why, "avoiding a server"),
+            _ => {}
+        }
+        *health = (new, Instant::now());
+    }
+}
+
+/// It ends early if the server has left the cluster.
+async fn keep_checking(watched: Weak<Server>) {
+    let began = Instant::now();
+    while let Some(server) = watched.upgrade() {
+        if server.check(CHECK_TIMEOUT).await == Health::Good {
+            sleep(CHECK_PAUSE).await;
+            server.is_watched.store(false, Ordering::Relaxed);
+            // Another check may have failed meanwhile, and found it still watched.
+            if server.health() == Health::Good || server.is_watched.swap(true, Ordering::Relaxed) {
+                return;
+            }
+        }
+        drop(server);
+        sleep((began.elapsed() / 100).clamp(CHECK_PAUSE, LONGEST_CHECK_PAUSE)).await;
+    }
+}

@@ -1,0 +1,48 @@
+//! What [`accept`](crate::server::accept) hands its connections to: a server's router, or a proxy.
+
+use std::io;
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+use crate::arrivals::{Arrival, Arrivals};
+use crate::connections::{CloseSignal, Connection};
+use crate::socket::Latest;
+
+/// Whatever answers the requests on a port.
+pub trait Host: Send + Sync + 'static {
+    /// Where the order of its connections' bytes is kept.
+    fn arrivals(&self) -> &Arc<Arrivals>;
+
+    /// Whether a peer is a proxy that may name its client.
+    fn trusts(&self, _peer: IpAddr) -> bool {
+        false
+    }
+
+    /// Something to keep for as long as a new connection is open.
+    fn count_connection(&self) -> Box<dyn Send> {
+        Box::new(())
+    }
+
+    /// Notes that the port is about to close.
+    fn begin_closing(&self);
+
+    /// Serves a connection, above TLS, until it ends. After an error, no answer is on its way.
+    fn converse<S>(
+        &self,
+        stream: S,
+        link: Link<'_>,
+        close_signal: &mut CloseSignal,
+    ) -> impl Future<Output = io::Result<()>> + Send
+    where
+        S: AsyncRead + AsyncWrite + Send + Unpin;
+}
+
+/// What a connection's requests share with the socket beneath them.
+pub struct Link<'a> {
+    pub(crate) connection: &'a Arc<Connection>,
+    pub(crate) arrival: &'a Arrival,
+    pub(crate) latest: &'a Mutex<Latest>,
+}

@@ -1,0 +1,98 @@
+//! What a proxy of our own shares with the servers: how connections are accepted, ordered and closed,
+//! how encoders are answered, and which writes may be sent twice.
+
+use std::net::IpAddr;
+
+use hyper::Method;
+use hyper::header::AUTHORIZATION;
+use hyper::http::request::Parts;
+use sha2::{Digest, Sha256};
+
+pub use crate::agent::has_dropped_body;
+pub use crate::arrivals::{Arrivals, Turn};
+use crate::auth::sigv4::Signature;
+pub use crate::auth::token::{CHALLENGE, awaits_challenge};
+pub use crate::connections::CloseSignal;
+pub use crate::conversation::{BUFFER_BYTES as MAX_HEAD_BYTES, MAX_HEADERS};
+use crate::head::RESERVED;
+pub use crate::host::{Host, Link};
+pub use crate::redact::without_secrets;
+use crate::request::{COPY_SOURCE, Request};
+pub use crate::server::accept;
+pub use crate::silence::Silence;
+pub use crate::socket::Latest;
+pub use crate::soup_sink::is_direct as may_drop_body;
+pub use crate::write_id::{HEADER as WRITE_ID_HEADER, is_playlist};
+use crate::{hoisted, query, virtual_hosts};
+
+/// A request that takes effect only once, however often it is sent with one write id.
+pub struct ObjectWrite {
+    /// A hash of its token, or of its key's id. Neither has been verified.
+    pub sender: [u8; 32],
+    /// Its decoded path, which starts with the bucket.
+    pub path: String,
+    /// Whether it deletes its key, and does not put a value or a part.
+    pub is_delete: bool,
+}
+
+impl ObjectWrite {
+    /// Reads a request as a server with these `domains` would.
+    pub fn of(head: &Parts, domains: &[String]) -> Option<ObjectWrite> {
+        if !matches!(head.method, Method::PUT | Method::POST | Method::DELETE) {
+            return None;
+        }
+        let mut head = head.clone();
+        virtual_hosts::rewrite(&mut head, domains).ok()?;
+        hoisted::restore(&mut head).ok()?;
+        let path = query::decode(head.uri.path()).ok()?.into_owned();
+        let request = Request::new(&head, &path).ok()?;
+        let Request { bucket, key, query, .. } = &request;
+        let is_delete = head.method == Method::DELETE;
+        let subresources: &[_] = match head.method {
+            Method::PUT => &["uploadId", "partNumber"],
+            Method::DELETE => &["versionId"],
+            _ => &[],
+        };
+        let is_of_object = *bucket != RESERVED && !key.is_empty();
+        let is_copy = head.headers.contains_key(COPY_SOURCE);
+        if !is_of_object || is_copy || query.beyond(subresources).is_some() {
+            return None;
+        }
+        let sender = match Signature::find(&head, query) {
+            Ok(signature) => Sha256::digest(signature?.access_key),
+            Err(_) => Sha256::digest(head.headers.get(AUTHORIZATION)?),
+        };
+        Some(ObjectWrite { sender: sender.into(), path, is_delete })
+    }
+}
+
+impl Link<'_> {
+    /// Where the connection comes from.
+    pub fn client_address(&self) -> IpAddr {
+        self.connection.client_address()
+    }
+
+    /// Notes that a request's head has been read, and says when it arrived. A writer's connections
+    /// count as one client's, when some must be closed to make room.
+    pub fn note_request(&self, write: Option<&ObjectWrite>) -> Turn {
+        self.connection.note_request();
+        let sender = write.map(|write| String::from_utf8_lossy(&write.sender));
+        self.connection.attribute(sender.as_deref(), None);
+        self.arrival.take_turn()
+    }
+
+    /// Tells the socket what kind of answer it is about to be given.
+    pub fn set_latest(&self, latest: Latest) {
+        *self.latest.lock() = latest;
+    }
+
+    /// Notes that every request has been answered.
+    pub fn note_idle(&self) {
+        self.connection.note_answered();
+    }
+
+    /// Waits until the connection should take no further request.
+    pub async fn until_due(&self, close_signal: &mut CloseSignal) {
+        close_signal.wait_until_due(self.connection).await
+    }
+}

@@ -1,0 +1,94 @@
+//! Turning what GStreamer's `souphttpclientsink` sends into ordinary puts. It has two habits:
+//!
+//! - With libsoup 3, it answers a challenge with its password but without its body. So the body of a
+//!   challenged request is kept for the next request on the same connection.
+//! - It sends a stream in many PUTs, and all but the first say `Content-Range: bytes FIRST-LAST/*`.
+//!   Each of those becomes a conditional put of the value so far and the new bytes.
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use hyper::header::{CONNECTION, CONTENT_LENGTH, CONTENT_RANGE, HeaderValue, IF_MATCH};
+use hyper::http::request::Parts;
+use hyper::{HeaderMap, Method, Uri};
+use parking_lot::Mutex;
+use s3s::{S3Result, s3_error};
+use shardwright_api::{Etag, Key, Name, Service};
+
+use crate::agent::{SOUP_SINK, has_dropped_body, is_agent};
+use crate::auth::token;
+use crate::raw_body::RawBody;
+use crate::reply;
+use crate::reply::error::from_service;
+
+/// Whether a request comes straight from that sink. A proxy may use one connection for many clients,
+/// and a stranger's body must not be stored under another's token.
+pub fn is_direct(headers: &HeaderMap) -> bool {
+    is_agent(headers, SOUP_SINK)
+        && headers.get(CONNECTION).is_some_and(|value| value == "Keep-Alive")
+        && !["x-forwarded-for", "forwarded", "via"].iter().any(|name| headers.contains_key(*name))
+}
+
+/// The body of a connection's last request, if that was challenged. It is a request's extension.
+#[derive(Clone, Default)]
+pub struct Challenged(Arc<Mutex<Option<(Uri, RawBody)>>>);
+
+impl Challenged {
+    /// Reads the body to its end, and keeps it. Says whether that could be done.
+    pub async fn keep(&self, head: &Parts, mut body: RawBody) -> bool {
+        let is_kept = body.hold_for_client().await.is_ok();
+        *self.0.lock() = is_kept.then(|| (head.uri.clone(), body));
+        is_kept
+    }
+
+    /// Gives a request the body that it had when it was challenged, if it has dropped that.
+    pub fn restore(head: &mut Parts, body: &mut RawBody) {
+        if let Some(Challenged(kept)) = head.extensions.get()
+            && let Some((uri, kept)) = kept.lock().take()
+            && let Some(length) =
+                kept.length().filter(|_| uri == head.uri && has_dropped_body(head))
+        {
+            head.headers.insert(CONTENT_LENGTH, length.into());
+            *body = kept;
+        }
+    }
+}
+
+/// How many bytes come before those of a request, if it continues a stream.
+pub fn continues_from(head: &Parts) -> Option<u64> {
+    if head.method != Method::PUT || !is_agent(&head.headers, SOUP_SINK) {
+        return None;
+    }
+    let text = |name| head.headers.get(name).map(HeaderValue::to_str)?.ok();
+    let range = text(CONTENT_RANGE)?.strip_prefix("bytes ")?.strip_suffix("/*")?;
+    let (first, last) = range.split_once('-')?;
+    let [first, last, length] =
+        [first, last, text(CONTENT_LENGTH)?].map(|it| it.parse::<u64>().ok());
+    token::presented(&head.headers)?;
+    (last?.checked_sub(first?)? == length?.checked_sub(1)?).then_some(first?)
+}
+
+/// Makes a request that continues a value into a put of the whole. It must have been authorised.
+pub async fn make_whole(
+    service: &dyn Service,
+    key: Key,
+    start: u64,
+    headers: &mut HeaderMap,
+    body: &mut RawBody,
+) -> S3Result<()> {
+    headers.remove(CONTENT_RANGE);
+    if start == 0 {
+        return Ok(());
+    }
+    let earlier = service.get(body.connection.client(), &Name::Key(key), None).await;
+    let earlier = earlier.map_err(from_service)?;
+    if earlier.info.size < start {
+        return Err(s3_error!(PreconditionFailed, "the bytes before this range are missing"));
+    }
+    // A longer value may be this very write's. It then fails its condition, unless it has a write id
+    // that shows it to be a copy.
+    let is_next = earlier.info.size == start;
+    let etag = if is_next { earlier.info.attributes.etag } else { Etag::of([0; 16]) };
+    headers.insert(IF_MATCH, reply::quoted(etag));
+    body.prepend(earlier.body.map_err(from_service), start).await
+}

@@ -1,0 +1,106 @@
+//! Clients that wait for their answers, and how the front finds servers for them.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use shardwright_client::{Config, SingleClient};
+use tokio::io::AsyncReadExt;
+
+use super::Origin;
+use crate::harness::front::Front;
+use crate::harness::{
+    BUCKET, Cluster, MIB, Request, Up, Value, eventually, fails, refusal, shardwright, tls,
+};
+
+#[tokio::test]
+async fn signed_and_presigned_requests_pass_over_https() {
+    let up = Up::new(1, "--https").await;
+    let files = up.site.path("tls/node-0-https").display().to_string();
+    let front = Front::start(&up.site, &format!("--cert {files}.pem --key {files}.key")).await;
+    let (key, ca) = (up.founding_key(), up.file.ca.as_deref());
+    assert_eq!(tls::tickets_sent_by(&front.address, ca.unwrap()).await, 0);
+
+    let client = SingleClient::single(&front.address, &key).unwrap();
+    for (name, bytes) in [("empty", 0), ("a//b/./c d+é%2F?", 1000), ("large", 3 * MIB)] {
+        let value = Value::fresh(bytes).bytes();
+        client.put(BUCKET, name, value.clone()).await.unwrap();
+        assert!(client.get(BUCKET, name).await.unwrap().unwrap().bytes == value, "{name}");
+    }
+    client.delete(BUCKET, "large").await.unwrap();
+    assert!(client.head(BUCKET, "large").await.unwrap().is_none());
+    assert_eq!(client.list_all(BUCKET, "").await.unwrap().len(), 2);
+    client.append("line").await.unwrap();
+
+    let url = |path: &str| format!("https://{}/{path}", front.address);
+    let put = Request::new("PUT", &url(&format!("{BUCKET}/presigned")));
+    let put = Request::new("PUT", &put.presigned(&key, Duration::from_secs(600)));
+    assert_eq!(put.chunked("frames").trusting(ca).send().await.0, 200);
+    assert_eq!(client.get(BUCKET, "presigned").await.unwrap().unwrap().bytes, "frames");
+
+    // The front lends nobody its key, nor its place on the servers' machine.
+    let wrong = SingleClient::single(&front.address, &Config { secret_key: "x".into(), ..key });
+    assert_eq!(refusal(wrong.unwrap().put(BUCKET, "denied", "x").await), 403);
+    for (method, path, status) in [("PUT", "test/denied", 403), ("GET", "shardwright/metrics", 401)]
+    {
+        assert_eq!(Request::new(method, &url(path)).trusting(ca).send().await.0, status);
+    }
+    assert!(fails(&mut up.command("front --spool 1K")).await.contains("at least"));
+}
+
+#[tokio::test]
+async fn a_download_goes_on_from_another_server_and_never_mixes_two_versions() {
+    let mut origin = Origin::new("").await;
+    let value = Value::fresh(40 * MIB).bytes();
+    origin.cluster.client().put(BUCKET, "film", value.clone()).await.unwrap();
+    for is_replaced in [false, true] {
+        let get = Request::get(&origin.front.url(&format!("/{BUCKET}/film")));
+        let head = get.signed(&origin.cluster.credentials()).head(0);
+        let before = count_gets(&origin.cluster).await;
+        let mut reader = origin.send(head.as_bytes()).await;
+        let mut answer = vec![0; 4096];
+        reader.read_exact(&mut answer).await.unwrap();
+        let after = count_gets(&origin.cluster).await;
+        let sources = Vec::from_iter((0..3).filter(|&id| after[id] != before[id]));
+        if is_replaced {
+            origin.cluster.client().put(BUCKET, "film", vec![0; 40 * MIB]).await.unwrap();
+        }
+        origin.cluster.kill(&sources);
+        origin.cluster.start(&sources);
+        origin.cluster.serving().await;
+
+        _ = reader.read_to_end(&mut answer).await;
+        let body = &answer[answer.windows(4).position(|it| it == b"\r\n\r\n").unwrap() + 4..];
+        assert!(!sources.is_empty() && value.starts_with(body));
+        assert_eq!(body.len() < value.len(), is_replaced);
+    }
+}
+
+/// Each server's metrics of the GETs that it has answered.
+async fn count_gets(cluster: &Cluster) -> Vec<String> {
+    let mut counts = Vec::new();
+    for id in cluster.all() {
+        let url = format!("http://{}/shardwright/metrics", cluster.endpoint(id));
+        let (_, metrics) = Request::get(&url).signed(&cluster.credentials()).send().await;
+        let is_count = |line: &&str| line.contains("\"get\"") && line.contains("status=\"200\"");
+        counts.push(metrics.lines().filter(is_count).collect());
+    }
+    counts
+}
+
+#[tokio::test]
+async fn a_front_that_was_given_one_server_learns_of_the_others() {
+    let mut cluster = Cluster::new(3).await;
+    let key = cluster.credentials();
+    let mut command = shardwright(&format!("front --endpoints {}", cluster.endpoint(0)));
+    command.env("AWS_ACCESS_KEY_ID", &key.access_key).env("AWS_SECRET_ACCESS_KEY", &key.secret_key);
+    let front = Front::run(&cluster.site, &mut command).await;
+    eventually("the other servers", async || {
+        ensure!(front.log().contains("spares=2"));
+        Ok(())
+    })
+    .await;
+    cluster.kill(&[0]);
+    let put = Request::new("PUT", &front.url(&format!("/{BUCKET}/key"))).signed(&key);
+    assert_eq!(put.chunked("frames").send().await.0, 200);
+    assert_eq!(cluster.client().get(BUCKET, "key").await.unwrap().unwrap().bytes, "frames");
+}

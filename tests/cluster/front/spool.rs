@@ -1,0 +1,172 @@
+//! Writes whose encoders have hung up.
+
+use anyhow::ensure;
+use rustix::process::Signal;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use super::Origin;
+use crate::harness::{BUCKET, KIB, MIB, Request, Value, eventually};
+
+#[tokio::test]
+async fn segments_are_stored_once_though_the_leader_is_frozen_and_then_wakes() {
+    let mut origin = Origin::new("").await;
+    let leader = origin.cluster.leader().await;
+    origin.cluster.pause(&[leader]);
+    let mut values = Vec::new();
+    while !origin.front.log().contains(origin.cluster.endpoint(leader)) || values.len() < 30 {
+        let value = Value::fresh(if values.len() < 2 { 16 * MIB } else { KIB }).bytes();
+        drop(origin.send(&origin.put(&format!("{}.ts", values.len()), &value)).await);
+        values.push(value);
+        if values.len() >= 30 {
+            origin.front.until("stored_writes", values.len()).await;
+        }
+    }
+    for (number, value) in values.iter().enumerate() {
+        assert!(origin.stored(&format!("{number}.ts")).await.as_ref() == Some(value), "{number}");
+    }
+
+    // The first copies are ahead of these writes at that server.
+    origin.cluster.resume(&[leader]);
+    let woken = origin.cluster.at(leader);
+    for _ in 0..10 {
+        eventually("a write", async || Ok(woken.put(BUCKET, "other", "value").await?)).await;
+    }
+    assert_eq!(origin.logged().await.len(), values.len());
+}
+
+#[tokio::test]
+async fn a_stream_outlasts_the_death_of_every_server_and_a_stop_and_keeps_its_order() {
+    const VERSIONS: usize = 20;
+    let mut origin = Origin::new("").await;
+    let all = origin.cluster.all();
+    origin.cluster.pause(&all);
+    // A playlist of N bytes is the Nth version, and names the segments up to `N.ts`.
+    let writes = |channel: &str| {
+        let pair = |number| {
+            let segment = origin.put(&format!("{channel}/{number}.ts"), &vec![7; 300 * KIB]);
+            [segment, origin.put(&format!("{channel}/index.m3u8"), &vec![b'x'; number])]
+        };
+        Vec::from_iter((1..=VERSIONS).flat_map(pair))
+    };
+    for write in writes("apart") {
+        drop(origin.send(&write).await);
+    }
+    drop(origin.send(&writes("pipelined").concat()).await);
+    origin.front.until("spooled_writes", 4 * VERSIONS).await;
+
+    origin.cluster.kill(&all);
+    origin.front.process.signal(Signal::TERM);
+    eventually("the port to close", async || {
+        ensure!(TcpStream::connect(&origin.front.address).await.is_err());
+        Ok(())
+    })
+    .await;
+    origin.cluster.start(&all);
+    assert!(origin.front.process.exit().await.success());
+
+    let puts = origin.logged().await;
+    assert_eq!(puts.len(), 4 * VERSIONS);
+    for channel in ["apart", "pipelined"] {
+        let at = |name: &str, bytes| {
+            puts.iter().position(|put| *put == (format!("{channel}/{name}"), bytes)).unwrap()
+        };
+        let playlists = Vec::from_iter((1..=VERSIONS).map(|version| at("index.m3u8", version)));
+        assert!(playlists.is_sorted(), "a playlist has gone backwards: {puts:?}");
+        for (playlist, number) in playlists.into_iter().zip(1..) {
+            assert!(at(&format!("{number}.ts"), 300 * KIB) < playlist, "{number} in {puts:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_playlist_waits_for_the_arriving_segment_that_it_names_and_a_cut_one_is_not_stored() {
+    let origin = Origin::new("").await;
+    let [named, next] = ["1.ts", "2.ts"].map(|name| origin.put(name, &vec![7; MIB]));
+    let mut encoder = origin.send(&named[..MIB]).await;
+    let cut = origin.send(&next[..next.len() - 1]).await;
+    origin.front.until("spooled_writes", 2).await;
+    drop(origin.send(&origin.put("index.m3u8", b"#EXTM3U\n1.ts\n")).await);
+    drop(origin.send(&origin.put("other/index.m3u8", b"#EXTM3U\n")).await);
+    origin.front.until("stored_writes", 1).await;
+    assert_eq!(origin.stored("index.m3u8").await, None);
+
+    encoder.write_all(&named[MIB..]).await.unwrap();
+    origin.front.until("stored_writes", 3).await;
+    drop(cut);
+    origin.front.until("failed_writes", 1).await;
+    origin.front.until("spool_bytes", 0).await;
+    let names = Vec::from_iter(origin.logged().await.into_iter().map(|(name, _)| name));
+    assert_eq!(names, ["other/index.m3u8", "1.ts", "index.m3u8"]);
+    assert!(origin.front.log().contains("live/2.ts"));
+}
+
+#[tokio::test]
+async fn a_full_spool_holds_its_encoders_back_says_so_and_loses_nothing() {
+    const WRITES: usize = 24;
+    let mut origin = Origin::new("--spool 4M").await;
+    let all = origin.cluster.all();
+    origin.cluster.pause(&all);
+    for number in 0..WRITES {
+        let write = origin.put(&format!("{number}.ts"), &vec![number as u8; MIB]);
+        let mut encoder = origin.send(&[]).await;
+        tokio::spawn(async move { encoder.write_all(&write).await.unwrap() });
+    }
+    eventually("the spool to fill", async || {
+        ensure!(origin.front.figure("held_back_writes").await >= WRITES - 4);
+        Ok(())
+    })
+    .await;
+    assert!(origin.front.figure("spool_bytes").await <= 4 * MIB);
+    let (status, why) = Request::get(&origin.front.url("/shardwright/health")).send().await;
+    assert!(status == 503 && why.contains("the spool is full"), "{why}");
+    assert!(origin.front.log().contains("the spool is full"));
+
+    origin.cluster.resume(&all);
+    origin.front.until("stored_writes", WRITES).await;
+    for number in 0..WRITES {
+        assert!(origin.stored(&format!("{number}.ts")).await.unwrap() == vec![number as u8; MIB]);
+    }
+
+    // A value that is larger than the spool passes through it, with one attempt.
+    let (value, bearer) =
+        (Value::fresh(9 * MIB), format!("Authorization: Bearer {}", origin.token));
+    eventually("a large write", async || {
+        let put = Request::new("PUT", &origin.front.url(&format!("/{BUCKET}/live/large")));
+        ensure!(put.header(&bearer).chunked(value.bytes()).send().await.0 == 200);
+        Ok(())
+    })
+    .await;
+    assert!(origin.stored("large").await == Some(value.bytes()));
+}
+
+/// An answer that ffmpeg left unread would make its kernel drop the end of its last write.
+#[tokio::test]
+async fn once_ffmpeg_has_pipelined_neither_a_server_nor_the_front_answers_it() {
+    let origin = Origin::new("").await;
+    let mut sent = 0;
+    for address in [origin.cluster.endpoint(0), &origin.front.address] {
+        for (agent, batches, answers) in
+            [("Lavf/", [2, 1], 0), ("Lavf/", [1, 1], 2), ("curl/", [2, 1], 3)]
+        {
+            let put = String::from_utf8(origin.put("1.ts", b"x")).unwrap().replace("Lavf/", agent);
+            let mut encoder = TcpStream::connect(address).await.unwrap();
+            for writes in batches {
+                encoder.write_all(put.repeat(writes).as_bytes()).await.unwrap();
+                sent += writes;
+                eventually("the writes", async || {
+                    ensure!(origin.logged().await.len() == sent);
+                    Ok(())
+                })
+                .await;
+                if answers > 0 {
+                    encoder.peek(&mut [0]).await.unwrap();
+                }
+            }
+            encoder.shutdown().await.unwrap();
+            let mut text = String::new();
+            encoder.read_to_string(&mut text).await.unwrap();
+            assert_eq!(text.matches("HTTP/1.1 200").count(), answers, "{agent} at {address}");
+        }
+    }
+}
