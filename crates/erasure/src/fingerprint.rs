@@ -19,9 +19,9 @@ use crate::{Code, CodeRow};
 
 const DEGREE: usize = 63;
 /// The modulus to the 64th power is the same polynomial in x^64. So a long layer is first reduced by
-/// that multiple, 64 bytes at a time.
-const LANE_BYTES: usize = 64;
-const WIDE_BYTES: usize = DEGREE * LANE_BYTES;
+/// that multiple, 64 bytes at a time, and what is left by the 8th power.
+const WIDE_BYTES: usize = DEGREE * 64;
+const NARROW_BYTES: usize = DEGREE * 8;
 
 /// A short linear summary of some bytes. Zeros at their end do not change it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,10 +39,13 @@ pub enum Consistency {
 impl Fingerprint {
     /// The fingerprint of these bytes.
     pub fn of(bytes: &[u8]) -> Fingerprint {
-        Fingerprint::new(&match bytes.len() > WIDE_BYTES {
-            true => reduce::<DEGREE>(&reduce::<WIDE_BYTES>(bytes)),
-            false => reduce::<DEGREE>(bytes),
-        })
+        if bytes.len() > WIDE_BYTES {
+            Fingerprint::of(&reduce::<WIDE_BYTES>(bytes))
+        } else if bytes.len() > NARROW_BYTES {
+            Fingerprint::of(&reduce::<NARROW_BYTES>(bytes))
+        } else {
+            Fingerprint::new(&reduce::<DEGREE>(bytes))
+        }
     }
 
     fn new(remainder: &[u8]) -> Fingerprint {
@@ -56,10 +59,13 @@ impl Fingerprint {
     }
 
     /// Its product with a polynomial whose coefficients are these bits.
-    fn times(self, bits: u64) -> Fingerprint {
+    fn times(self, mut bits: u64) -> Fingerprint {
+        let mut padded = [0; 3 * DEGREE];
+        padded[DEGREE..2 * DEGREE].copy_from_slice(self.bytes());
         let mut product = [0; 2 * DEGREE];
-        for power in (0..DEGREE).filter(|power| bits >> power & 1 == 1) {
-            add(&mut product[power..power + DEGREE], self.bytes());
+        while bits != 0 {
+            add(&mut product, &padded[DEGREE - bits.trailing_zeros() as usize..][..2 * DEGREE]);
+            bits &= bits - 1;
         }
         Fingerprint::of(&product)
     }
@@ -102,13 +108,22 @@ fn reduce<const BYTES: usize>(bytes: &[u8]) -> [u8; BYTES] {
 fn shift(exponent: usize) -> u64 {
     let mut bits = 1_u64;
     for place in (0..usize::BITS - exponent.leading_zeros()).rev() {
-        let square = (0..DEGREE).fold(0, |sum, at| sum | u128::from(bits >> at & 1) << (2 * at));
-        let product = square << (exponent >> place & 1);
+        let product = square(bits) << (exponent >> place & 1);
         let excess = (product >> DEGREE) as u64;
         bits = product as u64 & u64::MAX >> 1 ^ excess ^ excess << 1;
         bits ^= (bits >> DEGREE) * (1 << DEGREE | 0b11);
     }
     bits
+}
+
+/// Squaring a polynomial of bits puts a zero after each.
+fn square(bits: u64) -> u128 {
+    let (mut spread, mut mask) = (u128::from(bits), u128::from(u64::MAX));
+    for width in [32, 16, 8, 4, 2, 1] {
+        mask ^= mask << width;
+        spread = (spread | spread << width) & mask;
+    }
+    spread
 }
 
 impl Code {
@@ -171,7 +186,9 @@ mod tests {
     #[test]
     fn a_fingerprint_is_the_remainder_of_a_long_division_and_follows_from_those_of_its_parts() {
         let rng = &mut StdRng::seed_from_u64(1);
-        for len in (0..200).chain([WIDE_BYTES, WIDE_BYTES + 1, 2 * WIDE_BYTES, 300_001]) {
+        for len in
+            (0..200).chain([NARROW_BYTES + 1, WIDE_BYTES, WIDE_BYTES + 1, 2 * WIDE_BYTES, 300_001])
+        {
             let bytes: Vec<u8> = rng.random_iter().take(len).collect();
             let mut rest = [&bytes[..], &[0; DEGREE]].concat();
             for top in (DEGREE..rest.len()).rev() {

@@ -31,7 +31,7 @@ pub struct DamageCount {
 impl Damage {
     /// Whether an extent is listed.
     pub fn includes(&self, extent: &Extent) -> bool {
-        self.0.get(&extent.address()).is_some_and(|(listed, _)| listed.len == extent.len)
+        self.0.contains_key(&extent.address())
     }
 
     /// The damaged extents in a set.

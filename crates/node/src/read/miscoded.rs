@@ -5,7 +5,7 @@
 //! decodes from other shares, and leaves its [`Suspicions`] for
 //! [`crate::maintenance::miscoded`] to follow up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -36,8 +36,8 @@ const MAX_CANDIDATES: usize = 8;
 pub(crate) struct Suspicions {
     /// The packs that have a wrong share on a server that is not known.
     pub(crate) packs: Mutex<BTreeSet<PackId>>,
-    /// The addresses of the extents, or whole packs, that no choice of shares gave.
-    pub(crate) undecodable: Mutex<BTreeSet<(PackId, u32)>>,
+    /// The extents, or whole packs, that no choice of shares gave, by their addresses.
+    pub(crate) undecodable: Mutex<BTreeMap<(PackId, u32), Extent>>,
     /// The wrong shares whose holders have not been told.
     pub(crate) shares: Mutex<BTreeSet<(PackId, ServerId)>>,
     /// Signalled when one is added to `shares`.
@@ -80,10 +80,9 @@ impl Reader {
             self.suspect(extent.pack);
         }
         rows.iter().for_each(|&row| self.blame(extent, row));
-        if let Err(NotFound::Undecodable) = found
-            && !self.order.set_view().catalog.damage.includes(extent)
-        {
-            insert_bounded(&self.suspicions.undecodable, extent.address());
+        let mut undecodable = self.suspicions.undecodable.lock();
+        if matches!(found, Err(NotFound::Undecodable)) && undecodable.len() < MAX_SUSPICIONS {
+            undecodable.insert(extent.address(), *extent);
         }
         Some(found.ok()?.bytes)
     }

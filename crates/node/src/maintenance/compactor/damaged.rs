@@ -24,22 +24,25 @@ pub(super) type Attempts = BTreeMap<PackId, (Moment, Duration)>;
 impl Compactor {
     pub(super) async fn empty_undecodable(&mut self) -> Result<bool> {
         let suspected = &self.reader.suspicions.undecodable;
-        let mut ids = Vec::from_iter(suspected.lock().iter().map(|&(pack, _)| pack));
-        ids.dedup();
-        self.undecodable.retain(|id, _| ids.binary_search(id).is_ok());
+        let failed = BTreeMap::from_iter(suspected.lock().values().map(|&it| (it.pack, it)));
+        self.undecodable.retain(|id, _| failed.contains_key(id));
         let (catalog, now) = (self.order.set_view().catalog, self.context.env.now());
         let mut packs = Vec::new();
-        for id in ids {
+        for (id, extent) in failed {
             let pack = self.holder.pack(id);
             let is_listed =
                 pack.is_some_and(|it| catalog.damage.bytes_in(id) == it.live_bytes.into());
             let (due, wait) = self.undecodable.entry(id).or_insert((now, INTERVAL / 2));
             if is_listed || self.holder.is_dead(id) {
-                suspected.lock().retain(|&(pack, _)| pack != id);
+                suspected.lock().retain(|&(pack, _), _| pack != id);
             } else if let Some(pack) = pack.filter(|_| *due <= now && packs.len() < PAGE_PACKS) {
                 *wait = MAX_WAIT.min(*wait * 2);
                 *due = now + *wait;
-                packs.push((id, pack));
+                // A server that has returned since may have brought the share that was needed.
+                match self.reader.read_in_background(&extent).await {
+                    Some(_) => _ = suspected.lock().remove(&extent.address()),
+                    None => packs.push((id, pack)),
+                }
             }
         }
         if packs.is_empty() {
@@ -51,7 +54,7 @@ impl Compactor {
 
     /// Lists an extent that could not be read, unless that was only for want of shares.
     pub(super) fn report_if_damaged(&self, LiveExtent { name, extent, .. }: &LiveExtent) {
-        if self.reader.suspicions.undecodable.lock().contains(&extent.address()) {
+        if self.reader.suspicions.undecodable.lock().contains_key(&extent.address()) {
             let pack = extent.pack;
             tracing::error!(event = "value_damaged", %pack, "no choice of shares gives a value: see `shardwright lost`");
             self.order.propose_once(Record::Damaged(name.clone(), *extent));
