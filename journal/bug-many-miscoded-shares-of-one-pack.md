@@ -12,7 +12,7 @@ So the search counted each match's likely rivals, and refused a doubtful one. Th
 We had thought that no stronger hash could help old values, or a holder that must verify a whole pack. But an old value has its ETag, and a pack is right enough if all its live values are.
 
 **What is left** is time. Where upper layers are needed each choice takes a whole decoding, and a set of over 25 has too many choices to try them all. The limit of 8,192 decodings guarded against chance matches, and is now a million, tried 128 at a time.
-An old value is judged through the index, so that takes a leader and a readable table of contents, and all its extents must lie in one set.
+An old value is judged through the index, so that takes a leader and a readable table of contents. If its own table is spoiled too, the audit of the whole pack decodes that.
 
 **Tests.** `twelve_shares_that_are_garbled_in_one_column_are_read_around`, which was an expected failure; `wrong_bytes_that_match_the_checksum_are_refused_even_if_nothing_else_does`;
 `six_shares_that_are_wrong_in_one_column_are_read_around_with_six_servers_down` and `an_extent_is_found_while_its_level_leaves_enough_right_shares`.

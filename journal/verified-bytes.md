@@ -26,6 +26,27 @@ Only the last was built. Being a remainder, it also joins across any offset. The
 The order is to seal, to take fingerprints, and then to take the CRC of the plain fragments. A flip before the seal fails one of the later two, and a flip after it fails at the holder.
 That last CRC could be joined from the seals' own, which would save its pass.
 
+## What it costs
+
+These are microseconds for one pack, on 25 servers. Each is the best of 40 trials on one core of a busy AMD EPYC, with the bytes in its cache. A client's pack normally has level 2.
+
+| step | 64 KiB | 1 MiB |
+|---|---|---|
+| MD5, as before | 92 | 1,510 |
+| coding at level 2, as before | 13 | 143 |
+| fingerprints of all 25 shares, at level 0 | 14 | 90 |
+| the same at level 2 | 21 | 122 |
+| comparing those, at level 0 | 2 | 2 |
+| the same at level 2 | 13 | 12 |
+| BLAKE3 | 9 | 145 |
+| one pass of CRC-32C | 1.4 | 21 |
+
+So a write at level 2 gains 43 µs for 64 KiB, and 280 µs for 1 MiB, which is under a fifth of its MD5. A value of several packs also gains a pass of the CRC, and so does a hit in the cache. The whole server's CPU was not measured.
+
+We expected fingerprints to be far cheaper than coding. They run at 25 GB/s, but over twice the pack's bytes, and with the 16-byte vectors that every x86-64 has, while the coder picks GFNI at run time.
+Reducing from 4,032 bytes to 63 by way of 504 took 64 KiB at level 0 from 23 µs to 14. Quicker squaring and shifting did not measurably speed up the comparison.
+Wider vectors, and one pass that codes, seals and fingerprints each tile, are left to try.
+
 ## A second server for moves
 
 A move frees good bytes, and a machine that computes wrongly may also check wrongly. Reading the new pack back would move its bytes once more, and show only the plain fragments.
@@ -38,7 +59,7 @@ The hash is checked where bytes are chosen or moved, and not on an ordinary read
 
 A holder that replaces a share must verify a whole pack. A hash in the pack's row would take a second pass over every joined pack, and 16 more bytes in each planner's memory for every pack.
 Hashes in the table of contents would not help old packs. So a candidate for a pack is judged by its live values, through the index. It may be wrong in dead bytes, but it agrees with K stored shares, and nobody reads those bytes.
-A vote tries one choice, so where the index cannot be asked its checksum still counts.
+A vote tries one choice, and a set of five has only ten. So for those, where the index cannot tell, the checksum still counts.
 
 An old value of one extent is compared with its ETag when it is moved and gains its hash. One of several extents is not, since that would read the whole value for each.
 

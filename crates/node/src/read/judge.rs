@@ -30,7 +30,7 @@ impl Reader {
         let mut values = self.look_up(LiveExtentsIn { set, tables }).await?.pop()?;
         values.found.retain(|live| is_pack || live.extent.offset == offset);
         for live in &values.found {
-            let start = (live.extent.offset - offset) as usize;
+            let start = live.extent.offset.checked_sub(offset)? as usize;
             let bytes = candidate.bytes.get(start..start + live.extent.len as usize)?;
             let (bytes, expected) = (candidate.bytes.slice_ref(bytes), live.extent);
             let is_right = match expected.hash {
@@ -49,14 +49,21 @@ impl Reader {
     async fn has_etag(&self, live: &LiveExtent, bytes: Bytes) -> Option<bool> {
         let identity = self.context.identity;
         let value = self.look_up(live.name.clone()).await?;
-        let is_here = value.extents.iter().all(|extent| extent.set == identity.set());
-        if !is_here || !value.is_valid(identity.shape) || !value.extents.contains(&live.extent) {
+        // Two sets must not ask each other for ever, each in order to judge its own extent.
+        let may_ask = |extent: &Extent| extent.hash.is_some() || extent.set >= identity.set();
+        if !value.extents.iter().all(may_ask)
+            || !value.is_valid(identity.shape)
+            || !value.extents.contains(&live.extent)
+        {
             return None;
         }
         let mut md5 = Md5::new();
         for extent in &value.extents {
             let piece = if *extent == live.extent {
                 bytes.clone()
+            } else if extent.set != identity.set() {
+                let whole = 0..extent.len as usize;
+                self.ask_foreign_set(extent, whole, self.background_rank()).await.ok()??
             } else if let Some(read) =
                 self.read_unchecked(extent).await.filter(|it| extent.matches(it))
             {

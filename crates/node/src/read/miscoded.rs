@@ -30,6 +30,9 @@ use crate::coding;
 const MAX_SUSPICIONS: usize = 4096;
 /// One search in 800 meets a wrong candidate, so chance alone never gives this many.
 const MAX_CANDIDATES: usize = 8;
+/// So few servers have at most ten choices of fragments. If the judge cannot tell, a checksum is then
+/// enough, as it is for a vote.
+const FEW_SERVERS: usize = 5;
 
 /// What reads have found out, and nobody has acted on yet.
 #[derive(Default)]
@@ -93,6 +96,7 @@ impl Reader {
     }
 
     async fn find_right_bytes(&self, extent: &Extent, lane: Lane) -> Result<Candidate, NotFound> {
+        let has_few_choices = self.context.identity.shape.servers() <= FEW_SERVERS;
         let mut rejected = Vec::new();
         while rejected.len() < MAX_CANDIDATES {
             let candidate = self.find_candidate(extent, rejected.clone(), lane).await?;
@@ -102,7 +106,7 @@ impl Reader {
             match self.judge(extent, &candidate).await {
                 Some(true) => return Ok(candidate),
                 Some(false) => rejected.push(Hash::of(&candidate.bytes)),
-                None if candidate.is_voted => return Ok(candidate),
+                None if candidate.is_voted || has_few_choices => return Ok(candidate),
                 None => break,
             }
         }
