@@ -40,7 +40,9 @@ def server_refuses_flaws(job: Job) -> None:
 def python_files() -> list[str]:
     tops = [it for it in ROOT.iterdir() if it.name not in NOT_SOURCE and it.name[0] != "."]
     found = set()
-    for path in (path for top in tops for path in [top, *top.rglob("*")] if path.is_file()):
+    for path in (path for top in tops for path in [top, *top.rglob("*")]):
+        if path.is_symlink() or not path.is_file():
+            continue
         with path.open("rb") as file:
             first_line = file.readline(100)
         if path.suffix == ".py" or (first_line.startswith(b"#!") and b"python" in first_line):

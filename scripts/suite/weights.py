@@ -15,7 +15,7 @@ from jobs import CORES, ROOT
 
 COSTS = ROOT / ".config/test-costs.tsv"
 # Most servers of most tests are idle, so several share a core.
-SLOTS_PER_CORE = 6
+SLOTS_PER_CORE = 10
 SLOTS = SLOTS_PER_CORE * CORES
 LEAST_SLOTS = 3
 # A test that takes less time than this, and less processor time, is not recorded.
