@@ -22,6 +22,8 @@ const TRICKLE_PAUSE: Duration = Duration::from_millis(250);
 /// A PUT of 6 MiB whose first pack is on the disks, and whose last bytes come slowly.
 struct SlowPut {
     bytes: Bytes,
+    /// The servers that have a share of that pack.
+    holders: Vec<usize>,
     finish: oneshot::Sender<()>,
     status: JoinHandle<u16>,
 }
@@ -44,16 +46,19 @@ impl SlowPut {
             String::from_utf8_lossy(&line[9..]).parse().unwrap()
         });
         let fragment_bytes = (PACK_BYTES / holders.len().div_ceil(2)) as u64;
-        for &id in holders {
-            eventually("the first pack", async || {
-                ensure!(files::allocated_bytes(&shares(cluster, id)) >= fragment_bytes);
-                Ok(())
-            })
-            .await;
-        }
+        let has_share =
+            |id: &usize| files::allocated_bytes(&shares(cluster, *id)) >= fragment_bytes;
+        let with_shares = || Vec::from_iter(holders.iter().copied().filter(has_share));
+        // Up to F/4 servers are sent no share while they count as slow.
+        let spared = holders.len() / 2 / 4;
+        eventually("the first pack", async || {
+            ensure!(with_shares().len() + spared >= holders.len());
+            Ok(())
+        })
+        .await;
         // The gateway must have had time to count the acknowledgements.
         tokio::time::sleep(Duration::from_secs(1)).await;
-        SlowPut { bytes: value.bytes(), finish, status }
+        SlowPut { bytes: value.bytes(), holders: with_shares(), finish, status }
     }
 
     /// Sends the rest. Returns the HTTP status, and the value.
@@ -125,7 +130,7 @@ async fn harm_a_majority_in_turn(mut cluster: Cluster, set: usize, gateway: usiz
         files::copy(&shares(&cluster, id), &cluster.site.path(&format!("old-shares-{id}")));
     }
     let put = SlowPut::begin(&cluster, gateway, &holders).await;
-    for &id in holders.iter().rev().take(harmed) {
+    for &id in put.holders.iter().rev().take(harmed) {
         inflict(&mut cluster, id, harm).await;
     }
     match put.finish().await {
