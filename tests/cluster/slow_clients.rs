@@ -149,11 +149,9 @@ async fn admitted(address: &str, head: &[u8]) -> anyhow::Result<TcpStream> {
 #[tokio::test]
 async fn stalled_uploads_make_room_for_others_and_then_store_every_byte() {
     let mut cluster = Cluster::formatted(3).await;
-    let (shim, all) = (Shim::new(&cluster).await, cluster.all());
-    cluster.tune(&all, &[("write_memory_bytes", 48 * MIB)]);
+    cluster.tune(&cluster.all(), &[("write_memory_bytes", 48 * MIB)]);
     // While a disk stalls, an upload may rightly be shed after the server has asked for its body.
-    shim.start_without_syncs(&mut cluster, &all);
-    cluster.open().await;
+    Shim::open_with_steady_syncs(&mut cluster).await;
     let (server, value) = (cluster.at(0), Value::fresh(3 * MIB));
     let (request, mut stalled) = (signed_put(&cluster, value).await, Vec::new());
     let (head, body) = request.split_at(request.len() - value.len);

@@ -24,9 +24,7 @@ async fn distant_cluster() -> Cluster {
         config.insert("delay_ms".into(), 100.0.into());
         fs::write(cluster.config(id), config.to_string()).unwrap();
     }
-    let (shim, all) = (Shim::new(&cluster).await, cluster.all());
-    shim.start_without_syncs(&mut cluster, &all);
-    cluster.open().await;
+    Shim::open_with_steady_syncs(&mut cluster).await;
     cluster
 }
 

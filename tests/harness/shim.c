@@ -7,7 +7,7 @@
 //                     Before fsync of a directory named D, it waits for ${SHIM_GATE}D-names.
 //   $SHIM_SLOW_SYNCS  every sync takes 1.5 to 2.5 s longer.
 //
-// With $SHIM_NO_SYNCS, every sync succeeds at once, and does nothing.
+// With $SHIM_STEADY_SYNCS, every sync takes 2 ms, as on an idle SSD, and leaves the real disk alone.
 //
 // With $SHIM_ABORT_AT_EXIT, the process aborts if it runs the destructors of its libraries.
 //
@@ -64,7 +64,7 @@
 
 static const char *fail_sync, *no_space, *fail_reads, *lose_write, *lost, *disk, *other_files;
 static const char *hold_frees, *held, *gate, *slow_syncs, *dead, *read_only, *hang, *drive_sizes;
-static const char *bad_file, *no_more, *no_syncs, *reported_free;
+static const char *bad_file, *no_more, *steady_syncs, *reported_free;
 static off_t disk_bytes;
 static _Thread_local off_t used_bytes;
 
@@ -192,7 +192,10 @@ static void delay_sync(void) {
 }
 
 static int sync_or_fail(long call, int fd) {
-    if (no_syncs) return 0;
+    if (steady_syncs) {
+        usleep(2000);
+        return 0;
+    }
     if (gate) wait_at_gate(fd, call == SYS_fsync);
     if (slow_syncs) delay_sync();
     if ((errno = drive_error(fd, 1))) return -1;
@@ -315,7 +318,7 @@ __attribute__((destructor)) static void uninstall(void) {
 __attribute__((constructor)) static void install(void) {
     gate = getenv("SHIM_GATE");
     slow_syncs = getenv("SHIM_SLOW_SYNCS");
-    no_syncs = getenv("SHIM_NO_SYNCS");
+    steady_syncs = getenv("SHIM_STEADY_SYNCS");
     if (!getenv("SHIM_ERRORS")) return;
     obey_permissions();
     fail_sync = getenv("SHIM_FAIL_SYNC");

@@ -94,11 +94,17 @@ impl Shim {
         }
     }
 
-    /// Starts dead servers whose syncs take no time, whatever other tests do to the real disk.
-    pub fn start_without_syncs(&self, cluster: &mut Cluster, ids: &[usize]) {
-        for &id in ids {
-            cluster.start_with(id, self.command(cluster, id).env("SHIM_NO_SYNCS", "1"));
+    /// Starts all servers with syncs that take 2 ms, whatever other tests do to the real disk.
+    pub fn start_with_steady_syncs(&self, cluster: &mut Cluster) {
+        for id in cluster.all() {
+            cluster.start_with(id, self.command(cluster, id).env("SHIM_STEADY_SYNCS", "1"));
         }
+    }
+
+    /// Opens a formatted cluster of such servers.
+    pub async fn open_with_steady_syncs(cluster: &mut Cluster) {
+        Shim::new(cluster).await.start_with_steady_syncs(cluster);
+        cluster.open().await;
     }
 
     /// Holds up these servers' syncs of the files in `part` of their data directories.

@@ -10,10 +10,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
-use super::honest::keep_working;
+use super::honest::{keep_working, undisturbed};
 use super::raw::{assert_status, begin, check_status, presigned, request, send};
-use super::{allow_many_sockets, store_long_keys, target, target_with_open_files};
-use crate::harness::{BUCKET, Cluster, KIB, MIB, Value};
+use super::{store_long_keys, target_with_open_files};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, Shim, Value};
 
 /// A connection that is replaced this often never lives long enough to be evicted as slow.
 const BRIEFLY: Duration = Duration::from_millis(900);
@@ -43,14 +43,10 @@ async fn stall(
 }
 
 /// Does `honest` 40 times, beginning when the attack is under way. One failure fails the test.
-async fn during<T>(
-    cluster: &Cluster,
-    attack: impl Future<Output = T>,
-    honest: impl AsyncFn() -> Result<()>,
-) {
+async fn during<T>(attack: impl Future<Output = T>, honest: impl AsyncFn() -> Result<()>) {
     let rounds = async {
         sleep(Duration::from_secs(2)).await;
-        keep_working(cluster, 40, Duration::from_millis(100), honest).await;
+        keep_working(40, Duration::from_millis(100), honest).await;
     };
     tokio::select! {
         _ = attack => unreachable!("the attack never ends"),
@@ -85,7 +81,7 @@ async fn put_by_url(cluster: &Cluster, bytes: usize) -> Result<()> {
 
 #[tokio::test]
 async fn stalled_uploads_to_two_urls_get_neither_their_key_nor_its_other_urls_refused() {
-    let cluster = target().await;
+    let cluster = undisturbed(&[]).await;
     let (heads, server) = (uploads(&cluster, 2, 60_000), cluster.at(0));
     let attack = async {
         tokio::join!(
@@ -93,7 +89,7 @@ async fn stalled_uploads_to_two_urls_get_neither_their_key_nor_its_other_urls_re
             stall(&cluster, &heads, 30, 59_000, BRIEFLY)
         )
     };
-    during(&cluster, attack, async || {
+    during(attack, async || {
         put(&server, 500 * KIB).await?;
         put_by_url(&cluster, 500 * KIB).await?;
         Ok(())
@@ -104,11 +100,11 @@ async fn stalled_uploads_to_two_urls_get_neither_their_key_nor_its_other_urls_re
 #[tokio::test]
 async fn a_thousand_stalled_bulk_uploads_to_one_url_do_not_hold_up_other_bulk_writes() {
     for (stalled_bytes, honest_bytes) in LARGE_SIZES {
-        let cluster = target().await;
+        let cluster = undisturbed(&[]).await;
         let other =
             SingleClient::single(cluster.endpoint(0), &another_key(&cluster).await).unwrap();
         let heads = uploads(&cluster, 1, stalled_bytes);
-        during(&cluster, stall(&cluster, &heads, 1000, 20 * KIB, LONG), async || {
+        during(stall(&cluster, &heads, 1000, 20 * KIB, LONG), async || {
             put(&other, honest_bytes).await?;
             put_by_url(&cluster, honest_bytes).await?;
             Ok(())
@@ -119,12 +115,12 @@ async fn a_thousand_stalled_bulk_uploads_to_one_url_do_not_hold_up_other_bulk_wr
 
 #[tokio::test]
 async fn stalled_parts_to_a_thousand_urls_do_not_hold_up_their_keys_writes_and_copies() {
-    let cluster = target().await;
+    let cluster = undisturbed(&[]).await;
     let begun = send(&cluster, &format!("POST /{BUCKET}/parts?uploads="), "").await;
     let id = begun.split(['<', '>']).skip_while(|text| *text != "UploadId").nth(1).unwrap();
     let line = format!("PUT /{BUCKET}/parts?uploadId={id}&partNumber=1");
     let (heads, server) = (urls(&cluster, 1000, &line, 8 * MIB), cluster.at(0));
-    during(&cluster, stall(&cluster, &heads, 1000, 20 * KIB, LONG), async || {
+    during(stall(&cluster, &heads, 1000, 20 * KIB, LONG), async || {
         put(&server, 6_000_000).await?;
         let copy = request(&cluster, &format!("PUT /{BUCKET}/copy"));
         let copy = copy.header(&format!("x-amz-copy-source: {BUCKET}/honest"));
@@ -139,8 +135,7 @@ async fn stalled_parts_to_a_thousand_urls_do_not_hold_up_their_keys_writes_and_c
 #[tokio::test]
 async fn queued_bulk_uploads_of_two_keys_leave_memory_for_a_third() {
     for (stalled_bytes, honest_bytes) in LARGE_SIZES {
-        allow_many_sockets();
-        let cluster = Cluster::tuned(3, &[("write_memory_bytes", 32 * MIB)]).await;
+        let cluster = undisturbed(&[("write_memory_bytes", 32 * MIB)]).await;
         let mut queued = Vec::new();
         for _ in 0..2 {
             let upload = request(&cluster, &format!("PUT /{BUCKET}/stalled"));
@@ -157,19 +152,18 @@ async fn queued_bulk_uploads_of_two_keys_leave_memory_for_a_third() {
             }
         }
         let server = cluster.at(0);
-        during(&cluster, std::future::pending::<()>(), async || put(&server, honest_bytes).await)
-            .await;
+        during(std::future::pending::<()>(), async || put(&server, honest_bytes).await).await;
     }
 }
 
 /// Once it has sent 300 KiB, an upload counts as in flight, and has memory for all of its 4 MiB.
 #[tokio::test]
 async fn segments_that_stall_after_admission_get_nobody_else_refused() {
-    let cluster = target().await;
+    let cluster = undisturbed(&[]).await;
     let server = cluster.at(0);
     for (url_count, spares_other_urls) in [(2, true), (8, true), (200, false)] {
         let heads = uploads(&cluster, url_count, 4 * MIB);
-        during(&cluster, stall(&cluster, &heads, 200, 300 * KIB, BRIEFLY), async || {
+        during(stall(&cluster, &heads, 200, 300 * KIB, BRIEFLY), async || {
             put(&server, 2 * MIB).await?;
             if spares_other_urls {
                 put_by_url(&cluster, 2 * MIB).await?;
@@ -182,7 +176,7 @@ async fn segments_that_stall_after_admission_get_nobody_else_refused() {
 
 #[tokio::test]
 async fn a_token_and_a_key_that_stall_together_get_no_other_key_refused() {
-    let cluster = target().await;
+    let cluster = undisturbed(&[]).await;
     let (server, line) = (cluster.at(0), format!("PUT /{BUCKET}/stalled"));
     let grant = Grant {
         buckets: Some([BUCKET.into()].into()),
@@ -197,16 +191,16 @@ async fn a_token_and_a_key_that_stall_together_get_no_other_key_refused() {
     ];
     let heads = heads.map(|request| request.head(4 * MIB));
     let attack = stall(&cluster, &heads, 200, 300 * KIB, BRIEFLY);
-    during(&cluster, attack, async || put(&server, 2 * MIB).await).await;
+    during(attack, async || put(&server, 2 * MIB).await).await;
 }
 
 #[tokio::test]
 async fn unread_downloads_from_many_urls_get_none_of_their_keys_reads_refused() {
-    let cluster = target().await;
+    let cluster = undisturbed(&[]).await;
     let writer = cluster.at(1);
     writer.put(BUCKET, "film", Value::fresh(32 * MIB).bytes()).await.unwrap();
     let heads = urls(&cluster, 1000, &format!("GET /{BUCKET}/film?response-content-type="), 0);
-    during(&cluster, stall(&cluster, &heads, 2000, 0, 3 * BRIEFLY), async || {
+    during(stall(&cluster, &heads, 2000, 0, 3 * BRIEFLY), async || {
         // A new value is in no cache, so reading it has to pass admission control.
         put(&writer, 500 * KIB).await?;
         let read = || request(&cluster, &format!("GET /{BUCKET}/honest"));
@@ -225,7 +219,7 @@ async fn read_beside_unread_downloads(tuning: &[(&str, usize)]) {
     cluster.client().put(BUCKET, "film", Value::fresh(32 * MIB).bytes()).await.unwrap();
     cluster.kill(&cluster.all());
     cluster.tune(&cluster.all(), tuning);
-    cluster.start(&cluster.all());
+    Shim::new(&cluster).await.start_with_steady_syncs(&mut cluster);
     cluster.serving().await;
 
     let read = |range: String| {
@@ -239,7 +233,7 @@ async fn read_beside_unread_downloads(tuning: &[(&str, usize)]) {
         let range = format!("{}-{}", number * 64 * KIB, number * 64 * KIB + 16_000);
         read(range).signed(&cluster.credentials()).send().await
     };
-    let honest = keep_working(&cluster, 1, Duration::ZERO, async || {
+    let honest = keep_working(1, Duration::ZERO, async || {
         for (status, answer) in join_all((0..120).map(read_later)).await {
             ensure!(status == 206, "{answer}");
         }
@@ -266,12 +260,12 @@ async fn unread_downloads_on_a_slow_link_leave_memory_for_other_keys() {
 
 #[tokio::test]
 async fn unread_listings_and_logs_from_many_urls_get_none_of_their_keys_listings_refused() {
-    let cluster = target().await;
+    let cluster = undisturbed(&[]).await;
     store_long_keys(&cluster, "\u{1}").await;
     let listings = urls(&cluster, 250, &format!("GET /{BUCKET}?max-keys=100"), 0);
     let followers = urls(&cluster, 250, "GET /shardwright/log?follow=true&limit=1000", 0);
     let (heads, server) = ([listings, followers].concat(), cluster.at(0));
-    during(&cluster, stall(&cluster, &heads, 500, 0, 3 * BRIEFLY), async || {
+    during(stall(&cluster, &heads, 500, 0, 3 * BRIEFLY), async || {
         try_join_all((0..6).map(|_| server.list_all(BUCKET, "honest"))).await?;
         Ok(())
     })

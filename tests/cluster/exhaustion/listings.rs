@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use super::allow_many_sockets;
 use super::honest::keep_working;
 use super::raw::begin;
-use crate::harness::{BUCKET, Cluster, Request};
+use crate::harness::{BUCKET, Cluster, Request, Shim};
 
 fn threads(cluster: &Cluster, id: usize) -> usize {
     fs::read_dir(format!("/proc/{}/task", cluster.pid(id))).unwrap().count()
@@ -22,7 +22,7 @@ fn threads(cluster: &Cluster, id: usize) -> usize {
 async fn abandoned_listings_take_few_threads_and_hold_up_no_other_bucket() {
     allow_many_sockets();
     let mut cluster = Cluster::formatted_sets(2, 3).await;
-    cluster.open().await;
+    Shim::open_with_steady_syncs(&mut cluster).await;
     let client = cluster.client();
     client.create_bucket("other").await.unwrap();
     // Each common prefix begins a new scan, which makes for a slow page.
@@ -40,7 +40,7 @@ async fn abandoned_listings_take_few_threads_and_hold_up_no_other_bucket() {
     };
     let before = [0, 1, 2].map(|id| threads(&cluster, id));
     let growth = Cell::new(0);
-    let honest = keep_working(&cluster, 20, Duration::from_millis(100), async || {
+    let honest = keep_working(20, Duration::from_millis(100), async || {
         for server in [0, 3] {
             cluster.at(server).put("other", "key", "value").await?;
             ensure!(cluster.at(server).list_all("other", "").await?.len() == 1);

@@ -21,7 +21,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use self::honest::keep_working;
+use self::honest::{keep_working, undisturbed};
 use self::raw::{assert_status, begin, exchange, presigned, request, send};
 use crate::harness::{BUCKET, Cluster, KIB, MIB, PATIENCE, Value, eventually, files};
 
@@ -253,7 +253,7 @@ async fn upload_slowly(address: &str, head: &str) {
 /// Writes must succeed from the start of the attack, for longer than the attacker takes to come back.
 async fn writes_go_on_during<T>(cluster: &Cluster, attack: impl Future<Output = T>) {
     let server = cluster.at(0);
-    let honest = keep_working(cluster, 60, Duration::from_millis(250), async || {
+    let honest = keep_working(60, Duration::from_millis(250), async || {
         server.put(BUCKET, "honest", Value::fresh(500 * KIB).bytes()).await?;
         Ok(())
     });
@@ -265,7 +265,7 @@ async fn writes_go_on_during<T>(cluster: &Cluster, attack: impl Future<Output = 
 
 #[tokio::test]
 async fn two_thousand_slow_uploads_to_one_url_do_not_block_other_writes() {
-    let cluster = target().await;
+    let cluster = undisturbed(&[]).await;
     let head = presigned(&cluster, &format!("PUT /{BUCKET}/slow"), 60_000);
     let attack = join_all((0..2000).map(|_| upload_slowly(cluster.endpoint(0), &head)));
     writes_go_on_during(&cluster, attack).await;
@@ -273,7 +273,7 @@ async fn two_thousand_slow_uploads_to_one_url_do_not_block_other_writes() {
 
 #[tokio::test]
 async fn uploads_that_are_declared_and_never_sent_do_not_block_other_writes() {
-    let cluster = target().await;
+    let cluster = undisturbed(&[]).await;
     let head = presigned(&cluster, &format!("PUT /{BUCKET}/never"), 4 * MIB);
     // Each attacker hangs up before it would count as slow.
     let attacker = async |delay_ms| {
@@ -290,7 +290,7 @@ async fn uploads_that_are_declared_and_never_sent_do_not_block_other_writes() {
 
 #[tokio::test]
 async fn bursts_of_uploads_that_are_never_sent_get_no_other_write_refused() {
-    let cluster = target().await;
+    let cluster = undisturbed(&[]).await;
     let before_bytes = peak_memory_bytes(&cluster);
     let server = cluster.at(0);
     // The last size makes bulk writes, which have a queue of their own.
@@ -303,7 +303,7 @@ async fn bursts_of_uploads_that_are_never_sent_get_no_other_write_refused() {
                 sleep(Duration::from_millis(900)).await;
             }
         };
-        let honest = keep_working(&cluster, 40, Duration::from_millis(100), async || {
+        let honest = keep_working(40, Duration::from_millis(100), async || {
             server.put(BUCKET, "honest", Value::fresh(size / 2 + KIB).bytes()).await?;
             Ok(())
         });
