@@ -180,6 +180,10 @@ async fn servers_far_behind_catch_up_by_snapshot_while_writes_go_on() {
     let status = cluster.settled().await;
     let everything = LogQuery { limit: Some(usize::MAX), ..LogQuery::from(1) };
     let log = cluster.at(cluster.all_but(&behind)[0]).read_log(everything).await.unwrap();
+    for &id in &behind {
+        assert!(cluster.at(id).read_log(everything).await.unwrap()[..log.len()] == log);
+        values.check(&cluster.at(id)).await;
+    }
 
     cluster.depend_on(&behind);
     cluster.serving().await;

@@ -1,18 +1,12 @@
 //! A wiped voter copies the index under load, and each server that is involved is killed halfway.
 //! For a receiver whose disk is full, see `full_voters`.
 
-use std::ops::RangeInclusive;
-use std::time::{Duration, Instant};
-
-use anyhow::ensure;
 use shardwright_client::{SnapshotProgress, Status};
 
-use crate::harness::{Cluster, KIB, Load, MIB, Shim, Values, eventually, long_key};
+use crate::harness::{Cluster, KIB, Load, MIB, Shim, Values, long_key};
 
 /// A small disk has small tables and a short log, so a few MiB of keys need a copy of many files.
 const DISK_BYTES: usize = 128 * MIB;
-/// A receiver waits 5 s for the source of so small a copy, and must also connect to it again.
-const PROMPT_RESTART: Duration = Duration::from_secs(3);
 
 struct Refill {
     cluster: Cluster,
@@ -56,12 +50,11 @@ impl Refill {
     }
 
     /// Checks that the receiver votes and has every value, after installing one snapshot.
-    async fn finish(mut self, sources_given_up: RangeInclusive<usize>) {
+    async fn finish(mut self, sources_given_up: usize) {
         self.cluster.recovered().await;
         let log = self.cluster.log(self.receiver);
         assert_eq!(log.matches("installed a snapshot").count(), 1);
-        let given_up = log.matches("gave up on a snapshot's source").count();
-        assert!(sources_given_up.contains(&given_up), "it gave up on {given_up} sources");
+        assert_eq!(log.matches("gave up on a snapshot's source").count(), sources_given_up);
         let mut others = self.cluster.running();
         others.retain(|&id| id != self.receiver);
         self.cluster.kill(&others[2..]);
@@ -84,20 +77,15 @@ async fn one_copy_is_enough_though_its_leader_its_receiver_and_its_source_are_ki
     assert_ne!(usize::from(source), leader);
     refill.cluster.kill(&[leader]);
     refill.reach(5).await;
+    // A receiver waits for its source for as long as copying again would take. At this rate that is
+    // over 20 s, which is enough for a restart on any machine.
+    refill.cluster.tune(&[refill.receiver], &[("snapshot_bytes_per_s", 128 * KIB)]);
     refill.restart(refill.receiver);
     let resumed = refill.reach(0).await;
     assert_eq!(resumed.source, source);
     assert!(resumed.copied_bytes > resumed.total_bytes / 4, "it began again: {resumed:?}");
-    let killed_at = Instant::now();
     refill.restart(source.into());
-    eventually("the source to start", async || {
-        ensure!(refill.cluster.log(source.into()).matches("loaded the data directory").count() > 1);
-        Ok(())
-    })
-    .await;
-    let took = killed_at.elapsed();
-    println!("the source was away for {took:?}");
-    refill.finish(0..=usize::from(took > PROMPT_RESTART)).await;
+    refill.finish(0).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -105,5 +93,5 @@ async fn another_follower_takes_over_from_a_source_that_dies_for_good() {
     let mut refill = Refill::begin().await;
     let SnapshotProgress { source, .. } = refill.reach(5).await;
     refill.cluster.kill(&[source.into()]);
-    refill.finish(1..=1).await;
+    refill.finish(1).await;
 }
