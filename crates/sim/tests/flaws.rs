@@ -50,9 +50,14 @@ fn is_caught_among(sets: usize, flaw: Flaw, kind: &str) {
 
 /// Every run begins with a schedule that aims at this flaw, so a few hundred seeds must be enough,
 /// however a change to the servers shifts them.
+///
+/// With `SHARDWRIGHT_LONG` set, the usual mix of faults must find it too, in thousands of seeds.
 fn is_caught_by(schedule: Schedule, flaw: Flaw, kind: &str) {
     let sets = if matches!(schedule, Schedule::StaleSubscribers) { 2 } else { 1 };
     is_caught_within(500, Options { schedule: Some(schedule), ..sets_of_three(sets) }, flaw, kind);
+    if std::env::var_os("SHARDWRIGHT_LONG").is_some() {
+        is_caught_among(sets, flaw, kind);
+    }
 }
 
 fn sets_of_three(sets: usize) -> Options {
@@ -69,6 +74,7 @@ fn is_caught_within(seeds: u64, options: Options, flaw: Flaw, kind: &str) {
     });
     // Seeds begin in order and are all finished, so the least does not depend on the threads' timing.
     let seed = caught.into_iter().min().unwrap_or_else(|| panic!("{flaw:?} went unnoticed"));
+    println!("{flaw:?} is caught in seed {seed}, with the schedule {:?}", options.schedule);
     assert_eq!(run(seed, options).failure, None, "seed {seed}, {options:?}");
 }
 
