@@ -4,6 +4,7 @@ import base64
 import datetime
 import hashlib
 import os
+import random
 import socket
 import sys
 import urllib.error
@@ -17,7 +18,7 @@ from boto3_answers import position, refusal
 CONFIG = Config(signature_version="s3v4", retries={"total_max_attempts": 1})
 writer, reader = (boto3.client("s3", endpoint_url=url, config=CONFIG) for url in sys.argv[1:])
 HERE = {"Bucket": "video", "Key": "live/segment 1+é.ts"}
-BODY = os.urandom(5_000_000)
+BODY = random.Random(1).randbytes(5_000_000)
 
 
 def objects_keep_their_bytes_and_headers():

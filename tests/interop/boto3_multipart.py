@@ -4,7 +4,7 @@ import base64
 import hashlib
 import io
 import itertools
-import os
+import random
 import sys
 import zlib
 
@@ -19,7 +19,8 @@ MIB = 1 << 20
 BUCKET = {"Bucket": "films"}
 HERE = {**BUCKET, "Key": "a film+é?.mp4"}
 THERE = {**BUCKET, "Key": "copy"}
-PARTS = [os.urandom(size) for size in (5 * MIB, 6 * MIB + 1, 1000)]
+RANDOM = random.Random(1)
+PARTS = [RANDOM.randbytes(size) for size in (5 * MIB, 6 * MIB + 1, 1000)]
 WHOLE = b"".join(PARTS)
 
 
@@ -153,7 +154,7 @@ def objects_are_copied():
 
 
 def managed_transfers_work_at_their_defaults():
-    body, fetched = os.urandom(30 * MIB), io.BytesIO()
+    body, fetched = RANDOM.randbytes(30 * MIB), io.BytesIO()
     s3().upload_fileobj(io.BytesIO(body), **HERE)
     s3().copy(HERE, **THERE)
     s3().download_fileobj(**THERE, Fileobj=fetched)

@@ -1,5 +1,7 @@
 //! Putting, reading and deleting objects.
 
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
 use shardwright_api::Error;
 
 use crate::client::{Server, request};
@@ -43,7 +45,7 @@ fn values_of_any_size_come_back_identical() {
     let server = Server::start();
     for size in [0, 1, 65_537, 20 << 20] {
         let mut value = vec![0u8; size];
-        rand::fill(&mut value[..]);
+        StdRng::seed_from_u64(size as u64).fill_bytes(&mut value);
         for put in [
             request("PUT /pail/a").body(&value),
             request("PUT /pail/b").body(&value).without("x-amz-content-sha256"),
