@@ -46,12 +46,11 @@ class Job:
         needs: Sequence[Job] = (),
         when_idle: bool = False,
     ) -> None:
-        self.name, self.needs = name, needs
+        self.name, self.needs, self.when_idle = name, needs, when_idle
         self.log = OUT / f"{name}.log"
         self.outcome = "waiting"
         self.began_s = self.ended_s = self.cpu_s = 0.0
         self._work = work
-        self._prefix = WHEN_IDLE if when_idle else []
         self._thread = threading.Thread(target=self._perform)
         self._child: subprocess.Popen[bytes] | None = None
         self._is_cancelled = False
@@ -66,7 +65,7 @@ class Job:
             log = files.enter_context(self.log.open("a"))
             print("$", shlex.join(map(str, command)), file=log, flush=True)
             child = self._child = subprocess.Popen(
-                [*self._prefix, *command],
+                [*WHEN_IDLE, *command] if self.when_idle else command,
                 env={**os.environ, **env},
                 stdin=subprocess.DEVNULL,
                 stdout=files.enter_context(stdout.open("w")) if stdout else log,

@@ -26,12 +26,14 @@ class Result:
     passed: bool
     wall_s: float
     output: str
+    ran_when_idle: bool = False
 
     @property
     def cost(self) -> weights.Cost:
         times = re.search(r"processor seconds: (\S+) \+ (\S+)", self.output)
         cpu_s = sum(float(it.replace(",", ".")) for it in times.groups()) if times else 0
-        return weights.Cost(self.wall_s, cpu_s)
+        # The time for which such a test waited for a core says nothing about the test.
+        return weights.Cost(min(self.wall_s, cpu_s) if self.ran_when_idle else self.wall_s, cpu_s)
 
 
 def install(job: Job) -> None:
@@ -75,7 +77,8 @@ def run(
     ]
     status = job.status(PROGRAM, "nextest", "run", *options, env=test_environment())
     if report.exists():
-        results.extend(map(result_of, ElementTree.parse(report).iter("testcase")))
+        cases = ElementTree.parse(report).iter("testcase")
+        results.extend([result_of(case, job.when_idle) for case in cases])
     if status:
         raise Failed(f"nextest ended with status {status}")
 
@@ -101,9 +104,9 @@ def profile(report: Path, servers: Mapping[Test, int]) -> str:
     return "\n".join(lines)
 
 
-def result_of(case: ElementTree.Element) -> Result:
+def result_of(case: ElementTree.Element, ran_when_idle: bool = False) -> Result:
     faults = [*case.iter("failure"), *case.iter("error")]
     parts = [case.findtext(stream, "") for stream in ["system-out", "system-err"]]
     output = "\n".join(parts + [fault.get("type", "") for fault in faults])
     test = Test(case.attrib["classname"], case.attrib["name"])
-    return Result(test, not faults, float(case.attrib["time"]), output)
+    return Result(test, not faults, float(case.attrib["time"]), output, ran_when_idle)

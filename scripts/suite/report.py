@@ -23,8 +23,8 @@ def times(jobs: Sequence[Job], results: Sequence[Result]) -> None:
         print(f"{job.name:20} {job.began_s:6.0f} {job.ended_s:6.0f} {job.cpu_s:7.0f}", job.outcome)
     if results:
         print(f"\n{'s':>5} {'CPU s':>6}  the slowest tests")
-    for result in sorted(results, key=lambda result: -result.wall_s)[:SLOWEST_SHOWN]:
-        print(f"{result.wall_s:5.0f} {result.cost.cpu_s:6.0f}  {result.test}")
+    for result in sorted(results, key=lambda result: -result.cost.wall_s)[:SLOWEST_SHOWN]:
+        print(f"{result.cost.wall_s:5.0f} {result.cost.cpu_s:6.0f}  {result.test}")
     print()
     for line in sorted({line for it in results for line in KNOWN_ISSUE.findall(it.output)}):
         print(line)
