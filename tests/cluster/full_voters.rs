@@ -75,9 +75,10 @@ async fn empty_objects_are_refused_in_time_and_deleting_them_makes_room() {
         shim.leave_free(id, 2 * MIB);
         shim.hold_free_space(id, 2 * MIB);
     }
-    let is_short = |node: &NodeStatus| node.free_bytes == 2 * MIB as u64 && node.index_full;
+    let is_short = |node: &NodeStatus| node.index_full;
     let knows = |status: &Status| status.nodes.iter().all(is_short) && status.refusing.is_some();
     for id in cluster.all() {
+        cluster.room_measured(id, 2 * MIB).await;
         cluster.until(id, "word of the shortage", knows).await;
         let server = cluster.at(id);
         let error = server.put(BUCKET, "empty", "").await.unwrap_err();
@@ -178,7 +179,7 @@ async fn says_why(cluster: &mut Cluster, id: usize, reason: &str) {
         Ok(())
     })
     .await;
-    assert!(cluster.log(id).contains(reason));
+    cluster.printed(&[id], reason).await;
     let is_known = |status: &Status| status.nodes[id].waits_for_room.is_some();
     cluster.until(cluster.all_but(&[id])[0], "the others to know", is_known).await;
 }

@@ -116,9 +116,5 @@ async fn a_peer_of_another_version_is_refused_and_named() {
     let stream = TcpStream::connect(address).await.unwrap();
     let answer = tls::handshake(stream, client, "any").await.unwrap_err().to_string();
     assert!(answer.contains("NoApplicationProtocol"), "{answer}");
-    eventually("a line in the log", async || {
-        ensure!(cluster.log(0).contains("speaks version 7 of the wire format"));
-        Ok(())
-    })
-    .await;
+    cluster.printed(&[0], "speaks version 7 of the wire format").await;
 }

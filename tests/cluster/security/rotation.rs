@@ -151,7 +151,7 @@ async fn a_step_waits_for_every_server_and_force_cuts_off_the_one_that_was_left_
     run(&cluster, "rotate-ca retire --force").await;
     [0, 1].iter().for_each(|&id| deploy(&cluster, id));
     cluster.until(0, "it to be down", |status| status.nodes[2].state == NodeState::Down).await;
-    assert!([0, 1].iter().any(|&id| cluster.log(id).contains("no longer trusted")));
+    cluster.printed(&[0, 1], "no longer trusted").await;
     cluster.client_of(&[0, 1]).put(BUCKET, "key", "v").await.unwrap();
 }
 
@@ -246,11 +246,7 @@ async fn the_check_fails_on_a_key_with_which_a_server_could_not_start() {
     };
     // On the machine.
     fs::copy(path("tls/node-0.key"), path("machine-1/node-1.key")).unwrap();
-    eventually("the server to read that", async || {
-        ensure!(cluster.log(1).contains("keeping the earlier certificates"));
-        Ok(())
-    })
-    .await;
+    cluster.printed(&[1], "keeping the earlier certificates").await;
     complains("could not start again").await;
     deploy(&cluster, 1);
     run(&cluster, "rotate-ca check").await;

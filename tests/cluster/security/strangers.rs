@@ -2,7 +2,6 @@
 
 use std::fs;
 
-use anyhow::ensure;
 use shardwright_client::NodeState;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -33,11 +32,7 @@ async fn a_server_with_another_clusters_certificate_is_kept_out_though_it_knows_
     let client = cluster.client_of(&[0, 1]);
     client.create_bucket(BUCKET).await.unwrap();
     client.put(BUCKET, "confidential-name", "v").await.unwrap();
-    eventually("the stranger to be turned away", async || {
-        ensure!([0, 1].iter().any(|&id| cluster.log(id).contains("invalid peer certificate")));
-        Ok(())
-    })
-    .await;
+    cluster.printed(&[0, 1], "invalid peer certificate").await;
     cluster
         .until(0, "it to count as down", |status| status.nodes[2].state == NodeState::Down)
         .await;

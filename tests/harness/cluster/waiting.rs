@@ -66,6 +66,21 @@ impl Cluster {
         self.until(id, &what, |status| status.nodes[id].incarnation >= incarnation).await;
     }
 
+    /// Waits until server `id` has heard from every server that its disk has exactly this much free.
+    pub async fn room_measured(&mut self, id: usize, free_bytes: usize) {
+        let has_measured = |node: &NodeStatus| node.free_bytes == free_bytes as u64;
+        self.until(id, "word of the free space", |it| it.nodes.iter().all(has_measured)).await;
+    }
+
+    /// Waits until one of these servers has printed this text, in any of its runs.
+    pub async fn printed(&self, ids: &[usize], text: &str) {
+        eventually(&format!("one of {ids:?} to print {text:?}"), async || {
+            ensure!(ids.iter().any(|&id| self.log(id).contains(text)), "none has");
+            Ok(())
+        })
+        .await;
+    }
+
     /// Waits until the running servers have nothing left to repair, prune or reclaim.
     pub async fn settled(&mut self) -> Status {
         self.recovered().await;
