@@ -18,6 +18,8 @@ COSTS = ROOT / ".config/test-costs.tsv"
 SLOTS_PER_CORE = 10
 SLOTS = SLOTS_PER_CORE * CORES
 LEAST_SLOTS = 3
+USUAL_SERVERS = 25
+HIGHEST_PRIORITY = 100
 # A test that takes less time than this, and less processor time, is not recorded.
 COSTLY_S = 5
 
@@ -34,8 +36,10 @@ def slots(servers: int, cost: Cost | None) -> int:
 
 
 def priority(servers: int, cost: Cost | None) -> int:
-    """From 0 to nextest's highest, 100. A test that was never measured may be long."""
-    return min(round(cost.wall_s / 3), 100) if cost else min(5 + servers, 100)
+    """Long tests go first. So do the widest, for which the queue would otherwise have to drain."""
+    if servers > USUAL_SERVERS:
+        return HIGHEST_PRIORITY
+    return min(round((cost.wall_s if cost else COSTLY_S + servers) / 2), HIGHEST_PRIORITY)
 
 
 def read_costs() -> dict[Test, Cost]:

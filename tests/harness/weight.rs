@@ -15,7 +15,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 const USUAL_CLUSTER: usize = 25;
 const SERVERS_PER_CORE: usize = 3;
 /// Any test may go on to make a site of this size, whatever it has declared.
-const SMALL_CLUSTER: usize = 9;
+const SMALL_CLUSTER: usize = 10;
 
 static MACHINE: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(machine_servers()));
 
