@@ -289,6 +289,8 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A leap of the monotonic clock got good requests refused](bug-monotonic-leap-gives-403.md)
 - [A copy read the wrong key, and a listing missed keys](bug-keys-misread-in-copies-and-listings.md)
 - [`rm -r dvr/ch1` also removed `ch10/`](bug-rm-removes-neighbours.md)
+- [`bucket expire` dropped rules, or misread them, in silence](bug-expiry-rules-dropped-or-misread.md)
+- [A follower that had missed nothing got 410](bug-quiet-follower-gets-410.md)
 - [The access log counted bytes that were never sent](bug-access-log-counts-unsent-bytes.md)
 - [Some SDKs' requests were refused, or their answers lacked a field](bug-sdks-refused.md)
 - [Behind a balancer, an older playlist could replace a newer one](bug-balancer-reorders-playlists.md)

@@ -20,6 +20,10 @@ pub struct BucketConfig {
     /// How many seconds a read waits for a put before it gets 404 or 304, unless it has
     /// `Prefer: wait`.
     pub wait_s: u32,
+    /// Whether the lifecycle rules were put with `varies_by_storage_class`. That has no effect, but tools
+    /// compare what they read back with what they wrote.
+    #[serde(default)]
+    pub varies_by_class: bool,
 }
 
 /// A new value for one field of a [`BucketConfig`].
@@ -31,6 +35,12 @@ pub enum BucketSetting {
     Policy(Option<Policy>),
     Public(bool),
     Wait(u32),
+    /// Like `Lifecycle`. With `expected`, it is refused unless those are the rules that it replaces.
+    Rules {
+        lifecycle: Vec<LifecycleRule>,
+        varies_by_class: bool,
+        expected: Option<Vec<LifecycleRule>>,
+    },
 }
 
 /// What some web pages may do. Origins and headers are patterns, with one `*` at most.
@@ -110,6 +120,9 @@ impl BucketConfig {
         match setting {
             BucketSetting::Cors(rules) => self.cors = rules,
             BucketSetting::Lifecycle(rules) => self.lifecycle = rules,
+            BucketSetting::Rules { lifecycle, varies_by_class, .. } => {
+                (self.lifecycle, self.varies_by_class) = (lifecycle, varies_by_class);
+            }
             BucketSetting::Policy(policy) => self.policy = policy,
             BucketSetting::Public(is_public) => self.is_public = is_public,
             BucketSetting::Wait(wait_s) => self.wait_s = wait_s,
@@ -118,10 +131,16 @@ impl BucketConfig {
 
     /// The settings that turn any configuration into this one.
     pub fn into_settings(self) -> impl Iterator<Item = BucketSetting> {
-        use BucketSetting::{Cors, Lifecycle, Policy, Public, Wait};
-        let BucketConfig { cors, lifecycle, policy, is_public, wait_s } = self;
-        [Public(is_public), Wait(wait_s), Policy(policy), Cors(cors), Lifecycle(lifecycle)]
-            .into_iter()
+        use BucketSetting::{Cors, Policy, Public, Rules, Wait};
+        let BucketConfig { cors, lifecycle, policy, is_public, wait_s, varies_by_class } = self;
+        [
+            Public(is_public),
+            Wait(wait_s),
+            Policy(policy),
+            Cors(cors),
+            Rules { lifecycle, varies_by_class, expected: None },
+        ]
+        .into_iter()
     }
 
     /// Whether anyone may read a key.

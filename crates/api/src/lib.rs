@@ -60,8 +60,8 @@ pub use multipart::{
 };
 pub use position::Position;
 pub use read::{
-    Bucket, Download, Info, Line, ListRequest, Listing, LogRequest, Name, Op, Select, Span,
-    UNCOUNTED_PIECE_BYTES,
+    Bucket, Download, Info, Line, ListRequest, Listing, LogFilter, LogRequest, Name, Op, Select,
+    Span, UNCOUNTED_PIECE_BYTES,
 };
 pub use status::{
     BucketUsage, DriveState, DriveStatus, IndexSpace, Links, NodeState, NodeStatus, Phase, RoomFor,
@@ -188,6 +188,12 @@ pub trait Service: Send + Sync + 'static {
 
     /// One page of the log. It is short only if the log has no more lines.
     async fn log(&self, request: LogRequest) -> Result<Vec<Line>>;
+
+    /// How far a reader may skip from a position that has been trimmed, without missing a line. It
+    /// may have to ask again from there.
+    async fn skip_trimmed(&self, from: Position, _filter: LogFilter) -> Result<Position> {
+        Ok(from)
+    }
 
     /// The end of the cluster's history, and whether that continues from an earlier mark.
     async fn history(&self, from: Option<Mark>) -> Result<History>;

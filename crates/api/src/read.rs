@@ -1,5 +1,6 @@
 //! What reads ask for, and what they get.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -127,6 +128,28 @@ pub struct LogRequest {
     /// Return only appends. Unlike other lines, they are not dropped when the history reaches its
     /// cap.
     pub appends_only: bool,
+}
+
+/// The lines that a reader of a part of the log is shown, besides those of trims and recoveries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LogFilter {
+    /// The appends, which outlast the history's cap.
+    Appends,
+    /// Those whose [`Op::bucket`] is one of these.
+    Buckets(BTreeSet<String>),
+}
+
+impl Op {
+    /// The bucket whose readers are shown this line. Appends count as the reserved bucket's.
+    pub fn bucket(&self) -> Option<&str> {
+        match self {
+            Op::CreateBucket { bucket } | Op::DeleteBucket { bucket } => Some(bucket),
+            Op::Put { key, .. } | Op::Delete { key } => Some(&key.bucket),
+            Op::Append { .. } => Some("shardwright"),
+            // A trim or a recovery removes history from every reader, so every reader must see it.
+            Op::Trim { .. } | Op::Recover { .. } | Op::RecoverInDoubt { .. } => None,
+        }
+    }
 }
 
 /// One write that took effect.

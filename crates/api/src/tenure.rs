@@ -47,6 +47,11 @@ impl Keyring {
         self.credentials.values().any(|key| key.grant.names(bucket))
     }
 
+    /// Whether any key is limited to a bucket of this name, or is still shown a former one's lines.
+    pub fn has_reader_of(&self, bucket: &str) -> bool {
+        self.has_key_for(bucket) || self.former.values().any(|former| former.contains_key(bucket))
+    }
+
     /// Notes that the key `by` has deleted a bucket, whose lines in the log are from `first` to `last`.
     pub fn end_bucket(&mut self, bucket: &str, [first, last]: [Position; 2], by: Option<&str>) {
         for (id, key) in self.credentials.iter_mut().filter(|(_, key)| key.grant.names(bucket)) {

@@ -1,19 +1,10 @@
-//! Opening a bucket for anonymous reading, having its objects expire, and having its reads wait.
+//! Opening a bucket for anonymous reading and having its reads wait.
 
 use hyper::Method;
 use serde_json::json;
 
 use crate::request::{Effect, Request, Route};
 use crate::{Client, Result};
-
-/// How long the objects under a prefix last.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Expiry {
-    /// The prefix of the keys. It may be empty.
-    pub prefix: String,
-    /// The age in seconds at which an object expires.
-    pub after_s: u32,
-}
 
 impl<R: Route> Client<R> {
     /// Lets anyone read the keys under these prefixes, and nothing else. That replaces the bucket's
@@ -41,24 +32,6 @@ impl<R: Route> Client<R> {
     async fn make_acl_private(&self, bucket: &str) -> Result<()> {
         let private = about(Method::PUT, bucket, "acl")?.header_if("x-amz-acl", Some("private"));
         self.configure(private).await
-    }
-
-    /// Replaces all of a bucket's lifecycle rules. Only Shardwright counts them in seconds.
-    pub async fn set_expiries(&self, bucket: &str, expiries: &[Expiry]) -> Result<()> {
-        if expiries.is_empty() {
-            return self.configure(about(Method::DELETE, bucket, "lifecycle")?).await;
-        }
-        let rule = |(Expiry { prefix, after_s }, number): (&Expiry, u32)| {
-            let prefix = quick_xml::escape::escape(prefix);
-            format!(
-                "<Rule><ID>seconds:{number}</ID><Status>Enabled</Status>\
-                 <Filter><Prefix>{prefix}</Prefix></Filter>\
-                 <Expiration><Days>{after_s}</Days></Expiration></Rule>"
-            )
-        };
-        let rules: String = expiries.iter().zip(1..).map(rule).collect();
-        let document = format!("<LifecycleConfiguration>{rules}</LifecycleConfiguration>");
-        self.configure(about(Method::PUT, bucket, "lifecycle")?.payload(document.into())).await
     }
 
     /// Makes a bucket's reads wait this long for a put before they get 404 or 304. 0 turns that

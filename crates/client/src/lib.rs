@@ -33,6 +33,7 @@ mod failover;
 mod forward;
 mod keys;
 mod leases;
+mod lifecycle;
 mod listing;
 mod log;
 mod lost;
@@ -56,7 +57,6 @@ pub use shardwright_api::{
     SetStatus, SnapshotProgress, Span, Status, Tolerance, Traffic, ValueName, WriteClass,
 };
 
-pub use buckets::Expiry;
 pub use cluster_file::{ClusterFile, ClusterNode};
 pub use config::Config;
 pub use endpoint::Endpoint;
@@ -64,6 +64,7 @@ pub use error::{Error, Refusal, Result};
 pub use failover::{Failover, Retries};
 pub use forward::Forwarded;
 pub use leases::Lease;
+pub use lifecycle::{Deadline, Expiry, Lifecycle};
 pub use listing::{ListOptions, Listed, Listing};
 pub use log::{Lines, LogLine, LogOp, LogQuery};
 pub use metadata::Metadata;

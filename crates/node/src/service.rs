@@ -10,14 +10,16 @@ use async_trait::async_trait;
 use shardwright_api::{
     Author, BackupAnswer, BackupQuery, Bucket, BucketConfig, Change, Client, ClusterIdentity,
     Command, Download, Error, HeldKeyring, History, Info, Key, KeyWatch, Keyring, Line, Links,
-    ListRequest, Listing, LogRequest, LostPage, Mark, Meter, Name, ObjectParts, ObjectPartsRequest,
-    PartListing, PartsRequest, Position, Refusal, Result, Secret, Select, Service, Status, Time,
-    TokenRecord, TokenSerial, Upload, UploadListing, UploadsRequest, WriteClass,
+    ListRequest, Listing, LogFilter, LogRequest, LostPage, Mark, Meter, Name, ObjectParts,
+    ObjectPartsRequest, PartListing, PartsRequest, Position, Refusal, Result, Secret, Select,
+    Service, Status, Time, TokenRecord, TokenSerial, Upload, UploadListing, UploadsRequest,
+    WriteClass,
 };
 use shardwright_consensus::unavailable;
 use shardwright_core::model::record::Action;
 use shardwright_core::model::rows::new_reader;
 use shardwright_core::state::query::{HistoryFrom, TokensAfter};
+use shardwright_core::state::trimmed::SkipTrimmed;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::errors;
 use shardwright_runtime::set_report;
@@ -208,6 +210,10 @@ impl Service for Node {
 
     async fn log(&self, request: LogRequest) -> Result<Vec<Line>> {
         self.serve(async |server| server.order.ask(request).await).await
+    }
+
+    async fn skip_trimmed(&self, from: Position, filter: LogFilter) -> Result<Position> {
+        self.serve(async |server| server.order.ask(SkipTrimmed(from, filter)).await).await
     }
 
     async fn history(&self, from: Option<Mark>) -> Result<History> {

@@ -10,7 +10,9 @@ use hyper::header::ETAG;
 use s3s::{S3Error, S3Result, s3_error};
 use serde::Serialize;
 use serde_json::json;
-use shardwright_api::{Author, Command, Line, LogRequest, Op, Position, Service, seal};
+use shardwright_api::{
+    Author, Command, Error, Line, LogFilter, LogRequest, Op, Position, Refusal, Service, seal,
+};
 use tokio::time::timeout;
 
 use crate::auth::caller::{Caller, RECHECK_PERIOD};
@@ -159,6 +161,25 @@ impl Reader {
         Ok(false)
     }
 
+    /// The next lines. It passes over trimmed ones if the reader would have been shown none of them.
+    async fn lines(&mut self, limit: usize) -> shardwright_api::Result<Vec<Line>> {
+        loop {
+            let request = LogRequest { from: self.from, limit, appends_only: self.appends_only };
+            let lines = self.service.log(request).await;
+            let Err(Error::Refused(Refusal::Trimmed { .. })) = lines else { return lines };
+            let filter = match tenure::shown_buckets(&self.caller, &self.service.keyring().keyring)
+            {
+                _ if self.appends_only => LogFilter::Appends,
+                Some(buckets) => LogFilter::Buckets(buckets),
+                None => return lines,
+            };
+            self.from = self.service.skip_trimmed(self.from, filter).await?;
+            if self.from == request.from {
+                return lines;
+            }
+        }
+    }
+
     async fn page(&mut self) -> S3Result<Bytes> {
         // A short page proves that there is no further append up to the position that was applied
         // before the read, so the follower can skip to there. Otherwise any other kind of write
@@ -174,8 +195,7 @@ impl Reader {
             false => memory.grow(limit * ENTRY_BYTES).await?,
         }
         self.has_begun = true;
-        let request = LogRequest { from: self.from, limit, appends_only: self.appends_only };
-        let mut lines = self.service.log(request).await.map_err(from_service)?;
+        let mut lines = self.lines(limit).await.map_err(from_service)?;
         self.caller.confirm(&*self.service).await?;
         self.url_expiry.check(self.service.time())?;
 

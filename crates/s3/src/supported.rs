@@ -111,8 +111,12 @@ impl Operation {
         if !request.reads() && !operation.takes_lease() && headers.contains_key(LEASE_HEADER) {
             return Err(s3_error!(NotImplemented, "this write cannot have a lease"));
         }
+        let sets_rules = !request.reads() && parameters == ["lifecycle"];
         match headers
             .iter()
+            .filter(|(name, _)| {
+                !(sets_rules && matches!(name.as_str(), "if-match" | "if-none-match"))
+            })
             .find(|(name, value)| !operation.supports(name.as_str(), value.as_ref()))
         {
             Some((name, _)) => {

@@ -2,6 +2,9 @@
 
 use std::process::Command;
 
+use futures::future::join_all;
+
+use super::ask;
 use crate::harness::{BUCKET, Cluster, fails, shardwright, succeeds};
 
 fn command(cluster: &Cluster, arguments: &str) -> Command {
@@ -29,4 +32,60 @@ async fn removing_a_directory_leaves_those_whose_names_start_like_it() {
     assert_eq!(left().await.len(), 3);
     succeeds(&mut remove("-r --prefix")).await;
     assert_eq!(left().await, ["ch2/a"]);
+}
+
+async fn prefixes_with_rules(cluster: &Cluster) -> Vec<String> {
+    let rules = ask(cluster, "GET ?lifecycle", &[], "").await;
+    let mut prefixes = Vec::from_iter(rules.texts("Prefix").into_iter().map(String::from));
+    prefixes.sort();
+    prefixes
+}
+
+#[tokio::test]
+async fn no_expiry_rule_is_dropped_by_another_even_if_they_are_given_at_once() {
+    let cluster = &Cluster::new(1).await;
+    let run = async |arguments: String| {
+        succeeds(&mut command(cluster, &format!("bucket {arguments}"))).await
+    };
+    let by_sdk = "<LifecycleConfiguration><Rule><ID>seconds:2</ID><Status>Enabled</Status><Prefix>a</Prefix>\
+        <Expiration><Days>5</Days></Expiration><AbortIncompleteMultipartUpload>\
+        <DaysAfterInitiation>7</DaysAfterInitiation></AbortIncompleteMultipartUpload></Rule>\
+        <Rule><Status>Enabled</Status><Prefix> b </Prefix><Expiration><Days>1</Days></Expiration></Rule>\
+        </LifecycleConfiguration>";
+    ask(cluster, "PUT ?lifecycle", &[], by_sdk).await.expect(200);
+    join_all(["b", "c", "d", "e"].map(|prefix| run(format!("expire {BUCKET} {prefix}=1h")))).await;
+    assert_eq!(prefixes_with_rules(cluster).await, [" b ", "a", "b", "c", "d", "e"]);
+
+    run(format!("keep {BUCKET} c")).await;
+    let said = run(format!("expire {BUCKET} a=2h")).await;
+    assert!(said.contains("/a* expires after 7200 s") && said.lines().count() == 5, "{said}");
+    let rules = ask(cluster, "GET ?lifecycle", &[], "").await;
+    assert_eq!(rules.texts("DaysAfterInitiation"), ["7"]);
+
+    run(format!("expire {BUCKET} f=1h --replace")).await;
+    let outdated = format!("if-match: {}", rules.header("etag").unwrap());
+    for condition in [&outdated, "if-none-match: *"] {
+        ask(cluster, "PUT ?lifecycle", &[condition], by_sdk).await.expect(412);
+        ask(cluster, "DELETE ?lifecycle", &[condition], "").await.expect(412);
+    }
+    assert_eq!(prefixes_with_rules(cluster).await, ["f"]);
+}
+
+#[tokio::test]
+async fn an_expiry_rule_that_would_not_do_what_it_says_is_refused() {
+    let cluster = &Cluster::new(1).await;
+    succeeds(&mut command(cluster, &format!("bucket expire {BUCKET} live/=1h"))).await;
+    for (verb, rules, reason) in [
+        ("expire", "*/seg-=2s", "no wildcards"),
+        ("expire", "/clips/=2s", "follows BUCKET/"),
+        ("expire", "=2s", "prefix is missing"),
+        ("expire", "live/clips/=7d", "live/* expires after 3600 s"),
+        ("expire", "1d clips/=7d", "/* expires after 86400 s"),
+        ("keep", "live/clips/", "live/* expires after 3600 s"),
+        ("keep", "live", "live/* expires after 3600 s"),
+    ] {
+        let said = fails(&mut command(cluster, &format!("bucket {verb} {BUCKET} {rules}"))).await;
+        assert!(said.contains(reason), "{rules}: {said}");
+    }
+    assert_eq!(prefixes_with_rules(cluster).await, ["live/"]);
 }

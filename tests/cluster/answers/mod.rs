@@ -1,6 +1,7 @@
 //! Requests and commands mean what their senders meant, and answers have what clients look for.
 
 mod commands;
+mod followers;
 mod keys;
 mod sdks;
 

@@ -96,3 +96,19 @@ async fn answers_name_their_request_the_region_and_what_is_missing() {
     let refusal = send(cluster, &unsigned).await.expect(403);
     assert_eq!(refusal.header("x-amz-bucket-region"), Some("us-east-1"));
 }
+
+#[tokio::test]
+async fn a_lifecycle_configuration_is_read_back_with_the_header_that_it_was_put_with() {
+    const NAME: &str = "x-amz-transition-default-minimum-object-size";
+    let cluster = &Cluster::new(1).await;
+    let rules = "<LifecycleConfiguration><Rule><Status>Enabled</Status><Prefix>a</Prefix>\
+        <Expiration><Days>5</Days></Expiration></Rule></LifecycleConfiguration>";
+    for value in [Some("varies_by_storage_class"), None, Some("all_storage_classes_128K")] {
+        let header = value.map(|value| format!("{NAME}: {value}"));
+        let put = ask(cluster, "PUT ?lifecycle", header.as_deref().as_slice(), rules).await;
+        for answer in [put, ask(cluster, "GET ?lifecycle", &[], "").await] {
+            assert_eq!(answer.expect(200).header(NAME), value.or(Some("all_storage_classes_128K")));
+        }
+    }
+    ask(cluster, "PUT ?lifecycle", &[&format!("{NAME}: other")], rules).await.expect(400);
+}

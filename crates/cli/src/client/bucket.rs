@@ -5,9 +5,9 @@ use std::io::{self, Write};
 use anyhow::Result;
 use clap::Subcommand;
 use shardwright_api::BucketConfig;
-use shardwright_client::Expiry;
 
 use super::connect::{Connected, write_failed};
+use super::expiry::{Expire, Keep};
 
 pub type Bucket = Connected<Action>;
 
@@ -31,19 +31,10 @@ pub enum Action {
         /// The bucket's name.
         bucket: String,
     },
-    /// Delete its objects when they reach an age. This replaces its lifecycle rules.
-    Expire {
-        /// The bucket's name.
-        bucket: String,
-        /// Such as live/=90s, clips/=12h, or 7d for all keys. The units are s, m, h and d.
-        #[arg(required = true, value_name = "[PREFIX=]AGE", value_parser = parse_expiry)]
-        rules: Vec<Expiry>,
-    },
-    /// Remove its lifecycle rules.
-    Keep {
-        /// The bucket's name.
-        bucket: String,
-    },
+    /// Delete its objects when they reach an age. Its rules for other prefixes stay.
+    Expire(Expire),
+    /// Remove its lifecycle rules, or one of them.
+    Keep(Keep),
     /// Make reads of a missing or unchanged object wait for a put, before they get 404 or 304.
     Wait {
         /// The bucket's name.
@@ -70,16 +61,8 @@ impl Bucket {
             Action::Close { bucket } => {
                 (client.close_bucket(&bucket).await, format!("{bucket} is private"))
             }
-            Action::Expire { bucket, rules } => {
-                let line = |Expiry { prefix, after_s }: &Expiry| {
-                    format!("{bucket}/{prefix}* expires after {after_s} s")
-                };
-                let done = Vec::from_iter(rules.iter().map(line)).join("\n");
-                (client.set_expiries(&bucket, &rules).await, done)
-            }
-            Action::Keep { bucket } => {
-                (client.set_expiries(&bucket, &[]).await, format!("nothing in {bucket} expires"))
-            }
+            Action::Expire(expire) => (Ok(()), expire.run(&client).await.map_err(write_failed)?),
+            Action::Keep(keep) => (Ok(()), keep.run(&client).await.map_err(write_failed)?),
             Action::Wait { bucket, wait_s } => {
                 let done = match wait_s {
                     0 => format!("reads of {bucket} wait only if they ask to"),
@@ -97,9 +80,4 @@ fn parse_wait(text: &str) -> Result<u32, String> {
     let most = BucketConfig::MAX_WAIT_S;
     let seconds = text.strip_suffix('s').unwrap_or(text).parse().ok();
     seconds.filter(|&seconds| seconds <= most).ok_or(format!("a wait is from 0s to {most}s"))
-}
-
-fn parse_expiry(text: &str) -> Result<Expiry, &'static str> {
-    let (prefix, age) = text.rsplit_once('=').unwrap_or(("", text));
-    Ok(Expiry { prefix: prefix.into(), after_s: super::units::parse_seconds(age)? })
 }

@@ -5,6 +5,7 @@ mod bench;
 mod bucket;
 pub mod connect;
 mod destination;
+mod expiry;
 pub mod fetch_status;
 mod keys;
 mod log;

@@ -155,6 +155,10 @@ impl Catalog {
     ) -> Result<Option<BucketConfig>, Refusal> {
         self.buckets.get(bucket).ok_or(Refusal::NoSuchBucket)?;
         let old = self.configs.get(bucket).cloned().unwrap_or_default();
+        if matches!(&setting, BucketSetting::Rules { expected: Some(it), .. } if *it != old.lifecycle)
+        {
+            return Err(Refusal::ConditionFailed);
+        }
         let mut config = BucketConfig::clone(&old);
         config.set(setting);
         if config == *old {
@@ -208,5 +212,7 @@ impl Catalog {
 
 /// The bytes that a bucket's configuration adds to the catalog. The default one is not stored.
 fn config_bytes(bucket: &str, config: &BucketConfig) -> usize {
-    if *config == BucketConfig::default() { 0 } else { stored::unmarked(&(bucket, config)).len() }
+    // `varies_by_class` is left out, so that the limits decide an entry of any format alike.
+    let bytes = || stored::unmarked(&(bucket, config)).len() - size_of::<bool>();
+    if *config == BucketConfig::default() { 0 } else { bytes() }
 }

@@ -26,6 +26,7 @@
 //! | `u` bucket, 0, key, 0, upload | a [`Pending`](shardwright_api::Pending) upload |
 //! | `w` set | nothing: its id has been reserved |
 //! | `x` time of expiry, serial number | nothing: the tokens that expire, by time |
+//! | `y` table, bucket | the last position that has been [trimmed](crate::state::trimmed) from `a` or `h` |
 //! | `z` | the [`ClusterMeta`](super::meta::ClusterMeta), as of the last checkpoint |
 //!
 //! Numbers in keys are big-endian, so that rows sort by them. Values are [`stored`](super::stored).
@@ -238,6 +239,12 @@ pub(crate) enum ByPosition {
 impl ByPosition {
     pub(crate) fn key(self, position: Position) -> Vec<u8> {
         [&[self as u8], &position.0.to_be_bytes()[..]].concat()
+    }
+
+    /// The row with the last of a bucket's positions that has been removed from this table. With an
+    /// empty name, it has a position up to which any bucket's may have been.
+    pub(crate) fn last_removed(self, bucket: &str) -> Vec<u8> {
+        [&[b'y', self as u8], bucket.as_bytes()].concat()
     }
 
     pub(crate) fn end(self) -> Vec<u8> {

@@ -58,6 +58,7 @@ pub fn in_current_format<'a>(key: &[u8], row: &'a [u8]) -> Option<Cow<'a, [u8]>>
         b'u' if name.len() >= 2 + size_of::<UploadId>() => exactly::<Pending>(row),
         b'w' if name.len() == size_of::<u16>() => exactly::<()>(row),
         b'x' if name.len() == 2 * size_of::<u64>() => exactly::<()>(row),
+        b'y' if !name.is_empty() => exactly::<u64>(row),
         _ if key == rows::META => exactly::<ClusterMeta>(row),
         _ => None,
     }

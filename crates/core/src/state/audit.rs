@@ -108,7 +108,7 @@ fn describe_setting(bucket: &str, setting: &BucketSetting) -> String {
             let origins = list(rules.iter().flat_map(|rule| &rule.origins));
             format!("set the CORS rules of {bucket} to allow these origins {origins}")
         }
-        BucketSetting::Lifecycle(rules) => {
+        BucketSetting::Lifecycle(rules) | BucketSetting::Rules { lifecycle: rules, .. } => {
             let enabled = rules.iter().filter(|rule| rule.is_enabled);
             let rules = summarize(enabled.map(|rule| (&rule.prefix, describe_rule(rule))));
             format!("set the lifecycle rules of {bucket} to apply to these prefixes {rules}")

@@ -20,3 +20,4 @@ mod parts;
 pub mod query;
 pub mod read;
 mod snapshots;
+pub mod trimmed;

@@ -9,8 +9,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
     BackupAnswer, BackupQuery, BucketUsage, History, Line, ListRequest, Listing, LogRequest, Mark,
-    Name, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, TokenRecord, TokenSerial,
-    UploadId, UploadListing, UploadsRequest,
+    Name, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Position, TokenRecord,
+    TokenSerial, UploadId, UploadListing, UploadsRequest,
 };
 
 use crate::model::contents::{Entry, LiveExtent, LiveExtents};
@@ -20,6 +20,7 @@ use crate::model::rows::{Pack, Value};
 use crate::model::stored;
 use crate::state::lost_values::Suspects;
 use crate::state::read::{Answer, State};
+use crate::state::trimmed::SkipTrimmed;
 
 /// A lookup in the replicated state.
 pub trait Query: Clone + Into<AnyQuery> + Send + 'static {
@@ -151,6 +152,7 @@ queries! {
     Name -> Value, Row: State::value;
     ListRequest -> Listing, Listing: State::list;
     LogRequest -> Vec<Line>, Page: |state, request| state.log(*request);
+    SkipTrimmed -> Position, Page: |state, asked| state.skip_trimmed(asked.0, &asked.1).map(Ok);
     InPlace -> Vec<bool>, Upkeep: |state, asked| state.in_place(&asked.0).map(Ok);
     LiveExtentsIn -> Vec<LiveExtents>, Upkeep: |state, asked| state.live_extents_in(asked.set, &asked.tables).map(Ok);
     PackRow -> Option<Pack>, Row: |state, asked| state.pack(asked.0, asked.1).map(Ok);

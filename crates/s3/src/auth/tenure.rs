@@ -3,10 +3,11 @@
 //! A read is linearizable, and the keyring that authorised it is not. So it may have found something in
 //! a later bucket than the caller's. And the log still has the lines of earlier ones.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use s3s::S3Result;
-use shardwright_api::{Bucket, Grantee, Keyring, Line, Op, Position, Refusal, Service};
+use shardwright_api::{Bucket, Grantee, Keyring, Line, Position, Refusal, Service};
 
 use crate::auth::caller::Caller;
 use crate::head::RESERVED;
@@ -57,17 +58,20 @@ pub async fn hide_lines(
 ) -> S3Result<()> {
     let (id, held) = (caller.id().unwrap_or_default(), service.keyring().keyring);
     lines.retain(|line| {
-        bucket_of(line)
+        line.op
+            .bucket()
             .is_none_or(|name| caller.may_read(name) || held.once_granted(id, name, line.position))
     });
-    if caller.may_read_all() || lines.iter().filter_map(bucket_of).all(|it| it == RESERVED) {
+    if caller.may_read_all()
+        || lines.iter().filter_map(|line| line.op.bucket()).all(|it| it == RESERVED)
+    {
         return Ok(());
     }
     let (buckets, keyring) = current(service, caller).await?;
     // A revoked key must be told so, and not be shown a log with gaps.
     caller.check_in(&keyring, service.time())?;
     lines.retain(|line| {
-        bucket_of(line).filter(|&name| name != RESERVED).is_none_or(|name| {
+        line.op.bucket().filter(|&name| name != RESERVED).is_none_or(|name| {
             buckets.iter().any(|it| it.name == name && it.created_at <= line.position)
                 || keyring.once_granted(id, name, line.position)
         })
@@ -75,13 +79,8 @@ pub async fn hide_lines(
     Ok(())
 }
 
-/// The bucket whose readers are shown a line.
-fn bucket_of(line: &Line) -> Option<&str> {
-    match &line.op {
-        Op::CreateBucket { bucket } | Op::DeleteBucket { bucket } => Some(bucket),
-        Op::Put { key, .. } | Op::Delete { key } => Some(&key.bucket),
-        Op::Append { .. } => Some(RESERVED),
-        // A trim or a recovery removes history from every reader, so every reader must see it.
-        Op::Trim { .. } | Op::Recover { .. } | Op::RecoverInDoubt { .. } => None,
-    }
+/// The names of the buckets whose lines a caller may be shown, unless it is shown all.
+pub fn shown_buckets(caller: &Caller, keyring: &Keyring) -> Option<BTreeSet<String>> {
+    let former = keyring.former.get(caller.id()?).into_iter().flat_map(|former| former.keys());
+    Some(caller.grant()?.buckets.as_ref()?.iter().chain(former).cloned().collect())
 }

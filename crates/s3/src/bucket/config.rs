@@ -4,21 +4,22 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use hyper::header::{CACHE_CONTROL, HeaderValue};
+use hyper::header::{CACHE_CONTROL, ETAG, HeaderValue};
 use hyper::http::request::Parts;
-use hyper::{Method, StatusCode};
+use hyper::{HeaderMap, Method, StatusCode};
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
-use shardwright_api::{Author, BucketConfig, BucketSetting, Change, Refusal, Service};
+use shardwright_api::{Author, BucketConfig, BucketSetting, Change, Condition, Refusal, Service};
 
 use crate::aliases;
 use crate::auth::caller::Caller;
 use crate::bucket::owner::owner;
 use crate::bucket::{cors, lifecycle, policy};
 use crate::head::split;
+use crate::object::conditions;
 use crate::query::Query;
-use crate::reply::Reply;
 use crate::reply::error::from_service;
+use crate::reply::{self, Reply};
 
 pub fn preflight(service: &dyn Service, request: &Parts, path: &str) -> S3Result<Reply> {
     cors::preflight(&service.bucket(split(path).0).unwrap_or_default().cors, &request.headers)
@@ -75,6 +76,27 @@ impl Configs {
     async fn current(&self, name: &str) -> S3Result<Arc<BucketConfig>> {
         current(&*self.0, name).await
     }
+
+    /// The lifecycle rules that a request's condition holds for, if it has one.
+    async fn expected_rules(
+        &self,
+        bucket: &str,
+        request: &HeaderMap,
+    ) -> S3Result<Option<Vec<shardwright_api::LifecycleRule>>> {
+        let condition = conditions::of_write(request)?;
+        if condition == Condition::Always {
+            return Ok(None);
+        }
+        let rules = self.current(bucket).await?.lifecycle.clone();
+        let holds = match condition {
+            Condition::Absent => rules.is_empty(),
+            Condition::Matches(tags) => tags.contains(&lifecycle::etag(&rules)),
+            _ => {
+                return Err(s3_error!(NotImplemented, "give If-Match a tag, or If-None-Match a *"));
+            }
+        };
+        holds.then_some(Some(rules)).ok_or_else(|| from_service(Refusal::ConditionFailed.into()))
+    }
 }
 
 #[async_trait]
@@ -113,13 +135,25 @@ impl S3 for Configs {
         request: S3Request<PutBucketLifecycleConfigurationInput>,
     ) -> S3Result<S3Response<PutBucketLifecycleConfigurationOutput>> {
         let author = Caller::of(&request).author()?;
-        let rules = request.input.lifecycle_configuration.unwrap_or_default().rules;
-        self.set(
+        let PutBucketLifecycleConfigurationInput {
+            bucket,
+            lifecycle_configuration,
+            transition_default_minimum_object_size: size,
+            ..
+        } = request.input;
+        let lifecycle = lifecycle::from_xml(lifecycle_configuration.unwrap_or_default().rules)?;
+        let varies_by_class = lifecycle::varies_by_class(size)?;
+        let expected = self.expected_rules(&bucket, &request.headers).await?;
+        self.set::<()>(
             author,
-            request.input.bucket,
-            BucketSetting::Lifecycle(lifecycle::from_xml(rules)?),
+            bucket,
+            BucketSetting::Rules { lifecycle, varies_by_class, expected },
         )
-        .await
+        .await?;
+        let transition_default_minimum_object_size = Some(lifecycle::minimum_size(varies_by_class));
+        Ok(S3Response::new(PutBucketLifecycleConfigurationOutput {
+            transition_default_minimum_object_size,
+        }))
     }
 
     async fn get_bucket_lifecycle_configuration(
@@ -131,7 +165,14 @@ impl S3 for Configs {
             return Err(s3_error!(NoSuchLifecycleConfiguration, "the bucket has no rules"));
         }
         let rules = Some(config.lifecycle.iter().map(lifecycle::to_xml).collect());
-        Ok(S3Response::new(GetBucketLifecycleConfigurationOutput { rules, ..Default::default() }))
+        let transition_default_minimum_object_size =
+            Some(lifecycle::minimum_size(config.varies_by_class));
+        let mut response = S3Response::new(GetBucketLifecycleConfigurationOutput {
+            rules,
+            transition_default_minimum_object_size,
+        });
+        response.headers.insert(ETAG, reply::quoted(lifecycle::etag(&config.lifecycle)));
+        Ok(response)
     }
 
     async fn delete_bucket_lifecycle(
@@ -139,7 +180,9 @@ impl S3 for Configs {
         request: S3Request<DeleteBucketLifecycleInput>,
     ) -> S3Result<S3Response<DeleteBucketLifecycleOutput>> {
         let author = Caller::of(&request).author()?;
-        self.set(author, request.input.bucket, BucketSetting::Lifecycle(Vec::new())).await
+        let expected = self.expected_rules(&request.input.bucket, &request.headers).await?;
+        let none = BucketSetting::Rules { lifecycle: Vec::new(), varies_by_class: false, expected };
+        self.set(author, request.input.bucket, none).await
     }
 
     async fn put_bucket_policy(

@@ -9,13 +9,15 @@ use std::time::UNIX_EPOCH;
 
 use hyper::HeaderMap;
 use hyper::header::LAST_MODIFIED;
+use md5_many::Md5State;
 use percent_encoding::utf8_percent_encode;
 use s3s::dto::{
     self, AbortIncompleteMultipartUpload, ExpirationStatus, LifecycleExpiration,
     LifecycleRuleAndOperator, LifecycleRuleFilter,
+    TransitionDefaultMinimumObjectSize as MinimumSize,
 };
 use s3s::{S3Error, S3Result, s3_error};
-use shardwright_api::{BucketConfig, LifecycleRule, Lifetime};
+use shardwright_api::{BucketConfig, Etag, LifecycleRule, Lifetime};
 use time::{OffsetDateTime, Time, UtcOffset};
 
 use crate::date;
@@ -42,6 +44,27 @@ pub fn announce(config: &BucketConfig, key: &str, now_ms: u64, answer: &mut Head
         let text = format!("expiry-date=\"{date}\", rule-id=\"{id}\"");
         answer.insert("x-amz-expiration", reply::text(text));
     }
+}
+
+/// Names these rules in the condition of a write that replaces them.
+pub fn etag(rules: &[LifecycleRule]) -> Etag {
+    let mut md5 = Md5State::new();
+    md5.update(&postcard::to_stdvec(rules).expect("a vector has room"));
+    Etag { md5: md5.finalize(), parts: 0 }
+}
+
+pub fn minimum_size(varies_by_class: bool) -> MinimumSize {
+    MinimumSize::from_static(match varies_by_class {
+        true => MinimumSize::VARIES_BY_STORAGE_CLASS,
+        false => MinimumSize::ALL_STORAGE_CLASSES_128K,
+    })
+}
+
+/// The reverse of [`minimum_size`].
+pub fn varies_by_class(size: Option<MinimumSize>) -> S3Result<bool> {
+    let Some(size) = size else { return Ok(false) };
+    let found = [false, true].into_iter().find(|&varies| minimum_size(varies) == size);
+    found.ok_or_else(|| s3_error!(InvalidRequest, "that is no minimum size for transitions"))
 }
 
 pub fn from_xml(rules: Vec<dto::LifecycleRule>) -> S3Result<Vec<LifecycleRule>> {

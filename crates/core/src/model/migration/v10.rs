@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use shardwright_api::{
-    self as api, Attributes, Author, BucketConfig, Change, Command, Credential, Key, Layout, Name,
-    Phase, Position, RevokedTokens, Secret, UploadId,
+    self as api, Attributes, Author, Change, Command, Credential, Key, Layout, Name, Phase,
+    Position, RevokedTokens, Secret, UploadId,
 };
 use shardwright_erasure::Shape;
 
@@ -170,7 +170,7 @@ frozen! {
     struct Catalog => catalog::Catalog {
         changed_at: u64,
         [old] buckets: BTreeMap<String, Bucket>,
-        configs: BTreeMap<String, Arc<BucketConfig>>,
+        [old] configs: BTreeMap<String, Box<BucketConfig>>,
         phases: BTreeMap<SetId, Phase>,
         addresses: BTreeMap<ServerId, Address>,
         [old] keyring: Box<Keyring>,
@@ -178,6 +178,14 @@ frozen! {
     } with {
         damage: Default::default(),
     };
+
+    struct BucketConfig => api::BucketConfig {
+        cors: Vec<api::CorsRule>,
+        lifecycle: Vec<api::LifecycleRule>,
+        policy: Option<api::Policy>,
+        is_public: bool,
+        wait_s: u32,
+    } with { varies_by_class: false };
 
     struct Bucket => BucketEntry { created_ms: u64 } with { created_at: Position(0) };
 

@@ -1,12 +1,13 @@
 //! Removing trimmed appends, old history and old idempotency keys, a bounded amount in each record
 //! so that none is slow to apply.
 
-use shardwright_api::Op;
+use shardwright_api::{Op, Position};
 
 use super::Machine;
 use crate::model::index::{IndexError, Result};
 use crate::model::retained::Caps;
 use crate::model::rows::{self, ByPosition, Value};
+use crate::model::stored::Format;
 
 /// The most rows that one record removes from each table. The leader proposes one such record at a
 /// time, some 25 a second under load, and 1,000 gateways add 50,000 rows of history in a second.
@@ -32,12 +33,14 @@ impl Machine {
             return Ok(());
         }
         let table = ByPosition::Appends;
+        self.begin_notes(table, from)?;
         let mut seen = 0;
         for row in self.view().scan(&table.key(from), &table.key(to)) {
             let (key, row) = row?;
             let value: Value = rows::decode(&row)?;
             self.free_unless_held(&key, &value)?;
             self.buffer.remove(key.to_vec());
+            self.note_removed(table, "", rows::position_in(&key)?);
             seen += value.extents.len().max(1);
             if seen >= EXTENTS {
                 self.meta.retained.appends_from = rows::position_in(&key)? + 1;
@@ -54,16 +57,18 @@ impl Machine {
             return Ok(());
         }
         let table = ByPosition::History;
+        self.begin_notes(table, before.history_from)?;
         for row in self.view().scan(&table.key(before.history_from), &table.end()).take(ROWS) {
             let (key, row) = row?;
             let last = rows::position_in(&key)?;
+            let mut ops: Vec<Op> = rows::decode(&row)?;
+            let first = last.saturating_add(1).saturating_sub(ops.len() as u64);
             let retained = &mut self.meta.retained;
             if last > self.meta.position || row.len() as u64 > retained.history_bytes {
                 return Err(miscounted());
             }
             if last >= retained.unwanted_before() && retained.history_bytes <= cap_bytes {
                 // The trim may end inside this row. Then only the row's first lines are removed.
-                let mut ops: Vec<Op> = rows::decode(&row)?;
                 let kept = match ops[..] {
                     // It may also end among the unused positions before a recovery's line.
                     [Op::Recover { .. } | Op::RecoverInDoubt { .. }] => 1,
@@ -74,16 +79,48 @@ impl Machine {
                 retained.history_from = retained.oldest();
                 retained.history_bytes -= (row.len() - rest.len()) as u64;
                 self.buffer.put_bytes(key.into(), rest);
+                self.note_removed_lines(first, &ops);
                 break;
             }
             retained.history_from = last + 1;
             retained.history_bytes -= row.len() as u64;
             self.buffer.remove(key.into());
-            if before.history_bytes - retained.history_bytes >= HISTORY_BYTES {
+            self.note_removed_lines(first, &ops);
+            if before.history_bytes - self.meta.retained.history_bytes >= HISTORY_BYTES {
                 break;
             }
         }
         Ok(())
+    }
+
+    /// Nothing is known of what was removed before a table's first note.
+    fn begin_notes(&mut self, table: ByPosition, left_from: Position) -> Result<()> {
+        if self.buffer.get::<u64>(&table.last_removed(""))?.is_none() {
+            self.note_removed(table, "", left_from.saturating_sub(1));
+        }
+        Ok(())
+    }
+
+    fn note_removed_lines(&mut self, first: Position, ops: &[Op]) {
+        let mut next = first;
+        for run in ops.chunk_by(|a, b| a.bucket() == b.bucket()) {
+            next = next.saturating_add(run.len() as u64);
+            match &run[run.len() - 1] {
+                Op::DeleteBucket { bucket } if !self.meta.catalog.keyring.has_reader_of(bucket) => {
+                    self.buffer.remove(ByPosition::History.last_removed(bucket));
+                }
+                op if let Some(bucket) = op.bucket() => {
+                    self.note_removed(ByPosition::History, bucket, next.saturating_sub(1));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn note_removed(&mut self, table: ByPosition, bucket: &str, position: Position) {
+        if self.meta.format >= Format::V11 {
+            self.buffer.put(table.last_removed(bucket), &position.0);
+        }
     }
 
     fn trim_idempotency_keys(&mut self, cap: u64) -> Result<()> {

@@ -1,0 +1,109 @@
+//! `bucket expire` and `bucket keep`. A rule that could not do what it says is refused.
+
+use clap::Args;
+use shardwright_client::{Client, Deadline, Error, Expiry, Lifecycle, Result};
+
+use crate::terminal::printable;
+
+#[derive(Args)]
+pub struct Expire {
+    /// The bucket's name.
+    bucket: String,
+    /// Such as live/=90s, clips/=12h, or 7d for all keys. The units are s, m, h and d.
+    #[arg(required = true, value_name = "[PREFIX=]AGE", value_parser = parse_expiry)]
+    rules: Vec<Expiry>,
+    /// Remove all its other lifecycle rules.
+    #[arg(long)]
+    replace: bool,
+}
+
+#[derive(Args)]
+pub struct Keep {
+    /// The bucket's name.
+    bucket: String,
+    /// Only the rule for exactly this prefix [default: all rules]
+    prefix: Option<String>,
+}
+
+impl Expire {
+    /// Returns what to tell the user.
+    pub async fn run(&self, client: &Client) -> Result<String> {
+        let edit = |lifecycle: &mut Lifecycle| {
+            if self.replace {
+                *lifecycle = Lifecycle::default();
+            }
+            self.rules.iter().for_each(|rule| lifecycle.remove(&rule.prefix));
+            self.rules.iter().for_each(|rule| lifecycle.add(rule));
+            self.rules.iter().try_for_each(|Expiry { prefix, after_s }| {
+                check_lasts(lifecycle, &self.bucket, prefix, (*after_s).into())
+            })
+        };
+        Ok(describe_all(&self.bucket, &client.edit_lifecycle(&self.bucket, edit).await?))
+    }
+}
+
+impl Keep {
+    /// Returns what to tell the user.
+    pub async fn run(&self, client: &Client) -> Result<String> {
+        let edit = |lifecycle: &mut Lifecycle| {
+            let Some(prefix) = &self.prefix else {
+                *lifecycle = Lifecycle::default();
+                return Ok(());
+            };
+            lifecycle.remove(prefix);
+            let overlaps = |other: &str| prefix.starts_with(other) || other.starts_with(prefix);
+            match lifecycle.deadlines().find(|(other, _)| overlaps(other)) {
+                Some(rule) => Err(overruled(&self.bucket, prefix, rule)),
+                None => Ok(()),
+            }
+        };
+        Ok(describe_all(&self.bucket, &client.edit_lifecycle(&self.bucket, edit).await?))
+    }
+}
+
+/// The earliest rule counts, and not the one with the longest prefix, as a user might think.
+fn check_lasts(lifecycle: &Lifecycle, bucket: &str, prefix: &str, wanted_s: u64) -> Result<()> {
+    let is_earlier = |deadline: &Deadline| matches!(*deadline, Deadline::Age(s) if s < wanted_s);
+    let mut wider = lifecycle.deadlines().filter(|(other, _)| prefix.starts_with(other));
+    wider
+        .find(|(_, deadline)| is_earlier(deadline))
+        .map_or(Ok(()), |rule| Err(overruled(bucket, prefix, rule)))
+}
+
+fn overruled(bucket: &str, prefix: &str, rule: (&str, &Deadline)) -> Error {
+    Error::Invalid(format!(
+        "{bucket}/{}* would not last that long, because {}; nothing was changed",
+        printable(prefix),
+        describe(bucket, rule)
+    ))
+}
+
+fn describe_all(bucket: &str, lifecycle: &Lifecycle) -> String {
+    let lines = Vec::from_iter(lifecycle.deadlines().map(|rule| describe(bucket, rule)));
+    if lines.is_empty() { format!("nothing in {bucket} expires") } else { lines.join("\n") }
+}
+
+fn describe(bucket: &str, (prefix, deadline): (&str, &Deadline)) -> String {
+    let prefix = printable(prefix);
+    match deadline {
+        Deadline::Age(seconds) => format!("{bucket}/{prefix}* expires after {seconds} s"),
+        Deadline::Date(date) => format!("{bucket}/{prefix}* expires at {date}"),
+    }
+}
+
+fn parse_expiry(text: &str) -> Result<Expiry, &'static str> {
+    let (prefix, age) = text.rsplit_once('=').unwrap_or(("", text));
+    if prefix.contains(['*', '?']) {
+        return Err(
+            "a prefix has no wildcards: give what the keys start with, as in live/seg-=90s",
+        );
+    }
+    if prefix.starts_with('/') || prefix.starts_with("s3://") {
+        return Err("a prefix is what follows BUCKET/, as in live/seg-=90s");
+    }
+    // As in `$unset=90s`, which would otherwise empty the bucket.
+    if text.starts_with('=') && prefix.is_empty() {
+        return Err("the prefix is missing; for all keys, give only the age");
+    }
+    Ok(Expiry { prefix: prefix.into(), after_s: super::units::parse_seconds(age)? })
+}

@@ -1,0 +1,158 @@
+//! Changing some of a bucket's lifecycle rules, and leaving the others as their authors wrote them.
+
+use hyper::Method;
+use serde::Deserialize;
+
+use crate::request::{Effect, Request, Route};
+use crate::{Client, Error, Result};
+
+const MINIMUM_SIZE: &str = "x-amz-transition-default-minimum-object-size";
+const IN_SECONDS: &str = "seconds:";
+
+/// How long the objects under a prefix last.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Expiry {
+    /// The prefix of the keys. It may be empty.
+    pub prefix: String,
+    /// The age in seconds at which an object expires.
+    pub after_s: u32,
+}
+
+/// When a rule deletes an object.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Deadline {
+    /// At this age in seconds.
+    Age(u64),
+    /// At this time, in RFC 3339.
+    Date(String),
+}
+
+/// A bucket's lifecycle rules.
+#[derive(Clone, Debug, Default)]
+pub struct Lifecycle(Vec<Rule>);
+
+#[derive(Clone, Debug)]
+struct Rule {
+    id: String,
+    prefix: String,
+    /// It is `None` if the rule is disabled, or only aborts uploads.
+    deadline: Option<Deadline>,
+    /// The content of its element.
+    xml: String,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
+struct RuleXml {
+    #[serde(rename = "ID")]
+    id: String,
+    status: String,
+    prefix: Option<String>,
+    filter: FieldsXml,
+    expiration: FieldsXml,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
+struct FieldsXml {
+    prefix: String,
+    days: Option<u64>,
+    date: Option<String>,
+}
+
+impl Rule {
+    fn parse(xml: &str) -> Result<Rule> {
+        let RuleXml { id, status, prefix, filter, expiration } =
+            quick_xml::de::from_str(&format!("<Rule>{xml}</Rule>")).map_err(Error::malformed)?;
+        let unit_s = if id.starts_with(IN_SECONDS) { 1 } else { 86_400 };
+        let age = expiration.days.map(|count| Deadline::Age(count.saturating_mul(unit_s)));
+        let deadline = age.or(expiration.date.map(Deadline::Date)).filter(|_| status == "Enabled");
+        Ok(Rule { id, prefix: prefix.unwrap_or(filter.prefix), deadline, xml: xml.into() })
+    }
+}
+
+impl Lifecycle {
+    /// The prefix and the deadline of each rule that deletes objects.
+    pub fn deadlines(&self) -> impl Iterator<Item = (&str, &Deadline)> {
+        self.0.iter().filter_map(|rule| Some((&*rule.prefix, rule.deadline.as_ref()?)))
+    }
+
+    /// Adds a rule. Only Shardwright counts it in seconds.
+    pub fn add(&mut self, Expiry { prefix, after_s }: &Expiry) {
+        let mut ids = (self.0.len() + 1..).map(|number| format!("{IN_SECONDS}{number}"));
+        let id = ids.find(|id| self.0.iter().all(|rule| rule.id != *id)).expect("they never end");
+        let escaped = quick_xml::escape::escape(prefix).replace('\r', "&#13;");
+        let xml = format!(
+            "<ID>{id}</ID><Status>Enabled</Status><Filter><Prefix>{escaped}</Prefix></Filter>\
+             <Expiration><Days>{after_s}</Days></Expiration>"
+        );
+        let deadline = Some(Deadline::Age((*after_s).into()));
+        self.0.push(Rule { id, prefix: prefix.clone(), deadline, xml });
+    }
+
+    /// Removes the deadlines of exactly this prefix. A rule that also aborts uploads goes on doing so.
+    pub fn remove(&mut self, prefix: &str) {
+        self.0.retain_mut(|rule| {
+            if rule.prefix != prefix || rule.deadline.take().is_none() {
+                return true;
+            }
+            let (before, rest) = rule.xml.split_once("<Expiration>").unwrap_or_default();
+            rule.xml = [before, rest.split_once("</Expiration>").unwrap_or_default().1].concat();
+            rule.xml.contains("<AbortIncompleteMultipartUpload>")
+                || rule.xml.contains("Transition>")
+        });
+    }
+
+    fn request(&self, bucket: &str) -> Result<Request> {
+        let about =
+            |method| Ok::<_, Error>(Request::bucket(method, bucket)?.param("lifecycle", ""));
+        if self.0.is_empty() {
+            return about(Method::DELETE);
+        }
+        let rules = String::from_iter(self.0.iter().flat_map(|it| ["<Rule>", &it.xml, "</Rule>"]));
+        let document = format!("<LifecycleConfiguration>{rules}</LifecycleConfiguration>");
+        Ok(about(Method::PUT)?.payload(document.into()))
+    }
+}
+
+impl<R: Route> Client<R> {
+    /// Replaces all of a bucket's lifecycle rules.
+    pub async fn set_expiries(&self, bucket: &str, expiries: &[Expiry]) -> Result<()> {
+        let mut lifecycle = Lifecycle::default();
+        expiries.iter().for_each(|expiry| lifecycle.add(expiry));
+        self.route.exchange(&lifecycle.request(bucket)?.effect(Effect::Overwrite)).await.map(drop)
+    }
+
+    /// Changes a bucket's lifecycle rules, and returns them. If somebody else changes them meanwhile,
+    /// `edit` is called again with those.
+    pub async fn edit_lifecycle(
+        &self,
+        bucket: &str,
+        mut edit: impl FnMut(&mut Lifecycle) -> Result<()>,
+    ) -> Result<Lifecycle> {
+        let read = Request::bucket(Method::GET, bucket)?.param("lifecycle", "");
+        loop {
+            let (xml, etag, minimum_size) = match self.route.exchange(&read).await {
+                Ok(it) => (
+                    it.bytes.clone(),
+                    it.header::<String>("etag"),
+                    it.header::<String>(MINIMUM_SIZE),
+                ),
+                Err(error) if error.has_code("NoSuchLifecycleConfiguration") => Default::default(),
+                Err(error) => return Err(error),
+            };
+            let pieces = str::from_utf8(&xml).map_err(Error::malformed)?.split("<Rule>");
+            let rules = pieces.filter_map(|rest| Some(Rule::parse(rest.split_once("</Rule>")?.0)));
+            let mut lifecycle = Lifecycle(rules.collect::<Result<_>>()?);
+            edit(&mut lifecycle)?;
+            let write = (lifecycle.request(bucket)?.effect(Effect::Idempotent))
+                .header_if("if-none-match", xml.is_empty().then_some("*"))
+                .header_if("if-match", etag)
+                .header_if(MINIMUM_SIZE, minimum_size);
+            match self.route.exchange(&write).await {
+                Err(error) if error.status() == Some(412) => {}
+                outcome => return outcome.map(|_| lifecycle),
+            }
+        }
+    }
+}
