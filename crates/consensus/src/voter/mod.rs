@@ -279,6 +279,11 @@ impl Voter {
         }
     }
 
+    /// Whether a restart would take the Raft log for a copy, and so need more than a majority.
+    pub fn would_start_as_copy(&self) -> bool {
+        self.shared.would_start_as_copy.load(Ordering::Relaxed)
+    }
+
     /// The latest Raft term that this voter knows of.
     pub fn term(&self) -> u64 {
         self.shared.leadership.get().term

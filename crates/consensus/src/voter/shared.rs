@@ -1,7 +1,7 @@
 //! What a voter's tasks share. Each field is written by one task, which its comment names.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use raft::eraftpb::Message;
@@ -50,6 +50,10 @@ pub(super) struct Shared {
     /// The Raft log was restored by copying files. The driver clears this once the log has caught
     /// up, and so does the task in `copied` at an operator's word.
     pub(super) is_copy: AtomicBool,
+    /// From the task in `copied`: the disk still says so, whatever `is_copy` does.
+    pub(super) would_start_as_copy: AtomicBool,
+    /// From the same task: every voter that the copy still waits for has lost its disk.
+    pub(super) awaits_only_the_diskless: AtomicBool,
     /// An operator has settled a fork, and this voter's history does not show that yet.
     pub(super) has_pending_choice: AtomicBool,
 
@@ -96,6 +100,8 @@ impl Shared {
             change_log: Mutex::new(change_log),
             is_superseded: AtomicBool::new(false),
             is_copy: AtomicBool::new(storage.is_copy),
+            would_start_as_copy: AtomicBool::new(storage.is_copy),
+            awaits_only_the_diskless: AtomicBool::new(false),
             has_pending_choice: AtomicBool::new(false),
             leadership: Watch::new(Leadership::default()),
             awaited: Watch::new(Vec::new()),
@@ -131,6 +137,13 @@ impl Shared {
 
     pub(super) fn leader(&self) -> Option<ServerId> {
         self.leadership.get().leader
+    }
+
+    /// Whether no deadline can end this voter's recovery from a restart.
+    pub(super) fn needs_everyone(&self) -> bool {
+        self.context.settings.wait_for_all_voters
+            || self.is_copy.load(Ordering::Relaxed)
+                && !self.awaits_only_the_diskless.load(Ordering::Relaxed)
     }
 
     pub(super) fn learn_commit(&self, commit: Commit) {

@@ -51,7 +51,8 @@ pub(crate) async fn run(server: Arc<Server>) {
             report.is_settled_voter =
                 voter.is_settled_voter(raft_id(context.identity.me, server.incarnation));
             let is_stranded = context.room_waits.most_urgent() == Some(RoomFor::Snapshot);
-            if !report.is_settled_voter || is_stranded || context.peers.is_halted() {
+            let can_restart = report.is_settled_voter && !voter.would_start_as_copy();
+            if !can_restart || is_stranded || context.peers.is_halted() {
                 (report.status.state, report.settled_at) = (NodeState::Recovering, None);
             }
             if !report.is_settled_voter {

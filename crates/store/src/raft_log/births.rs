@@ -66,10 +66,11 @@ pub fn are_recorded(disk: &dyn Disk) -> Result<bool> {
     Ok(birth(disk, NOTE)?.is_some())
 }
 
-/// Removes the note, for a log that is made afresh. The caller syncs the directory.
-pub(super) fn forget(disk: &dyn Disk) -> Result<()> {
+/// Removes the note durably.
+pub fn forget(disk: &dyn Disk) -> Result<()> {
     if are_recorded(disk)? {
         disk.remove(NOTE).map_err(|error| StoreError::io(NOTE, error))?;
+        disk.sync_dir("").map_err(|error| StoreError::sync(NOTE, error))?;
     }
     Ok(())
 }

@@ -427,10 +427,7 @@ impl Driver {
             return votes.into_iter().for_each(|vote| self.raft.step(vote));
         }
         let was_recovered = self.recovery.is_recovered();
-        self.recovery.set_needs_everyone(
-            self.shared.is_copy.load(Ordering::Relaxed)
-                || self.shared.context.settings.wait_for_all_voters,
-        );
+        self.recovery.set_needs_everyone(self.shared.needs_everyone());
         let is_by_leader = matches!(message, restart::Message::FromLeader(..));
         let actions = self.recovery.receive(self.raft.recovery_state(), from, message);
         self.carry_out(actions);
