@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::harness::{BUCKET, Cluster, KIB, SHARES, Shim, Values, eventually, files};
 
-fn note(cluster: &Cluster, id: usize) -> Option<PathBuf> {
+fn mark(cluster: &Cluster, id: usize) -> Option<PathBuf> {
     let mut paths = files::under(&cluster.data_dir(id).join("shares")).into_iter();
     paths.find(|path| path.extension() == Some("history".as_ref()))
 }
@@ -53,21 +53,50 @@ async fn on_old_directories() -> (Cluster, Values) {
     (cluster, values)
 }
 
-#[tokio::test]
-async fn a_cluster_that_is_restored_around_its_shares_frees_none_of_them() {
-    let (mut cluster, mut values) = on_old_directories().await;
+/// Gives the old history every chance to free the real one's shares, and puts the real one back.
+async fn run_and_go_back(cluster: &mut Cluster, tells: fn(&Status) -> bool) -> Status {
     // A session's id is an index. So the old history takes the real one's shares for orphans only
     // once it has gone beyond their sessions, and has closed its own with those ids.
     for _ in 0..64 {
         Values::write(&cluster.client(), [KIB]).await;
     }
-    restart(&mut cluster, |_, _| {}).await;
+    restart(cluster, |_, _| {}).await;
     let has_decided = |status: &Status| status.settled || tells(status);
     let status = cluster.until(0, "a verdict", has_decided).await;
     // Nothing shows that a server has passed over an orphan. It would drop one after a second.
     sleep(Duration::from_secs(3)).await;
+    restart(cluster, swap_with_backup).await;
+    status
+}
 
-    restart(&mut cluster, swap_with_backup).await;
+/// The backup is of the running servers, the crash follows the writes at once, and only the files of
+/// shares are left.
+#[tokio::test]
+async fn the_last_shares_before_a_crash_show_by_themselves_that_a_backup_lacks_them() {
+    let mut cluster = Cluster::uncached(3).await;
+    let all = cluster.all();
+    cluster.settled().await;
+    cluster.pause(&all);
+    all.iter().for_each(|&id| cluster.back_up(id));
+    cluster.resume(&all);
+    let mut values = Values::write(&cluster.client(), [KIB]).await;
+    for &id in &all {
+        values.check(&cluster.client_of(&[id])).await;
+    }
+    values.write_more(&cluster.client(), [400 * KIB; 8]).await;
+    restart(&mut cluster, |cluster, id| {
+        swap_with_backup(cluster, id);
+        mark(cluster, id).into_iter().for_each(files::remove);
+    })
+    .await;
+    run_and_go_back(&mut cluster, |it| it.nodes.iter().any(|node| node.keeps_other_history)).await;
+    values.check(&cluster.client()).await;
+}
+
+#[tokio::test]
+async fn a_cluster_that_is_restored_around_its_shares_frees_none_of_them() {
+    let (mut cluster, mut values) = on_old_directories().await;
+    let status = run_and_go_back(&mut cluster, tells).await;
     values.check(&cluster.client()).await;
     assert!(tells(&status), "{status:#?}");
     // It may not settle, since the old history's shares stay until this one has passed their sessions.
@@ -80,7 +109,7 @@ async fn a_cluster_that_is_restored_around_its_shares_frees_none_of_them() {
 }
 
 #[tokio::test]
-async fn a_note_that_cannot_be_read_at_the_start_is_heeded_once_the_shares_can_be() {
+async fn shares_that_cannot_be_read_at_the_start_still_show_their_history() {
     let (mut cluster, _) = on_old_directories().await;
     let (shim, all) = (Shim::new(&cluster).await, cluster.all());
     cluster.kill(&all);
@@ -94,12 +123,12 @@ async fn a_note_that_cannot_be_read_at_the_start_is_heeded_once_the_shares_can_b
 }
 
 #[tokio::test]
-async fn a_bad_sector_in_the_note_alone_holds_up_no_pruning() {
+async fn a_mark_that_cannot_be_read_holds_up_no_pruning() {
     let (mut cluster, shim) = Shim::cluster(1, &[("segment_bytes", 64 * KIB)]).await;
     let mut values = Values::write(&cluster.client(), [100 * KIB; 8]).await;
     cluster.settled().await;
     cluster.kill(&[0]);
-    shim.fail_file(0, &note(&cluster, 0).unwrap());
+    shim.fail_file(0, &mark(&cluster, 0).unwrap());
     shim.start_server(&mut cluster, 0);
     cluster.serving().await;
     values.delete_all(&cluster.client()).await;
@@ -109,10 +138,10 @@ async fn a_bad_sector_in_the_note_alone_holds_up_no_pruning() {
 }
 
 #[tokio::test]
-async fn shares_that_a_backup_lacks_are_freed_once_their_notes_are_removed() {
+async fn shares_that_a_backup_lacks_are_freed_once_their_set_is_reopened() {
     let (mut cluster, _) = on_old_directories().await;
     cluster.until(0, "the problem", tells).await;
-    restart(&mut cluster, |cluster, id| files::remove(note(cluster, id).unwrap())).await;
+    cluster.reopen(0).await;
     // The orphans are dropped when the history has gone beyond their sessions, and closed those.
     for _ in 0..64 {
         Values::write(&cluster.client(), [KIB]).await;
@@ -121,9 +150,9 @@ async fn shares_that_a_backup_lacks_are_freed_once_their_notes_are_removed() {
     assert_eq!(cluster.settled().await.sets[0].problem, None);
 }
 
-/// Its servers know only the last epoch, which has begun after the one in their notes.
+/// Its servers know only the last epoch, which has begun after the one in their stamps.
 #[tokio::test]
-async fn a_second_set_frees_nothing_though_the_old_history_has_overtaken_its_notes() {
+async fn a_second_set_frees_nothing_though_the_old_history_has_overtaken_its_stamps() {
     let mut cluster = Cluster::formatted_sets(2, 1).await;
     cluster.open().await;
     restart(&mut cluster, Cluster::back_up).await;

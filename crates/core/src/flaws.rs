@@ -89,6 +89,8 @@ pub enum Flaw {
     KeepCommitsQuiet,
     /// A voter whose log is a copy gives up on silent voters, like any other.
     TrustCopiedLog,
+    /// Batches of shares do not say in which history they were written.
+    LeaveSharesUnstamped,
     /// A server that is resumed from a snapshot with its memory carries on, and is believed.
     TrustResumedRun,
     /// A leader appends entries at once, without asking whether a majority still follows it.
@@ -195,6 +197,7 @@ impl Flaw {
         Flaw::SkipCanvass,
         Flaw::KeepCommitsQuiet,
         Flaw::TrustCopiedLog,
+        Flaw::LeaveSharesUnstamped,
         Flaw::TrustResumedRun,
         Flaw::AppendUnconfirmed,
         Flaw::TrustUnmarkedEchoes,

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -204,15 +205,18 @@ async fn a_drive_knows_an_old_data_directory_although_it_has_taken_no_share_sinc
     cluster.recovered().await;
     cluster.client().put(BUCKET, "empty", "").await.unwrap();
     cluster.kill(&[0]);
-    let note = cluster.drive(0, 0).join("history");
-    let before = fs::read(&note).unwrap();
+    let drive = cluster.drive(0, 0);
+    let mark =
+        || files::under(&drive).into_iter().find(|it| it.extension() == Some("history".as_ref()));
+    let before = mark();
     cluster.start(&[0]);
-    let has_left = async |old: &[u8]| {
-        Some(fs::read(&note)?).filter(|new| new != old).context("the note is as it was")
+    let has_left = async |old: Option<&PathBuf>| {
+        mark().filter(|new| Some(new) != old).context("the mark is as it was")
     };
-    let started = eventually("the drive to note the start", async || has_left(&before).await).await;
+    let started =
+        eventually("the drive to note the start", async || has_left(before.as_ref()).await).await;
     cluster.client().delete(BUCKET, "empty").await.unwrap();
-    eventually("the drive to note a later write", async || has_left(&started).await).await;
+    eventually("the drive to note a later write", async || has_left(Some(&started)).await).await;
 
     cluster.kill(&[0]);
     files::remove(cluster.data_dir(0).to_owned());
@@ -223,6 +227,8 @@ async fn a_drive_knows_an_old_data_directory_although_it_has_taken_no_share_sinc
         problems.any(|it| it.contains("data directories are probably old"))
     };
     cluster.until(0, "the problem", tells).await;
+    cluster.reopen(0).await;
+    assert!(!tells(&cluster.settled().await));
 }
 
 /// The copies would take the place of the drive's, and go with the old directory.

@@ -28,6 +28,7 @@ pub mod losses;
 pub mod membership;
 pub mod meta;
 mod migration;
+pub mod point;
 pub mod record;
 pub mod retained;
 pub mod rows;

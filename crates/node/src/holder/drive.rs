@@ -16,7 +16,6 @@ use shardwright_runtime::watch::Watch;
 use shardwright_store::ShareStore;
 use tokio::sync::Semaphore;
 
-use super::history::Doubt;
 use super::queue::Queue;
 
 /// The age of a call is counted in ticks of the watchdog, and not read from the clock. So a pause of
@@ -55,7 +54,6 @@ pub(super) struct Drive {
     pub(super) is_unlisted: AtomicBool,
     /// It is an old copy, which the real drive may yet be mounted over.
     pub(super) is_outdated: AtomicBool,
-    pub(super) doubt: Doubt,
     /// Its label was still at its path after this moment.
     pub(super) found_at: Mutex<Moment>,
     /// Why it cannot finish retiring, or is not pruned.
@@ -88,7 +86,7 @@ struct Calls {
 }
 
 impl Drive {
-    pub(super) fn new(env: &Env, path: &str, id: u64, opened: Opened, doubt: Doubt) -> Arc<Drive> {
+    pub(super) fn new(env: &Env, path: &str, id: u64, opened: Opened) -> Arc<Drive> {
         Arc::new(Drive {
             path: path.into(),
             id,
@@ -97,7 +95,6 @@ impl Drive {
             is_vacated: AtomicBool::new(false),
             is_unlisted: AtomicBool::new(false),
             is_outdated: AtomicBool::new(false),
-            doubt,
             found_at: Mutex::default(),
             obstacle: Mutex::default(),
             credit: Mutex::default(),

@@ -278,13 +278,9 @@ async fn open_and_run(bay: &Bay<'_>, disk: Arc<dyn Disk>, label: Label) -> Resul
         // Until there is a pack table, every share would seem to be an orphan.
         holder.await_table(1).await;
         holder.walk(drive.shares(), |packs| holder.review(packs)).await;
-        if history::judge(holder, &drive).await {
-            // The planner may have passed over some shares meanwhile.
-            holder.walk(drive.shares(), |packs| holder.review(packs)).await;
-            // Until the server has caught up, the label of `shares/` would seem to be an obstacle.
-            while !holder.caught_up.load(Ordering::Relaxed) {
-                holder.env().sleep(START_POLL).await;
-            }
+        // Until the server has caught up, the label of `shares/` would seem to be an obstacle.
+        while !drive.is_empty() && !holder.caught_up.load(Ordering::Relaxed) {
+            holder.env().sleep(START_POLL).await;
         }
         migrate::retire(holder, &drive).await.map_err(explain)
     };
@@ -293,6 +289,7 @@ async fn open_and_run(bay: &Bay<'_>, disk: Arc<dyn Disk>, label: Label) -> Resul
         () = drive.until_hung(limit) => Err(format!("a call to it has hung for {limit:?}")),
         problem = watch_label(bay, &drive) => Err(problem),
         error = write(holder, &drive) => Err(explain(error)),
+        error = history::run(holder, &store) => Err(explain(error)),
         error = prune::reclaim(holder, &store) => Err(explain(error)),
         error = scrub::scrub(holder, &store) => Err(explain(error)),
         error = scrub::recheck(holder, &store) => Err(explain(error)),
@@ -334,15 +331,8 @@ async fn watch_label(bay: &Bay<'_>, drive: &Arc<Drive>) -> String {
 
 /// The drive's writer. All the shares that are waiting are written with one sync.
 async fn write(holder: &Holder, drive: &Arc<Drive>) -> StoreError {
-    let mut noter = history::Noter::default();
     loop {
-        tokio::select! {
-            biased;
-            () = drive.queue.arrived.notified() => {}
-            () = holder.env().tick(POLL) => if !noter.is_behind(holder, drive) {
-                continue;
-            }
-        }
+        drive.queue.arrived.notified().await;
         if drive.is_vacated.load(Ordering::Relaxed) {
             holder.refuse_waiting(drive);
             continue;
@@ -350,9 +340,8 @@ async fn write(holder: &Holder, drive: &Arc<Drive>) -> StoreError {
         let (deliveries, senders) = drive.queue.take();
         let packs: Vec<_> = deliveries.iter().map(|delivery| delivery.pack).collect();
         let context = holder.context.clone();
-        let save_note = noter.prepare(holder, drive);
+        history::stamp(holder, drive.shares());
         let append = move |drive: &Drive| {
-            save_note()?;
             drive.shares().append(&deliveries)?;
             measure_drive(&context, drive)
         };

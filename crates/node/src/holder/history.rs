@@ -1,209 +1,242 @@
-//! Keeping a drive's shares from being pruned by another history than the one that wrote them.
+//! Keeping shares from being pruned by another history than the one that they were used in.
 //!
-//! If the voters all start on old data directories, nothing in those shows it. They go on from an
-//! earlier state, to which every newer volume is an orphan, although the right directories may yet be
-//! mounted. So a drive has a note of how far the history has got. Nothing on it is pruned until a
-//! committed state is known to continue that.
+//! If most voters start on old data directories, nothing in those shows it. They go on from an
+//! earlier state, to which every newer share is an orphan, although the right directories may yet be
+//! mounted. But a drive, or a `shares/` that was left in place, is stamped with how far the history
+//! had got. Nothing in a store is pruned until a committed state is known to continue its stamp, or
+//! an operator has given that up.
+//!
+//! While `shares/` is in doubt the server prunes none of its stores. Nor does it while a peer's is
+//! known to be of another history, since that peer may have heard of the last commits sooner.
 
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use shardwright_api::Mark;
 use shardwright_consensus::order::Order;
-use shardwright_core::model::ids::{Generation, Owner};
 use shardwright_core::model::lineage::Lineage;
-use shardwright_core::recovery::disaster::predates;
+use shardwright_core::model::point::{Fate, HistoryPoint};
 use shardwright_core::state::query::HistoryFrom;
-use shardwright_env::{Disk, Moment};
-use shardwright_store::{StoreError, Usage, note};
+use shardwright_store::{ShareStore, StoreError};
 
 use super::Holder;
-use super::drive::Drive;
+use super::stores::Store;
 
-pub(super) const NOTE: &str = "history";
-/// The note is written at most this often, unless the leader changes.
-const SAVE_INTERVAL: Duration = Duration::from_secs(1);
-/// It is written this often on a drive that takes no shares, for as long as the history grows.
-const QUIET_INTERVAL: Duration = Duration::from_secs(5);
-const POLL: Duration = Duration::from_millis(20);
-const UNKNOWN: &str = "it has been used in a history that the cluster lacks, so nothing on it is \
+/// A store's mark is renamed at most this often.
+const MARK_INTERVAL: Duration = Duration::from_millis(100);
+/// It is synced at most this often, since clients' shares wait behind that.
+const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+const IDLE_POLL: Duration = Duration::from_millis(250);
+const DOUBT_POLL: Duration = Duration::from_millis(20);
+const LACKED: &str = "it has been used in a history that the cluster lacks, so nothing on it is \
     freed; the data directories are probably old ones, so stop all servers and put the right ones \
-    back, or else remove the drive's file `history` and restart this server";
+    back, or else run `shardwright cluster reopen` for its set";
 
-/// What a note says, for as long as the cluster's history is not known to continue that.
+/// What holds up the pruning of all of a server's stores.
 #[derive(Default)]
-pub(super) struct Doubt(Mutex<Option<Lineage>>);
-
-/// Whether a store that has just been opened has files of shares, and can read none of them.
-pub(super) fn is_blind(usage: Usage) -> bool {
-    usage.unreadable_files > 0 && usage.held_bytes == 0
+pub(super) struct Hold {
+    /// The cluster's history has been found to lack the stamp of `shares/`.
+    is_lacked: AtomicBool,
+    /// A peer says the same of its own.
+    is_lacked_elsewhere: AtomicBool,
+    /// The planner has passed over shares that it has yet to be shown again.
+    has_passed_over: AtomicBool,
+    /// The mark of `shares/` has been dealt with up to this Raft index, and no walk is under way.
+    idle_at: AtomicU64,
 }
 
-/// Reads a note. It blocks on the disk.
-///
-/// One that is damaged, or alone in being unreadable, counts as missing, or a bad sector would stop all
-/// pruning. But a fault that hides the shares too may have struck every server, and may pass.
-pub(super) fn recall(
-    disk: &dyn Disk,
-    owner: Owner,
-    name: &str,
-    is_blind: bool,
-) -> Result<Option<Lineage>, StoreError> {
-    match note::load(disk, owner, name) {
-        Err(error @ StoreError::Failed(_)) if is_blind => Err(error),
-        noted => Ok(noted.unwrap_or_default()),
-    }
-}
-
-impl Doubt {
-    /// A disk that has no note is in no doubt.
-    pub(super) fn begin(&self, noted: Option<Lineage>) {
-        *self.0.lock() = noted;
+impl Hold {
+    pub(super) fn is_lifted(&self, flash: &ShareStore) -> bool {
+        !self.is_lacked_elsewhere.load(Ordering::Relaxed) && flash.history_in_doubt().is_none()
     }
 
-    pub(super) fn noted(&self) -> Option<Lineage> {
-        self.0.lock().clone()
+    /// Whether a share may be pruned now. If not, all are reviewed again when they may.
+    pub(super) fn lets_prune(&self, flash: &ShareStore) -> bool {
+        let may_prune = self.is_lifted(flash);
+        self.has_passed_over.fetch_or(!may_prune, Ordering::Relaxed);
+        may_prune
     }
 
-    pub(super) fn settle(&self) {
-        *self.0.lock() = None;
+    pub(super) fn is_lacked(&self) -> bool {
+        self.is_lacked.load(Ordering::Relaxed)
     }
 
-    pub(super) fn is_settled(&self) -> bool {
-        self.0.lock().is_none()
+    /// Whether no pruning is held up, and the mark is not due for the entries up to this one.
+    pub(super) fn is_idle(&self, flash: &ShareStore, index: u64) -> bool {
+        self.is_lifted(flash)
+            && !self.has_passed_over.load(Ordering::Relaxed)
+            && self.idle_at.load(Ordering::Relaxed) >= index
     }
 }
 
-/// Whether a committed history, of which this may be only the end, is known to allow pruning: it
-/// continues the note, or an operator has given that up, by a recovery or by choosing a side of a fork.
-pub(super) fn clears(history: &Lineage, noted: &Lineage, generation: Generation) -> bool {
-    history.has(noted.last_index(), noted.current().id()) == Some(true)
-        || predates(noted.last_index(), generation)
-        || history.next_era() > noted.next_era()
-}
-
-/// As much of its committed history as this server knows. Only a voter knows more than the last epoch.
-pub(super) fn own(order: &Order) -> Lineage {
-    order.voter().map_or_else(|| order.set_view().lineage(), |it| it.state().meta.lineage.clone())
-}
-
-/// Waits until a doubt has ended, or the cluster's history is found to lack the note, and returns
-/// whether it has ended. It asks the voters only if the server cannot tell.
-pub(super) async fn resolve(holder: &Holder, order: &Order, doubt: &Doubt) -> bool {
-    while let Some(noted) = doubt.noted() {
-        let is_cleared_by = |it: &Lineage| clears(it, &noted, holder.context.peers.generation());
-        if is_cleared_by(&own(order)) || holder.ahead.lock().as_ref().is_some_and(is_cleared_by) {
-            break;
-        }
-        // No recovery has lost this position. Whether one has lost the note shows in its index.
-        let (position, index, epoch) = (u64::MAX, noted.last_index(), noted.current().id());
-        let question = HistoryFrom(Some(Mark { position, index, epoch, reader: None }));
-        if holder.caught_up.load(Ordering::Relaxed)
-            && let Ok(history) = order.ask(question).await
-        {
-            if history.continues == Some(false) && !is_cleared_by(&own(order)) {
-                return false;
-            }
-            break;
-        }
-        holder.env().sleep(POLL).await;
+/// Has a store stamp its next shares with all that this server has applied.
+pub(super) fn stamp(holder: &Holder, shares: &ShareStore) {
+    // The stamp of an old history would put a store in doubt once the right one is back.
+    if let Some(order) = holder.order.get()
+        && holder.shares.hold.is_lifted(&holder.shares.flash)
+    {
+        shares.follow_history(HistoryPoint::of(&order.set_view().lineage()));
     }
-    doubt.settle();
-    true
 }
 
-/// Waits until the drive may be pruned, or says why it may not. Returns whether a doubt has ended.
-pub(super) async fn judge(holder: &Holder, drive: &Drive) -> bool {
-    if drive.doubt.is_settled() {
-        return false;
-    }
+/// The task that judges a store's stamps, and keeps its mark. It ends only if the store fails.
+pub(super) async fn run(holder: &Holder, store: &Store) -> StoreError {
+    let env = holder.env();
     let order = loop {
         match holder.order.get() {
             Some(order) => break order,
-            None => holder.env().sleep(POLL).await,
+            None => env.sleep(DOUBT_POLL).await,
         }
     };
-    let has_ended = resolve(holder, order, &drive.doubt).await;
-    if !has_ended {
-        tracing::error!(event = "drive_of_other_history", path = drive.path, "{UNKNOWN}");
-        *drive.obstacle.lock() = Some(UNKNOWN.into());
-    }
-    has_ended
-}
-
-/// Until the server has caught up, its state may be older than the note. And a note of a history that
-/// `shares/` shows to be an old one would put the drive in doubt once the right one is back.
-fn may_note(holder: &Holder, drive: &Drive) -> bool {
-    holder.caught_up.load(Ordering::Relaxed)
-        && drive.doubt.is_settled()
-        && holder.shares.history.is_settled()
-}
-
-/// Keeps a drive's note up to date, as part of its writer.
-#[derive(Default)]
-pub(super) struct Noter(Option<(Lineage, Moment)>);
-
-impl Noter {
-    /// Whether the note is due although no share has come. An old history would otherwise pass for the
-    /// right one, and free volumes that it has compacted.
-    pub(super) fn is_behind(&self, holder: &Holder, drive: &Drive) -> bool {
-        let latest = holder.planner.lock().set_view().lineage();
-        let is_stale = |(saved, at): &(Lineage, Moment)| {
-            saved.current() != latest.current()
-                || saved.last_index() < latest.last_index()
-                    && holder.env().since(*at) >= QUIET_INTERVAL
-        };
-        self.0.as_ref().is_none_or(is_stale) && may_note(holder, drive) && !drive.is_empty()
-    }
-
-    /// Returns what must be done on the drive's thread before the next shares are written.
-    pub(super) fn prepare(
-        &mut self,
-        holder: &Holder,
-        drive: &Arc<Drive>,
-    ) -> impl FnOnce() -> Result<(), StoreError> + Send + use<> {
-        let (env, owner, drive) = (holder.env(), holder.context.identity.owner(), drive.clone());
-        let may_note = may_note(holder, &drive);
-        let latest = holder.planner.lock().set_view().lineage();
-        let is_fresh = self.0.as_ref().is_some_and(|(saved, at)| {
-            saved.current() == latest.current() && env.since(*at) < SAVE_INTERVAL
-        });
-        let is_due = !is_fresh && may_note;
+    let mut marked = 0;
+    let mut unsynced_since = None;
+    loop {
+        if let Some(point) = store.shares().history_in_doubt() {
+            judge(holder, order, store, point).await;
+            marked = 0;
+        }
+        if let Store::Flash(_) = store {
+            review_hold(holder, marked).await;
+        }
+        let changed_at = order.set_view().changed_at;
+        let is_due = changed_at > std::mem::replace(&mut marked, changed_at);
+        let must_sync = unsynced_since.take_if(|at| env.since(*at) >= SYNC_INTERVAL).is_some();
+        if (is_due || must_sync)
+            && let Err(error) = mark(holder, store, must_sync).await
+        {
+            return error;
+        }
         if is_due {
-            self.0 = Some((latest.clone(), env.now()));
-        }
-        move || match is_due.then(|| note::save(drive.disk(), owner, NOTE, &latest)) {
-            None | Some(Err(StoreError::Full)) => Ok(()),
-            Some(saved) => saved,
+            unsynced_since.get_or_insert(env.now());
+            env.sleep(MARK_INTERVAL).await;
+        } else {
+            tokio::select! {
+                biased;
+                () = order.wait(|set_view| set_view.changed_at > marked) => {}
+                () = env.tick(IDLE_POLL) => {}
+            }
         }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn grown(from: &Lineage, term: u64, nonce: u64, entries: usize) -> Lineage {
-        let mut lineage = from.clone();
-        (0..entries).for_each(|count| lineage.extend(term, (count == 0).then_some(nonce)));
-        lineage
+async fn mark(holder: &Holder, store: &Store, must_sync: bool) -> Result<(), StoreError> {
+    let is_flash = matches!(store, Store::Flash(_));
+    if is_flash && !holder.label.is_there() {
+        return Ok(());
     }
+    stamp(holder, store.shares());
+    let save = move |shares: &ShareStore| {
+        shares.mark_history()?;
+        if must_sync { shares.sync_history() } else { Ok(()) }
+    };
+    match store.run(holder.env(), save).await {
+        Err(error @ StoreError::Failed(_)) if !is_flash || error.is_failed_sync() => Err(error),
+        // The disk may be full, or have just been unmounted. The batches still have their stamps.
+        _ => Ok(()),
+    }
+}
 
-    #[test]
-    fn a_note_is_lacked_by_every_other_history_until_it_is_given_up() {
-        let copied = grown(&Lineage::default(), 1, 1, 5);
-        let real = grown(&copied, 2, 2, 5);
-        let noted = Lineage::ending(real.last_index(), real.current());
-        let lacks_in =
-            |generation, current: &Lineage| !clears(current, &noted, Generation(generation));
-        assert!(!lacks_in(0, &real) && !lacks_in(0, &grown(&real, 3, 3, 5)));
-
-        let overtaken = grown(&grown(&copied, 2, 4, 9), 3, 5, 5);
-        for old in [&copied, &grown(&copied, 2, 4, 1), &overtaken] {
-            assert!(lacks_in(0, old));
-            assert!(!lacks_in(1, old) && !lacks_in(0, &grown(old, old.next_era(), 6, 1)));
+/// Heeds the peers' verdicts, and shows the planner what it has passed over once it may prune again.
+async fn review_hold(holder: &Holder, marked: u64) {
+    let hold = &holder.shares.hold;
+    let verdicts = holder.context.peers.of_serving_peers(|peer| peer.status.keeps_other_history);
+    hold.is_lacked_elsewhere.store(verdicts.contains(&true), Ordering::Relaxed);
+    if hold.has_passed_over.load(Ordering::Relaxed) && hold.is_lifted(&holder.shares.flash) {
+        // The planner has a table, or it would have passed over nothing.
+        hold.idle_at.store(0, Ordering::Relaxed);
+        hold.has_passed_over.store(false, Ordering::Relaxed);
+        for store in holder.shares.all() {
+            holder.walk(store.shares(), |packs| holder.review(packs)).await;
         }
+    }
+    hold.idle_at.store(marked, Ordering::Relaxed);
+}
+
+/// Returns when the doubt about a store's stamp has ended, and reports it if that needs an operator.
+async fn judge(holder: &Holder, order: &Order, store: &Store, point: HistoryPoint) {
+    let report = |is_lacked: bool| match store {
+        Store::Flash(_) => holder.shares.hold.is_lacked.store(is_lacked, Ordering::Relaxed),
+        Store::Drive(drive) => *drive.obstacle.lock() = is_lacked.then(|| LACKED.into()),
+    };
+    let fate = await_fate(holder, order, store, point).await;
+    if fate == Fate::Lacked {
+        match store {
+            Store::Flash(_) => {
+                tracing::error!(event = "shares_of_other_history", "shares/: {LACKED}")
+            }
+            Store::Drive(drive) => {
+                tracing::error!(event = "drive_of_other_history", path = drive.path, "{LACKED}");
+            }
+        }
+        let reopened_at =
+            || order.set_view().losses.reopened_at.get(&holder.context.identity.set()).copied();
+        let before = reopened_at();
+        report(true);
+        while own_verdict(holder, order, point) != Fate::GivenUp && reopened_at() == before {
+            holder.env().tick(IDLE_POLL).await;
+        }
+        report(false);
+    }
+    let successor = HistoryPoint::of(&order.set_view().lineage());
+    store.shares().end_doubt(point, (fate != Fate::Continued).then_some(successor));
+    if let Store::Drive(_) = store {
+        // Until there is a pack table, every share would seem to be an orphan.
+        holder.await_table(1).await;
+        holder.walk(store.shares(), |packs| holder.review(packs)).await;
+    }
+}
+
+/// As much of its committed history as this server knows. Only a voter knows more than the last epoch.
+fn own_history(order: &Order) -> Lineage {
+    order.voter().map_or_else(|| order.set_view().lineage(), |it| it.state().meta.lineage.clone())
+}
+
+fn own_verdict(holder: &Holder, order: &Order, point: HistoryPoint) -> Fate {
+    point.fate_in(&own_history(order), holder.context.peers.generation())
+}
+
+/// Finds what the cluster's history has made of a point. It asks the voters only if this server
+/// cannot tell, so pruning seldom waits for a majority.
+async fn await_fate(holder: &Holder, order: &Order, store: &Store, point: HistoryPoint) -> Fate {
+    loop {
+        if let fate @ (Fate::Continued | Fate::GivenUp) = own_verdict(holder, order, point) {
+            return fate;
+        }
+        if let Some(fate) = verdict_ahead(holder, order, store, point) {
+            return fate;
+        }
+        // No recovery has lost this position. Whether one has lost the point shows in its index.
+        let HistoryPoint { index, epoch, .. } = point;
+        let question = HistoryFrom(Some(Mark { position: u64::MAX, index, epoch, reader: None }));
+        if holder.caught_up.load(Ordering::Relaxed)
+            && let Ok(history) = order.ask(question).await
+        {
+            return match (history.continues, own_verdict(holder, order, point)) {
+                (Some(false), Fate::GivenUp) => Fate::GivenUp,
+                (Some(false), _) => Fate::Lacked,
+                _ => Fate::Continued,
+            };
+        }
+        holder.env().sleep(DOUBT_POLL).await;
+    }
+}
+
+/// Ends a doubt by the peer's state with which a full voter [prunes ahead](super::prune_ahead).
+///
+/// That has only its last epoch, so it may prove nothing. But the dead shares on flash may be all that
+/// keeps the voter from catching up, and until then it cannot ask. So there only a conflict counts.
+fn verdict_ahead(
+    holder: &Holder,
+    order: &Order,
+    store: &Store,
+    point: HistoryPoint,
+) -> Option<Fate> {
+    let fate = point.fate_in(holder.ahead.lock().as_ref()?, holder.context.peers.generation());
+    match (fate, store) {
+        (Fate::Continued | Fate::GivenUp, _) => Some(fate),
+        (Fate::Unknown, Store::Flash(_)) if own_history(order).last_index() < point.index => {
+            Some(Fate::Continued)
+        }
+        _ => None,
     }
 }

@@ -26,10 +26,10 @@ use shardwright_runtime::rpc::message::Reply;
 use shardwright_runtime::stop::Stop;
 use shardwright_store::{Delivery, ShareStore, StoreError};
 
-use super::Holder;
 use super::drive::{Call, Drive};
 use super::queue::{Queue, Sender, bytes_of};
 use super::stores::Store;
+use super::{Holder, history};
 
 /// The memory for shares that wait for the disk. Beyond it shares are refused, and gateways treat
 /// this server as down.
@@ -298,6 +298,7 @@ impl Holder {
         (deliveries, senders): (Vec<Delivery>, Vec<Sender>),
         append: Append,
     ) -> Result<(), Stop> {
+        history::stamp(self, &self.shares.flash);
         let stored = match append(&self.shares.flash, &deliveries) {
             Ok(()) => true,
             Err(StoreError::Full) => false,

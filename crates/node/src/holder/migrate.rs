@@ -34,7 +34,7 @@ pub(super) async fn retire(holder: &Holder, drive: &Arc<Drive>) -> Result<(), St
         holder.env().tick(INTERVAL).await;
         // The shares of another history would be pruned wherever they were moved to. And if an old
         // copy were called retired, the real drive would be destroyed.
-        let must_stay = !drive.doubt.is_settled() || drive.is_outdated();
+        let must_stay = store.is_in_doubt() || drive.is_outdated();
         if !drive.is_retiring() || drive.is_writing() || must_stay {
             continue;
         }

@@ -14,7 +14,7 @@
 //! - [`stores`] makes flash and drives look like one store. [`drives`] keeps the drives in use,
 //!   [`migrate`] moves shares between them, and [`copies`] drops the copies that this leaves.
 //! - [`label`] keeps a set from writing beneath the mount points of disks that are late, and
-//!   [`history`] and [`flash_history`] keep old data directories from emptying any disk.
+//!   [`history`] keeps old data directories from emptying any disk.
 //! - [`sparse`] tells the compactor which packs to rewrite.
 
 mod announce;
@@ -22,7 +22,6 @@ pub(crate) mod confirm;
 mod copies;
 mod drive;
 mod drives;
-mod flash_history;
 mod history;
 mod intake;
 mod inventory;
@@ -68,7 +67,6 @@ use shardwright_store::{ShareStore, StoreError};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::drives::Mounts;
-pub(crate) use self::flash_history::FlashHistory;
 use self::intake::Intake;
 use self::label::Label;
 pub(crate) use self::lost::LossSearch;
@@ -123,9 +121,8 @@ impl Holder {
         incarnation: Incarnation,
         shares: ShareStore,
         label: Label,
-        history: FlashHistory,
     ) -> Arc<Holder> {
-        let shares = Stores::new(shares, history);
+        let shares = Stores::new(shares);
         let step_packs = context.settings.upkeep_packs as usize;
         let mut planner = PrunePlanner::new(shares.clone(), context.identity.shape, step_packs);
         shares.flash.packs_set_aside().into_iter().for_each(|pack| planner.review(pack));
@@ -172,7 +169,7 @@ impl Holder {
             context.env.spawn(copies::run(self.clone()));
         }
         context.spawn_vital(announce::retract(self.clone(), order.clone()));
-        context.spawn_vital(flash_history::run(self.clone(), order.clone()));
+        self.spawn_on_flash(|holder, flash| async move { history::run(&holder, &flash).await });
         label::start(self, order);
         let (holder, order) = (self.clone(), order.clone());
         context.env.spawn(async move {
@@ -349,7 +346,7 @@ impl Holder {
             lost_packs: planner.count_postponed(Loss::Gone),
             unreachable_packs: planner.count_postponed(Loss::Unreachable),
             has_lost_shares,
-            keeps_other_history: self.shares.history.is_lacked(),
+            keeps_other_history: self.shares.hold.is_lacked(),
             drives,
             ..self.context.blank_status()
         };
@@ -374,7 +371,7 @@ impl Holder {
         let balanced_at = is_balanced.then(|| planner.set_view().changed_at);
         let settled_at = balanced_at.filter(|&at| {
             !is_moving_shares
-                && self.shares.history.is_idle(planner.set_view().set.last_serial)
+                && self.shares.hold.is_idle(&self.shares.flash, at)
                 && compaction.scanned_at == Some(at)
                 && compaction.due_bytes == 0
         });

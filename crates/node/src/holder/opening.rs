@@ -13,7 +13,6 @@ use tokio::sync::Semaphore;
 
 use super::Holder;
 use super::drive::{Drive, Opened};
-use super::history::{self, Doubt};
 use super::intake::measure;
 
 const TICK: Duration = Duration::from_millis(250);
@@ -76,9 +75,7 @@ impl<'a> Bay<'a> {
                 ShareOptions { open_files: OPEN_FILES, drive_id: Some(label.id), ..sizes };
             let run = context.env.random();
             let shares = ShareStore::open_in_steps(disk.clone(), owner, run, options, step)?;
-            let (doubt, is_blind) = (Doubt::default(), history::is_blind(shares.usage()));
-            doubt.begin(history::recall(&*disk, owner, history::NOTE, is_blind)?);
-            let drive = Drive::new(&context.env, &path, label.id, Opened { disk, shares }, doubt);
+            let drive = Drive::new(&context.env, &path, label.id, Opened { disk, shares });
             drive.is_retiring.store(label.is_retiring, Ordering::Relaxed);
             // `drive remove` changes the list and then tries the lock, so this looks in the other order.
             drives.reload();

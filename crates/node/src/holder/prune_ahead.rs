@@ -19,7 +19,7 @@ use shardwright_core::prune::planner::LocalShares;
 use shardwright_env::Lane;
 use shardwright_runtime::rpc::message::{RelayReply, RelayRequest, Reply, Request};
 
-use super::{Holder, flash_history};
+use super::Holder;
 
 /// The pause between two passes over the table, and after a request that has failed.
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -56,7 +56,6 @@ async fn prune_page(holder: &Arc<Holder>, order: &Order, from: PackId) -> Option
         return Some(PackId::END);
     };
     let (later, page) = fetch_page(holder, order, from).await?;
-    flash_history::consider_ahead(holder, order, &later.lineage());
     *holder.ahead.lock() = Some(later.lineage());
     let shared = holder.clone();
     let prune = move || {

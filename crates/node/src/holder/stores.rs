@@ -16,7 +16,7 @@ use shardwright_store::{Origin, ShareStore, Usage};
 
 use super::copies::Doubles;
 use super::drive::{Call, Drive};
-use super::flash_history::FlashHistory;
+use super::history::Hold;
 use super::leases::Leases;
 
 /// One share store.
@@ -73,7 +73,7 @@ impl Store {
 
     /// Whether its shares may be those of [another history](super::history) than the planner's.
     pub(super) fn is_in_doubt(&self) -> bool {
-        matches!(self, Store::Drive(drive) if !drive.doubt.is_settled())
+        self.shares().history_in_doubt().is_some()
     }
 
     /// Of two copies of a share with the same level, the one with the higher preference is kept.
@@ -92,17 +92,17 @@ impl Store {
 #[derive(Clone)]
 pub(super) struct Stores {
     pub(super) flash: Arc<ShareStore>,
-    pub(super) history: Arc<FlashHistory>,
+    pub(super) hold: Arc<Hold>,
     pub(super) doubles: Arc<Doubles>,
     pub(super) leases: Arc<Mutex<Leases>>,
     all: Arc<RwLock<Vec<Store>>>,
 }
 
 impl Stores {
-    pub(super) fn new(flash: ShareStore, history: FlashHistory) -> Stores {
-        let (flash, history) = (Arc::new(flash), Arc::new(history));
+    pub(super) fn new(flash: ShareStore) -> Stores {
+        let flash = Arc::new(flash);
         let all = Arc::new(RwLock::new(vec![Store::Flash(flash.clone())]));
-        Stores { all, flash, history, doubles: Arc::default(), leases: Arc::default() }
+        Stores { all, flash, hold: Arc::default(), doubles: Arc::default(), leases: Arc::default() }
     }
 
     pub(super) fn all(&self) -> Vec<Store> {
@@ -178,7 +178,7 @@ impl Stores {
     }
 
     pub(super) fn release_damaged(&self) {
-        if self.history.is_settled() {
+        if self.hold.is_lifted(&self.flash) {
             for store in self.all.read().iter().filter(|store| !store.is_in_doubt()) {
                 store.shares().release_damaged();
             }
@@ -214,7 +214,7 @@ impl LocalShares for Stores {
     }
 
     fn prune_to(&self, pack: PackId, level: Option<Level>) {
-        if self.history.lets_prune() {
+        if self.hold.lets_prune(&self.flash) {
             for store in self.all.read().iter().filter(|store| !store.is_in_doubt()) {
                 store.shares().prune_to(pack, level);
             }

@@ -7,14 +7,14 @@ use shardwright_consensus::order::Order;
 use shardwright_consensus::relay::Relay;
 use shardwright_consensus::subscriber::Subscriber;
 use shardwright_consensus::voter::Voter;
-use shardwright_runtime::context::{Context, on_disk};
+use shardwright_runtime::context::Context;
 use shardwright_runtime::link_rate;
 use shardwright_runtime::rpc::peers::Handler;
 use shardwright_runtime::stop::Stop;
 
 use super::directory::{Contents, retry_while_full};
 use super::newcomer;
-use crate::holder::{FlashHistory, Holder, label};
+use crate::holder::{Holder, label};
 use crate::keyring::KeyringCache;
 use crate::maintenance::addresses::{self, Moves};
 use crate::maintenance::rescue::Rescue;
@@ -39,9 +39,7 @@ pub(crate) async fn launch(
     let Loaded { contents, moves } = loaded;
     let Contents { incarnation, durable, shares, is_newcomer } = contents;
     let label = retry_while_full(context, label::examine).await?;
-    let usage = shares.usage();
-    let history = on_disk(context, move |context| FlashHistory::recall(context, usage)).await;
-    let holder = Holder::new(context, incarnation, shares, label, history);
+    let holder = Holder::new(context, incarnation, shares, label);
     holder.recall_accusations().await?;
     holder.open_drives().await;
     let order = match durable {

@@ -37,7 +37,7 @@ fn swap(cluster: &Cluster, images: Vec<DiskImage>) -> Vec<DiskImage> {
     late(cluster).into_iter().zip(images).map(swap).collect()
 }
 
-async fn assert_reads(cluster: &Arc<Cluster>, name: &str, value: Value) {
+pub(super) async fn assert_reads(cluster: &Arc<Cluster>, name: &str, value: Value) {
     let get = Request::Get(Name::Key(key(name)), None);
     let is_over = {
         let deadline = cluster.world.now() + check::MAJORITY_LIMIT;

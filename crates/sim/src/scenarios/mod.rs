@@ -27,6 +27,7 @@ mod later_selves;
 mod links;
 mod lost_shares;
 mod miscoded;
+mod old_directories;
 mod old_disks;
 mod overload;
 mod relays;

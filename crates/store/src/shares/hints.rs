@@ -171,8 +171,8 @@ pub fn load(files: &Files, directory: Directory) -> Result<HintFile> {
 }
 
 fn encode(name: Name, stamp: Stamp, listing: &Listing) -> Vec<u8> {
-    let hint = (name.number, name.tag, stamp.size, stamp.change, listing);
-    postcard::to_stdvec(&hint).expect("a hint can be encoded")
+    let hint = (name.number, name.tag, stamp.size, stamp.change);
+    [postcard::to_stdvec(&hint).expect("a hint can be encoded"), listing.to_bytes()].concat()
 }
 
 fn decode(directory: Directory, body: &[u8]) -> Option<(Name, Hint)> {
@@ -180,7 +180,7 @@ fn decode(directory: Directory, body: &[u8]) -> Option<(Name, Hint)> {
     let bytes = u32::try_from(HEADER_BYTES + body.len()).ok()?;
     let hint = Hint {
         stamp: Stamp { size, change },
-        listing: postcard::from_bytes(listing).ok()?,
+        listing: Listing::from_bytes(listing)?,
         info: HintInfo { directory, bytes, trusted_sum: Some(checksum(listing)) },
     };
     Some((Name { directory, number, tag }, hint))
@@ -285,7 +285,7 @@ impl ShareStore {
     /// Fails if a segment's footer differs from the hint that start-up used for it.
     pub(super) fn compare_hint(&self, id: SegmentId, footer: &Listing) -> Result<()> {
         let Some(trusted_sum) = self.index.lock().hints.trusted_sum(id) else { return Ok(()) };
-        let sum = checksum(&postcard::to_stdvec(footer).expect("a listing can be encoded"));
+        let sum = checksum(&footer.to_bytes());
         let Some(name) = self.files.name(id).filter(|_| sum != trusted_sum) else { return Ok(()) };
         self.files.unlink(&path(&self.files, name.directory))?;
         self.files.sync_names(name.directory)?;

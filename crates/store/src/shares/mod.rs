@@ -10,6 +10,7 @@
 //! - [`recheck`] restores quarantined layers that can be read again, and files that have come back.
 //! - [`health`] says when so much cannot be read that the disk has failed.
 //! - [`copies`] and [`origin`] say when one copy of a share may be dropped because of another.
+//! - [`history`] remembers in which history of the cluster the shares have been used.
 //! - [`recover`] rebuilds the index after a restart, from the footers or their copies in [`hints`].
 //!
 //! A pack's id always means the same bytes, so all intact copies of a layer are equal, unless one
@@ -24,6 +25,7 @@ mod correct;
 mod files;
 mod health;
 mod hints;
+mod history;
 mod names;
 mod origin;
 mod progress;
@@ -51,6 +53,7 @@ use shardwright_erasure::Level;
 pub use self::correct::Correction;
 use self::files::Files;
 use self::health::Health;
+use self::history::HistoryMark;
 pub use self::origin::Origin;
 use self::progress::ProgressMark;
 pub use self::read::WouldBlock;
@@ -162,6 +165,7 @@ pub struct ShareStore {
     volume_appender: Mutex<Writer>,
     appender: Mutex<Writer>,
     mark: Mutex<ProgressMark>,
+    history_mark: Mutex<HistoryMark>,
     index: Mutex<ShareIndex>,
     damaged_layers: AtomicU64,
     /// The last sequence number that an append of volumes has taken. It may not be durable yet.
@@ -195,7 +199,8 @@ impl ShareStore {
         assert!(options.segment_bytes <= 1 << 30, "offsets in a segment must fit in 32 bits");
         let files = Files::new(disk, owner, run, options);
         let health = Health::new(options.drive_id.is_some());
-        let (index, mark, scrubber) = recover::recover(&files, &health, options, step)?;
+        let (mut index, mark, scrubber) = recover::recover(&files, &health, options, step)?;
+        let history_mark = HistoryMark::find(&files, options, &mut index.stamps)?;
         let store = ShareStore {
             options,
             files,
@@ -207,6 +212,7 @@ impl ShareStore {
             volume_appender: Mutex::default(),
             appender: Mutex::default(),
             mark: Mutex::new(mark),
+            history_mark: Mutex::new(history_mark),
             index: Mutex::new(index),
             damaged_layers: AtomicU64::new(0),
             taken_number: AtomicU64::new(0),

@@ -149,6 +149,7 @@ impl Found {
         {
             index.space.enter_held(id, stamp.size, &listing);
             index.hints.enter(id, info);
+            index.stamps.note_found(listing.history);
             self.held.extend(listing.entries);
             return Ok(());
         }
@@ -281,7 +282,8 @@ impl ShareIndex {
             (incomplete.failure, incomplete.is_arriving) = (failure, examined.is_arriving);
             incomplete.found.extend(entries.iter().map(key));
         }
-        let new = Listing { progress: examined.listing.progress, entries };
+        self.stamps.note_found(examined.listing.history);
+        let new = Listing { entries, ..examined.listing };
         let size = self.space.account(id).map_or(0, |it| it.size).max(examined.size);
         self.space.grow(id, size, &new);
         let is_plain = examined.has_footer && size == examined.size;

@@ -21,6 +21,7 @@ use shardwright_core::model::seal::{BLOCK_BYTES, Corrupt, Label, Sealed};
 use shardwright_env::File;
 use shardwright_erasure::Level;
 
+use super::history::HistoryStamp;
 use super::names::{Kind, Name};
 use crate::frame::{self, Frame, HEADER_BYTES, Place};
 use crate::{Result, StoreError};
@@ -92,16 +93,33 @@ pub struct Listing {
     /// The sequence number of its latest append, or 0 if it has only volumes and reclaimed layers.
     pub progress: u64,
     pub entries: Vec<LayerEntry>,
+    /// Its latest stamp. That is stored after the rest, and takes no byte if there is none.
+    #[serde(skip)]
+    pub history: Option<HistoryStamp>,
 }
 
 impl Listing {
     pub fn extend(&mut self, later: Listing) {
         self.progress = self.progress.max(later.progress);
+        self.history = self.history.max(later.history);
         self.entries.extend(later.entries);
     }
 
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let encoded = match self.history {
+            Some(stamp) => postcard::to_stdvec(&(self, stamp)),
+            None => postcard::to_stdvec(self),
+        };
+        encoded.expect("a listing can be encoded")
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Option<Listing> {
+        let (listing, stamp) = postcard::take_from_bytes(bytes).ok()?;
+        Some(Listing { history: postcard::from_bytes(stamp).ok(), ..listing })
+    }
+
     fn encode(&self, place: Place, kind: u8) -> Vec<u8> {
-        frame::encode(place, kind, &postcard::to_stdvec(self).expect("a listing can be encoded"))
+        frame::encode(place, kind, &self.to_bytes())
     }
 
     /// Makes this the listing of `segment`, unless an entry reaches beyond `size` or is malformed.
@@ -233,7 +251,7 @@ impl Segment {
         let offset = trailer.and_then(|frame| frame.body.try_into().ok()).map(u64::from_le_bytes);
         let Some(offset) = offset else { return Ok(None) };
         let summary = self.read_frame(size, offset)?.filter(|frame| frame.kind == SUMMARY);
-        let listing = summary.and_then(|frame| postcard::from_bytes::<Listing>(&frame.body).ok());
+        let listing = summary.and_then(|frame| Listing::from_bytes(&frame.body));
         Ok(listing.and_then(|listing| listing.within(self.id, offset)))
     }
 
@@ -254,7 +272,7 @@ impl Segment {
     fn batch(&self, offset: u64, frame: Frame<impl AsRef<[u8]>>) -> Option<(Listing, u64)> {
         let body = (frame.kind == BATCH).then_some(frame.body.as_ref())?;
         let base = offset + (HEADER_BYTES + body.len()) as u64;
-        let listing = postcard::from_bytes::<Listing>(body).ok()?.anchor(self.id, base)?;
+        let listing = Listing::from_bytes(body)?.anchor(self.id, base)?;
         let end = listing.entries.last().map_or(base, LayerEntry::end);
         Some((listing, end))
     }

@@ -12,6 +12,7 @@ use shardwright_core::model::ids::{BatchId, PackId};
 use shardwright_erasure::Level;
 
 use super::hints::HintTable;
+use super::history::Stamps;
 use super::quarantine::Quarantine;
 use super::segment::{LayerEntry, ReadFailure, SegmentId};
 use super::space::SpaceAccounting;
@@ -54,6 +55,7 @@ pub struct ShareIndex {
     pub quarantine: Quarantine,
     pub space: SpaceAccounting,
     pub hints: HintTable,
+    pub stamps: Stamps,
 }
 
 impl ShareIndex {
@@ -63,6 +65,7 @@ impl ShareIndex {
             quarantine: Quarantine::default(),
             space,
             hints: HintTable::default(),
+            stamps: Stamps::default(),
         }
     }
 
@@ -224,7 +227,7 @@ mod tests {
         let segment = index.space.next_id();
         let entry = LayerEntry { pack: PACK, layer, top, len: 10, offset: 0, segment };
         index.space.open(segment, 0);
-        index.space.grow(segment, 100, &Listing { progress: 0, entries: vec![entry] });
+        index.space.grow(segment, 100, &Listing { entries: vec![entry], ..Listing::default() });
         entry
     }
 

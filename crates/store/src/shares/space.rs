@@ -185,7 +185,7 @@ impl SpaceAccounting {
         &mut self,
         id: SegmentId,
         size: u64,
-        Listing { progress, entries }: &Listing,
+        Listing { progress, entries, .. }: &Listing,
     ) {
         self.progress = self.progress.max(*progress);
         self.held_bytes += entries.iter().map(|entry| u64::from(entry.len)).sum::<u64>();

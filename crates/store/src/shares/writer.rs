@@ -6,11 +6,13 @@
 
 use std::collections::BTreeSet;
 
+use shardwright_core::flaws::Flaw;
 use shardwright_core::model::ids::PackId;
 use shardwright_core::model::seal::Sealed;
 use shardwright_erasure::Level;
 
 use super::ShareStore;
+use super::history::HistoryStamp;
 use super::origin::Origin;
 use super::segment::{LayerEntry, Listing, Segment, SegmentId};
 use super::share_index::ShareIndex;
@@ -151,10 +153,12 @@ impl Writer {
         progress: u64,
     ) -> Result<Vec<Batch>> {
         let mut batches = Vec::new();
+        let history = store.index.lock().stamps.current;
+        let history = history.filter(|_| !Flaw::LeaveSharesUnstamped.is_planted());
         for (stream, numbers) in route(store, new_layers, progress).into_iter().enumerate() {
             if !numbers.is_empty() {
                 let chosen = numbers.iter().map(|&number| &new_layers[number]);
-                let (listing, end) = self.open(store, stream)?.write(chosen, progress)?;
+                let (listing, end) = self.open(store, stream)?.write(chosen, progress, history)?;
                 batches.push(Batch { stream, numbers, listing, end });
             }
         }
@@ -232,6 +236,7 @@ impl OpenSegment {
         &self,
         new_layers: impl Iterator<Item = &'a NewLayer<'a>>,
         progress: u64,
+        history: Option<HistoryStamp>,
     ) -> Result<(Listing, u64)> {
         let narrow = |bytes: u64| u32::try_from(bytes).expect("a batch is under 4 GiB");
         let mut entries = Vec::new();
@@ -245,7 +250,8 @@ impl OpenSegment {
             entries.push(entry);
             parts.extend([&sealed.sums[..], &sealed.bytes[..]]);
         }
-        let (frame, listing) = self.segment.batch_frame(self.size, Listing { progress, entries });
+        let (frame, listing) =
+            self.segment.batch_frame(self.size, Listing { progress, entries, history });
         parts[0] = &frame;
         self.segment.write(self.size, &parts)?;
         Ok((listing, self.size + frame.len() as u64 + body_bytes))

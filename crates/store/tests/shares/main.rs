@@ -4,6 +4,7 @@ mod copies;
 mod counting;
 mod damage;
 mod format;
+mod history;
 mod large;
 mod model;
 mod races;

@@ -18,7 +18,8 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(clap::Args)]
 pub struct ReopenArgs {
     /// The set. Make sure first that each of its servers has the disks that it is to keep: a disk that
-    /// is mounted later hides whatever has been written beneath it.
+    /// is mounted later hides whatever has been written beneath it, and the shares of a history
+    /// that the cluster lacks are freed.
     set: u16,
     #[command(flatten)]
     connect: Connect,
@@ -36,7 +37,11 @@ pub struct GiveUpArgs {
 pub async fn reopen(ReopenArgs { set, connect }: ReopenArgs) -> Result<()> {
     let client = connect.client()?;
     let is_waiting = |node: &NodeStatus| {
-        node.set == set && node.state != NodeState::Down && node.has_lost_shares
+        let mut problems = node.drives.iter().flat_map(|drive| &drive.problem);
+        let awaits_word = node.has_lost_shares
+            || node.keeps_other_history
+            || problems.any(|problem| problem.contains("cluster reopen"));
+        node.set == set && node.state != NodeState::Down && awaits_word
     };
     let started = Instant::now();
     loop {

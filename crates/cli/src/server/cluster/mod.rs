@@ -50,7 +50,7 @@ pub enum Command {
     Recover(recover::Args),
     /// Free the shares that the servers have kept since `recover`, of the writes that it lost.
     GiveUp(losses::GiveUpArgs),
-    /// Let a set take new values again, after most of its servers have lost their shares.
+    /// Let a set go on with the disks that it has, after most were lost or restored from backups.
     Reopen(losses::ReopenArgs),
     /// Give every server new keys and certificates, before the present ones expire.
     Renew(certificates::Args),

@@ -1,0 +1,68 @@
+//! Every data directory goes back to a backup, around the newer files of shares.
+//!
+//! That is beyond the fault bound. But the right directories still exist, so once they are back, all
+//! that they had acknowledged must be there.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_env::MemoryDisk;
+use shardwright_node::Settings;
+
+use super::lasting::run_on_sizes;
+use super::late_mounts::assert_reads;
+use super::old_disks::write;
+use crate::check;
+use crate::cluster::{Cluster, End};
+
+/// Restarts all servers on these directories, with the segments that they have now and no marks of
+/// their history. Returns the directories that they had.
+fn swap(cluster: &Arc<Cluster>, directories: Vec<MemoryDisk>) -> Vec<MemoryDisk> {
+    cluster.ids().for_each(|id| cluster.stop(id, End::PowerCut));
+    let named = |disk: &MemoryDisk, end: &'static str| {
+        disk.files().into_iter().map(|(path, _)| path).filter(move |path| path.ends_with(end))
+    };
+    let mut former = Vec::new();
+    for (id, new) in directories.into_iter().enumerate() {
+        let old = cluster.disk(id).copy();
+        named(&new, ".segment").chain(named(&new, ".history")).for_each(|it| new.lose_file(&it));
+        for path in named(&old, ".segment") {
+            new.plant_file(&path, &old.contents(&path).expect("it is listed"));
+        }
+        cluster.disk(id).restore(&new.image());
+        cluster.start(id);
+        former.push(old);
+    }
+    former
+}
+
+async fn keeps_the_newer_shares(cluster: Arc<Cluster>) {
+    check::recovers(&cluster).await;
+    let backups = cluster.ids().map(|id| cluster.disk(id).copy()).collect();
+    let mut written = Vec::new();
+    for name in ["first", "second", "third", "fourth"] {
+        written.push((name, write(&cluster, 0, name).await.0));
+    }
+    cluster.oracle.lock().is_forked = true;
+    let right = swap(&cluster, backups);
+    for _ in 0..20 {
+        write(&cluster, 0, "meanwhile").await;
+    }
+    cluster.sleep(Duration::from_secs(30)).await;
+    swap(&cluster, right);
+    for (name, value) in written {
+        assert_reads(&cluster, name, value).await;
+    }
+}
+
+#[test]
+fn old_directories_free_no_share_that_was_written_just_before_a_power_cut() {
+    run_on_sizes(&[(3, 10), (5, 10)], Settings::default(), keeps_the_newer_shares);
+}
+
+#[cfg(feature = "flaws")]
+#[test]
+fn leaving_shares_unstamped_is_caught() {
+    let scenario = old_directories_free_no_share_that_was_written_just_before_a_power_cut;
+    super::fails_with(crate::Flaw::LeaveSharesUnstamped, "an acknowledged write is lost", scenario);
+}
