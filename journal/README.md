@@ -29,6 +29,8 @@ In this order, they explain why the system is as it is.
 - [Shares that are lost before their pack commits](retractions.md)
 - [Shares that cannot be read](unreadable-shares.md)
 - [Many drives in one server](drives.md)
+- [Stamping the history into the batches of shares](history-stamps.md)
+- [Founding a cluster only once](founding-once.md), and [cloning one](cloning.md)
 - [What destroys stored bytes, and on what evidence](destroying-bytes.md)
 - Beyond the fault bound: [histories that diverge](divergence.md), [finding the lost values](lost-values.md), and [going on after the first set is lost](losing-the-first-set.md)
 
@@ -379,7 +381,9 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A sound majority never served, because a large tail took no detour](bug-large-tail-without-detour.md)
 - [With megabytes uncommitted on slow links, a failover can take over a minute](bug-large-tail-slows-failover.md) (open)
 - [A restart beside a hung disk, and then eleven paused leaders, take over 20 s](bug-paused-leaders-after-a-restart.md) (open)
-- [A voter whose files were copied waits for dead voters, although the copy is current](bug-current-copy-of-a-log-waits.md) (open)
+- [A voter whose files were copied waits for dead voters, although the copy is current](bug-current-copy-of-a-log-waits.md)
+- [A copied voter was called up before a restart would trust it, and waited for empty voters](bug-copy-called-up-too-soon.md)
+- [On a full btrfs, one election spent the whole ballast](bug-btrfs-spends-the-ballast.md)
 - [A leader whose checkpoint was stuck stopped all writes, and never resigned](bug-stuck-checkpoint-keeps-the-lead.md)
 - [A download hung, and was cut short, if its key was overwritten or deleted](bug-download-cut-by-overwrite.md)
 - [A download waited at every pack for a set that had left, and could be cut short](bug-download-waits-for-drained-set.md)

@@ -1,5 +1,7 @@
 # A cluster that started on old data directories deleted the newer shares on its drives
 
+**What holds now.** [Stamps in the batches](history-stamps.md) have replaced the note.
+
 **How it showed.** The voters' data directories were copied to new disks, which were mounted over the originals. At a later start those mounts were missing, but the drives were there.
 Within seconds the servers had deleted every volume that was written since the copy. When the right directories were mounted again, those values were gone. Restoring every `data_dir` from a backup does the same.
 
@@ -18,7 +20,7 @@ We did not halt the voters. A wrong verdict now costs only space.
 
 The note is now [also saved on a drive that takes no shares](bug-old-history-compacts-quiet-drives.md).
 
-**Tests.** `a_cluster_that_starts_on_old_data_directories_frees_nothing_on_its_drives` and `a_note_is_lacked_by_every_other_history_until_it_is_given_up`.
+**Tests.** `a_cluster_that_starts_on_old_data_directories_frees_nothing_on_its_drives` and `a_point_is_lacked_by_every_other_history_until_it_is_given_up`.
 
 **Tried against it.** No drive in two sets was wrongly doubted after a restart of all servers, the loss of a data directory, a remount, or `cluster recover`.
 Retiring a drive that was in doubt moved its shares to a disk that was not, where they were pruned. It now waits until the doubt has ended, which the first test checks too.

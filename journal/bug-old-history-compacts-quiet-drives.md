@@ -1,5 +1,7 @@
 # Old data directories freed volumes on drives that had taken no share since the backup
 
+**What holds now.** [Stamps in the batches](history-stamps.md) have replaced the note.
+
 **How it showed.** The data directories of three servers were copied, and the cluster ran on without writing a volume. Then it started on the copies, and half of the values were deleted. When the right directories were back, the other half were gone too.
 
 **Cause.** A drive's [note of the history](bug-old-data-directories-empty-drives.md) was saved only before shares were written, so the old history continued it. That history compacted the volumes into new ones, which the right one never knew, and freed them.

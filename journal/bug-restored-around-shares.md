@@ -1,5 +1,7 @@
 # A cluster that was restored around its `shares/` deleted the newer shares there
 
+**What holds now.** [Stamps in the batches](history-stamps.md) have replaced the note.
+
 **How it showed.** On three servers, everything but `shares/` was put back from a backup, as happens if that is a disk of its own. The cluster ran, and soon deleted every share that was written since the backup.
 When the right directories were put back, those values could not be read.
 
@@ -18,5 +20,5 @@ If no share can be read either, the server waits until they can. A voter that is
 
 **Cost.** A new note. Two syncs a second while packs are committed, and `settled` waits up to a second for them. A server that passed over shares while in doubt walks its index once more.
 
-**Tests.** `a_cluster_that_is_restored_around_its_shares_frees_none_of_them`, `shares_that_a_backup_lacks_are_freed_once_their_notes_are_removed`,
-`a_note_that_cannot_be_read_at_the_start_is_heeded_once_the_shares_can_be` and `a_bad_sector_in_the_note_alone_holds_up_no_pruning`.
+**Tests.** `a_cluster_that_is_restored_around_its_shares_frees_none_of_them`, `shares_that_a_backup_lacks_are_freed_once_their_set_is_reopened`,
+`shares_that_cannot_be_read_at_the_start_still_show_their_history` and `a_mark_that_cannot_be_read_holds_up_no_pruning`.

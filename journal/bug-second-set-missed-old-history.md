@@ -9,4 +9,4 @@ Since that can be asked at any time, a drive that returns is judged afresh. So t
 
 **Cost.** One lookup for each disk at a start, if there has been an election since its note. After over 512 elections the voters cannot tell, and the disk is trusted.
 
-**Test.** `a_second_set_frees_nothing_though_the_old_history_has_overtaken_its_notes`.
+**Test.** `a_second_set_frees_nothing_though_the_old_history_has_overtaken_its_stamps`.

@@ -23,7 +23,7 @@ Things that were once seen, or found by reading, and what became of each.
 | `cluster up` deletes a directory that has `unborn`. | [A bug](bug-cluster-up-deleted-used-directories.md), fixed. |
 | Nobody fences a set's dead gateways if its first server reaches no voter. | [A bug](bug-repair-waits-for-idle-server.md), fixed. |
 | A huge `cache_bytes` aborts a server. | [A bug](bug-tuning-repeated-appends.md), fixed. |
-| Such voters destroy that set's shares. | They did not, whether the set started with them, later, or after their history had overtaken the real one. They halted each time, and all values were there once the real disks were back. A server drops no share by a history that does not continue its note `followed`, and `format` refuses a directory or a drive that has shares. Until they halt they do answer 404 and take writes. Nothing can prevent that, since they are in the very state of a cluster that is being founded. |
+| Such voters destroy that set's shares. | They did not, whether the set started with them, later, or after their history had overtaken the real one. They halted each time, and all values were there once the real disks were back. A server drops no share by a history that does not continue its note `followed`, and `format` refuses a directory or a drive that has shares. Until they halt they do answer 404 and take writes. We thought that nothing could prevent that; [`format` now does](founding-once.md). |
 | Two copies of `prod/` give two sets one id. | [A bug](bug-two-sets-with-one-id.md), fixed. So was [their first starting at the same moment](bug-two-newcomers-at-once.md). |
 | A voter whose history was given up halts the kept side before that has a leader. | [A bug](bug-given-up-voter-returns-early.md), fixed. |
 | Readers that share the mirror's key drive out its pin. | 2,048 of them do. A running mirror then stops, and the next run goes on only if the log has its last line. Old disks were still refused, and the copy kept its values. |

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -32,6 +33,26 @@ pub fn remove(path: &Path) -> Result<()> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         outcome => outcome.with_context(|| format!("cannot remove {}", path.display())),
     }
+}
+
+/// Copies a file or a whole directory durably, with its owners. It follows links.
+pub fn copy_tree(from: &Path, to: &Path) -> Result<()> {
+    let failure = || format!("cannot copy {} to {}", from.display(), to.display());
+    let original = from.metadata().with_context(failure)?;
+    if original.is_dir() {
+        fs::create_dir_all(to).with_context(failure)?;
+        for entry in fs::read_dir(from).with_context(failure)? {
+            let name = entry.with_context(failure)?.file_name();
+            if name != "lost+found" {
+                copy_tree(&from.join(&name), &to.join(&name))?;
+            }
+        }
+    } else {
+        fs::copy(from, to).with_context(failure)?;
+    }
+    // Only root may give files away, and anyone else's copies are usable as they are.
+    _ = std::os::unix::fs::chown(to, Some(original.uid()), Some(original.gid()));
+    File::open(to).and_then(|copy| copy.sync_all()).with_context(failure)
 }
 
 /// The version of the server's certificate in this file, if it has one.

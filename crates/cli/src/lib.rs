@@ -44,6 +44,8 @@ enum Command {
     /// Add, retire or remove one of a server's drives, while it runs.
     #[command(subcommand)]
     Drive(server::drives::Command),
+    /// Move a stopped server's data directory to another disk.
+    MoveData(server::move_data::Args),
     /// Run one server. If its data directory is empty, it recovers from the others.
     Node(server::node::Args),
     /// Run a proxy beside an encoder, which keeps each write until a server has acknowledged it.
@@ -70,6 +72,7 @@ fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Cluster(command) => server::cluster::run(command),
         Command::Format(args) => server::data_dir::run(args),
         Command::Drive(command) => server::drives::run(command),
+        Command::MoveData(args) => server::move_data::run(args),
         Command::Node(args) => server::node::run(args),
         Command::Front(args) => server::front::run(args),
 

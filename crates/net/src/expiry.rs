@@ -45,6 +45,11 @@ impl Expiry {
         }
     }
 
+    /// When a cluster's authority that expires then was made.
+    pub fn start_of_authority(self) -> OffsetDateTime {
+        self.0 - AUTHORITY_LIFETIME
+    }
+
     pub(crate) fn of_new_authority() -> Expiry {
         Expiry(OffsetDateTime::now_utc() + AUTHORITY_LIFETIME)
     }

@@ -39,4 +39,4 @@ pub use shardwright_runtime::stop::Stop;
 pub use shardwright_runtime::surroundings::{Drives, IndexDir, LsmDir, Surroundings};
 
 pub use crate::node::Node;
-pub use crate::startup::{abandon_history, format, inspect, refound};
+pub use crate::startup::{abandon_history, format, hand_over, inspect, refound};

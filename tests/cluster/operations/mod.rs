@@ -1,7 +1,10 @@
 //! What an operator does to a running cluster: stop, restart, replace and upgrade its servers.
 
+mod clones;
 mod copies;
 mod counting;
+#[cfg(target_os = "linux")]
+mod formatting;
 mod replacing;
 #[cfg(target_os = "linux")]
 mod runbooks;

@@ -357,6 +357,8 @@ async fn voters_that_were_formatted_by_mistake_halt_on_meeting_a_set_that_has_da
     write_in_turn(&cluster, 3, &mut values, MANY).await;
     let voters = cluster.set(0);
     cluster.kill(&voters);
+    // Their machines are installed afresh, in the cluster's first week.
+    cluster.stubs().into_iter().for_each(files::remove);
     for &id in &voters {
         cluster.back_up(id);
         cluster.wipe(&[id]);

@@ -79,6 +79,12 @@ impl Cluster {
         files::copy_recognisably(&self.backup_dir(id), self.data_dir(id));
     }
 
+    /// The files outside the data directories that show that the voters have been formatted.
+    pub fn stubs(&self) -> Vec<PathBuf> {
+        let is_stub = |path: &PathBuf| path.to_string_lossy().contains("/.formatted-");
+        files::under(self.site.dir()).into_iter().filter(is_stub).collect()
+    }
+
     pub fn backup_dir(&self, id: usize) -> PathBuf {
         self.site.path(&format!("backup-{id}"))
     }

@@ -7,12 +7,14 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use shardwright_core::model::ids::Generation;
 use shardwright_env::Disk;
 use shardwright_node::{IndexDir, LsmDir, Stop};
 use shardwright_store::OsDisk;
 
 use super::config::Config;
 use super::drives::{self, MountCheck};
+use super::{file_system, ticket};
 
 /// While this file is beside the configurations, `cluster up` may delete their data directories.
 pub(super) const UNBORN: &str = "unborn";
@@ -29,6 +31,9 @@ pub struct Args {
     /// the old ones away first. The voter keeps its vote and its shares.
     #[arg(long)]
     abandon_history: bool,
+    /// Go on even if the data directory is on btrfs. For experiments.
+    #[arg(long)]
+    allow_unsupported_file_system: bool,
     #[command(flatten)]
     mounts: MountCheck,
 }
@@ -42,6 +47,10 @@ pub fn run(args: Args) -> Result<()> {
         shardwright_node::abandon_history(config.identity()?, &disk, &*index)
             .map_err(|stop| refusal(&config, stop))?;
     } else {
+        if let Some(why) = file_system::objection(&config) {
+            let path = config.data_dir.display();
+            ensure!(args.allow_unsupported_file_system, "cannot format {path}: {why}");
+        }
         config.drives.iter().try_for_each(|path| args.mounts.check(&config, path))?;
         format(&config)?;
     }
@@ -52,7 +61,7 @@ pub fn run(args: Args) -> Result<()> {
 
 /// Makes a server a founding member of its cluster.
 pub(super) fn format(config: &Config) -> Result<()> {
-    let DataDir { disk, index } = DataDir::lock(config)?;
+    let dir = DataDir::lock(config)?;
     // A new history uses the same pack ids again. It would drop an old one's shares as orphans, or
     // serve them in place of its own.
     for path in &config.drives {
@@ -64,15 +73,30 @@ pub(super) fn format(config: &Config) -> Result<()> {
             path.display()
         );
     }
+    if dir.is_empty()? && config.generation == Generation(0) {
+        ticket::check(config)
+            .with_context(|| format!("cannot format {}", config.data_dir.display()))?;
+    }
     // The drives come first, since a data directory can be formatted only once.
     config.drives.iter().try_for_each(|path| drives::label(config, path))?;
-    shardwright_node::format(config.identity()?, config.generation, &disk, &*index)
-        .map_err(|stop| refusal(config, stop))
+    shardwright_node::format(config.identity()?, config.generation, &dir.disk, &*dir.index)
+        .map_err(|stop| refusal(config, stop))?;
+    if !ticket::spend(config)? {
+        eprintln!(
+            "warning: nothing can be written beside this server's key or its data directory, so a \
+             second `format` in the cluster's first week would not be refused"
+        );
+    }
+    Ok(())
 }
 
 fn refusal(config: &Config, stop: Stop) -> anyhow::Error {
-    let why = if let Stop::Restart(why) = stop { why } else { stop.to_string() };
-    anyhow!("cannot format {}: {why}", config.data_dir.display())
+    anyhow!("cannot format {}: {}", config.data_dir.display(), reason(stop))
+}
+
+/// Why work on a stopped server's directory has failed.
+pub(super) fn reason(stop: Stop) -> String {
+    if let Stop::Restart(why) = stop { why } else { stop.to_string() }
 }
 
 /// The disks that a server has open: its data directory and its drives.
@@ -121,6 +145,15 @@ pub(super) struct DataDir {
 }
 
 impl DataDir {
+    /// Whether a server's directory has been formatted, or has rejoined.
+    pub fn is_formatted(config: &Config) -> bool {
+        config.data_dir.join("identity").exists()
+    }
+
+    pub fn is_empty(&self) -> Result<bool> {
+        Ok(self.disk.list("")?.iter().all(|name| name == "lost+found"))
+    }
+
     pub fn lock(config: &Config) -> Result<DataDir> {
         let path = &config.data_dir;
         let disk = OsDisk::open(path).with_context(|| format!("cannot use {}", path.display()))?;

@@ -253,7 +253,7 @@ fn check_separate(config: &Config, path: &Path) -> Result<()> {
 }
 
 /// A path with its symbolic links resolved, as far as it exists.
-fn real(path: &Path) -> PathBuf {
+pub(super) fn real(path: &Path) -> PathBuf {
     let resolve = |path: &Path| {
         let from =
             |part: &Path| Some(part.canonicalize().ok()?.join(path.strip_prefix(part).ok()?));
@@ -321,16 +321,18 @@ fn lock(path: &Path) -> io::Result<OsDisk> {
 /// Replaces the list of drives in a configuration file. The rest of its text, its owner and its
 /// permissions stay as they are.
 fn save_list(file: &Path, config: &Config) -> Result<()> {
-    #[derive(serde::Deserialize)]
-    struct Listed {
-        drives: Option<toml::Spanned<toml::Value>>,
-    }
     config.check()?;
+    save_key(file, "drives", &config.drives)
+}
+
+/// Changes one top-level key of a configuration, and keeps the rest of its text, its owner and its mode.
+pub(super) fn save_key(file: &Path, key: &str, value: &impl serde::Serialize) -> Result<()> {
     let mut text = read_text(file)?;
-    let list = toml::Value::try_from(&config.drives)?.to_string();
-    match toml::from_str::<Listed>(&text)?.drives {
-        Some(old) => text.replace_range(old.span(), &list),
-        None => text.insert_str(0, &format!("drives = {list}\n")),
+    let value = toml::Value::try_from(value)?.to_string();
+    let old = toml::de::DeTable::parse(&text)?.get_ref().get(key).map(toml::Spanned::span);
+    match old {
+        Some(span) => text.replace_range(span, &value),
+        None => text.insert_str(0, &format!("{key} = {value}\n")),
     }
     let replace = || {
         let (file, old) = (file.canonicalize()?, file.metadata()?);
@@ -342,5 +344,5 @@ fn save_list(file: &Path, config: &Config) -> Result<()> {
         fs::rename(draft, &file)?;
         fs::File::open(file.parent().expect("a file is in a directory"))?.sync_all()
     };
-    replace().with_context(|| format!("cannot change the list of drives in {}", file.display()))
+    replace().with_context(|| format!("cannot change `{key}` in {}", file.display()))
 }

@@ -8,12 +8,15 @@ pub mod data_dir;
 mod descriptors;
 pub mod drives;
 pub mod front;
+mod file_system;
 mod logging;
 mod metrics;
+pub mod move_data;
 pub mod node;
 mod port;
 #[cfg(test)]
 mod reference;
+mod ticket;
 mod tuning;
 mod twins;
 mod used_drives;

@@ -24,7 +24,7 @@ use super::configured_drives::ConfiguredDrives;
 use super::data_dir::{DataDir, OpenDisks, UNBORN};
 use super::descriptors::Descriptors;
 use super::port::ReservedPort;
-use super::{logging, metrics, twins};
+use super::{file_system, logging, metrics, ticket, twins};
 use crate::{files, process};
 
 /// How long to retry taking the ports and the directory. A server that has just been killed holds
@@ -70,6 +70,11 @@ pub fn run(args: Args) -> Result<()> {
     if unborn.is_file() {
         files::remove(&unborn)?;
     }
+    // An earlier release left no stubs, and nor does a rejoin on a new machine.
+    if DataDir::is_formatted(&config) {
+        ticket::spend(&config)?;
+    }
+    file_system::objection(&config).into_iter().for_each(|why| warn!("{why}"));
     process::prepare();
 
     let mut runtime = tokio::runtime::Builder::new_multi_thread();

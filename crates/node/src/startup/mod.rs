@@ -9,6 +9,7 @@ mod directory;
 mod followed;
 mod generation;
 mod launch;
+mod moving;
 mod newcomer;
 mod refounding;
 mod rejoin;
@@ -30,6 +31,7 @@ pub use self::directory::{abandon_history, format};
 pub(crate) use self::generation::await_recovery;
 use self::launch::Loaded;
 pub(crate) use self::launch::launch;
+pub use self::moving::hand_over;
 pub use self::refounding::{inspect, refound};
 use crate::maintenance::addresses;
 

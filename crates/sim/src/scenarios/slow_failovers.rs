@@ -79,24 +79,26 @@ fn a_restart_beside_a_hung_disk_and_eleven_paused_leaders_end_in_time() {
     });
 }
 
-/// One voter is dead. Another is stopped, and all its files are copied to a new disk.
+/// One voter is dead. Another is stopped, and `move-data` takes its files to a new disk.
 #[test]
 fn a_majority_serves_in_time_although_one_of_its_logs_is_a_current_copy() {
-    expect_failure("current-copy-of-a-log-waits", "no progress in time", || {
-        run_on_sizes(&[(3, 3)], Settings::default(), async |cluster: Arc<Cluster>| {
-            check::recovers(&cluster).await;
-            end_disk_stalls(&cluster);
-            let [dead, moved, other] = [0, 1, 2];
-            cluster.disk(moved).date_files_from(Some(0));
-            while cluster.disk(moved).durable_copy().contents(births::NOTE).is_none() {
-                check::serves(&cluster, &[moved]).await;
-                cluster.sleep(Duration::from_millis(500)).await;
-            }
-            cluster.stop(dead, End::Kill);
-            cluster.stop(moved, End::Kill);
-            cluster.disk(moved).date_files_from(Some(1 << 40));
-            cluster.start(moved);
-            check::writes_within(&cluster, &[other], MAJORITY_LIMIT).await;
-        });
+    run_on_sizes(&[(3, 3)], Settings::default(), async |cluster: Arc<Cluster>| {
+        check::recovers(&cluster).await;
+        end_disk_stalls(&cluster);
+        let [dead, moved, other] = [0, 1, 2];
+        cluster.disk(moved).date_files_from(Some(0));
+        while cluster.disk(moved).durable_copy().contents(births::NOTE).is_none() {
+            check::serves(&cluster, &[moved]).await;
+            cluster.sleep(Duration::from_millis(500)).await;
+        }
+        cluster.stop(dead, End::Kill);
+        cluster.stop(moved, End::Kill);
+        let (original, copy) = (cluster.disk(moved).copy(), cluster.disk(moved));
+        original.date_files_from(Some(0));
+        copy.date_files_from(Some(1 << 40));
+        shardwright_node::hand_over(cluster.identity(moved), &original.shared(), &copy.shared())
+            .expect("both disks are sound");
+        cluster.start(moved);
+        check::writes_within(&cluster, &[other], MAJORITY_LIMIT).await;
     });
 }

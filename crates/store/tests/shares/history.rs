@@ -50,7 +50,7 @@ fn the_stamp_and_the_mark_are_pinned_and_the_mark_outlasts_the_segments() {
     forget_all(&store);
     settle(&store);
     disk.crash();
-    assert_eq!(marks(&disk), ["shares/0000000000000001-7-0-1a-e9-100000000-0.history"]);
+    assert_eq!(marks(&disk), ["shares/0000000000000001-7-0-1a-e9-100000000-672811f9.history"]);
     assert_eq!(open(&disk).history_in_doubt(), Some(point(26)));
 }
 

@@ -94,7 +94,7 @@ pub fn addresses(placements: &[Placement]) -> Vec<String> {
     placements.iter().map(Placement::peer_address).collect()
 }
 
-fn tls_files(id: ServerId) -> TlsFiles {
+pub fn tls_files(id: ServerId) -> TlsFiles {
     TlsFiles {
         ca: "tls/ca.pem".into(),
         cert: format!("tls/node-{id}.pem").into(),

@@ -107,7 +107,7 @@ fn locations(hosts: &[Host]) -> Vec<Location> {
     hosts.iter().map(|host| host.location.clone()).collect()
 }
 
-fn is_loopback(Location { host, .. }: &Location) -> bool {
+pub fn is_loopback(Location { host, .. }: &Location) -> bool {
     let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
     host == "localhost" || address.is_ok_and(|address| address.is_loopback())
 }

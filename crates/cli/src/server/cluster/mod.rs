@@ -3,6 +3,7 @@
 mod add_set;
 mod balancer;
 mod certificates;
+mod clone;
 mod configs;
 mod deployment;
 mod directory;
@@ -36,6 +37,8 @@ pub enum Command {
     Up(up::Args),
     /// Write the configuration, keys and certificates of a cluster on other machines.
     Init(init::Args),
+    /// Write the files of a second cluster that runs on a copy of this one's data, as for a drill.
+    Clone(clone::Args),
     /// Print the configuration of a load balancer for this cluster.
     Balancer(balancer::Args),
     /// Print each server of cluster.json as ID@HOST, for scripts.
@@ -65,6 +68,7 @@ pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Up(args) => up::run(args),
         Command::Init(args) => init::run(args),
+        Command::Clone(args) => clone::run(args),
         Command::Balancer(args) => block_on(balancer::run(args)),
         Command::Hosts(args) => host_list::run(args),
         Command::AddSet(args) => block_on(add_set::run(args)),

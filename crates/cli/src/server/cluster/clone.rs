@@ -1,0 +1,238 @@
+//! `shardwright cluster clone`: the files of a second cluster, which runs on a copy of the first's data.
+//!
+//! The clone has a certificate authority of its own. So whatever addresses either cluster is given or
+//! remembers, their servers refuse each other. It keeps the cluster's id, which is in every checksum,
+//! and the versions of the certificates, which the copied catalog has.
+
+use std::fs;
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use shardwright_api::Location;
+use shardwright_client::ClusterFile;
+use shardwright_core::model::ids::{ServerId, SetId};
+use shardwright_store::OsDisk;
+
+use super::directory::Directory;
+use super::hosts::{self, DEFAULT_PORT, Hosts, Placement};
+use super::layout::is_loopback;
+use super::loopback::Loopback;
+use super::terminal::{program, say, server_bar};
+use super::{configs, https, init, roster};
+use crate::files;
+use crate::server::config::Config;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The original's directory, of `cluster init` or `cluster up`. Nothing in it is changed.
+    #[arg(long, default_value = ClusterFile::DEFAULT_DIR)]
+    dir: PathBuf,
+    /// Where to write the clone's files.
+    #[arg(long, value_name = "DIR")]
+    to: PathBuf,
+    #[command(flatten)]
+    hosts: Hosts,
+    /// The clone's lowest S3 port, on a host that names none.
+    #[arg(long, default_value_t = DEFAULT_PORT)]
+    port: NonZero<u16>,
+    /// Its server i keeps its data in BASE/node-i [default: as in the original]
+    #[arg(long, value_name = "BASE")]
+    data_dir: Option<PathBuf>,
+    /// Where its machines' drives are mounted [default: as in the original]
+    #[arg(long, value_name = "MOUNT,…", value_delimiter = ',')]
+    drives: Vec<PathBuf>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let source = Directory::open(&args.dir)?;
+    let shape = source.read_config(ServerId(0))?.identity()?.shape;
+    let originals = source.read_members()?;
+    for set in originals.chunk_by(|a, b| a.set() == b.set()) {
+        ensure!(set.len() == shape.servers(), "some files of set {} are missing", set[0].set());
+    }
+    let placements = place(&args, &source, &originals)?;
+    let voters = configs::addresses(&placements[..shape.servers()]);
+    let mut clones = originals.clone();
+    for (set, placements) in
+        clones.chunks_mut(shape.servers()).zip(placements.chunks(shape.servers()))
+    {
+        for config in set {
+            configs::locate(config, placements, &voters);
+            if !source.created_marker_path().exists() {
+                config.label(placements.iter().map(|placement| &placement.location));
+            }
+            give_own_paths(config, &args)?;
+            config.check()?;
+        }
+    }
+    ensure_apart(&source, &originals, &clones)?;
+
+    let target = Directory::lock(&args.to)?;
+    target.ensure_unused()?;
+    let is_inside = |dir: &PathBuf| target.path().starts_with(source.path().join(dir));
+    ensure!(!originals.iter().flat_map(disks).any(is_inside), "--to is inside a data directory");
+    let written = copy_local_disks(&source, &target, &originals, &clones).and_then(|left| {
+        write_files(&source, &target, &originals, &clones, &placements).map(|()| left)
+    });
+    if written.is_err() {
+        // Half a data directory must never be started.
+        target.cluster_entries()?.iter().try_for_each(|path| files::remove(path))?;
+    }
+    print_instructions(&target, clones.len(), &written?);
+    Ok(())
+}
+
+fn place(args: &Args, source: &Directory, originals: &[Config]) -> Result<Vec<Placement>> {
+    let (hosts, shape) = (args.hosts.list()?, originals[0].identity()?.shape);
+    if source.created_marker_path().exists() {
+        ensure!(
+            hosts.is_empty(),
+            "a cluster of `cluster up` has no hosts; give its clone a --port"
+        );
+        let layout = Loopback { port: args.port, ..Loopback::of(&originals[0])? };
+        let sets: Vec<SetId> = originals.iter().step_by(shape.servers()).map(Config::set).collect();
+        let placed = sets.into_iter().map(|set| layout.place(set)).collect::<Result<Vec<_>>>()?;
+        return Ok(placed.into_iter().flatten().collect());
+    }
+    ensure!(
+        hosts.len() == originals.len(),
+        "name {} machines with --hosts or --hosts-file: one for each server, in the order of their ids",
+        originals.len()
+    );
+    hosts::place(&hosts, shape, args.port, &[]).context("--hosts")
+}
+
+/// A relative path may lead out of the original's directory, so none is kept.
+fn give_own_paths(config: &mut Config, args: &Args) -> Result<()> {
+    let (id, name) = (config.id, format!("node-{}", config.id));
+    config.tls = configs::tls_files(id);
+    config.https = config.https.as_ref().map(|_| https::usual_files(id));
+    config.access_log = None;
+    if args.data_dir.is_some() || config.data_dir.is_relative() {
+        config.data_dir = args.data_dir.clone().unwrap_or_default().join(&name);
+    }
+    let count = config.drives.len();
+    ensure!(
+        args.drives.is_empty() || args.drives.len() >= count,
+        "--drives: server {id} has {count} drives"
+    );
+    for (drive, number) in config.drives.iter_mut().zip(0..=u8::MAX) {
+        match args.drives.get(usize::from(number)) {
+            Some(mount) => *drive = mount.join(&name),
+            None if drive.is_relative() => *drive = configs::loopback_drive(id, number),
+            None => {}
+        }
+    }
+    Ok(())
+}
+
+fn disks(config: &Config) -> impl Iterator<Item = &PathBuf> {
+    [&config.data_dir].into_iter().chain(&config.drives)
+}
+
+/// Fails if a server of the clone would have a port or a directory of the original's.
+fn ensure_apart(source: &Directory, originals: &[Config], clones: &[Config]) -> Result<()> {
+    let locate = |config: &Config| -> Result<(Location, [NonZero<u16>; 2])> {
+        let ports = [hosts::port_of(&config.s3_listen)?, hosts::port_of(config.address()?)?];
+        Ok((config.location()?, ports))
+    };
+    let located = originals.iter().map(locate).collect::<Result<Vec<_>>>()?;
+    for clone in clones {
+        let (here, ports) = locate(clone)?;
+        for (original, (there, taken)) in originals.iter().zip(&located) {
+            let (id, other, is_same_host) = (clone.id, original.id, here.host == there.host);
+            ensure!(
+                !is_same_host || !ports.iter().any(|port| taken.contains(port)),
+                "server {id} would have a port of the original's server {other}; choose other hosts, \
+                 or another --port"
+            );
+            let is_shared =
+                |dir: &PathBuf| disks(original).any(|it| source.path().join(it) == *dir);
+            let is_same_machine = is_same_host || is_loopback(&here) && is_loopback(there);
+            ensure!(
+                !is_same_machine || !disks(clone).any(is_shared),
+                "server {id} would use a directory of the original's server {other}; choose other \
+                 hosts, or give --data-dir and --drives"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Copies the data that lies with the original's files, and describes the rest.
+fn copy_local_disks(
+    source: &Directory,
+    target: &Directory,
+    originals: &[Config],
+    clones: &[Config],
+) -> Result<Vec<String>> {
+    let (mut local, mut left) = (Vec::new(), Vec::new());
+    for (original, clone) in originals.iter().zip(clones) {
+        for (from, to) in disks(original).zip(disks(clone)) {
+            let path = source.path().join(from);
+            if from.is_relative() && to.is_relative() && path.is_dir() {
+                // All are locked before any is copied, so that the copies are of one moment.
+                let lock = OsDisk::open(&path).context("stop the original first")?;
+                local.push((path, target.path().join(to), lock));
+            } else {
+                let at = |config: &Config, path: &Path| {
+                    config.location().map(|it| format!("{}:{}", it.host, path.display()))
+                };
+                left.push(format!("{}  to  {}", at(original, from)?, at(clone, to)?));
+            }
+        }
+    }
+    let bar = server_bar("Copying", local.len());
+    for (from, to, _lock) in &local {
+        ensure!(!to.exists(), "{} exists already", to.display());
+        files::copy_tree(from, to)?;
+        bar.inc(1);
+    }
+    Ok(left)
+}
+
+fn write_files(
+    source: &Directory,
+    target: &Directory,
+    originals: &[Config],
+    clones: &[Config],
+    placements: &[Placement],
+) -> Result<()> {
+    let authority = target.create_authority()?;
+    for (original, clone) in originals.iter().zip(clones) {
+        let certificate = files::read_text(&source.path().join(&original.tls.cert))?;
+        fs::write(target.path().join(&clone.tls.cert), certificate)?;
+    }
+    target.renew(&authority, clones)?;
+    target.save_all(clones)?;
+    if source.path().join(roster::NAME).exists() {
+        files::copy_tree(&source.path().join(roster::NAME), &target.path().join(roster::NAME))?;
+    }
+    // The founding key may have been revoked, and another put in `cluster.json`.
+    let ClusterFile { access_key, secret_key, .. } = source.known_to_clients(&originals[0]);
+    ClusterFile { access_key, secret_key, ..target.known_to_clients(&clones[0]) }
+        .save(&target.cluster_file_path())?;
+    target.publish(&clones[0], init::describe(target, clones, placements))?;
+    if source.created_marker_path().exists() {
+        target.unpublish(&clones[0])?;
+        files::write_private(&target.created_marker_path(), "")?;
+    }
+    Ok(())
+}
+
+fn print_instructions(target: &Directory, servers: usize, to_copy: &[String]) {
+    let (program, path) = (program(), target.path().display());
+    say!("Wrote the files of a clone of {servers} servers to {path}. It has a CA of its own.\n");
+    if !to_copy.is_empty() {
+        say!("Stop the original's servers, and copy:\n\n  {}\n", to_copy.join("\n  "));
+    }
+    if target.created_marker_path().exists() {
+        say!("Start the clone with:\n\n  {program} cluster up --dir {path}");
+    } else {
+        say!(
+            "Server i needs node-i.toml, tls/ca.pem and its own files in tls/, laid out as here. Do \
+             not format it.\nStart all of them, each with:\n\n  {program} node --config node-i.toml"
+        );
+    }
+}

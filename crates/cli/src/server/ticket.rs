@@ -1,0 +1,59 @@
+//! A voter's ticket to found its cluster, which `format` takes.
+//!
+//! Voters that are formatted a second time are a new, empty cluster under the old one's name: they
+//! answer 404 and take writes. Their empty directories cannot show that, so two things outside do.
+//!
+//! - A ticket is good for one use, which leaves a *stub*: an empty file beside the server's key, and
+//!   one beside its data directory. Either place may be read-only, or be lost with the data.
+//! - A ticket lapses a week after `cluster init`, which the cluster's authority dates. That covers a
+//!   machine that is installed afresh, and has no stub.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use shardwright_net::Expiry;
+use time::{Duration, OffsetDateTime};
+
+use super::config::Config;
+use crate::files::{read_text, write_private};
+
+const LIFETIME: Duration = Duration::days(7);
+const ADVICE: &str = "Mount this server's disk, or start it on the empty directory, and it rejoins. \
+                      For a new, empty cluster, run `shardwright cluster init` again";
+
+/// Fails if the server's ticket has been used, or has lapsed. Only voters need one.
+pub(super) fn check(config: &Config) -> Result<()> {
+    if !config.identity()?.is_voter() {
+        return Ok(());
+    }
+    if let Some(stub) = stubs(config).find(|stub| stub.exists()) {
+        bail!(
+            "server {} has been formatted before, as {} shows. {ADVICE}",
+            config.id,
+            stub.display()
+        );
+    }
+    let authority = read_text(&config.tls.ca).ok().and_then(|pem| Expiry::of_pem(&pem));
+    match authority.map(Expiry::start_of_authority) {
+        Some(made) if OffsetDateTime::now_utc() > made + LIFETIME => bail!(
+            "a cluster is founded within {} days of `cluster init`, and this one's files are from \
+             {}. {ADVICE}",
+            LIFETIME.whole_days(),
+            made.date()
+        ),
+        _ => Ok(()),
+    }
+}
+
+/// Leaves a voter's stubs wherever they can be written, and returns whether it now needs none.
+pub(super) fn spend(config: &Config) -> Result<bool> {
+    let leave = |stub: &PathBuf| stub.exists() || write_private(stub, "").is_ok();
+    Ok(!config.identity()?.is_voter() || stubs(config).filter(leave).count() > 0)
+}
+
+fn stubs(config: &Config) -> impl Iterator<Item = PathBuf> {
+    let name = format!(".formatted-{}-{}", config.cluster, config.id);
+    // The parent of a directory with any other name is probably not the cluster's to write to.
+    let data_dir = Some(&config.data_dir).filter(|it| it.ends_with(format!("node-{}", config.id)));
+    [&config.tls.key].into_iter().chain(data_dir).map(move |path| path.with_file_name(&name))
+}

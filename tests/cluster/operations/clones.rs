@@ -1,0 +1,103 @@
+//! `cluster clone`.
+
+use std::fs;
+use std::sync::Arc;
+
+use anyhow::ensure;
+use rustix::process::Signal;
+use shardwright_client::{Client, ClusterFile, Config};
+
+use super::command;
+use crate::harness::{
+    BUCKET, Cluster, KIB, Process, Site, Up, Values, eventually, fails, files, shardwright,
+    succeeds,
+};
+
+/// One server of the clone is later given the addresses of the original, whose own server of that id is down.
+#[tokio::test]
+async fn a_clone_has_the_values_and_cannot_join_the_original() {
+    let mut cluster = Cluster::uncached(3).await;
+    let mut values = Values::write(&cluster.client(), [KIB, 200 * KIB]).await;
+    cluster.settled().await;
+    let (dir, port) = (cluster.site.path("clone"), cluster.site.more_ports(6, 6));
+    let mut clone = command(&cluster, "cluster clone --hosts 127.0.0.1,127.0.0.1,127.0.0.1");
+    clone.arg("--to").arg(&dir).args(["--port", &port.to_string()]);
+    assert!(fails(&mut clone).await.contains("stop the original"));
+    cluster.kill(&cluster.all());
+    let before = files::contents(&cluster.site.path("tls"));
+    succeeds(&mut clone).await;
+    assert!(fails(&mut clone).await.contains("already holds"));
+    assert_eq!(files::contents(&cluster.site.path("tls")), before);
+
+    let file = ClusterFile::load(&dir.join(ClusterFile::NAME)).unwrap();
+    let start = |id: usize| {
+        let config = &file.nodes[id].config;
+        Process::logged(shardwright("node --config").arg(config), &config.with_extension("log"))
+    };
+    let mut servers = [0, 1, 2].map(start);
+    succeeds(shardwright("status --wait-up --dir").arg(&dir)).await;
+    servers[2].stop(Signal::KILL).await;
+    let read = |path| fs::read_to_string(path).unwrap().parse::<toml::Table>().unwrap();
+    let mut astray = read(&*file.nodes[2].config);
+    astray["peers"] = read(cluster.config(2))["peers"].clone();
+    astray["peer_listen"] = read(cluster.config(2))["peer_listen"].clone();
+    fs::write(&file.nodes[2].config, astray.to_string()).unwrap();
+    cluster.start(&[0, 1]);
+    servers[2] = start(2);
+    eventually("the original to be refused", async || {
+        ensure!(fs::read_to_string(dir.join("node-2.log"))?.contains("invalid peer certificate"));
+        Ok(())
+    })
+    .await;
+
+    let of_clone = Client::new(&file.endpoints()[..2], &Config::from(&file)).unwrap();
+    eventually("the clone to serve", async || Ok(of_clone.put(BUCKET, "drill", "").await?)).await;
+    values.check(&of_clone).await;
+    values.write_more(&cluster.client(), [KIB]).await;
+    values.check(&cluster.client()).await;
+    assert!(cluster.client().get(BUCKET, "drill").await.unwrap().is_none());
+}
+
+#[tokio::test]
+async fn a_clone_of_cluster_up_runs_beside_the_original() {
+    let site = Arc::new(Site::new(4).await);
+    let options = format!("--nodes 1 --sets 2 --drives 1 --https --port {}", site.port());
+    let mut original = Up::start(&site, "original", &options).await;
+    original.client().create_bucket(BUCKET).await.unwrap();
+    let values = Values::write(&original.client(), [200 * KIB; 4]).await;
+    original.stop(Signal::TERM).await;
+    let clone = |port| {
+        let mut clone =
+            shardwright(&format!("cluster clone --dir original --to clone --port {port}"));
+        clone.current_dir(site.dir());
+        clone
+    };
+    assert!(fails(&mut clone(site.port())).await.contains("a port of the original"));
+    succeeds(&mut clone(site.port() + 4)).await;
+
+    let (original, clone) =
+        (Up::start(&site, "original", "").await, Up::start(&site, "clone", "").await);
+    values.check(&clone.client()).await;
+    for key in values.keys() {
+        clone.client().delete(BUCKET, key).await.unwrap();
+    }
+    values.check(&original.client()).await;
+}
+
+#[tokio::test]
+async fn a_clone_is_never_given_the_directories_of_the_original() {
+    let site = Site::new(1).await;
+    let run = |arguments: &str| {
+        let mut command = shardwright(arguments);
+        command.current_dir(site.dir());
+        command
+    };
+    succeeds(&mut run("cluster init --dir prod --hosts a,b,c --data-dir /srv/data")).await;
+    for (hosts, complaint) in [("d,e", "name 3 machines"), ("a:8000,e,f", "a directory of the")] {
+        let said =
+            fails(&mut run(&format!("cluster clone --dir prod --to drill --hosts {hosts}"))).await;
+        assert!(said.contains(complaint) && !site.path("drill").exists(), "{said}");
+    }
+    let said = succeeds(&mut run("cluster clone --dir prod --to drill --hosts d,e,f")).await;
+    assert!(said.contains("b:/srv/data/node-1  to  e:/srv/data/node-1"), "{said}");
+}
