@@ -84,10 +84,9 @@ pub fn edit(file: &Path) -> fs::File {
     fs::File::options().read(true).write(true).open(file).unwrap()
 }
 
-/// `path` itself, and then whatever is below it, but for the drafts of notes that come and go under load.
+/// `path` itself, and then whatever is below it.
 fn entries(path: &Path) -> Vec<PathBuf> {
-    let lasts = |it: &fs::DirEntry| !it.file_name().to_string_lossy().ends_with("history.draft");
-    let children = fs::read_dir(path).into_iter().flatten().flatten().filter(lasts);
+    let children = fs::read_dir(path).into_iter().flatten().flatten();
     let mut all: Vec<_> = children.flat_map(|child| entries(&child.path())).collect();
     all.push(path.to_owned());
     all.sort();

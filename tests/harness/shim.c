@@ -37,7 +37,7 @@
 // While there is a link $SHIM_REPORTED_FREE, its target is what that file system reports as free.
 // With $SHIM_NO_LOCKS, every lock is granted, as on two mounts that do not share their locks.
 // With $SHIM_DRIVE_SIZES, any directory D is a file system of its own if there is a link D.bytes,
-// whose target is the size.
+// whose target is the size. With $SHIM_BTRFS, every file system says that it is btrfs.
 
 #define _GNU_SOURCE
 #include <errno.h>
@@ -46,6 +46,7 @@
 #include <limits.h>
 #include <linux/capability.h>
 #include <linux/filter.h>
+#include <linux/magic.h>
 #include <linux/seccomp.h>
 #include <signal.h>
 #include <stddef.h>
@@ -112,7 +113,13 @@ static struct space space_of(int fd) {
     return disk ? space_in(disk, disk_bytes, other_files) : (struct space){0};
 }
 
+static const char *btrfs;
+
 static long describe_disk(int fd, struct statfs *answer) {
+    if (btrfs) {
+        *answer = (struct statfs){.f_type = BTRFS_SUPER_MAGIC};
+        return 0;
+    }
     char path[PATH_MAX], size[32] = "";
     struct space space = space_of(fd);
     if (!space.total_bytes) return path_of(fd, path) > 0 && statfs(path, answer) == 0 ? 0 : -errno;
@@ -243,12 +250,6 @@ static int lacks_deleted_room(int fd) {
     return 0;
 }
 
-// It is written beside the shares, and may come before one that a test means to lose.
-static int is_note_of_history(int fd) {
-    char path[PATH_MAX];
-    return path_of(fd, path) > 0 && strstr(path, ".history.draft");
-}
-
 // Returns what the system call would: a count, or a negated error.
 static long write_or_fail(int fd, const struct iovec *parts, long count, off_t offset) {
     int error = drive_error(fd, 1);
@@ -262,7 +263,7 @@ static long write_or_fail(int fd, const struct iovec *parts, long count, off_t o
         struct space space = space_of(fd);
         if (is_armed(no_space, fd) || (space.total_bytes && growth > space.free_bytes)) return -ENOSPC;
     }
-    if (is_armed(lose_write, fd) && !is_note_of_history(fd) && unlink(lose_write) == 0) {
+    if (is_armed(lose_write, fd) && unlink(lose_write) == 0) {
         doomed.start = offset;
         doomed.end = end;
         doomed.fd = fd;
@@ -334,6 +335,7 @@ __attribute__((constructor)) static void install(void) {
     read_only = getenv("SHIM_READ_ONLY");
     hang = getenv("SHIM_HANG");
     drive_sizes = getenv("SHIM_DRIVE_SIZES");
+    btrfs = getenv("SHIM_BTRFS");
     disk = getenv("SHIM_DISK");
     other_files = getenv("SHIM_OTHER_FILES");
     reported_free = getenv("SHIM_REPORTED_FREE");
@@ -345,7 +347,7 @@ __attribute__((constructor)) static void install(void) {
         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_pread64, 3, 0),
         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_preadv2, 2, 0),
         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_pwritev, 1, 0),
-        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, disk || drive_sizes ? SYS_fstatfs : SYS_pwritev, 0, 1),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, disk || drive_sizes || btrfs ? SYS_fstatfs : SYS_pwritev, 0, 1),
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRAP),
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
     };
