@@ -17,7 +17,7 @@ since they are in the very state of a cluster that is being founded. That is tru
 | A second command that opens a new cluster | Safe, but every script that founds a cluster would break, and the script that formats by mistake would run that too. |
 | **A stub that `format` leaves, and a last day** | Chosen. |
 
-A stub is evidence that is added, so deploying the files again does not undo it. There are two: the package can write beside the key, and the container beside the data directory. A starting voter leaves them too, for clusters that an earlier release founded.
+A stub is evidence that is added, so deploying the files again does not undo it. There are two: the package can write beside the configuration, and the container beside the data directory. A starting voter leaves them too, for clusters that an earlier release founded.
 
 The last day covers a machine that has lost both. It comes from the date of the cluster's CA, so it needs no new key or file, and holds for existing clusters. There is no option to overrule it: a cluster that has never run loses nothing by a new
 `cluster init`, and a voter that is delivered late joins with an empty directory.

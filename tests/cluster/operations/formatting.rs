@@ -2,7 +2,9 @@
 
 use std::fs;
 
-use crate::harness::{BUCKET, Clocks, Cluster, KIB, Shim, Values, fails, files, succeeds};
+use crate::harness::{
+    BUCKET, Clocks, Cluster, KIB, Shim, Values, fails, files, shardwright, succeeds,
+};
 
 #[tokio::test]
 async fn voters_whose_disks_are_not_mounted_cannot_be_formatted_into_an_empty_cluster() {
@@ -33,15 +35,21 @@ async fn voters_whose_disks_are_not_mounted_cannot_be_formatted_into_an_empty_cl
 #[tokio::test]
 async fn either_stub_shows_that_the_ticket_is_used_and_a_start_makes_them_again() {
     let mut cluster = Cluster::formatted(1).await;
-    let stubs = cluster.stubs();
-    assert_eq!(stubs.len(), 2);
-    stubs.iter().cloned().for_each(files::remove);
-    cluster.open().await;
+    let config = cluster.site.path("etc/node.toml");
+    let text = fs::read_to_string(cluster.config(0)).unwrap();
+    fs::create_dir(cluster.site.path("etc")).unwrap();
+    fs::write(&config, text.replace("\"node-0", "\"../node-0").replace("\"tls/", "\"../tls/"))
+        .unwrap();
+    cluster.stubs().into_iter().for_each(files::remove);
+    cluster.start_with(0, shardwright("node --config").arg(&config));
+    cluster.serving().await;
     cluster.kill(&[0]);
     cluster.wipe(&[0]);
-    for lost in stubs {
+    assert_eq!(cluster.stubs().len(), 2);
+    for lost in cluster.stubs() {
         fs::remove_file(&lost).unwrap();
-        assert!(fails(&mut cluster.command("format", 0)).await.contains("formatted before"));
+        let said = fails(shardwright("format --config").arg(&config)).await;
+        assert!(said.contains("formatted before"), "{said}");
         fs::write(lost, "").unwrap();
     }
 }

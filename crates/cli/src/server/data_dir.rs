@@ -1,6 +1,6 @@
 //! A server's data directory, and `shardwright format`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex, Weak};
 use std::thread;
@@ -52,7 +52,7 @@ pub fn run(args: Args) -> Result<()> {
             ensure!(args.allow_unsupported_file_system, "cannot format {path}: {why}");
         }
         config.drives.iter().try_for_each(|path| args.mounts.check(&config, path))?;
-        format(&config)?;
+        format(&args.config, &config)?;
     }
     println!("Formatted {} for server {}. Start it with:", config.data_dir.display(), config.id);
     println!("  shardwright node --config {}", args.config.display());
@@ -60,7 +60,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// Makes a server a founding member of its cluster.
-pub(super) fn format(config: &Config) -> Result<()> {
+pub(super) fn format(file: &Path, config: &Config) -> Result<()> {
     let dir = DataDir::lock(config)?;
     // A new history uses the same pack ids again. It would drop an old one's shares as orphans, or
     // serve them in place of its own.
@@ -74,16 +74,16 @@ pub(super) fn format(config: &Config) -> Result<()> {
         );
     }
     if dir.is_empty()? && config.generation == Generation(0) {
-        ticket::check(config)
+        ticket::check(file, config)
             .with_context(|| format!("cannot format {}", config.data_dir.display()))?;
     }
     // The drives come first, since a data directory can be formatted only once.
     config.drives.iter().try_for_each(|path| drives::label(config, path))?;
     shardwright_node::format(config.identity()?, config.generation, &dir.disk, &*dir.index)
         .map_err(|stop| refusal(config, stop))?;
-    if !ticket::spend(config)? {
+    if !ticket::spend(file, config)? {
         eprintln!(
-            "warning: nothing can be written beside this server's key or its data directory, so a \
+            "warning: nothing can be written beside the configuration or the data directory, so a \
              second `format` in the cluster's first week would not be refused"
         );
     }

@@ -3,12 +3,12 @@
 //! Voters that are formatted a second time are a new, empty cluster under the old one's name: they
 //! answer 404 and take writes. Their empty directories cannot show that, so two things outside do.
 //!
-//! - A ticket is good for one use, which leaves a *stub*: an empty file beside the server's key, and
+//! - A ticket is good for one use, which leaves a *stub*: an empty file beside the configuration, and
 //!   one beside its data directory. Either place may be read-only, or be lost with the data.
 //! - A ticket lapses a week after `cluster init`, which the cluster's authority dates. That covers a
 //!   machine that is installed afresh, and has no stub.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use shardwright_net::Expiry;
@@ -22,11 +22,11 @@ const ADVICE: &str = "Mount this server's disk, or start it on the empty directo
                       For a new, empty cluster, run `shardwright cluster init` again";
 
 /// Fails if the server's ticket has been used, or has lapsed. Only voters need one.
-pub(super) fn check(config: &Config) -> Result<()> {
+pub(super) fn check(file: &Path, config: &Config) -> Result<()> {
     if !config.identity()?.is_voter() {
         return Ok(());
     }
-    if let Some(stub) = stubs(config).find(|stub| stub.exists()) {
+    if let Some(stub) = stubs(file, config).find(|stub| stub.exists()) {
         bail!(
             "server {} has been formatted before, as {} shows. {ADVICE}",
             config.id,
@@ -46,14 +46,15 @@ pub(super) fn check(config: &Config) -> Result<()> {
 }
 
 /// Leaves a voter's stubs wherever they can be written, and returns whether it now needs none.
-pub(super) fn spend(config: &Config) -> Result<bool> {
+pub(super) fn spend(file: &Path, config: &Config) -> Result<bool> {
     let leave = |stub: &PathBuf| stub.exists() || write_private(stub, "").is_ok();
-    Ok(!config.identity()?.is_voter() || stubs(config).filter(leave).count() > 0)
+    Ok(!config.identity()?.is_voter() || stubs(file, config).filter(leave).count() > 0)
 }
 
-fn stubs(config: &Config) -> impl Iterator<Item = PathBuf> {
+fn stubs<'a>(file: &'a Path, config: &'a Config) -> impl Iterator<Item = PathBuf> {
     let name = format!(".formatted-{}-{}", config.cluster, config.id);
     // The parent of a directory with any other name is probably not the cluster's to write to.
-    let data_dir = Some(&config.data_dir).filter(|it| it.ends_with(format!("node-{}", config.id)));
-    [&config.tls.key].into_iter().chain(data_dir).map(move |path| path.with_file_name(&name))
+    let data_dir = Some(&*config.data_dir).filter(|it| it.ends_with(format!("node-{}", config.id)));
+    let neighbours = [file].into_iter().chain(data_dir).flat_map(std::path::absolute);
+    neighbours.map(move |path| path.with_file_name(&name))
 }

@@ -184,7 +184,8 @@ impl Directory {
     /// Formats servers that have never run.
     pub fn format(&self, configs: &[Config]) -> Result<()> {
         in_parallel(server_bar("Formatting", configs.len()), configs, |config| {
-            data_dir::format(&Config::load(&self.config_path(config.id))?)
+            let file = self.config_path(config.id);
+            data_dir::format(&file, &Config::load(&file)?)
         })
     }
 
