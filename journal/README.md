@@ -30,6 +30,7 @@ In this order, they explain why the system is as it is.
 - [Shares that cannot be read](unreadable-shares.md)
 - [Many drives in one server](drives.md)
 - [Stamping the history into the batches of shares](history-stamps.md)
+- [Keeping what an overruled voter had logged](overruled-voters.md)
 - [Founding a cluster only once](founding-once.md), and [cloning one](cloning.md)
 - [What destroys stored bytes, and on what evidence](destroying-bytes.md)
 - Beyond the fault bound: [histories that diverge](divergence.md), [finding the lost values](lost-values.md), and [going on after the first set is lost](losing-the-first-set.md)

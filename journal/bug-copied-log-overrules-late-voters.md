@@ -25,4 +25,4 @@ snapshot of its block device, and the F are slow to start. To serve is then to l
 `no_rule_can_tell_an_old_snapshot_beside_a_silent_holder_from_a_plain_restart` plays the two in the model, and finds the servers' states equal at every tick. With a deadline the write is lost in the second, and without one
 nothing is served in the first. The second has F+1 failures, so the default keeps promise 4.
 
-If the late voter had recorded the write as committed, the histories' hashes differ and all halt. If it had not, its log looks like that of any voter with an entry that never committed, and the warning is all the evidence there is.
+If the late voter had recorded the write as committed, the histories' hashes differ and all halt. If it had not, its log looks like that of any voter with an entry that never committed, so it [saves and reports such entries](overruled-voters.md).

@@ -254,6 +254,20 @@ tests:
               summary: "Server 3 has files of shares that it cannot read: 1."
               runbook: docs/operations.md#files-that-cannot-be-read
 
+  - name: a voter has saved writes that a restart dropped
+    interval: 1m
+    input_series:
+      - {series: 'shardwright_unapplied_writes{job="shardwright", set="0", server="3"}', values: 0 0 2 2}
+    alert_rule_test:
+      - {alertname: ShardwrightUnappliedWrites, eval_time: 1m}
+      - alertname: ShardwrightUnappliedWrites
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: shardwright, set: 0, server: 3, severity: ticket}
+            exp_annotations:
+              summary: "Server 3 has writes that a restart without it has dropped: 2."
+              runbook: docs/operations.md#a-restart-has-dropped-writes
+
   - name: one repair gains, one loses ground, and one is stuck
     interval: 1m
     input_series:

@@ -153,6 +153,13 @@ groups:
           summary: "Server {{ $labels.server }} has drives that have failed: {{ $value }}."
           runbook: docs/operations.md#a-drive-is-dead
 
+      - alert: ShardwrightUnappliedWrites
+        expr: shardwright_unapplied_writes > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Server {{ $labels.server }} has writes that a restart without it has dropped: {{ $value }}."
+          runbook: docs/operations.md#a-restart-has-dropped-writes
+
       - alert: ShardwrightUnreadableFiles
         expr: shardwright_unreadable_files > 0
         for: 5m

@@ -231,6 +231,9 @@ pub struct NodeStatus {
     /// Whether it frees nothing, because its `shares/` is of a history that the cluster lacks.
     #[serde(default)]
     pub keeps_other_history: bool,
+    /// The writes in its `unapplied/`, which a restart without it has dropped.
+    #[serde(default)]
+    pub unapplied_writes: u64,
     /// Its drives for volumes, by path. Those in use count in its sizes above.
     #[serde(default)]
     pub drives: Vec<DriveStatus>,

@@ -91,6 +91,8 @@ pub enum Flaw {
     TrustCopiedLog,
     /// Batches of shares do not say in which history they were written.
     LeaveSharesUnstamped,
+    /// Holders free the shares of the batches that only an overruled voter's log may have.
+    ForgetOverruled,
     /// A server that is resumed from a snapshot with its memory carries on, and is believed.
     TrustResumedRun,
     /// A leader appends entries at once, without asking whether a majority still follows it.
@@ -160,7 +162,7 @@ pub(crate) fn spoils_tables() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 47] = [
+    pub const ALL: [Flaw; 49] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -198,6 +200,7 @@ impl Flaw {
         Flaw::KeepCommitsQuiet,
         Flaw::TrustCopiedLog,
         Flaw::LeaveSharesUnstamped,
+        Flaw::ForgetOverruled,
         Flaw::TrustResumedRun,
         Flaw::AppendUnconfirmed,
         Flaw::TrustUnmarkedEchoes,

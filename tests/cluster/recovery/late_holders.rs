@@ -12,8 +12,12 @@ use shardwright_client::Status;
 use shardwright_store::births;
 use tokio::time::sleep;
 
+use super::doubtful_writes::log_without_committing;
 use super::{SIZES, write_in_turn};
-use crate::harness::{Cluster, KIB, SHARES, Shim, UNCACHED, Values, eventually, files, within};
+use crate::harness::{
+    Cluster, KIB, SHARES, Shim, UNCACHED, Value, Values, eventually, files, shardwright, succeeds,
+    within,
+};
 
 /// The voters give up on a silent peer after 1 s, and on one that they hear after 2 s.
 const IMPATIENT: [(&str, usize); 1] = [("silence_limit_ms", 1000)];
@@ -143,4 +147,32 @@ async fn voters_that_are_set_to_wait_for_all_lose_nothing_to_an_old_snapshot() {
         fs::write(cluster.config(id), config).unwrap();
     }
     loses_nothing(&mut cluster, &values, |cluster| cluster.start(&[HOLDER])).await;
+}
+
+/// These disks are the same as if a follower had logged the write too, so that it was acknowledged, and
+/// had then gone back to a snapshot.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_that_only_an_overruled_voter_has_logged_is_saved_and_reported() {
+    let mut cluster = Cluster::uncached(3).await;
+    let value = Value::fresh(1400 * KIB).bytes();
+    let late = log_without_committing(&mut cluster, "the key", &value).await;
+    cluster.start(&cluster.all_but(&[late]));
+    cluster.settled().await;
+    cluster.start(&[late]);
+    cluster.settled().await;
+
+    let saved = cluster.data_dir(late).join("unapplied");
+    let contents = Vec::from_iter(files::contents(&saved).into_iter().map(|(_, bytes)| bytes));
+    assert!(contents == [&b"put test/the key\n"[..], &value], "{:?}", files::under(&saved));
+    assert!(cluster.log(late).contains("put test/the key"));
+    let status = succeeds(shardwright("status --dir").arg(cluster.site.dir())).await;
+    assert!(status.contains("WRITES MAY BE LOST: 1 in"), "{status}");
+    eventually("the shares to be freed", async || {
+        let shares = |id| files::allocated_bytes(&cluster.data_dir(id).join("shares"));
+        anyhow::ensure!(cluster.all().into_iter().all(|id| shares(id) < 100 * KIB as u64));
+        Ok(())
+    })
+    .await;
+    files::remove(saved);
+    cluster.until(late, "the note to go", |status| status.nodes[late].unapplied_writes == 0).await;
 }

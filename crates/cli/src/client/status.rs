@@ -179,6 +179,10 @@ impl Overview<'_> {
             (node.incarnation > 1, format!("incarnation {}", node.incarnation)),
             (node.damaged_shares > 0, format!("{} damaged shares found", node.damaged_shares)),
             (node.unreadable_files > 0, format!("{} unreadable files", node.unreadable_files)),
+            (
+                node.unapplied_writes > 0,
+                format!("WRITES MAY BE LOST: {} in its unapplied/", node.unapplied_writes),
+            ),
             (node.copied_shares > 0, format!("{} shares on two disks", node.copied_shares)),
         ];
         let [disk, repair, prune] =
@@ -357,6 +361,7 @@ fn has_problem(node: &NodeStatus) -> bool {
         || node.damaged_shares > 0
         || node.unreadable_files > 0
         || node.copied_shares > 0
+        || node.unapplied_writes > 0
         || node.drives.iter().any(|drive| drive.state == DriveState::Failed)
 }
 

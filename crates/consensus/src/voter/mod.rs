@@ -279,6 +279,14 @@ impl Voter {
         }
     }
 
+    /// Waits until Raft has removed entries that were not known to be committed, and returns their data.
+    pub async fn replaced_entries(&self) -> Vec<Bytes> {
+        self.shared.replaced.wait(|entries| (!entries.is_empty()).then_some(())).await;
+        let mut taken = Vec::new();
+        self.shared.replaced.update(|entries| taken.append(entries));
+        taken
+    }
+
     /// Whether a restart would take the Raft log for a copy, and so need more than a majority.
     pub fn would_start_as_copy(&self) -> bool {
         self.shared.would_start_as_copy.load(Ordering::Relaxed)

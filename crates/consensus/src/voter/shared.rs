@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use raft::eraftpb::Message;
 use shardwright_api::SnapshotProgress;
@@ -63,6 +64,8 @@ pub(super) struct Shared {
     pub(super) awaited: Watch<Vec<ServerId>>,
     /// From the driver: this voter knows of no leader that has committed an entry in its own term.
     pub(super) is_electing: AtomicBool,
+    /// From the driver: the entries that Raft has removed from the log, until somebody takes them.
+    pub(super) replaced: Watch<Vec<Bytes>>,
     /// From the driver: a leader's latest offer of a snapshot, until one has been copied.
     pub(super) offered: Watch<Option<Message>>,
 
@@ -106,6 +109,7 @@ impl Shared {
             leadership: Watch::new(Leadership::default()),
             awaited: Watch::new(Vec::new()),
             is_electing: AtomicBool::new(true),
+            replaced: Watch::new(Vec::new()),
             offered: Watch::new(None),
             copying: Watch::new(None),
             log_disk_bytes: AtomicU64::new(log.disk_bytes()),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Key, Name, UploadId};
 
-use crate::model::ids::{PackId, SetId};
+use crate::model::ids::{PackId, ServerId, SetId};
 use crate::model::rows::{self, Extent, Value};
 
 /// The part that every server has a copy of. In a cluster that has had no such loss it is the default.
@@ -20,6 +20,9 @@ pub struct Losses {
     pub fallbacks: u64,
     /// How many there have ever been. That numbers them.
     pub fallbacks_made: u64,
+    /// The voters that a restart has gone on without, each with the Raft index at which that was noted,
+    /// until they have checked their logs against this history.
+    pub overruled: BTreeMap<ServerId, u64>,
 }
 
 impl Losses {

@@ -95,6 +95,10 @@ pub enum Record {
     Mended(Extent),
     /// Ends a backup's snapshot, if it was last renewed at this Raft index.
     Abandon(SnapshotId, u64),
+    /// Notes that a restart has gone on without these voters.
+    Overrule(Vec<ServerId>),
+    /// A voter that was overruled at this Raft index has saved whatever that dropped from its log.
+    Reconcile(ServerId, u64),
 }
 
 /// The writes that reached one gateway together.
@@ -119,6 +123,13 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// Where the bytes of one of its slices are. The batch must be valid.
+    pub fn extent(&self, slice: &Slice) -> Extent {
+        let Slice { number, offset, len, checksum, hash } = *slice;
+        let (pack, pack_len) = (PackId { batch: self.id, number }, self.packs[number as usize].len);
+        Extent { set: self.set, pack, pack_len, offset, len, checksum, hash }
+    }
+
     /// Whether every byte of every value lies in one of the packs, and belongs to that value alone.
     pub fn is_valid(&self) -> bool {
         let mut slices = self.writes.iter().flat_map(|write| &write.slices);

@@ -14,7 +14,7 @@ use shardwright_erasure::{Level, Shape};
 use crate::flaws::Flaw;
 use crate::model::catalog::Catalog;
 use crate::model::ids::{
-    BatchId, COUNTER_LIMIT, Incarnation, Place, Serial, ServerId, SessionId, SetId,
+    BatchId, COUNTER_LIMIT, Incarnation, PackId, Place, Serial, ServerId, SessionId, SetId,
 };
 use crate::model::retained::Retained;
 
@@ -39,6 +39,8 @@ pub struct Set {
     pub sessions: BTreeMap<SessionId, Arc<Session>>,
     /// How much it holds.
     pub size: Size,
+    /// The closed sessions that were open when a voter was [overruled](Losses::overruled).
+    pub interrupted: Arc<BTreeMap<SessionId, Arc<Session>>>,
 }
 
 /// How much a set holds.
@@ -84,6 +86,7 @@ impl Set {
             floors: Arc::default(),
             sessions: BTreeMap::new(),
             size: Size::default(),
+            interrupted: Arc::default(),
         }
     }
 
@@ -98,7 +101,18 @@ impl Set {
             && self.members.iter().all(is_current)
             && counters.iter().all(|&counter| counter < COUNTER_LIMIT)
             && self.floors.is_valid()
-            && self.sessions.values().all(|session| session.is_valid())
+            && self
+                .sessions
+                .values()
+                .chain(self.interrupted.values())
+                .all(|session| session.is_valid())
+    }
+
+    /// Whether a batch was never decided in this history, and may be in an overruled voter's log.
+    pub fn was_interrupted(&self, batch: BatchId) -> bool {
+        self.interrupted
+            .get(&batch.session)
+            .is_some_and(|closed| !closed.is_decided(batch.sequence))
     }
 
     /// A gateway's open session. It has at most one in each set.
@@ -198,6 +212,13 @@ impl SetView {
     /// view's index is not closed, since this server has yet to see it open.
     pub fn is_closed(&self, session: SessionId) -> bool {
         session.0 <= self.applied && !self.set.sessions.contains_key(&session)
+    }
+
+    /// Whether a pack's shares must be kept although it is not in the pack table, since another history
+    /// may have committed it.
+    pub fn keeps(&self, pack: PackId) -> bool {
+        self.losses.keeps(pack)
+            || self.set.was_interrupted(pack.batch) && !Flaw::ForgetOverruled.is_planted()
     }
 
     /// Whether a batch can no longer add a pack to this set.

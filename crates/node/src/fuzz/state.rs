@@ -196,6 +196,10 @@ fn any_record(random: &mut StdRng, meta: &ClusterMeta) -> Record {
     let incarnation = member.incarnation;
     let through = meta.sets[&own].last_serial;
     match random.random_range(0..20) {
+        19 if nonce % 5 == 0 => match meta.additions.losses.overruled.get(&server) {
+            Some(&at) => Record::Reconcile(server, at),
+            None => Record::Overrule(vec![server]),
+        },
         19 if nonce % 2 == 0 => Record::Label(server, incarnation, nonce >> (nonce % 64)),
         19 => Record::Retract { server, incarnation, seen: meta.applied },
         18 => Record::Expire(any_expiry(random, meta)),

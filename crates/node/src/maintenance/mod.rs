@@ -10,5 +10,6 @@ pub(crate) mod cross_check;
 pub(crate) mod expiry;
 pub(crate) mod fallbacks;
 pub(crate) mod miscoded;
+pub(crate) mod overruled;
 pub(crate) mod rescue;
 pub(crate) mod tasks;

@@ -11,6 +11,7 @@ use shardwright_runtime::context::Context;
 use shardwright_runtime::link_rate;
 use shardwright_runtime::rpc::peers::Handler;
 use shardwright_runtime::stop::Stop;
+use shardwright_runtime::watch::Watch;
 
 use super::directory::{Contents, retry_while_full};
 use super::newcomer;
@@ -18,7 +19,7 @@ use crate::holder::{Holder, label};
 use crate::keyring::KeyringCache;
 use crate::maintenance::addresses::{self, Moves};
 use crate::maintenance::rescue::Rescue;
-use crate::maintenance::{compactor, cross_check, expiry, fallbacks, miscoded, tasks};
+use crate::maintenance::{compactor, cross_check, expiry, fallbacks, miscoded, overruled, tasks};
 use crate::read::{Reader, Waiting};
 use crate::server::Server;
 use crate::telemetry::heartbeat;
@@ -76,6 +77,7 @@ pub(crate) async fn launch(
         waiting: Waiting::start(context, &order, keyring_cache),
         links: Default::default(),
         rescue: Arc::default(),
+        unapplied_writes: Watch::new(0),
         order,
     });
     context.peers.serve(Arc::downgrade(&server) as Weak<dyn Handler>);
@@ -94,6 +96,7 @@ pub(crate) async fn launch(
         server.gateway.clone(),
     ));
     if let Some(voter) = server.order.voter() {
+        context.spawn_vital(overruled::run(server.clone(), voter.clone()));
         let rescue = Rescue {
             search: server.loss_search(),
             voter: voter.clone(),

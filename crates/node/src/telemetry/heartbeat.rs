@@ -44,9 +44,18 @@ pub(crate) async fn run(server: Arc<Server>) {
             report.caps = voter.is_leader().then(|| voter.disk_budget().limits().caps);
             report.checkpointed = voter.checkpointed();
             report.settled_at.take_if(|&mut at| {
-                voter.disk_budget().has_excess_archive() || voter.has_index_work(at)
+                voter.disk_budget().has_excess_archive()
+                    || voter.has_index_work(at)
+                    || voter
+                        .state()
+                        .meta
+                        .additions
+                        .losses
+                        .overruled
+                        .contains_key(&context.identity.me)
             });
             report.status.index_full = report.index.room >= Room::Reserve;
+            report.status.unapplied_writes = server.unapplied_writes.get();
             report.status.snapshot = voter.snapshot_progress();
             report.is_settled_voter =
                 voter.is_settled_voter(raft_id(context.identity.me, server.incarnation));

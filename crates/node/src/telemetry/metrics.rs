@@ -124,6 +124,7 @@ impl Snapshot {
             ("repair_packs", "Packs of which it holds too little.", me.repair_packs),
             ("repair_bytes", "What it must still be sent for those.", me.repair_bytes),
             ("reclaim_bytes", "What pruning and compaction should yet free.", me.reclaim_bytes),
+            ("unapplied_writes", "Writes that a restart has dropped.", me.unapplied_writes),
             ("unreadable_files", "Files of shares that it cannot read.", me.unreadable_files),
         ] {
             self.gauge(name, help, value);

@@ -183,6 +183,7 @@ function notes(node) {
     isRunning && node.slow && "slow",
     node.incarnation > 1 && `incarnation ${node.incarnation}`,
     node.damaged_shares && `${count(node.damaged_shares, "damaged share")} found`,
+    node.unapplied_writes && `${count(node.unapplied_writes, "write")} may be lost`,
     node.unreadable_files && count(node.unreadable_files, "unreadable file"),
     node.drives.length && `${node.drives.filter(drive => drive.state === "up").length} of ${node.drives.length} drives up`,
   ]);
@@ -247,7 +248,7 @@ function serverCells(node) {
 }
 
 function drawServers(nodes) {
-  const needsCare = node => isUnwell(node) || node.damaged_shares || node.unreadable_files;
+  const needsCare = node => isUnwell(node) || node.damaged_shares || node.unreadable_files || node.unapplied_writes;
   const isAll = chosenSet === null && latest.sets.length < 2;
   const wanted = isAll ? [...nodes].sort((a, b) => !needsCare(a) - !needsCare(b))
     : nodes.filter(chosenSet === null ? needsCare : node => node.set === chosenSet);

@@ -30,6 +30,7 @@ mod miscoded;
 mod old_directories;
 mod old_disks;
 mod overload;
+mod overruled;
 mod relays;
 mod restarts;
 mod resumed;

@@ -57,7 +57,9 @@ async fn keeps_the_newer_shares(cluster: Arc<Cluster>) {
 
 #[test]
 fn old_directories_free_no_share_that_was_written_just_before_a_power_cut() {
-    run_on_sizes(&[(3, 10), (5, 10)], Settings::default(), keeps_the_newer_shares);
+    // A share that is dropped comes back at a restart, unless its segment has been freed.
+    let settings = Settings { segment_bytes: 1024, ..Settings::default() };
+    run_on_sizes(&[(3, 10), (5, 10)], settings, keeps_the_newer_shares);
 }
 
 #[cfg(feature = "flaws")]

@@ -12,6 +12,7 @@ mod handoff;
 mod history;
 mod inbound;
 mod leading;
+mod overruling;
 mod persistence;
 mod recovery;
 mod retention;
@@ -79,6 +80,7 @@ pub(super) struct Driver {
     raft: RaftNode,
     election: Election,
     recovery: Recovery,
+    restart: overruling::Restart,
     /// How many of this run's doubts about its memory have been acted on.
     doubts: u64,
     /// A log that was restored from a copy has caught up once this entry is durable.
@@ -139,6 +141,7 @@ impl Driver {
                 run,
                 context.settings.silence_limit(),
             ),
+            restart: Default::default(),
             doubts,
             caught_up_at: None,
             answers: BTreeMap::new(),
@@ -426,6 +429,7 @@ impl Driver {
             let votes = self.votes.confirm(&self.raft, check);
             return votes.into_iter().for_each(|vote| self.raft.step(vote));
         }
+        self.note_answer(from, &message);
         let was_recovered = self.recovery.is_recovered();
         self.recovery.set_needs_everyone(self.shared.needs_everyone());
         let is_by_leader = matches!(message, restart::Message::FromLeader(..));
@@ -586,6 +590,7 @@ impl Driver {
             }
             self.shared.context.counters.elections.inc_by(leader.is_some().into());
             self.shared.leadership.set(leadership);
+            leader.into_iter().for_each(|leader| self.name_the_overruled(leader));
         }
         Ok(())
     }
@@ -596,6 +601,7 @@ impl Driver {
         if !ready.must_sync() {
             return None;
         }
+        self.pass_on_replaced(ready);
         let mut installed = None;
         if !ready.snapshot().is_empty() {
             let metadata = ready.snapshot().get_metadata();

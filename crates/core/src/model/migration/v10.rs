@@ -165,6 +165,8 @@ frozen! {
         recovered_at: u64,
         fallbacks: u64,
         fallbacks_made: u64,
+    } with {
+        overruled: BTreeMap::new(),
     };
 
     struct Catalog => catalog::Catalog {
@@ -209,6 +211,8 @@ frozen! {
         floors: Arc<Floors>,
         [old] sessions: BTreeMap<SessionId, Box<Session>>,
         size: Size,
+    } with {
+        interrupted: Arc::default(),
     };
 
     struct Member => set::Member {

@@ -27,7 +27,10 @@ impl<S: LocalShares> PrunePlanner<S> {
         changes: impl Iterator<Item = (PackId, Option<Pack>)> + Clone,
     ) -> Result<(), Contradiction> {
         self.absorb(&set_view, changes)?;
-        if set_view.losses.recovered_at < self.set_view.losses.recovered_at {
+        let is_forgotten = |id| !set_view.set.interrupted.contains_key(id);
+        if set_view.losses.recovered_at < self.set_view.losses.recovered_at
+            || self.set_view.set.interrupted.keys().any(is_forgotten)
+        {
             // The shares that were kept have been given up, and are listed nowhere.
             self.search_cursor = Some(PackId::FIRST);
         }
@@ -131,7 +134,7 @@ impl<S: LocalShares> PrunePlanner<S> {
                     check_row(later, &pack)?;
                     self.shares.prune_to(id, Some(later.set.floors.floor(pack.serial, pack.level)));
                 }
-                Err(_) if later.is_decided(id.batch) && !later.losses.keeps(id) => {
+                Err(_) if later.is_decided(id.batch) && !later.keeps(id) => {
                     self.shares.prune_to(id, None)
                 }
                 Err(_) => {}

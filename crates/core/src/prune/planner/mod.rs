@@ -357,7 +357,7 @@ impl<S: LocalShares> PrunePlanner<S> {
         self.unclaimed_cursor = next.map_or(PackId::FIRST, |(id, _)| id);
         let mut has_worked = false;
         for (id, share) in visited {
-            if !share.is_surely_dead && self.set_view.losses.keeps(id) {
+            if !share.is_surely_dead && self.set_view.keeps(id) {
                 self.unclaimed.remove(id);
                 has_worked = true;
                 continue;

@@ -19,6 +19,7 @@ mod disaster;
 mod expiry;
 mod fallbacks;
 mod known_uploads;
+mod overruled;
 mod pins;
 mod repeats;
 mod restores;
@@ -228,6 +229,8 @@ impl Machine {
             Record::Lead(_) => {}
             Record::Damaged(name, extent) => self.note_damage(&name, extent)?,
             Record::Mended(extent) => self.forget_damage(&extent),
+            Record::Overrule(voters) => self.overrule(voters),
+            Record::Reconcile(voter, overruled_at) => self.reconcile(voter, overruled_at),
             Record::Unschedule(record) => self.unschedule(record)?,
             Record::Retract { server, incarnation, seen } => {
                 self.retract(server, incarnation, seen)

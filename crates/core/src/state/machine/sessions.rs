@@ -28,18 +28,24 @@ impl Machine {
     }
 
     pub(super) fn close_session(&mut self, set: SetId, id: SessionId) {
-        let Some(closed) = self.set(set).and_then(|set| set.sessions.remove(&id)) else { return };
+        let Some(closed) = self.end_session(set, id) else { return };
         if closed.server.set(self.meta.shape) == set && !Flaw::KeepIdleGuests.is_planted() {
             self.close_guest_sessions(closed.server);
         }
     }
 
     pub(super) fn close_guest_sessions(&mut self, server: ServerId) {
-        for set in self.meta.sets.values_mut() {
-            if let Some((id, _)) = set.session_of(server) {
-                Arc::make_mut(set).sessions.remove(&id);
-            }
+        let sets = self.meta.sets.iter();
+        let open = sets.filter_map(|(&id, set)| Some((id, set.session_of(server)?.0)));
+        for (set, id) in Vec::from_iter(open) {
+            self.end_session(set, id);
         }
+    }
+
+    fn end_session(&mut self, set: SetId, id: SessionId) -> Option<Arc<Session>> {
+        let closed = self.set(set)?.sessions.remove(&id)?;
+        self.remember_closed(set, id, &closed);
+        Some(closed)
     }
 
     pub(super) fn session(&mut self, set: SetId, id: SessionId) -> Option<&mut Session> {

@@ -12,7 +12,7 @@ use super::fallbacks::Certainty;
 use crate::flaws::Flaw;
 use crate::model::ids::{PackId, ServerId, SetId};
 use crate::model::index::{IndexError, Result};
-use crate::model::record::{Action, Batch, Slice};
+use crate::model::record::{Action, Batch};
 use crate::model::rows::{self, ByPosition, Extent, Pack, Unlisted, Value};
 use crate::model::set::Set;
 use crate::state::read::Answer;
@@ -49,18 +49,12 @@ impl Machine {
         }
         // Each pack enters the table as if all its values were live. The values of refused writes
         // are then freed like deleted ones.
-        let extent = |slice: &Slice| {
-            let pack = &batch.packs[slice.number as usize];
-            let Slice { number, offset, len, checksum, hash } = *slice;
-            let id = PackId { batch: batch.id, number };
-            Extent { set: batch.set, pack: id, pack_len: pack.len, offset, len, checksum, hash }
-        };
         let first_position = self.meta.position;
         self.add_packs(&batch);
         let mut results = Vec::with_capacity(batch.writes.len());
         let mut ops = Vec::new();
-        for write in batch.writes {
-            let extents = write.slices.iter().map(extent).collect();
+        for write in std::mem::take(&mut batch.writes) {
+            let extents = write.slices.iter().map(|slice| batch.extent(slice)).collect();
             let mut incoming = Incoming { extents, time_ms: batch.time_ms, gateway };
             results.push(match self.certainty {
                 Certainty::Committed => self.apply_action(write.action, &mut incoming, &mut ops)?,
