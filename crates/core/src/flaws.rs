@@ -110,6 +110,8 @@ pub enum Flaw {
     IgnoreDivergence,
     /// A voter keeps its watches through a snapshot, though it cannot tell which keys that has put.
     WatchThroughSnapshot,
+    /// A gateway takes the outcome of any batch with its batch's id for its own.
+    TakeRivalsOutcome,
     /// The leader dates writes by its own clock alone.
     DateByOwnClock,
     /// The leader expires objects by its own clock alone.
@@ -160,9 +162,27 @@ pub(crate) fn spoils_tables() -> bool {
     false
 }
 
+#[cfg(feature = "flaws")]
+thread_local!(static CLOSES_GAPS: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
+
+/// Makes the gateways on this thread number their batches one by one. A resumed one then always
+/// repeats an id, which it otherwise does too seldom to test.
+#[cfg(feature = "flaws")]
+pub fn close_gaps(is_on: bool) {
+    CLOSES_GAPS.set(is_on);
+}
+
+/// Whether `close_gaps` is on.
+pub fn closes_gaps() -> bool {
+    #[cfg(feature = "flaws")]
+    return CLOSES_GAPS.get();
+    #[cfg(not(feature = "flaws"))]
+    false
+}
+
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 49] = [
+    pub const ALL: [Flaw; 50] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -210,6 +230,7 @@ impl Flaw {
         Flaw::FreeHeldValues,
         Flaw::IgnoreDivergence,
         Flaw::WatchThroughSnapshot,
+        Flaw::TakeRivalsOutcome,
         Flaw::DateByOwnClock,
         Flaw::ExpireByOwnClock,
     ];

@@ -16,7 +16,8 @@ use crate::model::session::{Outcome, Session};
 pub enum Effect {
     /// The batch has this outcome.
     Decided(Outcome),
-    /// The session is closed, or the batch released. Whether the batch was applied is forgotten.
+    /// The session is closed, the batch released, or its id taken by another.
+    /// Whether the batch was applied is forgotten.
     Fenced,
     /// The session is open.
     Opened(SessionId),
@@ -41,6 +42,9 @@ impl Record {
     pub fn effect(&self, meta: &ClusterMeta) -> Option<Effect> {
         match self {
             Record::Batch(batch) => match session(meta, batch.set, batch.id.session)? {
+                Some(open) if open.has_rival(batch.id.sequence, batch.digest) => {
+                    Some(Effect::Fenced)
+                }
                 Some(open) if !open.released().contains(batch.id.sequence) => {
                     let uncovered = || (!meta.is_covered(batch)).then_some(Outcome::Uncovered);
                     open.outcome(batch.id.sequence).cloned().or_else(uncovered).map(Effect::Decided)

@@ -12,7 +12,7 @@ use crate::model::losses::Settlement;
 use crate::model::retained::Caps;
 use crate::model::rows::{Extent, Hash, MAX_PACK_BYTES, MAX_VOLUME_BYTES};
 use crate::model::schedule::ExpiryRule;
-use crate::model::session::Release;
+use crate::model::session::{Digest, Release};
 use crate::model::stored;
 use crate::model::watermarks::Watermarks;
 
@@ -106,6 +106,8 @@ pub enum Record {
 pub struct Batch {
     /// Its id.
     pub id: BatchId,
+    /// What tells it from any other batch with that id.
+    pub digest: Digest,
     /// The set that its session is in, and that holds its packs.
     pub set: SetId,
     /// The earlier batches whose outcomes the gateway no longer needs.

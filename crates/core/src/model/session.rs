@@ -13,6 +13,8 @@ use shardwright_api::{Position, Refusal};
 
 use crate::flaws::Flaw;
 use crate::model::ids::ServerId;
+use crate::model::rows::Hash;
+use crate::model::stored;
 
 /// What became of a batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +25,29 @@ pub enum Outcome {
     /// That does not decide the batch, so its shares are kept and it may be proposed with new
     /// covers. A session remembers this outcome only for a batch that is malformed.
     Uncovered,
+}
+
+/// A hash of a batch's writes, and of the moment at which it began. Before format 11 it is zero.
+///
+/// A gateway that is resumed from a snapshot may use an id that its later self has used. It must not
+/// take that batch's outcome for its own, even if the two have the same writes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest([u8; 8]);
+
+impl Digest {
+    /// The digest of these writes, in a batch that began at this moment.
+    pub fn of(moment: u64, writes: &impl Serialize) -> Digest {
+        let Hash(hash) = Hash::of(&stored::unmarked(&(moment, writes)));
+        Digest(*hash.first_chunk().expect("it has 16 bytes"))
+    }
+}
+
+/// A batch's outcome, as its session remembers it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Decision {
+    pub(crate) sequence: u64,
+    pub(crate) digest: Digest,
+    pub(crate) outcome: Outcome,
 }
 
 /// The batches whose outcomes a gateway no longer needs. They finish out of order, hence the
@@ -67,7 +92,7 @@ pub struct Session {
     pub(super) released: Release,
     /// The outcomes that have not been released, by sequence number. A vector is used because there
     /// are few, and every voter copies them in each round that changes one.
-    pub(super) outcomes: Vec<(u64, Outcome)>,
+    pub(super) outcomes: Vec<Decision>,
 }
 
 impl Session {
@@ -82,7 +107,13 @@ impl Session {
 
     /// The outcome of a batch that has been applied and not yet released.
     pub fn outcome(&self, sequence: u64) -> Option<&Outcome> {
-        self.index_of(sequence).ok().map(|at| &self.outcomes[at].1)
+        self.index_of(sequence).ok().map(|at| &self.outcomes[at].outcome)
+    }
+
+    /// Whether another batch than the one with this digest has been applied under its number.
+    pub(crate) fn has_rival(&self, sequence: u64, digest: Digest) -> bool {
+        self.index_of(sequence).is_ok_and(|at| self.outcomes[at].digest != digest)
+            && !Flaw::TakeRivalsOutcome.is_planted()
     }
 
     /// Whether a record with this sequence would now do nothing.
@@ -91,15 +122,15 @@ impl Session {
     }
 
     pub(crate) fn is_valid(&self) -> bool {
-        self.released.is_valid() && self.outcomes.is_sorted_by(|a, b| a.0 < b.0)
+        self.released.is_valid() && self.outcomes.is_sorted_by(|a, b| a.sequence < b.sequence)
     }
 
-    pub(crate) fn decide(&mut self, sequence: u64, outcome: Outcome) {
+    pub(crate) fn decide(&mut self, decision @ Decision { sequence, .. }: Decision) {
         let is_first = !self.is_decided(sequence) || Flaw::ApplyTwice.is_planted();
         assert!(is_first, "a batch is decided only once");
         match self.index_of(sequence) {
-            Ok(at) => self.outcomes[at].1 = outcome,
-            Err(at) => self.outcomes.insert(at, (sequence, outcome)),
+            Ok(at) => self.outcomes[at] = decision,
+            Err(at) => self.outcomes.insert(at, decision),
         }
     }
 
@@ -109,13 +140,15 @@ impl Session {
             return;
         }
         self.released = self.released.union(release);
-        for (sequence, _) in self.outcomes.extract_if(.., |(at, _)| release.contains(*at)) {
+        for Decision { sequence, .. } in
+            self.outcomes.extract_if(.., |it| release.contains(it.sequence))
+        {
             assert!(self.released.contains(sequence), "a batch that is decided stays decided");
         }
     }
 
     fn index_of(&self, sequence: u64) -> Result<usize, usize> {
-        self.outcomes.binary_search_by_key(&sequence, |&(sequence, _)| sequence)
+        self.outcomes.binary_search_by_key(&sequence, |it| it.sequence)
     }
 }
 

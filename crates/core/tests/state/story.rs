@@ -85,6 +85,7 @@ impl Story {
             release: Release::default(),
             time_ms: 9,
             ordered: None,
+            digest: Default::default(),
             packs: pack.into_iter().collect(),
             writes,
         }

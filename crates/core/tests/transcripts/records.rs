@@ -38,6 +38,7 @@ pub fn batch(sequence: u64, time_ms: u64, packs: Vec<NewPack>, writes: Vec<Write
         release,
         time_ms,
         ordered: None,
+        digest: Default::default(),
         packs,
         writes,
     }

@@ -158,6 +158,7 @@ fn any_batch(random: &mut StdRng, meta: &ClusterMeta, set: SetId, session: Sessi
         release: Release { below: meta.applied, except: vec![meta.applied - 1] },
         time_ms: 0,
         ordered,
+        digest: Default::default(),
         packs: vec![NewPack { len: 3 * VALUE_BYTES, checksum: 0, cover, is_volume: false }],
         writes: vec![write(0), write(1), write(2)],
     }

@@ -28,6 +28,7 @@ use tokio::sync::Semaphore;
 
 use super::drive::{Call, Drive};
 use super::opening::{Bay, hung_limit, measure_drive, read_label};
+use super::rivals::sift;
 use super::stores::Store;
 use super::{Holder, history, migrate, prune, scrub};
 
@@ -337,17 +338,21 @@ async fn write(holder: &Holder, drive: &Arc<Drive>) -> StoreError {
             holder.refuse_waiting(drive);
             continue;
         }
-        let (deliveries, senders) = drive.queue.take();
+        let (mut deliveries, senders) = drive.queue.take();
         let packs: Vec<_> = deliveries.iter().map(|delivery| delivery.pack).collect();
         let context = holder.context.clone();
         history::stamp(holder, drive.shares());
         let append = move |drive: &Drive| {
+            let sifted = sift(drive.shares(), &mut deliveries);
             drive.shares().append(&deliveries)?;
-            measure_drive(&context, drive)
+            measure_drive(&context, drive).map(|()| sifted)
         };
         // The senders stay with this task, so that a write which hangs does not keep their memory.
         match drive.call(Call::Write, append).await {
-            Ok(()) => holder.acknowledge(&packs, senders, true),
+            Ok(sifted) => {
+                let (packs, senders) = sifted.refuse(senders);
+                holder.acknowledge(&packs, senders, true);
+            }
             Err(StoreError::Full) => {
                 drive.note_refusal();
                 holder.acknowledge(&packs, senders, false);

@@ -28,6 +28,7 @@ use shardwright_store::{Delivery, ShareStore, StoreError};
 
 use super::drive::{Call, Drive};
 use super::queue::{Queue, Sender, bytes_of};
+use super::rivals::sift;
 use super::stores::Store;
 use super::{Holder, history};
 
@@ -295,16 +296,16 @@ impl Holder {
     /// Writes shares to flash, and measures its room.
     fn append_and_sync(
         &self,
-        (deliveries, senders): (Vec<Delivery>, Vec<Sender>),
+        (mut deliveries, senders): (Vec<Delivery>, Vec<Sender>),
         append: Append,
     ) -> Result<(), Stop> {
         history::stamp(self, &self.shares.flash);
+        let (packs, senders) = sift(&self.shares.flash, &mut deliveries).refuse(senders);
         let stored = match append(&self.shares.flash, &deliveries) {
             Ok(()) => true,
             Err(StoreError::Full) => false,
             Err(error) => return Err(Stop::Fatal(error.to_string())),
         };
-        let packs: Vec<_> = deliveries.iter().map(|delivery| delivery.pack).collect();
         if deliveries.is_empty() || self.label.allows_acknowledging(&self.context) {
             self.acknowledge(&packs, senders, stored);
         } else {

@@ -35,6 +35,7 @@ mod prune;
 mod prune_ahead;
 mod queue;
 mod repair;
+mod rivals;
 mod scrub;
 mod sparse;
 mod stores;

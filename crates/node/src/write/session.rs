@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardwright_consensus::order::Order;
+use shardwright_core::flaws;
 use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{BatchId, SessionId, SetId};
-use shardwright_core::model::record::Record;
-use shardwright_core::model::session::Release;
+use shardwright_core::model::record::{Record, Write};
+use shardwright_core::model::session::{Digest, Release};
 use shardwright_runtime::context::Context;
 use shardwright_runtime::watch::Watch;
 
@@ -53,6 +54,8 @@ struct Batches {
 pub(super) struct Ticket {
     pub(super) set: SetId,
     pub(super) id: BatchId,
+    /// When it was given out. A resumed machine may repeat its random numbers, but not this.
+    moment: u64,
     session: Arc<Session>,
 }
 
@@ -77,7 +80,7 @@ impl Sessions {
             .wait(|resident| resident.clone().filter(|resident| !resident.batches.lock().is_over))
             .await;
         if set == resident.set {
-            return resident.ticket(self.gap());
+            return resident.ticket(&self.context);
         }
         let opening = self
             .guests
@@ -89,19 +92,7 @@ impl Sessions {
                 opening
             })
             .clone();
-        opening.wait(Clone::clone).await?.ticket(self.gap())
-    }
-
-    /// How many numbers to skip before a batch's own.
-    ///
-    /// A machine that is resumed from a snapshot cannot tell at once, and its later self has used
-    /// the numbers that come next. It would take their outcomes and shares for those of its own
-    /// batches. It may draw the same random numbers again, but not at the same nanosecond. A gap is a
-    /// multiple of the set's size, so that the rows of the code still rotate from batch to batch.
-    fn gap(&self) -> u64 {
-        let (env, servers) = (&self.context.env, self.context.identity.shape.servers() as u64);
-        let noise = env.now().as_nanos() as u64 ^ env.wall_ms();
-        noise % (BatchId::MAX_GAP / servers) * servers
+        opening.wait(Clone::clone).await?.ticket(&self.context)
     }
 
     /// Ends a guest session that its set has closed, so that later batches use a new one.
@@ -210,7 +201,9 @@ impl Sessions {
 }
 
 impl Session {
-    fn ticket(self: Arc<Self>, gap: u64) -> Option<Ticket> {
+    fn ticket(self: Arc<Self>, Context { env, identity, .. }: &Context) -> Option<Ticket> {
+        let moment = env.now().as_nanos() as u64 ^ env.wall_ms();
+        let gap = gap(moment, identity.shape.servers() as u64);
         let mut batches = self.batches.lock();
         let sequence = (!batches.is_over).then_some(batches.next + gap)?;
         batches.next = sequence + 1;
@@ -218,6 +211,7 @@ impl Session {
         Some(Ticket {
             set: self.set,
             id: BatchId { session: self.id, sequence },
+            moment,
             session: self.clone(),
         })
     }
@@ -228,7 +222,21 @@ impl Session {
     }
 }
 
+/// How many numbers to skip before a batch's own.
+///
+/// A machine that is resumed from a snapshot cannot tell at once, and its later self has used the
+/// numbers that come next. The voters and the holders of those packs would refuse its batches. But a
+/// holder that has missed such a pack cannot know better, and would keep a wrong share until it is
+/// audited. A gap is a multiple of the set's size, so that the rows of the code still rotate.
+fn gap(moment: u64, servers: u64) -> u64 {
+    if flaws::closes_gaps() { 0 } else { moment % (BatchId::MAX_GAP / servers) * servers }
+}
+
 impl Ticket {
+    pub(super) fn digest(&self, writes: &[Write]) -> Digest {
+        Digest::of(self.moment, &writes)
+    }
+
     pub(super) fn release(&self) -> Release {
         self.session.release()
     }

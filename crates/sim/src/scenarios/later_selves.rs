@@ -139,6 +139,15 @@ fn a_resumed_gateway_does_not_take_its_later_selfs_batch_for_its_own() {
     });
 }
 
+#[cfg(feature = "flaws")]
+#[test]
+fn a_resumed_gateway_that_repeats_an_id_is_stopped_by_its_digest_alone() {
+    let scenario = a_resumed_gateway_does_not_take_its_later_selfs_batch_for_its_own;
+    shardwright_core::flaws::close_gaps(true);
+    scenario();
+    super::fails_with(crate::Flaw::TakeRivalsOutcome, "second is back", scenario);
+}
+
 /// The leader is given a delete for the place where its later self had put another, before it hears anybody.
 async fn lead_on(cluster: &Arc<Cluster>, id: usize) -> Vec<Link> {
     let links = both_ways(&[id], &others(cluster, id));

@@ -21,7 +21,7 @@ use crate::model::membership::Membership;
 use crate::model::meta::{self, Tokens};
 use crate::model::record::{self, Cover, Expiry, Rejoin, Unschedule};
 use crate::model::retained::{self, Caps};
-use crate::model::session::{self, Outcome, Release};
+use crate::model::session::{self, Decision, Digest, Outcome, Release};
 use crate::model::set::{self, Size};
 use crate::model::stored::{Format, Stored};
 use crate::model::watermarks::{Floors, Watermarks};
@@ -93,7 +93,7 @@ frozen! {
         time_ms: u64,
         [old] packs: Vec<NewPack>,
         [old] writes: Vec<Write>,
-    } with { ordered: None };
+    } with { ordered: None, digest: Digest::default() };
 
     struct NewPack => record::NewPack { len: u32, checksum: u32, cover: Cover, is_volume: bool };
 
@@ -226,8 +226,10 @@ frozen! {
         server: ServerId,
         nonce: u64,
         released: Release,
-        outcomes: Vec<(u64, Outcome)>,
+        [old] outcomes: Vec<Decided>,
     };
+
+    struct Decided => Decision { sequence: u64, outcome: Outcome } with { digest: Digest::default() };
 }
 
 impl Upgrade<Lineage> for Lineage {

@@ -50,7 +50,7 @@ use crate::model::membership::Membership;
 use crate::model::meta::ClusterMeta;
 use crate::model::record::{Batch, Record, Rejoin};
 use crate::model::rows::{self, Pack};
-use crate::model::session::Outcome;
+use crate::model::session::{Decision, Outcome};
 use crate::model::set::{Member, Set};
 use crate::model::stored::Format;
 use crate::model::watermarks::Watermarks;
@@ -243,7 +243,7 @@ impl Machine {
 
     /// Applies a batch exactly once, provided that its session is open and its covers still stand.
     fn apply_batch(&mut self, batch: Batch) -> Result<()> {
-        let id = batch.id;
+        let (id, digest) = (batch.id, batch.digest);
         let set = batch.set;
         let Some(session) = self.session(set, id.session) else { return Ok(()) };
         let gateway = session.server;
@@ -263,7 +263,7 @@ impl Machine {
             Outcome::Uncovered
         };
         let session = self.session(set, id.session).expect("it was open above");
-        session.decide(id.sequence, outcome);
+        session.decide(Decision { sequence: id.sequence, digest, outcome });
         Ok(())
     }
 
