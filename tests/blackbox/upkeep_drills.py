@@ -203,7 +203,7 @@ def start_on_the_wrong_files(drill):
     mistaken, text = config.with_name("mistaken.toml"), config.read_text()
     mistaken.write_text(re.sub(r'(?m)^cluster = ".*"', 'cluster = "0123456789abcdef"', text))
     _expect_refusal(drill, "starts on another cluster's files", "node", mistaken, own, "cluster")
-    settings = ["cash_bytes = 1", "election_timeout_ms = 1", "history_bytes = 1", "idempotency_keys = 5", "link_mbit = -1", 'merge_after_ms = "1 GiB"']
+    settings = ["cash_bytes = 1", "election_timeout_ms = 1", "history_bytes = 1", "idempotency_keys = -5", "link_mbit = -1", 'merge_after_ms = "1 GiB"']
     files = {setting: f"{text}{setting}\n" for setting in settings}
     files |= {setting: f"{setting}\n{text}" for setting in ('colour = "red"', 'monitor_tokens = "a"', "delay_ms = -1.0")}
     for setting, whole in files.items():

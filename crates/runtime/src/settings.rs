@@ -293,29 +293,6 @@ impl Settings {
         "snapshot_bytes_per_s",
     ];
 
-    /// The former and the present key of each setting that has been renamed. Both are accepted.
-    pub const RENAMED_KEYS: &[(&str, &str)] = &[
-        ("backlog_ms", "queue_delay_ms"),
-        ("beat_from_requests", "round_interval_from_requests"),
-        ("beat_ms", "round_interval_ms"),
-        ("compaction_calm_ms", "compaction_idle_ms"),
-        ("feed_rows", "change_log_rows"),
-        ("foreign_contacts", "other_set_connections"),
-        ("foreign_idle_ms", "other_set_idle_ms"),
-        ("lending_bytes", "fan_out_bytes"),
-    ];
-
-    /// The keys of settings that no longer exist. A server ignores them with a warning, so that an
-    /// older configuration still starts it.
-    pub const RETIRED_KEYS: &[&str] = &[
-        "bulk_yield_ms",
-        "forward_bytes",
-        "forward_from_writes",
-        "full_round_writes",
-        "packer_bytes_per_s",
-        "ping_ms",
-    ];
-
     /// Says what is wrong with these settings, if anything.
     pub fn check(&self) -> Result<(), String> {
         let limits = [

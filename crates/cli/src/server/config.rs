@@ -254,13 +254,10 @@ impl Config {
             .map_err(|why| anyhow!("trusted_proxies: {why}"))
     }
 
-    /// The keys in `[tuning]` that [`Config::settings`] ignores, because they no longer exist.
+    /// The keys in `[tuning]` that [`Config::settings`] ignores.
     pub fn retired_keys(&self) -> Vec<&str> {
-        Settings::RETIRED_KEYS
-            .iter()
-            .copied()
-            .filter(|&key| self.tuning.contains_key(key))
-            .collect()
+        let retired = self.tuning.iter().filter(|(key, value)| tuning::is_retired(key, value));
+        retired.map(|(key, _)| key.as_str()).collect()
     }
 
     /// Reads the TLS files, so the configuration must have come from [`Config::load`].
@@ -349,9 +346,9 @@ pub(super) mod tests {
         let with = |key| -> Config {
             toml::from_str(&format!("{SHORTEST}\ntuning = {{ {key} = 0 }}")).unwrap()
         };
-        assert_eq!(with("forward_bytes").settings().unwrap(), Settings::default());
-        assert_eq!(with("forward_bytes").retired_keys(), ["forward_bytes"]);
-        assert!(with("forward_bites").settings().is_err());
+        assert_eq!(with("idempotency_keys").settings().unwrap(), Settings::default());
+        assert_eq!(with("idempotency_keys").retired_keys(), ["idempotency_keys"]);
+        assert!(with("idempotency_keyes").settings().is_err());
     }
 
     #[test]

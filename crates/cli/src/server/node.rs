@@ -62,7 +62,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     if let keys @ [_, ..] = &config.retired_keys()[..] {
         warn!(
-            "ignoring settings that no longer exist; remove them from [tuning]: {}",
+            "ignoring settings that are no longer allowed; remove them from [tuning]: {}",
             keys.join(", ")
         );
     }

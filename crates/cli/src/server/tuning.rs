@@ -1,4 +1,4 @@
-//! Reads the `[tuning]` table, in which a value may have a unit and a key may have a former name.
+//! Reads the `[tuning]` table, in which a value may have a unit.
 
 use anyhow::{Context, Result, anyhow};
 use shardwright_node::Settings;
@@ -24,8 +24,13 @@ const LINK_RATE: Units = &[("Mbit", 1), ("Gbit", 1000)];
 
 /// The settings that a table describes, once they have been checked.
 pub fn settings(tuning: &Table) -> Result<Settings> {
-    let mut tuning = with_present_keys(tuning);
-    tuning.retain(|key, _| !Settings::RETIRED_KEYS.contains(&key));
+    parse(tuning, false)
+}
+
+/// Reads either the retired keys of a table, or all its others.
+fn parse(tuning: &Table, are_retired: bool) -> Result<Settings> {
+    let mut tuning = tuning.clone();
+    tuning.retain(|key, value| is_retired(key, value) == are_retired);
     for (key, value) in &mut tuning {
         *value = plain(key, value)?;
     }
@@ -34,16 +39,17 @@ pub fn settings(tuning: &Table) -> Result<Settings> {
     Ok(settings)
 }
 
-/// The same table with each former key renamed. If both names are there, the former one counts:
-/// our commands write only present names, so somebody has added it on purpose.
-pub fn with_present_keys(tuning: &Table) -> Table {
-    let mut tuning = tuning.clone();
-    for &(former, present) in Settings::RENAMED_KEYS {
-        if let Some(value) = tuning.remove(former) {
-            tuning.insert(present.into(), value);
-        }
-    }
-    tuning
+/// Whether an earlier release took this setting, and this one ignores it. A server warns of it, since an
+/// upgrade must not stop every server.
+pub fn is_retired(key: &str, value: &Value) -> bool {
+    let fewer = 0..Settings::default().idempotency_keys as i64;
+    key == "ping_ms"
+        || key == "idempotency_keys" && value.as_integer().is_some_and(|it| fewer.contains(&it))
+}
+
+/// Checks the values of the retired settings, where they are newly given.
+pub fn check_retired(tuning: &Table) -> Result<()> {
+    parse(tuning, true).map(drop)
 }
 
 /// Converts a value such as `"6h"` to a number in the unit that its key ends with. Any other value
@@ -123,18 +129,6 @@ mod tests {
         }
         assert!(read("idempotency_keys = '1 kB'").is_err());
         assert!(read("election_timeout_ms = '0.1s'").unwrap_err().to_string().contains("from 200"));
-    }
-
-    #[test]
-    fn a_former_key_sets_its_renamed_setting() {
-        for (former, present) in Settings::RENAMED_KEYS {
-            // That one is at most 100, and `foreign_idle_ms` is at least 1,000.
-            let value = if *former == "beat_ms" { 77 } else { 7777 };
-            let expected = read(&format!("{present} = {value}")).unwrap();
-            assert_ne!(expected, Settings::default());
-            assert_eq!(read(&format!("{former} = {value}")).unwrap(), expected);
-            assert_eq!(read(&format!("{former} = {value}\n{present} = 1")).unwrap(), expected);
-        }
     }
 
     #[test]

@@ -6,7 +6,7 @@ use toml::{Table, Value};
 
 use super::https;
 use crate::server::config::Config;
-use crate::server::tuning::with_present_keys;
+use crate::server::tuning::check_retired;
 
 const FIRST_SET_HOLDS_VALUES: &str = "first_set_holds_values";
 
@@ -69,8 +69,8 @@ impl Overrides {
             config.trusted_proxies = proxies.clone();
         }
         for tuning in &self.tune {
-            config.tuning = with_present_keys(&config.tuning);
-            merge(&mut config.tuning, &with_present_keys(tuning));
+            check_retired(tuning)?;
+            merge(&mut config.tuning, tuning);
         }
         config.check()
     }
@@ -106,11 +106,11 @@ mod tests {
     }
 
     #[test]
-    fn tune_takes_units_and_the_last_name_of_a_setting_wins() {
+    fn tune_takes_units_and_the_last_value_of_a_setting_wins() {
         let mut config: Config = toml::from_str(crate::server::config::tests::SHORTEST).unwrap();
-        config.tuning.insert("backlog_ms".into(), 1.into());
+        config.tuning.insert("queue_delay_ms".into(), 1.into());
         let tune =
-            ["cache_bytes=64 MiB", "queue_delay_ms=2s", "fan_out_bytes=1", "lending_bytes=2"];
+            ["cache_bytes=64 MiB", "queue_delay_ms=2s", "fan_out_bytes=1", "fan_out_bytes=2"];
         let tune = tune.map(|text| parse_tuning(text).unwrap()).into();
         let overrides = Overrides { delay: None, tune, https: false, trusted_proxies: None };
         overrides.apply(&mut config).unwrap();
