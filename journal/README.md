@@ -23,6 +23,7 @@ In this order, they explain why the system is as it is.
 
 **Consensus and durability**
 
+- [Versions of rows and records](formats.md)
 - [Watermarks go through Raft](marks-in-the-log.md)
 - [The layers of `core`, and its number types](core-layout.md)
 - [The Raft library](raft-library.md), [the rules that a voter adds to it](voting-rules.md), and [the Raft log on disk](raft-log.md)
@@ -148,6 +149,9 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A Raft log that was copied back into its own files was not recognised](bug-log-copied-into-its-files.md)
 - [A server that was resumed with its memory was trusted as it was](bug-resumed-server-trusted.md)
 - [A resumed gateway acknowledged a write that never happened](bug-resumed-gateway-reuses-ids.md)
+- [A fork went unnoticed after 512 elections](bug-old-fork-goes-unnoticed.md)
+- [One date matched two values](bug-date-matches-two-values.md)
+- [A reused bucket name crossed customers](bug-bucket-name-crosses-customers.md)
 - [A resumed leader put other entries in the places of committed ones](bug-resumed-leader-rewrites-its-term.md)
 - [A resumed leader that was killed at once kept entries that it should not have made](bug-resumed-leader-killed-at-once.md)
 - [A follower that went back for a moment helped to elect a leader without an acknowledged write](bug-briefly-resumed-follower.md)

@@ -17,7 +17,7 @@ second history. When the sides met, the true one was overwritten by a snapshot o
 |---|---|
 | Compare the term of the last committed entry. | Both sides start from the same term, and so usually choose the same next one. Raft then takes their logs for equal, and splices them. |
 | A hash chain over all entries. | Two servers are seldom at the same index, and the chain's earlier values are gone with the compacted log. |
-| **Each leader first commits a random number, and the state keeps a hashed list of those.** | It remembers 1,024 epochs, which is 512 elections. |
+| **Each leader first commits a random number, and the state keeps a hashed list of those.** | At first it remembered only 1,024 epochs; [now it keeps all](bug-old-fork-goes-unnoticed.md). |
 
 All the entries between two items of the list come from one leader, so one item stands for any index in between. The list is in the
 replicated state, and so survives compaction and travels with snapshots.

@@ -76,6 +76,27 @@ fn whatever_is_issued_revoked_or_expires_the_ranges_are_exact_and_fewer_than_the
 }
 
 #[test]
+fn deleting_a_bucket_revokes_its_tokens_and_no_others() {
+    for pattern in 0..64 {
+        let (mut story, stays) = (Story::new(), |serial: &u64| pattern >> (serial - 1) & 1 == 1);
+        for serial in 1..=6 {
+            let mut asked = new_token(0, None);
+            let Change::IssueToken { token, .. } = &mut asked else { unreachable!() };
+            token.terms.grant.buckets =
+                Some([if stays(&serial) { "bb" } else { "b" }.into()].into());
+            change(&mut story, asked).unwrap();
+        }
+        story.write([Command::DeleteBucket { bucket: "b".into() }])[0].unwrap();
+        let (keyring, left) =
+            (&story.state.meta.catalog.keyring, Vec::from_iter((1..=6).filter(stays)));
+        assert_eq!(listed(&story), left);
+        let working = (1..=7).filter(|&serial| !keyring.revoked_tokens.contains(serial));
+        assert_eq!(Vec::from_iter(working), [&left[..], &[7]].concat());
+        assert_eq!(keyring.token_key.is_none(), left.is_empty());
+    }
+}
+
+#[test]
 fn the_signing_key_is_replaced_only_once_every_token_is_revoked() {
     let mut story = Story::new();
     let key = |story: &Story| story.state.meta.catalog.keyring.token_key.clone().unwrap().0;
