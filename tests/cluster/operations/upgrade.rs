@@ -2,10 +2,12 @@
 //! `tests/fixtures/make-directories` says what they hold.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use serde::Deserialize;
 use shardwright_client::{Client, Config, LogOp, LogQuery};
+use shardwright_core::model::seal::checksum;
 use shardwright_store::{OsDisk, note};
 
 use crate::harness::{BUCKET, Cluster, KIB, Request, UNCACHED, Values, files};
@@ -157,4 +159,32 @@ async fn directories_are_adopted(version: u8) {
     cluster.kill(&[1, 4]);
     check_old_data(&cluster.client(), version).await;
     values.check(&cluster.client()).await;
+}
+
+/// Such a value has no hash. One of its shares is changed in a way that no checksum shows.
+#[tokio::test]
+async fn an_old_value_is_moved_from_the_shares_that_give_its_etag() {
+    let mut cluster = on_old_directories(10).await;
+    let unseen = [&[1], &(checksum(&[1]) ^ checksum(&[0])).to_le_bytes()[..]].concat();
+    let start = "key-3-20000\n".repeat(10);
+    let mut changed = 0;
+    for (path, mut bytes) in files::contents(&cluster.data_dir(5).join("shares")) {
+        let mut from = 0;
+        while let Some(at) =
+            bytes[from..].windows(start.len()).position(|it| it == start.as_bytes())
+        {
+            bytes[from + at..].iter_mut().zip(&unseen).for_each(|(byte, error)| *byte ^= error);
+            from = bytes.len().min(from + at + 10_000);
+            changed += 1;
+        }
+        files::edit(&path).write_all_at(&bytes, 0).unwrap();
+    }
+    assert!(changed > 0);
+    cluster.start(&cluster.all());
+    cluster.recovered().await;
+    cluster.client_of(&[0]).drain_set(1).await.unwrap();
+    for mut server in cluster.release(&cluster.set(1)) {
+        assert!(server.exit().await.success());
+    }
+    check_old_data(&cluster.client(), 10).await;
 }

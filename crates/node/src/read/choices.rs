@@ -107,6 +107,11 @@ impl Gathered {
         Gathered { extent, stripes, rejected, _memory: memory }
     }
 
+    /// Whether every server's share has come.
+    pub(super) fn has_all(&self, shape: Shape) -> bool {
+        self.stripes.iter().all(|(_, shares)| shares.len() == shape.servers())
+    }
+
     /// Whether the shares of these rows would give the extent, if all were right.
     pub(super) fn suffice(&self, shape: Shape, rows: &[CodeRow]) -> bool {
         let level = |(row, layers): &Share| rows.contains(row).then(|| (layers.len() - 1) as Level);

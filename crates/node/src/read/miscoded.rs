@@ -68,7 +68,9 @@ pub(super) struct Candidate {
 pub(super) enum NotFound {
     TooFewShares,
     /// Enough shares came, but no choice of them is known to be right.
-    Undecodable,
+    Undecodable {
+        has_seen_all: bool,
+    },
 }
 
 impl Reader {
@@ -84,7 +86,8 @@ impl Reader {
         }
         rows.iter().for_each(|&row| self.blame(extent, row));
         let mut undecodable = self.suspicions.undecodable.lock();
-        if matches!(found, Err(NotFound::Undecodable)) && undecodable.len() < MAX_SUSPICIONS {
+        if matches!(found, Err(NotFound::Undecodable { .. })) && undecodable.len() < MAX_SUSPICIONS
+        {
             undecodable.insert(extent.address(), *extent);
         }
         Some(found.ok()?.bytes)
@@ -110,7 +113,7 @@ impl Reader {
                 None => break,
             }
         }
-        Err(NotFound::Undecodable)
+        Err(NotFound::Undecodable { has_seen_all: false })
     }
 
     /// The first bytes that match an extent, and have not been `rejected`.
@@ -142,7 +145,7 @@ impl Reader {
                 .searches
                 .run(&self.context, gathered.clone())
                 .await
-                .ok_or(NotFound::Undecodable)?,
+                .ok_or(NotFound::Undecodable { has_seen_all: gathered.has_all(shape) })?,
             None => return Err(NotFound::TooFewShares),
         };
         Ok(Candidate { contradicted: gathered.contradicted(&bytes), bytes, is_voted })

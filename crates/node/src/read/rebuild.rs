@@ -13,13 +13,14 @@ use shardwright_api::Checksummed;
 use shardwright_core::bit_flips::Site;
 use shardwright_core::model::contents::{self, LiveExtent, MAX_TABLE_BYTES, Table};
 use shardwright_core::model::ids::PackId;
-use shardwright_core::model::rows::{Extent, MAX_VOLUME_BYTES, Pack};
+use shardwright_core::model::rows::{Extent, Hash, MAX_VOLUME_BYTES, Pack};
 use shardwright_env::{Lane, MAX_FRAME_BYTES, Rank};
 use shardwright_erasure::Level;
 use shardwright_runtime::rpc::message::Reply;
 use shardwright_runtime::rpc::peers::Responder;
 
 use super::Reader;
+use super::miscoded::NotFound;
 use super::stripe::{Stripe, StripeRead, TooFew};
 use crate::coding;
 
@@ -45,16 +46,30 @@ impl Reader {
     }
 
     /// Reads an extent that is to be moved. An old one then gets its hash from these bytes, so if it
-    /// is a whole value they are compared with its ETag, and if that differs the shares vote.
+    /// is a whole value they are compared with its ETag.
     pub(crate) async fn read_to_move(&self, live: &LiveExtent) -> Option<Bytes> {
-        let bytes = self.read_in_background(&live.extent).await?;
-        let needs_etag = live.extent.hash.is_none() && live.is_whole;
-        if needs_etag
-            && self.digest(Md5::new(), bytes.clone()).await.finalize()[..] != live.origin.md5
-        {
-            return self.search_shares(&live.extent, Lane::Background).await;
+        let LiveExtent { extent, origin, .. } = live;
+        let has_etag = async |bytes: &Bytes| {
+            self.digest(Md5::new(), bytes.clone()).await.finalize()[..] == origin.md5
+        };
+        let bytes = self.read_in_background(extent).await?;
+        if extent.hash.is_some() || !live.is_whole || has_etag(&bytes).await {
+            return Some(bytes);
         }
-        Some(bytes)
+        match self.find_candidate(extent, vec![Hash::of(&bytes)], Lane::Background).await {
+            Ok(other) if has_etag(&other.bytes).await => Some(other.bytes),
+            Err(NotFound::TooFewShares | NotFound::Undecodable { has_seen_all: false }) => None,
+            // It was altered before it was coded, so these bytes are all that there is.
+            _ => {
+                let position = origin.position.0;
+                tracing::error!(
+                    event = "value_altered",
+                    position,
+                    "a value from before format 11 does not match its ETag"
+                );
+                Some(bytes)
+            }
+        }
     }
 
     /// A whole extent, of which only the blocks' checksums have been checked.
