@@ -9,4 +9,6 @@ The balancer's next copy got 200, and stored nothing. That takes a recovery with
 
 **Cost.** Such a copy gets 503 even if the write stands. The client's own retry has a new id, and is carried out. No format has changed.
 
-**Test.** `a_balancers_copy_of_a_doubtful_put_or_part_is_not_acknowledged`.
+**Test.** `a_balancers_copy_of_a_doubtful_write_takes_effect_only_if_that_is_dropped`.
+
+**Since** such writes [are replayed](bug-recovery-reuses-positions.md), a copy gets 503 only while its write is undecided. Then it gets the new position, or is carried out if the write was dropped.

@@ -9,4 +9,6 @@ It got 200 and the first position, which could not be read.
 
 **Cost.** Two new kinds of fallback row, and a new refusal. The line of such an append stays in the log, and `lost` lists it until it is trimmed. Recoveries that an earlier build has begun are settled as before.
 
-**Tests.** `a_repeat_of_a_doubtful_append_is_acknowledged_only_with_bytes_that_are_not_gone`, `a_repeat_of_a_doubtful_completion_succeeds_only_if_that_stands` and `a_doubtful_part_whose_bytes_are_gone_leaves_its_upload`.
+**Tests.** `a_repeat_of_a_doubtful_append_is_acknowledged_only_with_bytes_that_are_not_gone`, `a_doubtful_completion_is_dropped_if_a_part_is_gone_and_the_replaced_parts_are_kept` and `a_doubtful_part_whose_bytes_are_gone_leaves_its_upload_as_it_was`.
+
+**Since** such writes [are replayed](bug-recovery-reuses-positions.md), the answers are the same, and an append whose bytes are gone has no line.

@@ -1,6 +1,6 @@
 # A recovery destroyed an intact value, by applying a write that never committed
 
-**Fixed.**
+**Fixed.** The undoing that is described here has since [given way to replaying](bug-recovery-reuses-positions.md), which is the third option with a 503 in place of the old value.
 
 ## How it showed
 
@@ -32,4 +32,4 @@ A new kind of record and of row, and a few bytes after the cluster's metadata. A
 
 ## The tests
 
-`a_recovery_undoes_an_uncommitted_write_whose_bytes_are_gone` and `a_recovery_keeps_an_uncommitted_write_whose_bytes_can_be_read`. Chains of writes, moves and uploads are in `crates/core/tests/state/fallbacks.rs`.
+`a_recovery_undoes_an_uncommitted_write_whose_bytes_are_gone` and `a_recovery_keeps_an_uncommitted_write_whose_bytes_can_be_read`. Chains of writes, moves and uploads are in `crates/core/tests/state/replays.rs`.

@@ -17,8 +17,8 @@ Things that were once seen, or found by reading, and what became of each.
 | The example's cache serves private objects. | [A bug](bug-example-caches-private-objects.md), fixed. |
 | A failed `get` truncates the target of a link. | [A bug](bug-get-through-link.md), fixed. |
 | The destination carries out a write over 30 s late. | [It cannot](bug-mirror-late-write.md) in a cluster. Another store can, and the mirror now [puts that right](bug-mirror-very-late-write.md), but [cannot prevent it](bug-mirror-complete-before-late-write.md). |
-| After `cluster recover`, old voters go on serving. | Only a majority of them that has its old configuration and reaches no recovered server. Nothing that such servers can see differs from a partition with F voters away, in which they must serve. So no rule can stop them. Either piece of news does: `a_majority_of_old_voters_is_fenced_by_the_servers_that_it_meets`, `old_disks_that_meet_nobody_are_fenced_by_their_configuration`. |
-| After `cluster recover`, revoked keys come back. | Only if the revocation is among the writes that the survivor lacks, and no other disk holds the keyring. The runbook has the step of revoking again. |
+| After `cluster recover`, old voters go on serving. | Only a majority of them that has its old configuration and reaches no recovered server. Nothing that such servers can see differs from a partition with F voters away, in which they must serve. So no rule can stop them, and [the command asks for fencing](bug-recovery-beside-old-majority.md). Either piece of news does: `a_majority_of_old_voters_is_fenced_by_the_servers_that_it_meets`, `old_disks_that_meet_nobody_are_fenced_by_their_configuration`. |
+| After `cluster recover`, revoked keys come back. | [They did](bug-recovery-revives-keys.md), if the revocation was among the writes that the survivor lacked. |
 | Voters that were all formatted serve as an empty cluster beside a set that has data. | [A bug](bug-fork-drops-guest-values.md), fixed: they halt at that set's first poll. Until it reaches them they are a new cluster, since their files name no other set. The set never follows them. |
 | `cluster up` deletes a directory that has `unborn`. | [A bug](bug-cluster-up-deleted-used-directories.md), fixed. |
 | Nobody fences a set's dead gateways if its first server reaches no voter. | [A bug](bug-repair-waits-for-idle-server.md), fixed. |

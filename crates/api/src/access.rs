@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, Refusal, RevokedTokens};
+use crate::{Position, Refusal, RevokedTokens, Suspended, TokenSerial};
 
 /// Every server holds the whole keyring, so it must stay small.
 pub const MAX_KEYS: usize = 2000;
@@ -155,12 +155,16 @@ pub struct Keyring {
     pub credentials: BTreeMap<String, Arc<Credential>>,
     /// The ids of founding keys that have been revoked.
     pub retired: BTreeSet<String>,
-    /// The key that signs all tokens. It is made with the first, and dropped when the last is revoked.
+    /// The key that signs new tokens. It is made with the first, and dropped when the last is revoked.
     pub token_key: Option<Secret>,
     /// The tokens that are refused although they are properly signed.
     pub revoked_tokens: RevokedTokens,
     /// For each key, the deleted buckets that it was limited to, and their lines in the log.
     pub former: BTreeMap<String, BTreeMap<String, RangeInclusive<Position>>>,
+    /// The keys that signed tokens before each recovery, and the last serial number that each is for.
+    pub earlier_token_keys: Vec<(TokenSerial, Secret)>,
+    /// The keys, tokens and public access that a recovery has suspended.
+    pub suspended: Suspended,
 }
 
 impl Keyring {
@@ -171,7 +175,17 @@ impl Keyring {
             Author::FoundingKey(id) => !self.retired.contains(id),
             Author::Key { id, created_ms } => self.holds(id, *created_ms),
         };
-        if is_valid { Ok(()) } else { Err(Refusal::Revoked) }
+        if is_valid && !self.suspended.keys.contains(author.id()) {
+            Ok(())
+        } else {
+            Err(Refusal::Revoked)
+        }
+    }
+
+    /// The key that a token with this serial number must be signed with.
+    pub fn token_key_for(&self, serial: TokenSerial) -> Option<&Secret> {
+        let earlier = self.earlier_token_keys.iter().find(|(last, _)| serial <= *last);
+        earlier.map(|(_, key)| key).or(self.token_key.as_ref())
     }
 
     /// Whether it has the key that was made under this id at this time.
@@ -203,18 +217,22 @@ impl Keyring {
     /// would leave the cluster without an admin.
     pub fn revoke(&mut self, id: &str, founder: &str) -> Result<(), Refusal> {
         let has_founder = !self.retired.contains(founder);
-        let is_founder = has_founder && id == founder;
+        let is_suspended = |id: &str| self.suspended.keys.contains(id);
+        let is_founder =
+            has_founder && id == founder || is_suspended(id) && !self.credentials.contains_key(id);
         if !is_founder && !self.credentials.contains_key(id) {
             return Err(Refusal::NoSuchCredential);
         }
-        let mut others = self.credentials.values().filter(|other| other.id != id);
-        let keeps_admin = (has_founder && !is_founder)
+        let mut others =
+            self.credentials.values().filter(|other| other.id != id && !is_suspended(&other.id));
+        let keeps_admin = (has_founder && id != founder && !is_suspended(founder))
             || others.any(|other| other.grant.allows_everywhere(Right::Admin));
         if !keeps_admin {
             return Err(Refusal::LastAdmin);
         }
         self.credentials.remove(id);
         self.former.remove(id);
+        self.suspended.keys.remove(id);
         self.retired.extend(is_founder.then(|| id.to_owned()));
         self.revision += 1;
         Ok(())
@@ -296,4 +314,7 @@ pub struct ListedCredential {
     pub issuer: Option<String>,
     pub grant: Grant,
     pub class: Option<WriteClass>,
+    /// Whether a recovery has suspended it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub suspended: bool,
 }

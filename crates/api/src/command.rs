@@ -7,8 +7,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BackupChange, BucketSetting, Credential, Grantee, Info, Position, Refusal, Secret, Step,
-    TokenRecord, TokenSerial, UploadId,
+    BackupChange, BucketSetting, Confirmation, Credential, Grantee, Info, Position, Refusal,
+    Secret, Step, TokenRecord, TokenSerial, UploadId,
 };
 
 /// A lease is a multipart upload to this key that is never completed. See [`Condition::Leased`].
@@ -237,6 +237,47 @@ impl Command {
         }
     }
 
+    /// The same, for changing.
+    pub fn plain_mut(&mut self) -> &mut Command {
+        match self {
+            Command::Once { command, .. } | Command::Limited { command, .. } => command.plain_mut(),
+            command => command,
+        }
+    }
+
+    /// The id that its copies share, if it has one.
+    pub fn id(&self) -> Option<WriteId> {
+        match self {
+            Command::Once { id, .. } => Some(*id),
+            Command::Limited { command, .. } => command.id(),
+            _ => None,
+        }
+    }
+
+    /// The key that it puts, deletes or uploads to.
+    pub fn key(&self) -> Option<&Key> {
+        match self.plain() {
+            Command::Put { key, .. }
+            | Command::Delete { key, .. }
+            | Command::Multipart { key, .. } => Some(key),
+            _ => None,
+        }
+    }
+
+    /// The step of an upload that it is.
+    pub fn step(&self) -> Option<&Step> {
+        if let Command::Multipart { step, .. } = self.plain() { Some(step) } else { None }
+    }
+
+    /// Its condition, if it is of a kind that has one.
+    pub fn condition(&self) -> Option<&Condition> {
+        match (self.plain(), self.step()) {
+            (Command::Put { condition, .. } | Command::Delete { condition, .. }, _)
+            | (_, Some(Step::Complete { condition, .. })) => Some(condition),
+            _ => None,
+        }
+    }
+
     /// Whether the command may grow the index, and so is refused when the voters lack disk space.
     /// Completing an upload only replaces the upload's row with an object's.
     pub fn adds_rows(&self) -> bool {
@@ -281,4 +322,6 @@ pub enum Change {
     ReserveSet { set: u16 },
     /// A step of a backup or a restore. `founder` is as in `Revoke`.
     Backup { change: Box<BackupChange>, founder: String },
+    /// Ends the suspension of keys, tokens and public buckets after `cluster recover`.
+    Confirm(Confirmation),
 }

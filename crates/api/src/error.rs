@@ -120,10 +120,16 @@ pub enum Refusal {
     Overtaken,
     #[error("another set has that id, or has had it")]
     SetExists,
-    #[error("it is not yet known whether the first attempt's bytes have survived the recovery")]
+    #[error(
+        "the answer depends on a write from just before the recovery, and the servers that may have its bytes have yet to answer"
+    )]
     InDoubt,
     #[error("the backup's snapshot has ended, or the cluster has gone back to before it")]
     NoSuchSnapshot,
     #[error("a restore has yet to bring back the appends at these positions")]
     Restoring,
+    #[error(
+        "a recovery has skipped that position, and the write that it kept from there is now at {position}"
+    )]
+    Renumbered { position: Position },
 }

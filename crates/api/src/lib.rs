@@ -20,6 +20,7 @@ mod multipart;
 mod position;
 mod read;
 mod status;
+mod suspension;
 mod tenure;
 mod time;
 mod token;
@@ -67,6 +68,7 @@ pub use status::{
     BucketUsage, DriveState, DriveStatus, IndexSpace, Links, NodeState, NodeStatus, Phase, RoomFor,
     SetStatus, SnapshotProgress, Status,
 };
+pub use suspension::{Confirmation, Suspended};
 pub use tenure::Grantee;
 pub use time::Time;
 pub use token::{

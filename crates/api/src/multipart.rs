@@ -44,6 +44,17 @@ pub enum Step {
     Abort { upload: UploadId },
 }
 
+impl Step {
+    /// The upload that it continues.
+    pub fn upload(&self) -> Option<UploadId> {
+        match self {
+            Step::Begin { .. } => None,
+            Step::Part { upload, .. } | Step::Abort { upload } => Some(*upload),
+            Step::Complete { layout, .. } => Some(layout.upload),
+        }
+    }
+}
+
 /// An upload that has been neither completed nor aborted. This is a stored format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pending {

@@ -125,7 +125,7 @@ pub struct LogRequest {
     pub from: Position,
     /// At most this many lines.
     pub limit: usize,
-    /// Return only appends. Unlike other lines, they are not dropped when the history reaches its
+    /// Return only appends and recoveries. Unlike other lines, they are not dropped when the history reaches its
     /// cap.
     pub appends_only: bool,
 }
@@ -159,6 +159,8 @@ pub struct Line {
     pub position: Position,
     /// What it did.
     pub op: Op,
+    /// The position that it had before a recovery replayed it.
+    pub was: Option<Position>,
 }
 
 /// What a write did. History is made of these, so this is a stored format.
@@ -191,8 +193,8 @@ pub enum Op {
     Recover {
         lost_from: Position,
     },
-    /// The same, from a voter that did not know whether the writes from `doubtful_from` on had been
-    /// committed. The lost history may have had other writes at their positions.
+    /// The same, as format 10 wrote it. The lost history may have had other writes at the positions
+    /// from `doubtful_from` on.
     RecoverInDoubt {
         lost_from: Position,
         doubtful_from: Position,

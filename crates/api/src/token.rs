@@ -86,12 +86,22 @@ impl RevokedTokens {
     }
 
     /// Adds a range of numbers, which must not be empty.
-    pub fn insert(&mut self, Range { start, end }: Range<TokenSerial>) {
+    pub fn insert(&mut self, range: Range<TokenSerial>) {
+        self.set(range, true);
+    }
+
+    /// Takes out a range of numbers, which must not be empty.
+    pub fn remove(&mut self, range: Range<TokenSerial>) {
+        self.set(range, false);
+    }
+
+    fn set(&mut self, Range { start, end }: Range<TokenSerial>, is_in: bool) {
         assert!(start < end, "only a range with some number in it is revoked");
         let first = self.bounds.partition_point(|&bound| bound < start);
         let last = self.bounds.partition_point(|&bound| bound <= end);
         // An odd count of earlier bounds means that an existing range already reaches that far.
-        let new = [(first % 2 == 0).then_some(start), (last % 2 == 0).then_some(end)];
+        let differs = |bounds: usize| (bounds % 2 == 1) != is_in;
+        let new = [differs(first).then_some(start), differs(last).then_some(end)];
         self.bounds.splice(first..last, new.into_iter().flatten());
     }
 

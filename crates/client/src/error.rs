@@ -48,6 +48,8 @@ pub struct Refusal {
     pub message: String,
     /// With 410 from the log: the position from which it is complete.
     pub oldest: Option<Position>,
+    /// With 410 for a position that a recovery has skipped: where its write has been replayed.
+    pub position: Option<Position>,
 }
 
 impl Error {

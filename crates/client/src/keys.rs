@@ -2,7 +2,8 @@
 
 use hyper::Method;
 use shardwright_api::{
-    CredentialKind, IssuedCredential, ListedCredential, NewCredential, TOKENS_PER_PAGE,
+    Confirmation, CredentialKind, IssuedCredential, ListedCredential, NewCredential,
+    TOKENS_PER_PAGE,
 };
 
 use crate::request::{Request, Route};
@@ -35,6 +36,21 @@ impl<R: Route> Client<R> {
     /// The 1,000 tokens after the one with this id. The first page also has all keys.
     pub async fn credentials_page(&self, after: Option<&str>) -> Result<Vec<ListedCredential>> {
         self.route.exchange(&Request::new(Method::GET, KEYS).param_if("after", after)).await?.json()
+    }
+
+    /// Ends the suspension of keys, tokens and public buckets after `cluster recover`.
+    pub async fn confirm(&self, confirmation: &Confirmation) -> Result<()> {
+        let body = serde_json::to_vec(confirmation).expect("it has only strings for keys");
+        let request = Request::new(Method::POST, &format!("{KEYS}/confirm")).payload(body.into());
+        self.route.exchange(&request).await.map(drop)
+    }
+
+    /// The buckets that were public until `cluster recover`, and have not been confirmed.
+    pub async fn suspended_buckets(&self) -> Result<Vec<String>> {
+        self.route
+            .exchange(&Request::new(Method::GET, &format!("{KEYS}/suspended-buckets")))
+            .await?
+            .json()
     }
 
     /// Revokes a key or a token. Within five seconds, no server accepts it for any data.

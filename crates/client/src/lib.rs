@@ -51,10 +51,11 @@ mod trust;
 use std::time::Duration;
 
 pub use shardwright_api::{
-    BucketUsage, ClusterIdentity, CredentialKind, DomainKind, DriveState, DriveStatus, Grant,
-    History, IndexSpace, IssuedCredential, Links, ListedCredential, Loss, LostPage, LostValue,
-    Mark, NewCredential, NodeState, NodeStatus, Phase, RequestStats, Right, RoomFor, Secret,
-    SetStatus, SnapshotProgress, Span, Status, Tolerance, Traffic, ValueName, WriteClass,
+    BucketUsage, ClusterIdentity, Confirmation, CredentialKind, DomainKind, DriveState,
+    DriveStatus, Grant, History, IndexSpace, IssuedCredential, Links, ListedCredential, Loss,
+    LostPage, LostValue, Mark, NewCredential, NodeState, NodeStatus, Phase, RequestStats, Right,
+    RoomFor, Secret, SetStatus, SnapshotProgress, Span, Status, Tolerance, Traffic, ValueName,
+    WriteClass,
 };
 
 pub use cluster_file::{ClusterFile, ClusterNode};

@@ -41,11 +41,11 @@ pub struct LogLine {
     /// are never used.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lost_from: Option<Position>,
-    /// For a recovery, the first position whose line may not be what it was before. Whoever read
+    /// For a recovery of format 10, the first position whose line may not be what it was before. Whoever read
     /// that line before the recovery must read it again, and all that follow.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub doubtful_from: Option<Position>,
-    /// The position that it had before a recovery made it again.
+    /// The position that the write had before a recovery replayed it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub was: Option<Position>,
 }
@@ -71,7 +71,7 @@ pub struct LogQuery {
     pub from: Position,
     /// At most this many lines. The server's default is 1,000.
     pub limit: Option<usize>,
-    /// Return only appends. Unlike other lines, they are not dropped when the history reaches its
+    /// Return only appends and recoveries. Unlike other lines, they are not dropped when the history reaches its
     /// cap.
     pub appends_only: bool,
 }

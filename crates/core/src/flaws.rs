@@ -106,6 +106,14 @@ pub enum Flaw {
     /// A server's request to rejoin commits after its disk has turned up, and that disk stops
     /// voting although the others need it.
     DeposeFoundDisk,
+    /// `cluster recover` keeps its source's uncommitted writes at their positions.
+    KeepDoubtfulPositions,
+    /// A read ignores the writes that a recovery has yet to replay.
+    ReadPastReplay,
+    /// So does a write, which an older one then replaces.
+    ReplayOverNewerWrite,
+    /// Keys, tokens and public buckets stay in force through a recovery.
+    TrustRecoveredKeys,
     /// Servers do not compare their committed histories.
     IgnoreDivergence,
     /// A voter keeps its watches through a snapshot, though it cannot tell which keys that has put.
@@ -182,7 +190,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 50] = [
+    pub const ALL: [Flaw; 54] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -228,6 +236,10 @@ impl Flaw {
         Flaw::DiscardIdentity,
         Flaw::DeposeFoundDisk,
         Flaw::FreeHeldValues,
+        Flaw::KeepDoubtfulPositions,
+        Flaw::ReadPastReplay,
+        Flaw::ReplayOverNewerWrite,
+        Flaw::TrustRecoveredKeys,
         Flaw::IgnoreDivergence,
         Flaw::WatchThroughSnapshot,
         Flaw::TakeRivalsOutcome,

@@ -17,6 +17,7 @@ use shardwright_runtime::surroundings::Surroundings;
 use shardwright_runtime::watch::Watch;
 
 use crate::keyring::KeyringCache;
+use crate::maintenance::replays;
 use crate::server::Server;
 use crate::startup;
 use crate::telemetry::metrics;
@@ -27,6 +28,8 @@ pub struct Node {
     /// The running server. It is `None` until the data directory has been loaded and checked.
     pub(crate) server: Watch<Option<Arc<Server>>>,
     pub(crate) keyring_cache: Arc<KeyringCache>,
+    /// The same server, once it serves clients. After a recovery that waits for the replays.
+    pub(crate) serving: Watch<Option<Arc<Server>>>,
 }
 
 impl Node {
@@ -34,8 +37,12 @@ impl Node {
     pub fn start(identity: Identity, settings: Settings, surroundings: Surroundings) -> Arc<Node> {
         let context = Arc::new(Context::new(identity, settings, surroundings));
         let keyring_cache = KeyringCache::new(context.env.clone());
-        let node =
-            Arc::new(Node { context: context.clone(), server: Watch::new(None), keyring_cache });
+        let node = Arc::new(Node {
+            context: context.clone(),
+            server: Watch::new(None),
+            serving: Watch::new(None),
+            keyring_cache,
+        });
         context.spawn_vital(startup::await_recovery(context.clone()));
         context.spawn_vital(stop_when_ousted(context.clone()));
         let starting = node.clone();
@@ -51,7 +58,11 @@ impl Node {
                 never = startup::announce(context) => match never {},
             };
             starting.keyring_cache.start(&server.order);
-            starting.server.set(Some(server));
+            starting.server.set(Some(server.clone()));
+            if context.peers.generation().0 > 0 {
+                replays::awaited(context, &server.order).await;
+            }
+            starting.serving.set(Some(server));
             Ok(())
         });
         node

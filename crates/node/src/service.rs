@@ -44,7 +44,7 @@ impl Node {
         if peers.is_halted() || isolation.is_cut_off() {
             return Err(self.timed_out());
         }
-        let work = async { work(self.server.wait(Clone::clone).await).await };
+        let work = async { work(self.serving.wait(Clone::clone).await).await };
         let done = isolation.timeout(env, settings.request_timeout(), work).await;
         done.unwrap_or_else(|| Err(self.timed_out()))
     }
@@ -333,6 +333,7 @@ impl Service for Node {
             }
         }
         let ready = async {
+            self.serving.wait(Clone::clone).await;
             server.order.current().await;
             server.gateway.ready().await;
         };

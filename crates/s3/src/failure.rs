@@ -85,5 +85,8 @@ fn as_json(error: &S3Error, refusal: Option<Refusal>) -> Reply {
     if let Some(Refusal::Trimmed { oldest }) = refusal {
         body["oldest"] = oldest.0.into();
     }
+    if let Some(Refusal::Renumbered { position }) = refusal {
+        body["position"] = position.0.into();
+    }
     reply::json(&body)
 }

@@ -223,6 +223,8 @@ struct JsonLine<'a> {
     position: Position,
     #[serde(flatten)]
     op: JsonOp<'a>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    was: Option<Position>,
 }
 
 #[derive(Serialize)]
@@ -277,6 +279,6 @@ impl<'a> JsonLine<'a> {
                 JsonOp::RecoverInDoubt { lost_from, doubtful_from }
             }
         };
-        JsonLine { position: line.position, op }
+        JsonLine { position: line.position, op, was: line.was }
     }
 }

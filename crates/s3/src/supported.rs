@@ -304,6 +304,8 @@ fn own_route(method: &str, path: &str, query: &Query) -> S3Result<Route> {
         ("GET", "lost", _) => (Operation::ListLost, &["after"]),
         ("POST", "lost/give-up", _) => (Operation::Change(Change::GiveUpLostWrites), &[]),
         ("POST", "keys", _) => (Operation::Keys(KeyOperation::Create), &[]),
+        ("POST", "keys/confirm", _) => (Operation::Keys(KeyOperation::Confirm), &[]),
+        ("GET", "keys/suspended-buckets", _) => (Operation::Keys(KeyOperation::ListSuspended), &[]),
         ("GET", "keys", _) => (Operation::Keys(KeyOperation::List), &["after"]),
         ("DELETE", ..) if let Some(id) = path.strip_prefix("keys/") => {
             (Operation::Keys(KeyOperation::Revoke(id.into())), &[])

@@ -15,7 +15,7 @@ use crate::harness::{BUCKET, Cluster, KIB, Request, UNCACHED, Values, files};
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 const BUCKETS: [&str; 2] = ["indexed", "logged"];
 
-async fn on_old_directories(version: u8) -> Cluster {
+async fn on_old_directories(version: impl std::fmt::Display) -> Cluster {
     let fixture = Path::new(FIXTURES).join(format!("version-{version}"));
     let cluster = Cluster::formatted_sets(2, 3).await;
     let id = fs::read_to_string(fixture.join("cluster-id")).unwrap();
@@ -133,6 +133,16 @@ async fn the_directories_of_the_first_release_with_labels_are_adopted_with_all_t
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_directories_of_the_release_without_labels_are_adopted_with_all_that_they_hold() {
     directories_are_adopted(7).await;
+}
+
+/// Version 10 has been recovered from a leader that alone had logged an overwrite of `key`. The second
+/// set, which has its bytes, has been down since. So that write is applied, and still in doubt.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recovery_that_the_previous_release_began_is_finished() {
+    let mut cluster = on_old_directories("10-recovering").await;
+    cluster.start(&cluster.all());
+    assert!(cluster.settled().await.keeps_lost_writes);
+    assert_eq!(cluster.client().get(BUCKET, "key").await.unwrap().unwrap().bytes, "doubtful");
 }
 
 async fn directories_are_adopted(version: u8) {

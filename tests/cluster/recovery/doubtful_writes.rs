@@ -5,18 +5,18 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{anyhow, ensure};
+use anyhow::ensure;
 use bytes::Bytes;
 use md5::{Digest, Md5};
-use shardwright_client::{LogOp, LogQuery};
+use shardwright_client::{Error, LogOp, LogQuery};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use super::disaster::{recover, with_dedicated_voters};
 use crate::faults::raft_log;
 use crate::harness::{
-    BUCKET, Cluster, DriveFault, KIB, MIB, Shim, Value, eventually, expect_failure, files,
-    shardwright, succeeds, within,
+    BUCKET, Cluster, DriveFault, KIB, MIB, Request, Shim, Value, eventually, files, shardwright,
+    succeeds, within,
 };
 
 /// Long enough for a leader that is alone to step down.
@@ -125,26 +125,45 @@ async fn a_recovery_undoes_an_uncommitted_write_whose_bytes_are_gone() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_recovery_tells_the_logs_readers_from_which_position_its_lines_may_have_changed() {
+async fn a_recovery_replays_an_uncommitted_write_at_a_position_that_no_other_has_had() {
     let (mut cluster, _) = with_dedicated_voters(3).await;
-    let survivor = log_without_committing(&mut cluster, "key", &"never committed".into()).await;
-    cluster.start(&cluster.all_but(&[&[survivor], &cluster.set(1)[..]].concat()));
-    cluster.serving().await;
-    let lost = cluster.client().put(BUCKET, "lost", "value").await.unwrap().position.unwrap();
+    let value = Value::fresh(300 * KIB).bytes();
+    let survivor = log_without_committing(&mut cluster, "key", &value).await;
+    // The second set is away, so it frees nothing, and cannot say yet whether it has the bytes.
+    cluster.kill(&cluster.set(1));
+    let others = cluster.all_but(&[&[survivor], &cluster.set(1)[..]].concat());
+    cluster.start(&others);
+    let client = cluster.client_of(&others);
+    eventually("a delete", async || Ok(client.delete(BUCKET, "lost").await?)).await;
+    let lost_lines = client.read_log(LogQuery::from(1)).await.unwrap();
 
     recover_from(&mut cluster, survivor).await;
-    let lines = cluster.client().read_log(LogQuery::from(lost)).await.unwrap();
-    let recovery = lines.iter().find(|line| line.op == LogOp::Recover).unwrap();
-    let read_again_from = recovery.doubtful_from.or(recovery.lost_from).unwrap();
-    assert!(read_again_from <= lost, "nothing says that {lost} has changed: {lines:?}");
+    let client = cluster.client_of(&cluster.set(0));
+    let lines = client.read_log(LogQuery::from(1)).await.unwrap();
+    let (kept, new) = lines.split_at(lines.iter().position(|it| it.op == LogOp::Recover).unwrap());
+    assert!(lost_lines.starts_with(kept), "{:?} was {:?}", kept.last(), lost_lines.last());
+    let appends = client.read_log(LogQuery { appends_only: true, ..LogQuery::from(1) }).await;
+    assert_eq!(appends.unwrap(), new[..1]);
+    for path in ["/key", "?list-type=2"] {
+        let url = format!("http://{}/{BUCKET}{path}", cluster.endpoint(survivor));
+        eventually("the doubt to be named", async || {
+            let (status, answer) = Request::get(&url).signed(&cluster.credentials()).send().await;
+            assert_eq!(status, 503, "{answer}");
+            ensure!(answer.contains("before the recovery"), "{answer}");
+            Ok(())
+        })
+        .await;
+    }
 
-    let is_reused = lines[0].position == lost;
-    let verdict = if is_reused {
-        Err(anyhow!("{:?} has the lost write's position", lines[0]))
-    } else {
-        Ok(())
+    cluster.start(&cluster.set(1));
+    cluster.settled().await;
+    let lines = client.read_log(LogQuery::from(new[0].position)).await.unwrap();
+    let replayed = lines.iter().find(|it| it.key.as_deref() == Some("key")).unwrap();
+    let Err(Error::Refused(gone)) = client.value_at(replayed.was.unwrap()).await else {
+        panic!("the write's first position is not refused");
     };
-    expect_failure("recovery-reuses-positions", "the lost write's position", verdict);
+    assert_eq!((gone.status, gone.position), (410, Some(replayed.position)));
+    assert!(client.value_at(replayed.position).await.unwrap() == value);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

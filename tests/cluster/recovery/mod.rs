@@ -4,11 +4,13 @@
 //! Each test follows from the promises alone. A lost, old or rotten disk counts as one of the F
 //! failures whether or not anyone has noticed it, and a server that is reachable again does not count.
 
+mod access;
 mod copied_logs;
 mod disaster;
 pub mod doubtful_writes;
 #[cfg(target_os = "linux")]
 mod faulty_minorities;
+mod fencing;
 #[cfg(target_os = "linux")]
 mod forks;
 mod found_disks;

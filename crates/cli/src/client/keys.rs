@@ -1,14 +1,15 @@
 //! `shardwright key` and `shardwright token`. They differ in how a new one is described and printed,
 //! and only a key can be imported.
 
+use std::fs;
 use std::io::{self, IsTerminal, Write};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand, ValueEnum};
 use shardwright_client::{
-    CredentialKind, Grant, IssuedCredential, ListedCredential, NewCredential, Right, Secret,
-    WriteClass,
+    Client, ClusterFile, Confirmation, CredentialKind, Grant, IssuedCredential, ListedCredential,
+    NewCredential, Right, Secret, WriteClass,
 };
 
 use super::connect::{Connect, Connected, write_failed};
@@ -41,6 +42,18 @@ pub enum Action<New: Args> {
         /// Print JSON.
         #[arg(long)]
         json: bool,
+    },
+    /// After `cluster recover`: put suspended keys, tokens and public buckets back in force. With no
+    /// arguments, list them. Revoke first whatever was revoked shortly before the recovery.
+    Confirm {
+        /// The ids of keys and tokens.
+        ids: Vec<String>,
+        /// Open this bucket to the public again, as it was. May be repeated.
+        #[arg(long)]
+        bucket: Vec<String>,
+        /// All keys, tokens and buckets that are still suspended.
+        #[arg(long, conflicts_with_all = ["ids", "bucket"])]
+        all: bool,
     },
     /// Revoke one. Within five seconds, no server accepts it for any data.
     Revoke {
@@ -209,17 +222,42 @@ impl<New: Args + Into<NewCredential>> Action<New> {
                     false => all.iter().try_for_each(|one| writeln!(out, "{}", line(one)))?,
                 }
             }
+            Action::Confirm { ids, bucket, all } => {
+                let confirmation = Confirmation { ids, buckets: bucket, all };
+                match confirmation == Confirmation::default() {
+                    true => list_suspended(&client).await?,
+                    false => client.confirm(&confirmation).await.map_err(write_failed)?,
+                }
+            }
             Action::Revoke { id } => {
                 let (_, config) = connect.resolve()?;
                 client.revoke_credential(&id).await.map_err(write_failed)?;
                 if let Some(path) = connect.cluster_file_path().filter(|_| id == config.access_key)
                 {
                     eprintln!("That was the key in {}. Put another one there.", path.display());
+                    let note = |file| ClusterFile { revoked_key: Some(id), ..file }.save(&path);
+                    if let Err(error) =
+                        fs::read(&path).and_then(|text| note(serde_json::from_slice(&text)?))
+                    {
+                        eprintln!("That could not be noted in the file: {error}");
+                    }
                 }
             }
         }
         Ok(())
     }
+}
+
+async fn list_suspended(client: &Client) -> Result<()> {
+    let credentials = client.credentials().await?;
+    let buckets =
+        client.suspended_buckets().await?.into_iter().map(|name| format!("public bucket {name}"));
+    let lines: Vec<_> =
+        credentials.iter().filter(|it| it.suspended).map(line).chain(buckets).collect();
+    if lines.is_empty() {
+        eprintln!("Nothing is suspended.");
+    }
+    Ok(lines.iter().try_for_each(|line| writeln!(io::stdout(), "{line}"))?)
 }
 
 fn line(listed: &ListedCredential) -> String {
@@ -234,8 +272,10 @@ fn line(listed: &ListedCredential) -> String {
     let issuer = issuer.as_ref().map(|issuer| format!("issued by {issuer}")).unwrap_or_default();
     let class = class.map_or("", WriteClass::name);
     let expiry = expires_ms.map(describe_expiry).unwrap_or_default();
-    let line =
-        format!("{id:<20}  {right:<5}  {places:<24}  {class:<4}  {issuer:<30}  {expiry}{label}");
+    let suspended = if listed.suspended { "suspended  " } else { "" };
+    let line = format!(
+        "{id:<20}  {right:<5}  {places:<24}  {class:<4}  {issuer:<30}  {suspended}{expiry}{label}"
+    );
     printable(line.trim_end())
 }
 

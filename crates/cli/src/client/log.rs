@@ -174,8 +174,12 @@ impl View {
         let op = serde_json::to_value(line.op)?;
         let op = op.as_str().unwrap_or_default();
         let size = line.size.map(units::bytes);
-        let text =
-            format!("{:>8}  {op:<13} {:>9}  {subject}", line.position, size.unwrap_or_default());
+        let was = line.was.map(|was| format!("  (was {was})")).unwrap_or_default();
+        let text = format!(
+            "{:>8}  {op:<13} {:>9}  {subject}{was}",
+            line.position,
+            size.unwrap_or_default()
+        );
         Ok(writeln!(io::stdout(), "{}", printable(text.trim_end()))?)
     }
 }

@@ -83,6 +83,6 @@ impl Command {
     }
 }
 
-pub fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+pub fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
 }

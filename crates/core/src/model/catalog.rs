@@ -160,8 +160,9 @@ impl Catalog {
             return Err(Refusal::ConditionFailed);
         }
         let mut config = BucketConfig::clone(&old);
+        let ends_suspension = self.keyring.suspended.is_replaced_by(bucket, &setting);
         config.set(setting);
-        if config == *old {
+        if config == *old && !ends_suspension {
             return Ok(None);
         }
         let bytes = config_bytes(bucket, &config);

@@ -23,9 +23,18 @@ pub struct Losses {
     /// The voters that a restart has gone on without, each with the Raft index at which that was noted,
     /// until they have checked their logs against this history.
     pub overruled: BTreeMap<ServerId, u64>,
+    /// How many [replays](super::replays) are undecided.
+    pub replays: u64,
+    /// How many there have ever been. That numbers them.
+    pub replays_made: u64,
 }
 
 impl Losses {
+    /// How many writes wait for the sets to say whether they have their bytes.
+    pub fn undecided(&self) -> u64 {
+        self.replays.saturating_add(self.fallbacks)
+    }
+
     /// Whether a pack's shares must be kept although it is not in the pack table. The history that a
     /// recovery has lost may have committed it, and it may hold older values that were moved there.
     pub fn keeps(&self, pack: PackId) -> bool {
@@ -33,7 +42,7 @@ impl Losses {
     }
 }
 
-/// How to undo a write that `cluster recover` has applied without knowing that it was committed.
+/// How to undo a write that a recovery of format 10 applied without knowing that it was committed.
 ///
 /// If it was, the bytes that it replaced may have been freed. If it was not, its own may have been. So
 /// both stay live until the servers have said which they have.

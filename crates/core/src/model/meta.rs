@@ -87,7 +87,7 @@ impl Additions {
     /// Whether records could have led to these counters.
     pub(crate) fn is_valid(&self) -> bool {
         let Range { start, end } = self.write_ids;
-        let counters = [end, self.tombstones, self.losses.fallbacks, self.losses.fallbacks_made];
+        let counters = [end, self.tombstones, self.losses.undecided(), self.losses.replays_made];
         start <= end && counters.iter().all(|&counter| counter < COUNTER_LIMIT)
     }
 }

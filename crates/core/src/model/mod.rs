@@ -30,6 +30,7 @@ pub mod meta;
 mod migration;
 pub mod point;
 pub mod record;
+pub mod replays;
 pub mod retained;
 pub mod rows;
 pub mod schedule;

@@ -9,6 +9,7 @@ use shardwright_erasure::Level;
 
 use crate::model::ids::{BatchId, Incarnation, PackId, Place, ServerId, SessionId, SetId};
 use crate::model::losses::Settlement;
+use crate::model::replays::Decision;
 use crate::model::retained::Caps;
 use crate::model::rows::{Extent, Hash, MAX_PACK_BYTES, MAX_VOLUME_BYTES};
 use crate::model::schedule::ExpiryRule;
@@ -79,7 +80,7 @@ pub enum Record {
     /// Like `SetAddress`. It also confirms the address, and if that is another than before, it makes
     /// all other servers' unconfirmed. Only earlier releases write either.
     Announce(ServerId, Incarnation, String, u64),
-    /// Keeps or undoes some of the writes that `cluster recover` applied in doubt.
+    /// Keeps or undoes some of the writes that a recovery of format 10 applied in doubt.
     Settle(Vec<Settlement>),
     /// Like `Announce`. A voter that has not moved also confirms the subscribers' addresses that were
     /// last confirmed together with its own.
@@ -99,6 +100,8 @@ pub enum Record {
     Overrule(Vec<ServerId>),
     /// A voter that was overruled at this Raft index has saved whatever that dropped from its log.
     Reconcile(ServerId, u64),
+    /// Replays or drops some of the writes that `cluster recover` found in its source's tail.
+    Replay(Vec<Decision>),
 }
 
 /// The writes that reached one gateway together.
@@ -218,6 +221,15 @@ pub enum Action {
 }
 
 impl Action {
+    /// The client's or administrator's command that it carries.
+    pub fn command(&self) -> Option<&Command> {
+        match self {
+            Action::Client(command) => Some(command),
+            Action::Administer(_, command) => Some(command),
+            _ => None,
+        }
+    }
+
     /// Whether it may make the index larger. Among administrative changes only a new token counts,
     /// because the catalog's size is bounded, and a full cluster must still accept a lifecycle
     /// rule. The number of pins is bounded too.

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `B` | the tables of [backups](super::backups) |
 //! | `a` position | an appended [`Value`] |
-//! | `b` number, inverted | a [`Fallback`](super::losses::Fallback), after a recovery |
+//! | `b` number, inverted | a [`Fallback`](super::losses::Fallback), after a recovery of format 10 |
 //! | `c` bucket | its [`Usage`], if it has any objects |
 //! | `d` bucket, 0, a checksum of the key | a tombstone: the date of a deleted object, until that has passed |
 //! | `e` rule, first key | when to scan a run of keys for [expiry](crate::maintenance::expiry) |
@@ -24,6 +24,7 @@
 //! | `s` number | a [`PartGc`] task |
 //! | `t` serial number | a [`TokenRecord`](shardwright_api::TokenRecord) |
 //! | `u` bucket, 0, key, 0, upload | a [`Pending`](shardwright_api::Pending) upload |
+//! | `v` | the [replays](super::replays) of recoveries |
 //! | `w` set | nothing: its id has been reserved |
 //! | `x` time of expiry, serial number | nothing: the tokens that expire, by time |
 //! | `y` table, bucket | the last position that has been [trimmed](crate::state::trimmed) from `a` or `h` |

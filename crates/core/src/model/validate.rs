@@ -13,6 +13,7 @@ use crate::model::forgotten::Forgotten;
 use crate::model::ids::SetId;
 use crate::model::losses::Fallback;
 use crate::model::meta::ClusterMeta;
+use crate::model::replays::Replay;
 use crate::model::rows::{self, Pack, PartGc, Unlisted, Usage, Value};
 use crate::model::schedule;
 use crate::model::stored::{self, Format, Stored};
@@ -56,6 +57,13 @@ pub fn in_current_format<'a>(key: &[u8], row: &'a [u8]) -> Option<Cow<'a, [u8]>>
         b's' if is_number => exactly::<PartGc>(row),
         b't' if is_number => exactly::<TokenRecord>(row),
         b'u' if name.len() >= 2 + size_of::<UploadId>() => exactly::<Pending>(row),
+        b'v' => match name.split_first()? {
+            (b'i', _) => exactly::<()>(row),
+            (b'k', _) => exactly::<Vec<Replay>>(row),
+            (b'p', at) if at.len() == size_of::<u64>() => exactly::<Option<Position>>(row),
+            (b'w', at) if at.len() == size_of::<u64>() => exactly::<Position>(row),
+            _ => None,
+        },
         b'w' if name.len() == size_of::<u16>() => exactly::<()>(row),
         b'x' if name.len() == 2 * size_of::<u64>() => exactly::<()>(row),
         b'y' if !name.is_empty() => exactly::<u64>(row),

@@ -7,16 +7,21 @@
 //! get an empty Raft log. All N are voters from the start, so nothing is acknowledged until F+1 of
 //! them have copied the index, and a voter with an empty log cannot stand for election.
 //!
-//! The lost voters may have got further than the source, and nobody knows how far. Two rules keep
+//! The lost voters may have got further than the source, and nobody knows how far. These rules keep
 //! what they did from being confused with what follows:
 //!
 //! - The cluster enters a new [`Generation`]. A server ignores messages from other generations,
 //!   and a disk of an earlier one can only rejoin.
 //! - Raft indexes, positions and upload ids skip far ahead, so that none is given out twice.
 //!   Sessions are named by Raft indexes and packs by sessions, so that holds for them too.
+//! - They skip from the source's commit index. Its later writes are [replayed](crate::model::replays).
+//! - All access but the operator's is [suspended](shardwright_api::Suspended).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::Position;
+use shardwright_api::{Credential, Keyring, Position, Right};
 
 use crate::model::ids::{Generation, Incarnation, Owner, ServerId, SetId};
 use crate::model::membership::{Membership, raft_id};
@@ -80,8 +85,7 @@ impl DiskReport {
 /// The end of a voter's history, once all of its Raft log is applied.
 ///
 /// That includes entries which it does not know to be committed, since any of them may have been
-/// acknowledged. Any may also have been replaced, and its shares freed, so each of their writes leaves
-/// a [`Fallback`](crate::model::losses::Fallback).
+/// acknowledged.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
     /// The generation that wrote it.
@@ -92,6 +96,8 @@ pub struct History {
     pub index: u64,
     /// The position of its last write.
     pub position: Position,
+    /// The last position that it knows to be committed.
+    pub committed: Position,
     /// When the last write in its Raft log was made, in milliseconds since 1970.
     pub written_ms: Option<u64>,
     /// Raft's configuration at the index's last checkpoint.
@@ -100,17 +106,21 @@ pub struct History {
     pub last_incarnation: Incarnation,
     /// How much each set holds.
     pub sizes: Vec<(SetId, Size)>,
+    /// Who could administer the cluster.
+    pub admins: Admins,
 }
 
 impl History {
     /// Describes the history that has led to a state.
-    pub fn of(meta: &ClusterMeta, written_ms: Option<u64>) -> History {
+    pub fn of(meta: &ClusterMeta, committed: Position, written_ms: Option<u64>) -> History {
         let incarnations = meta.sets[&SetId::FIRST].members.iter().map(|member| member.incarnation);
         History {
             generation: meta.generation(),
             term: meta.term,
             index: meta.applied,
             position: meta.position,
+            committed,
+            admins: Admins::of(&meta.catalog.keyring),
             written_ms,
             membership: (*meta.membership).clone(),
             last_incarnation: incarnations.max().unwrap_or_default(),
@@ -125,8 +135,74 @@ impl History {
     }
 }
 
+/// What a report says of the keys that could administer the cluster. It has no secret.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admins {
+    /// The id of each admin key in the keyring, and a short hash of its secret.
+    issued: BTreeMap<String, u32>,
+    /// The ids of revoked founding keys, and of suspended keys.
+    barred: BTreeSet<String>,
+}
+
+impl Admins {
+    fn of(keyring: &Keyring) -> Admins {
+        let admins =
+            keyring.credentials.values().filter(|it| it.grant.allows_everywhere(Right::Admin));
+        Admins {
+            issued: admins.map(|key| (key.id.clone(), fingerprint(&key.secret.0))).collect(),
+            barred: keyring.retired.union(&keyring.suspended.keys).cloned().collect(),
+        }
+    }
+
+    /// Whether this key is one of them.
+    pub fn includes(&self, id: &str, secret: &str, is_founding_key: bool) -> bool {
+        let is_issued = self.issued.get(id) == Some(&fingerprint(secret));
+        (is_founding_key || is_issued) && !self.barred.contains(id)
+    }
+}
+
+fn fingerprint(secret: &str) -> u32 {
+    let hash = blake3::derive_key("shardwright recovery report", secret.as_bytes());
+    u32::from_be_bytes(*hash.first_chunk().expect("it has 32 bytes"))
+}
+
+/// Who has access when a recovery is over.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Access {
+    /// The ids of the founding keys in the configuration files, which the keyring does not know.
+    pub founders: BTreeSet<String>,
+    /// The one key that is not suspended.
+    pub admin: Admin,
+}
+
+/// The key with which the operator goes on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Admin {
+    /// The key with this id, which the operator vouches for.
+    Kept(String),
+    /// One that the recovery issues.
+    New(Arc<Credential>),
+}
+
+impl Admin {
+    /// Its id.
+    pub fn id(&self) -> &str {
+        match self {
+            Admin::Kept(id) => id,
+            Admin::New(key) => &key.id,
+        }
+    }
+}
+
+impl Access {
+    /// That of an operator who goes on with the founding key.
+    pub fn of_founder(id: &str) -> Access {
+        Access { founders: [id.into()].into(), admin: Admin::Kept(id.into()) }
+    }
+}
+
 /// The result of planning a recovery, which is applied to every voter's disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plan {
     /// The cluster's id.
     pub cluster: u64,
@@ -140,6 +216,8 @@ pub struct Plan {
     pub source: ServerId,
     /// The Raft index at which that history ended when it was reported.
     pub source_index: u64,
+    /// Who has access afterwards.
+    pub access: Access,
 }
 
 /// Why there is no plan.
@@ -162,6 +240,7 @@ impl Plan {
         reports: &[DiskReport],
         known: Generation,
         wanted: Option<ServerId>,
+        access: impl FnOnce(&Admins) -> Access,
     ) -> Result<Plan, NoPlan> {
         let histories = || reports.iter().filter_map(|it| Some((it, it.history.as_ref()?)));
         let candidates = histories().filter(|(it, _)| wanted.is_none_or(|id| id == it.server));
@@ -197,6 +276,7 @@ impl Plan {
             incarnation: Incarnation(last_incarnation.0 + 1),
             source: source.server,
             source_index: history.index,
+            access: access(&history.admins),
         })
     }
 }
@@ -217,13 +297,14 @@ mod tests {
             generation: Generation(0),
             vote: Ok(Incarnation::FIRST),
             has_diverged: false,
-            history: Some(History::of(&meta, None)),
+            history: Some(History::of(&meta, meta.position, None)),
             has_shares: true,
         }
     }
 
     fn source(reports: &[DiskReport], wanted: Option<u16>) -> Result<u16, NoPlan> {
-        Plan::choose(reports, Generation(0), wanted.map(ServerId)).map(|plan| plan.source.0)
+        Plan::choose(reports, Generation(0), wanted.map(ServerId), |_| Access::of_founder("root"))
+            .map(|plan| plan.source.0)
     }
 
     #[test]
@@ -253,7 +334,8 @@ mod tests {
     #[test]
     fn a_majority_that_a_recovery_has_fenced_does_not_count() {
         let reports = [disk(0, 1, 5), disk(1, 1, 6), disk(2, 1, 7)];
-        let plan = Plan::choose(&reports, Generation(3), None).unwrap();
+        let plan =
+            Plan::choose(&reports, Generation(3), None, |_| Access::of_founder("root")).unwrap();
         assert_eq!((plan.generation, plan.incarnation), (Generation(4), Incarnation(2)));
     }
 

@@ -46,6 +46,12 @@ pub(crate) fn describe_change(change: &Change, next_token: TokenSerial) -> Strin
         Change::ReserveSet { set } => format!("reserve the id of set {set}"),
         Change::Reopen { set } => format!("reopen set {set}"),
         Change::GiveUpLostWrites => "give up the writes that a recovery lost".into(),
+        Change::Confirm(it) if it.all => "confirm all that a recovery has suspended".into(),
+        Change::Confirm(it) => format!(
+            "confirm these credentials {}, and that these buckets are public {}",
+            list(&it.ids),
+            list(&it.buckets)
+        ),
         Change::Issue(key) => {
             format!("issue the key {} with {}", key.id, describe_grant(&key.grant, key.class))
         }

@@ -10,6 +10,7 @@ use shardwright_api::{
 };
 
 use crate::model::index::Result;
+use crate::model::replays::Replay;
 use crate::model::rows::{self, ByKey};
 use crate::state::read::{Answer, State};
 
@@ -49,6 +50,9 @@ impl State {
             }
             break;
         }
+        if self.is_page_undecided(request, page.next.as_ref(), Replay::changes_object)? {
+            return Ok(Err(Refusal::InDoubt));
+        }
         Ok(Ok(page))
     }
 
@@ -62,6 +66,14 @@ impl State {
         if entries.len() > request.keys.limit {
             entries.pop_last();
             page.next = entries.keys().next_back().cloned();
+        }
+        let completes = |replay: &Replay| matches!(replay.step(), Some((_, None)));
+        if self.is_page_undecided(
+            &request.keys,
+            page.next.as_ref().map(|(key, _)| key),
+            completes,
+        )? {
+            return Ok(Err(Refusal::InDoubt));
         }
         for ((name, _), pending) in entries {
             match pending {

@@ -9,9 +9,10 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Key, Name, Pending, Position, UploadId, ValueName, upload_id_text};
 
-use crate::model::ids::{PackId, SetId};
+use crate::model::ids::PackId;
 use crate::model::index::Result;
 use crate::model::losses::Fallback;
+use crate::model::replays::Replay;
 use crate::model::rows::{self, Extent, Value};
 use crate::state::read::State;
 
@@ -19,9 +20,9 @@ use crate::state::read::State;
 const PAGE_EXTENTS: usize = 4096;
 const PAGE_VALUES: usize = 256;
 
-/// The ranges of rows to search: appends, objects and pending uploads. Parts are reached through
-/// the last two, since a part's own row does not say which key it belongs to.
-const TABLES: [(&[u8], &[u8]); 3] = [(b"a", b"b"), (b"o", b"p"), (b"u", b"v")];
+/// The ranges of rows to search: appends, objects, pending uploads and replays. Parts are reached
+/// through those, since a part's own row does not say which key it belongs to.
+const TABLES: [(&[u8], &[u8]); 4] = [(b"a", b"b"), (b"o", b"p"), (b"u", b"v"), (b"vk", b"vl")];
 
 /// A value that has bytes in some of the packs being searched for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,16 +40,6 @@ enum Owner {
     Object(Key, Position),
     Part(Key, UploadId, u16),
     Append(Position),
-}
-
-/// A write that has a [`Fallback`].
-pub struct DoubtfulWrite {
-    /// The fallback's number.
-    pub number: u64,
-    /// The value that it wrote or moved.
-    pub name: Name,
-    /// The packs that it needs. There are none if it has been replaced since.
-    pub packs: Vec<(SetId, PackId)>,
 }
 
 /// What one page of a search has found, and the row at which the next page begins.
@@ -82,16 +73,18 @@ impl State {
             }
             match rows::pending_key_in(&key) {
                 Some(key) => self.search_upload(&mut search, &key, &rows::decode(&row)?)?,
+                None if key.starts_with(b"v") => {
+                    self.search_replays(&mut search, rows::decode(&row)?)?
+                }
                 None => self.search_value(&mut search, &key, &rows::decode(&row)?)?,
             }
         }
         Ok((search.found, None))
     }
 
-    /// The writes that a recovery has left in doubt. Of several to one row this has only the last,
-    /// since the earlier ones matter only if that is undone. There are no more than a Raft log's
-    /// uncommitted tail can hold.
-    pub fn doubtful_writes(&self) -> Result<Vec<DoubtfulWrite>> {
+    /// The number of each [`Fallback`], and the extents that its write needs. Of several to one row this
+    /// has only the last, since the earlier ones matter only if that is undone.
+    pub fn fallbacks(&self) -> Result<Vec<(u64, Vec<Extent>)>> {
         let all = PackId::FIRST..=PackId::END;
         let mut search = Search { packs: &all, found: Vec::new(), seen_extents: 0 };
         let (mut rows_seen, mut writes) = (BTreeSet::new(), Vec::new());
@@ -110,16 +103,12 @@ impl State {
                     continue;
                 }
             }
-            let packs = match (value.filter(|value| fallback.applies_to(value)), fallback) {
+            let extents = match (value.filter(|value| fallback.applies_to(value)), fallback) {
                 (None, _) => Vec::new(),
-                (Some(_), Fallback::Move { copy, .. }) => vec![(copy.set, copy.pack)],
-                (Some(value), _) => {
-                    let extents = self.extents_with_parts(&mut search, &value)?;
-                    extents.iter().map(|extent| (extent.set, extent.pack)).collect()
-                }
+                (Some(_), Fallback::Move { copy, .. }) => vec![copy],
+                (Some(value), _) => self.extents_with_parts(&mut search, &value)?,
             };
-            let (number, name) = (rows::fallback_in(&key)?, rows::name_in(&row_key)?);
-            writes.push(DoubtfulWrite { number, name, packs });
+            writes.push((rows::fallback_in(&key)?, extents));
         }
         Ok(writes)
     }
@@ -157,6 +146,22 @@ impl State {
             if !extents.is_empty() {
                 let owner = Owner::Part(key.clone(), pending.upload, number);
                 search.found.push(Suspect { owner, size: part.info.size, extents });
+            }
+        }
+        Ok(())
+    }
+
+    fn search_replays(&self, search: &mut Search, replays: Vec<Replay>) -> Result<()> {
+        for replay in replays {
+            let Some(value) = self.get(&replay.held_row())? else { continue };
+            let extents = search.extents_of(&value);
+            let owner = match (replay.command.key().cloned(), replay.step()) {
+                (Some(key), Some((upload, Some(number)))) => Owner::Part(key, upload, number),
+                (Some(key), _) => Owner::Object(key, value.info.position),
+                (None, _) => Owner::Append(value.info.position),
+            };
+            if !extents.is_empty() {
+                search.found.push(Suspect { owner, size: value.info.size, extents });
             }
         }
         Ok(())

@@ -6,8 +6,8 @@
 //!
 //! The other modules serve one task each: [`abandon`] ends a query that nobody waits for,
 //! [`audit`] describes administrative changes, [`lookahead`]
-//! warms the index's caches before a record is applied, and [`lost_values`] finds the values that
-//! were in lost packs.
+//! warms the index's caches before a record is applied, [`lost_values`] finds the values that
+//! were in lost packs, and [`undecided`] reads the writes that a recovery has yet to replay.
 
 pub mod abandon;
 pub mod audit;
@@ -21,3 +21,4 @@ pub mod query;
 pub mod read;
 mod snapshots;
 pub mod trimmed;
+pub mod undecided;

@@ -17,6 +17,9 @@ impl State {
         if !self.meta.catalog.buckets.contains_key(&key.bucket) {
             return Ok(Err(Refusal::NoSuchBucket));
         }
+        if self.is_undecided(key, |replay| replay.step().is_some_and(|(of, _)| of == upload))? {
+            return Ok(Err(Refusal::InDoubt));
+        }
         let Some(pending) = self.view.get(&rows::upload(key, upload))? else {
             return Ok(Err(Refusal::NoSuchUpload));
         };

@@ -11,6 +11,7 @@ use shardwright_api::{
 use crate::model::ids::{PackId, SetId};
 use crate::model::index::{IndexError, Result, Row, View};
 use crate::model::meta::ClusterMeta;
+use crate::model::replays::Replay;
 use crate::model::rows::{self, ByPosition, Pack, PackPage, Usage, Value};
 
 /// An answer or a refusal, unless the index itself fails.
@@ -36,6 +37,9 @@ impl State {
             Name::Key(key) if !self.meta.catalog.buckets.contains_key(&key.bucket) => {
                 Ok(Err(Refusal::NoSuchBucket))
             }
+            Name::Key(key) if self.is_undecided(key, Replay::changes_object)? => {
+                Ok(Err(Refusal::InDoubt))
+            }
             Name::Key(key) => Ok(self.get(&rows::object(key))?.ok_or(Refusal::NoSuchKey)),
             Name::Position(position) => self.value_at(*position),
             Name::Version { key, position } => {
@@ -49,8 +53,10 @@ impl State {
         if position == Position(0) || position > self.meta.position {
             return Ok(Err(Refusal::NoSuchPosition));
         }
-        let is_lost = self.meta.catalog.recovery_that_lost(position).is_some();
-        if is_lost || position < self.meta.retained.trimmed_before {
+        if self.meta.catalog.recovery_that_lost(position).is_some() {
+            return self.refusal_of_skipped(position).map(Err);
+        }
+        if position < self.meta.retained.trimmed_before {
             return Ok(Err(Refusal::Gone));
         }
         if let Some(appended) = self.get(&ByPosition::Appends.key(position))? {
@@ -100,10 +106,19 @@ impl State {
                 end.and_then(|last| (last.0 + 1).checked_sub(ops.len() as u64).map(Position));
             let first =
                 first.ok_or_else(|| IndexError::Invalid("a line has no position".into()))?;
-            let row = first.onwards().zip(ops).map(|(position, op)| Line { position, op });
+            let row =
+                first.onwards().zip(ops).map(|(position, op)| Line { position, op, was: None });
             lines.extend(row.filter(|line| line.position >= from));
         }
+        if appends_only {
+            for it in self.meta.catalog.recoveries.iter().filter(|it| it.position >= from) {
+                let at = lines.partition_point(|line| line.position < it.position);
+                let op = Op::Recover { lost_from: it.lost_from };
+                lines.insert(at, Line { position: it.position, op, was: None });
+            }
+        }
         lines.truncate(limit);
+        self.mark_replays(&mut lines)?;
         Ok(Ok(lines))
     }
 

@@ -4,7 +4,6 @@ mod backups;
 mod bounds;
 mod contents;
 mod dates;
-mod fallbacks;
 mod formats;
 #[path = "../common/index.rs"]
 mod index;
@@ -16,6 +15,7 @@ mod planner;
 mod queries;
 mod records;
 mod repeats;
+mod replays;
 mod schedule;
 mod sets;
 mod story;

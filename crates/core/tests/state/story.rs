@@ -57,7 +57,13 @@ impl Story {
 
     pub fn apply(&mut self, record: Record) {
         let record = Record::decode(&record.encode()).unwrap();
-        self.machine.apply(self.state.meta.applied + 1, 1, Payload::Record(record)).unwrap();
+        self.machine
+            .apply(
+                self.state.meta.applied + 1,
+                self.state.meta.term.max(1),
+                Payload::Record(record),
+            )
+            .unwrap();
         (self.state, self.changes) = self.machine.publish();
     }
 

@@ -8,10 +8,9 @@ use shardwright_api::{
     Author, Change, Command, Grant, MAX_TOKENS, Position, Refusal, RevokedTokens, Right, Secret,
     Terms, TokenRecord,
 };
-use shardwright_core::model::ids::{Generation, Incarnation, ServerId};
 use shardwright_core::model::record::Action;
 use shardwright_core::model::stored;
-use shardwright_core::recovery::disaster::Plan;
+use shardwright_core::recovery::disaster::Access;
 
 use crate::sets::change;
 use crate::story::Story;
@@ -123,20 +122,21 @@ fn a_token_that_a_fast_clock_had_forgotten_can_still_be_revoked() {
 fn a_recovery_revokes_the_tokens_of_the_lost_history() {
     let mut story = Story::new();
     let kept = issue(&mut story, 1, None);
-    let generation = Generation(1);
-    let incarnation = Incarnation(2);
-    let source = ServerId(0);
-    story.machine.begin_generation(&Plan {
-        cluster: 1,
-        generation,
-        incarnation,
-        source,
-        source_index: 3,
-    });
-    let meta = story.machine.publish().0.meta;
+    let withdrawn = issue(&mut story, 1, None);
+    story.machine.doubt_further_entries();
+    change(&mut story, Change::RevokeToken(withdrawn)).unwrap();
+    let doubtful = issue(&mut story, 1, None);
+    story.recover_with(Access::of_founder("operator"));
+    let meta = story.state.meta.clone();
     let revoked = &meta.catalog.keyring.revoked_tokens;
-    assert!(revoked.contains(kept + 1) && revoked.contains(kept + 1_000_000_000));
+    assert!([withdrawn, doubtful, kept + 1_000_000_000].iter().all(|&it| revoked.contains(it)));
     assert!(!revoked.contains(kept) && !revoked.contains(meta.tokens.last_serial + 1));
+
+    // The old signing key is good for no new serial number.
+    let new = issue(&mut story, 2, None);
+    let key = |serial| &story.state.meta.catalog.keyring.token_key_for(serial).unwrap().0;
+    assert_eq!([key(kept), key(new), key(new + 1)], ["key 1", "key 2", "key 2"]);
+    assert_eq!(listed(&story), [kept, new]);
 }
 
 #[test]

@@ -2,14 +2,14 @@
 //! closing sessions and trimming history ([`tasks`]), finding ([`cross_check`]) and
 //! replacing [`miscoded`] shares, and
 //! tracking the servers' [`addresses`]. After a recovery, [`rescue`] finds the values that the lost
-//! history had moved, and [`fallbacks`] settles the writes that are in doubt.
+//! history had moved, and [`replays`] decides the writes that are in doubt.
 
 pub(crate) mod addresses;
 pub(crate) mod compactor;
 pub(crate) mod cross_check;
 pub(crate) mod expiry;
-pub(crate) mod fallbacks;
 pub(crate) mod miscoded;
 pub(crate) mod overruled;
+pub(crate) mod replays;
 pub(crate) mod rescue;
 pub(crate) mod tasks;

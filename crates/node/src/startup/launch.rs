@@ -19,7 +19,7 @@ use crate::holder::{Holder, label};
 use crate::keyring::KeyringCache;
 use crate::maintenance::addresses::{self, Moves};
 use crate::maintenance::rescue::Rescue;
-use crate::maintenance::{compactor, cross_check, expiry, fallbacks, miscoded, overruled, tasks};
+use crate::maintenance::{compactor, cross_check, expiry, miscoded, overruled, replays, tasks};
 use crate::read::{Reader, Waiting};
 use crate::server::Server;
 use crate::telemetry::heartbeat;
@@ -105,7 +105,7 @@ pub(crate) async fn launch(
             progress: server.rescue.clone(),
         };
         context.env.spawn(async move {
-            futures::future::join(fallbacks::run(&rescue), rescue.run()).await;
+            futures::future::join(replays::run(&rescue), rescue.run()).await;
         });
     }
     context.env.spawn(server.reader.clone().renew_leases());

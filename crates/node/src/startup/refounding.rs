@@ -131,7 +131,7 @@ fn continue_history(
     // From here on the directory cannot be started until its identity is that of the new generation.
     generation::enter(&**disk, identity.owner(), plan.generation)?;
     if !is_checkpointed {
-        machine.begin_generation(plan);
+        machine.begin_generation(plan).map_err(IndexError::insisting)?;
     }
     // An earlier attempt's checkpoint may be readable and not yet durable, so it is written again.
     machine.checkpoint();
@@ -180,7 +180,9 @@ fn replay(identity: Identity, disk: &dyn Disk, index: &dyn IndexDir) -> Result<R
         }
         continues |= (entry.index, entry.term) == (checkpoint.index, checkpoint.term);
     }
-    let history = History::of(&machine.publish().0.meta, written_ms.filter(|_| continues));
+    let committed = machine.committed_position();
+    let history =
+        History::of(&machine.publish().0.meta, committed, written_ms.filter(|_| continues));
     Ok(Replayed { index, machine, checkpoint: checkpoint.index, history })
 }
 

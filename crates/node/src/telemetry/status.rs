@@ -21,7 +21,7 @@ pub(crate) fn status(context: &Context, server: Option<&Server>) -> Status {
         status.live_bytes =
             order.sizes().values().map(|size| size.live_bytes).fold(0, u64::saturating_add);
         status.settled = status.problem.is_none()
-            && set_view.losses.fallbacks == 0
+            && set_view.losses.undecided() == 0
             && set_report.is_settled_at(&set_view);
     }
     status.spare_failures = set_report.spare_failures(context.identity.shape);

@@ -202,6 +202,8 @@ async fn may_read_at(service: &dyn Service, caller: &Caller, from: Position) -> 
             tenure::hide_lines(service, caller, &mut lines).await?;
             Ok(!lines.is_empty())
         }
+        // A recovery has skipped the position, so it will never have a value.
+        Ok([_]) => Ok(true),
         // The position has not been written yet. Allowing the read would reveal whatever is written
         // there a moment later.
         Ok(_) => Err(from_service(Refusal::NoSuchPosition.into())),

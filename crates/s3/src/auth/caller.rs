@@ -99,6 +99,14 @@ impl Caller {
             Caller::Key(key) => keyring.holds(&key.id, key.created_ms),
             Caller::Token(token) => token.stands_in(keyring),
         };
+        let is_suspended = match self {
+            Caller::Anonymous => false,
+            Caller::FoundingKey(key) | Caller::Key(key) => keyring.suspended.keys.contains(&key.id),
+            Caller::Token(token) => keyring.suspended.tokens.contains(token.serial),
+        };
+        if stands && is_suspended {
+            return Err(suspended());
+        }
         let lasts = match self {
             Caller::Token(token) if let Some(end_ms) = token.terms.expires_ms => {
                 expiry::check("token", end_ms, now)
@@ -181,25 +189,27 @@ impl Authenticator {
             true => Caller::FoundingKey(credential),
             false => Caller::Key(credential),
         };
+        caller.check_in(&held.keyring, service.time())?;
         // If the signature check had to wait for the body, the keyring may have aged meanwhile.
         Ok(Authenticated { caller, claim, is_confirmed: held.is_recent && !raw_body.was_awaited() })
     }
 
-    /// Looks up an access key. An unknown id may have just been issued through another server, so
-    /// it is looked up again in the current keyring.
+    /// Looks up an access key. It may have just been issued or confirmed through another server, so
+    /// one that is unknown or suspended is looked up again in the current keyring.
     async fn find(
         &self,
         service: &dyn Service,
         id: &str,
     ) -> S3Result<(Arc<Credential>, HeldKeyring)> {
         let mut held = service.keyring();
+        let is_known = id == self.founder.id || held.keyring.credentials.contains_key(id);
+        if !is_known || held.keyring.suspended.keys.contains(id) {
+            let keyring = service.current_keyring().await.map_err(from_service)?;
+            held = HeldKeyring { keyring, is_recent: true };
+        }
         if id == self.founder.id {
             let is_retired = held.keyring.retired.contains(id);
             return if is_retired { Err(unknown()) } else { Ok((self.founder.clone(), held)) };
-        }
-        if !held.keyring.credentials.contains_key(id) {
-            let keyring = service.current_keyring().await.map_err(from_service)?;
-            held = HeldKeyring { keyring, is_recent: true };
         }
         Ok((held.keyring.credentials.get(id).ok_or_else(unknown)?.clone(), held))
     }
@@ -209,8 +219,9 @@ impl Authenticator {
 async fn find_bearer(service: &dyn Service, text: &str) -> S3Result<(Caller, bool)> {
     let mut held = service.keyring();
     let mut token = token::verify(text, &held.keyring);
-    // The cluster's signing key may have just been created through another server.
-    if token.is_none() && text.starts_with(token::PREFIX) {
+    // The cluster's signing key may have just been created through another server, or the token confirmed.
+    let is_suspended = |token: &Token| held.keyring.suspended.tokens.contains(token.serial);
+    if token.as_ref().is_none_or(is_suspended) && text.starts_with(token::PREFIX) {
         let keyring = service.current_keyring().await.map_err(from_service)?;
         token = token::verify(text, &keyring);
         held = HeldKeyring { keyring, is_recent: true };
@@ -218,6 +229,13 @@ async fn find_bearer(service: &dyn Service, text: &str) -> S3Result<(Caller, boo
     let caller = Caller::Token(Arc::new(token.ok_or_else(unknown)?));
     caller.check_in(&held.keyring, service.time())?;
     Ok((caller, held.is_recent))
+}
+
+fn suspended() -> S3Error {
+    s3_error!(
+        InvalidAccessKeyId,
+        "this key or token is suspended since the cluster was recovered: an admin must run `shardwright key confirm`"
+    )
 }
 
 fn unknown() -> S3Error {

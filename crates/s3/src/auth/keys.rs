@@ -29,6 +29,8 @@ pub enum KeyOperation {
     Create,
     List,
     Revoke(String),
+    ListSuspended,
+    Confirm,
 }
 
 pub async fn answer(
@@ -42,6 +44,17 @@ pub async fn answer(
     match operation {
         KeyOperation::Create => create(service, founder, author, document).await,
         KeyOperation::List => list(service, founder, &author, request.query.get("after")).await,
+        KeyOperation::ListSuspended => {
+            let keyring = service.current_keyring().await.map_err(from_service)?;
+            keyring.check(&author).map_err(|refusal| from_service(refusal.into()))?;
+            Ok(reply::json(&Vec::from_iter(keyring.suspended.buckets.keys())))
+        }
+        KeyOperation::Confirm => {
+            let asked = serde_json::from_slice(document);
+            let asked = asked.map_err(|error| s3_error!(InvalidArgument, "{error}"))?;
+            service.change(author, Change::Confirm(asked)).await.map_err(from_service)?;
+            Ok(reply::empty(StatusCode::NO_CONTENT))
+        }
         KeyOperation::Revoke(id) => {
             let change = match token_serial(&id) {
                 Some(serial) => Change::RevokeToken(serial),
@@ -208,6 +221,12 @@ async fn list(
         listed.sort_by_key(|key| key.created_ms);
     }
     listed.extend(tokens.into_iter().map(listed_token));
+    for it in &mut listed {
+        it.suspended = match token_serial(&it.id) {
+            Some(serial) => keyring.suspended.tokens.contains(serial),
+            None => keyring.suspended.keys.contains(&it.id),
+        };
+    }
     Ok(reply::json(&listed))
 }
 
@@ -222,6 +241,7 @@ fn listed_key(key: &Credential) -> ListedCredential {
         issuer: key.issuer.clone(),
         grant: key.grant.clone(),
         class: key.class,
+        suspended: false,
     }
 }
 
@@ -235,5 +255,6 @@ fn listed_token((serial, token): (TokenSerial, TokenRecord)) -> ListedCredential
         issuer: Some(token.issuer),
         grant: token.terms.grant,
         class: token.terms.class,
+        suspended: false,
     }
 }

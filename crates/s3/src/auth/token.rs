@@ -38,7 +38,7 @@ impl Token {
     /// Whether it has not been revoked. One that was forged with a leaked key can have any serial
     /// number, so it ends only with that key.
     pub fn stands_in(&self, keyring: &Keyring) -> bool {
-        keyring.token_key.as_ref() == Some(&self.key)
+        keyring.token_key_for(self.serial) == Some(&self.key)
             && !keyring.revoked_tokens.contains(self.serial)
     }
 }
@@ -50,17 +50,18 @@ pub fn sign(serial: TokenSerial, terms: &Terms, key: &Secret) -> String {
     format!("{signed}_{}", mac(&signed, key))
 }
 
-/// The reverse of [`sign`]. Nothing is decoded until the signature has been checked.
+/// The reverse of [`sign`]. The terms are not decoded until the signature has been checked.
 pub fn verify(text: &str, keyring: &Keyring) -> Option<Token> {
     let (signed, given) = text.rsplit_once('_')?;
-    let key = keyring.token_key.as_ref()?;
+    let (id, terms) = signed.strip_prefix(PREFIX)?.split_once('_')?;
+    let serial = token_serial(id)?;
+    let key = keyring.token_key_for(serial)?;
     let expected = mac(signed, key);
     if !bool::from(expected.as_bytes().ct_eq(given.as_bytes())) {
         return None;
     }
-    let (id, terms) = signed.strip_prefix(PREFIX)?.split_once('_')?;
     let terms = postcard::from_bytes(&hex_simd::decode_to_vec(terms).ok()?).ok()?;
-    Some(Token { id: id.into(), serial: token_serial(id)?, terms, key: key.clone() })
+    Some(Token { id: id.into(), serial, terms, key: key.clone() })
 }
 
 fn mac(signed: &str, key: &Secret) -> String {

@@ -42,7 +42,7 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         Refusal::ConditionFailed => standard(S3ErrorCode::PreconditionFailed),
         Refusal::BadRange { .. } => standard(S3ErrorCode::InvalidRange),
         Refusal::NoSuchPosition => custom(StatusCode::NOT_FOUND, "NoSuchPosition"),
-        Refusal::Gone => custom(StatusCode::GONE, "Gone"),
+        Refusal::Gone | Refusal::Renumbered { .. } => custom(StatusCode::GONE, "Gone"),
         Refusal::Trimmed { .. } => custom(StatusCode::GONE, "Trimmed"),
         Refusal::IdempotencyMismatch => custom(StatusCode::CONFLICT, "IdempotencyMismatch"),
         Refusal::IndexFull => custom(StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage"),

@@ -130,7 +130,7 @@ impl State {
             }
             Command::Multipart { .. } => return Err(Refusal::NoSuchUpload),
         };
-        self.lines.push(Line { position, op });
+        self.lines.push(Line { position, op, was: None });
         Ok(position)
     }
 

@@ -12,7 +12,7 @@ use shardwright_core::model::ids::Generation;
 use shardwright_core::model::lineage::Relation;
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::rows::Extent;
-use shardwright_core::recovery::disaster::{NoPlan, Plan};
+use shardwright_core::recovery::disaster::{Access, DiskReport, NoPlan, Plan};
 use shardwright_core::state::machine::Machine;
 use shardwright_env::DiskImage;
 use shardwright_node::{IndexDir, LsmDir};
@@ -20,6 +20,7 @@ use shardwright_node::{IndexDir, LsmDir};
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End, owner};
 use crate::history::{Answer, Request, Value, Version};
+use crate::operator::author;
 use crate::rng::SimRng;
 use crate::trace::{count, say};
 
@@ -118,27 +119,17 @@ pub async fn lose_voters_and_recover(cluster: &Arc<Cluster>) {
 }
 
 /// Does what `cluster recover` does with these voters' disks, the first of which is the best.
-fn recover(cluster: &Cluster, rng: &mut SimRng, voters: &[usize]) {
+pub fn recover(cluster: &Cluster, rng: &mut SimRng, voters: &[usize]) {
     let mut known = Generation(0);
     'command: loop {
-        let inspect = |&id: &usize| {
-            let disk = cluster.disk(id);
-            let operations = (disk.files(), disk.used_bytes());
-            let report = shardwright_node::inspect(
-                cluster.identity(id),
-                &disk.shared(),
-                &cluster.index_on(id, &disk),
-            );
-            assert!(
-                operations == (disk.files(), disk.used_bytes()),
-                "overwritten history: by a report"
-            );
-            report.expect("a sound disk can be inspected")
-        };
-        let plan = match Plan::choose(&Vec::from_iter(voters.iter().map(inspect)), known, None) {
-            Err(NoPlan::HasMajority(_)) if known > Generation(0) => return,
-            plan => plan.expect("one voter has survived"),
-        };
+        let inspect = |&id: &usize| inspect(cluster, id);
+        let plan =
+            match Plan::choose(&Vec::from_iter(voters.iter().map(inspect)), known, None, |_| {
+                Access::of_founder(author().id())
+            }) {
+                Err(NoPlan::HasMajority(_)) if known > Generation(0) => return,
+                plan => plan.expect("one voter has survived"),
+            };
         assert_eq!(usize::from(plan.source.0), voters[0], "lost in recovery: the wrong source");
         known = plan.generation;
         for &id in voters {
@@ -152,6 +143,27 @@ fn recover(cluster: &Cluster, rng: &mut SimRng, voters: &[usize]) {
         }
         return;
     }
+}
+
+/// What `cluster recover` finds on a stopped voter's disk.
+#[cfg(test)]
+pub fn history_on(
+    cluster: &Cluster,
+    id: usize,
+) -> Option<shardwright_core::recovery::disaster::History> {
+    inspect(cluster, id).history
+}
+
+fn inspect(cluster: &Cluster, id: usize) -> DiskReport {
+    let disk = cluster.disk(id);
+    let operations = (disk.files(), disk.used_bytes());
+    let report = shardwright_node::inspect(
+        cluster.identity(id),
+        &disk.shared(),
+        &cluster.index_on(id, &disk),
+    );
+    assert!(operations == (disk.files(), disk.used_bytes()), "overwritten history: by a report");
+    report.expect("a sound disk can be inspected")
 }
 
 /// Applies the plan to one disk, and then cuts its power. Returns `false` if it crashed on the way.
@@ -196,7 +208,7 @@ async fn write(cluster: &Arc<Cluster>, gateway: usize) -> (Key, Version) {
     }
 }
 
-async fn ask(cluster: &Arc<Cluster>, server: usize, request: Request) -> Answer {
+pub async fn ask(cluster: &Arc<Cluster>, server: usize, request: Request) -> Answer {
     Client::new(cluster).retry(server, || request.clone()).await;
     cluster.history.lock().last().expect("the request").answer.clone()
 }

@@ -52,6 +52,8 @@ pub use self::lasting::crash_with_longest_logs_on;
 pub use self::lasting::{Disabled, lose_too_many_disks, outlast_gray_minorities};
 pub use self::lost_voters::lose_voters_and_recover;
 #[cfg(test)]
+pub use self::lost_voters::{ask, history_on, recover};
+#[cfg(test)]
 pub use self::miscoding::{miscode, miscode_by};
 #[cfg(test)]
 pub use self::rollbacks::{Backup, hide, reveal};

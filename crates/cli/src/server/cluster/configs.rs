@@ -11,8 +11,15 @@ use super::hosts::Placement;
 use super::https;
 use crate::server::config::{Config, TlsFiles, default_domains, default_region};
 
+/// The id and the secret of a new access key.
+pub fn random_key() -> (String, String) {
+    let text = |len| Alphanumeric.sample_string(&mut rand::rng(), len);
+    (text(20).to_uppercase(), text(40))
+}
+
 /// The configurations of a new cluster, with a fresh id and S3 keys.
 pub fn for_cluster(placements: &[Placement], shape: Shape, data_base: &Path) -> Vec<Config> {
+    let (access_key, secret_key) = random_key();
     let model = Config {
         cluster: format!("{:016x}", rand::random::<u64>()),
         generation: Generation(0),
@@ -24,8 +31,8 @@ pub fn for_cluster(placements: &[Placement], shape: Shape, data_base: &Path) -> 
         peers: addresses(&placements[..shape.servers()]),
         peer_labels: Vec::new(),
         voters: Vec::new(),
-        access_key: Alphanumeric.sample_string(&mut rand::rng(), 20).to_uppercase(),
-        secret_key: Alphanumeric.sample_string(&mut rand::rng(), 40),
+        access_key,
+        secret_key,
         region: default_region(),
         domains: default_domains(),
         trusted_proxies: Vec::new(),

@@ -58,14 +58,16 @@ impl Directory {
     /// What `cluster.json` says; or, while there is none, what `any` server's configuration implies.
     pub fn known_to_clients(&self, any: &Config) -> ClusterFile {
         self.read_cluster_file().unwrap_or_else(|_| {
-            let (access_key, secret_key) = match ClusterFile::load(&self.path().join(STOPPED)) {
-                Ok(stopped) => (stopped.access_key, stopped.secret_key),
-                Err(_) => (any.access_key.clone(), any.secret_key.clone()),
-            };
+            let (access_key, secret_key, revoked_key) =
+                match ClusterFile::load(&self.path().join(STOPPED)) {
+                    Ok(stopped) => (stopped.access_key, stopped.secret_key, stopped.revoked_key),
+                    Err(_) => (any.access_key.clone(), any.secret_key.clone(), None),
+                };
             let ca = any.https.as_ref().and_then(|_| https::authority_path(self));
             ClusterFile {
                 access_key,
                 secret_key,
+                revoked_key,
                 https: any.https.is_some(),
                 ca,
                 nodes: Vec::new(),
@@ -90,13 +92,27 @@ impl Directory {
         remove(&self.path().join(STOPPED))
     }
 
+    /// Puts another key in `cluster.json`, or keeps it for when there is one.
+    pub fn replace_key(&self, any: &Config, access_key: String, secret_key: String) -> Result<()> {
+        let mut path = self.cluster_file_path();
+        let file = match fs::read(&path) {
+            Ok(text) => serde_json::from_slice(&text)?,
+            Err(_) => {
+                path.set_file_name(STOPPED);
+                self.known_to_clients(any)
+            }
+        };
+        let file = ClusterFile { access_key, secret_key, ..file };
+        file.save(&path).with_context(|| format!("cannot write {}", path.display()))
+    }
+
     /// Removes `cluster.json`, since scripts take it as the sign that the cluster is up. If it
     /// holds a key other than the founding one, it is renamed instead, because the founding key may
     /// have been revoked.
     pub fn unpublish(&self, any: &Config) -> Result<()> {
         let path = self.cluster_file_path();
         match self.read_cluster_file() {
-            Ok(file) if file.access_key != any.access_key => {
+            Ok(file) if file.access_key != any.access_key || file.revoked_key.is_some() => {
                 fs::rename(&path, self.path().join(STOPPED))
                     .with_context(|| format!("cannot rename {}", path.display()))
             }

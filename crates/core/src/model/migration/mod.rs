@@ -28,6 +28,7 @@ use crate::model::forgotten::Forgotten;
 use crate::model::losses::Fallback;
 use crate::model::meta::ClusterMeta;
 use crate::model::record::Record;
+use crate::model::replays::Replay;
 use crate::model::rows::{Pack, PartGc, Unlisted, Usage, Value};
 use crate::model::stored::{Format, Stored};
 
@@ -55,6 +56,9 @@ stored! {
     Point: since V11;
     Snapshot: since V11;
     Name: since V11;
+    Vec<Replay>: since V11;
+    Position;
+    Option<Position>;
     (Pack, Unlisted);
     Pack;
     Vec<Op>;

@@ -167,6 +167,8 @@ frozen! {
         fallbacks_made: u64,
     } with {
         overruled: BTreeMap::new(),
+        replays: 0,
+        replays_made: 0,
     };
 
     struct Catalog => catalog::Catalog {
@@ -197,7 +199,11 @@ frozen! {
         retired: BTreeSet<String>,
         token_key: Option<Secret>,
         revoked_tokens: RevokedTokens,
-    } with { former: BTreeMap::new() };
+    } with {
+        former: BTreeMap::new(),
+        earlier_token_keys: Vec::new(),
+        suspended: api::Suspended::default(),
+    };
 
     struct Recovery => catalog::Recovery {
         generation: Generation,

@@ -478,7 +478,7 @@ impl<S: LocalShares> PrunePlanner<S> {
             self.short.remove(pack.serial, pack.len);
             self.lost.remove(pack.serial);
         }
-        let is_in_no_doubt = self.set_view.applied > 0 && self.set_view.losses.fallbacks == 0;
+        let is_in_no_doubt = self.set_view.applied > 0 && self.set_view.losses.undecided() == 0;
         self.review_unclaimed(id, row.is_some() && is_in_no_doubt);
     }
 

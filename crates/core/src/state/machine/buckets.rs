@@ -75,6 +75,9 @@ impl Machine {
                 self.keyring().end_bucket(&bucket, lines, by);
             }
         }
+        if self.meta.catalog.keyring.suspended.buckets.contains_key(&bucket) {
+            self.keyring().suspended.buckets.remove(&bucket);
+        }
         Ok(Verdict::New(Op::DeleteBucket { bucket }))
     }
 
@@ -124,9 +127,12 @@ impl Machine {
         setting: BucketSetting,
         author: Option<&Author>,
     ) -> std::result::Result<bool, Refusal> {
-        let Some(config) = self.meta.catalog.configured(&bucket, setting, author)? else {
+        let Some(config) = self.meta.catalog.configured(&bucket, setting.clone(), author)? else {
             return Ok(false);
         };
+        if self.meta.catalog.keyring.suspended.is_replaced_by(&bucket, &setting) {
+            self.keyring().suspended.replace(&bucket, &setting);
+        }
         if config == BucketConfig::default() {
             self.catalog().configs.remove(&bucket);
         } else {

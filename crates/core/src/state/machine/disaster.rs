@@ -8,24 +8,29 @@ use shardwright_api::{Op, Position, Refusal};
 use super::Machine;
 use crate::model::catalog::{Address, Recovery, Standing};
 use crate::model::ids::SetId;
+use crate::model::index;
 use crate::model::membership::Membership;
+use crate::model::meta::ClusterMeta;
 use crate::model::set::Member;
+use crate::model::stored::Format;
 use crate::model::watermarks::Watermarks;
 use crate::recovery::disaster::{Plan, skip_ahead};
 
 impl Machine {
-    /// Ends the history here, and begins the plan's generation. This is not a Raft entry: it is
+    /// Ends the history at the commit index, and begins the plan's generation. This is not a Raft entry: it is
     /// done to one stopped voter's index, which the others then copy as a snapshot.
-    pub fn begin_generation(&mut self, plan: &Plan) {
+    pub fn begin_generation(&mut self, plan: &Plan) -> index::Result<()> {
+        let ClusterMeta { term, last_upload, .. } = self.meta;
+        let tail = self.end_rehearsal()?;
         let meta = &mut self.meta;
         assert!(plan.generation > meta.generation(), "generations only rise");
         let generations = plan.generation.0 - meta.generation().0;
         let lost_from = meta.position + 1;
         meta.applied = skip_ahead(meta.applied, generations);
+        meta.format = Format::CURRENT;
         meta.changed_at = meta.applied;
         meta.position = Position(skip_ahead(meta.position.0, generations));
-        meta.last_upload = skip_ahead(meta.last_upload, generations);
-        meta.term += 1;
+        meta.term = term + 1;
         meta.lineage.skip_to(meta.applied, meta.term, plan.generation.0.into());
 
         for (&id, set) in &mut meta.sets {
@@ -53,7 +58,6 @@ impl Machine {
 
         let shape = meta.shape;
         let position = meta.position;
-        self.revoke_lost_tokens(generations);
         let catalog = self.catalog();
         catalog.recoveries.push(Recovery { generation: plan.generation, lost_from, position });
         // A new machine cannot announce its address until there is a leader, so the voters must
@@ -63,12 +67,13 @@ impl Machine {
                 *standing = Standing::of(false, standing.is_confirmed());
             }
         }
-        let line = match self.doubtful_from.take().filter(|&from| from < lost_from) {
-            Some(doubtful_from) => Op::RecoverInDoubt { lost_from, doubtful_from },
-            None => Op::Recover { lost_from },
-        };
-        self.add_history(&vec![line]);
+        self.add_history(&vec![Op::Recover { lost_from }]);
+        self.carry_over(tail, lost_from)?;
+        self.meta.last_upload = skip_ahead(last_upload, generations);
+        self.suspend_access(&plan.access);
+        self.revoke_lost_tokens(generations);
         self.add_point();
+        Ok(())
     }
 
     /// Lets the servers free the shares that they have kept since a recovery. Returns whether there

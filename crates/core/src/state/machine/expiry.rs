@@ -1,6 +1,6 @@
 //! Applying expiry's records: deleting what has expired, and updating the schedule of scans.
 
-use shardwright_api::{Condition, Key, Op, Pending, Position};
+use shardwright_api::{Condition, Key, Name, Op, Pending, Position};
 
 use super::Machine;
 use crate::model::index::Result;
@@ -57,13 +57,17 @@ impl Machine {
                         }
                         self.buffer.remove(row);
                         self.meta.position += 1;
+                        self.note_expiry(&key, time_ms);
                         ops.push(Op::Delete { key });
                     }
                 }
                 ExpiryTarget::Upload => {
                     let row = rows::upload(&key, number);
                     let Some(pending) = self.buffer.get::<Pending>(&row)? else { continue };
-                    if is_over(&key, pending.begun_ms) {
+                    let replays = self.replays_of(&Name::Key(key.clone()))?;
+                    let may_be_complete =
+                        replays.iter().any(|it| it.step() == Some((number, None)));
+                    if is_over(&key, pending.begun_ms) && !may_be_complete {
                         self.abort(row, &pending);
                     }
                 }

@@ -17,15 +17,18 @@ mod damage;
 mod dates;
 mod disaster;
 mod expiry;
-mod fallbacks;
 mod known_uploads;
+mod old_recovery;
 mod overruled;
 mod pins;
 mod repeats;
+mod replays;
 mod restores;
 mod sessions;
 mod sets;
 mod snapshots;
+mod suspension;
+mod tail;
 mod tokens;
 mod trim;
 mod uploads;
@@ -34,13 +37,13 @@ mod writes;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use shardwright_api::{Op, Position};
+use shardwright_api::Op;
 use shardwright_erasure::Shape;
 
 use self::buckets::UsageChange;
 use self::buffer::WriteBuffer;
-use self::fallbacks::Certainty;
 use self::known_uploads::KnownUploads;
+use self::tail::{Note, Tail};
 use crate::flaws::Flaw;
 use crate::model::catalog::Catalog;
 use crate::model::ids::{COUNTER_LIMIT, Incarnation, PackId, ServerId, SetId};
@@ -102,9 +105,8 @@ pub struct Machine {
     audit_events: Vec<Event>,
     /// The clients' writes that took effect in the entry that was applied last.
     last_writes: Vec<Op>,
-    certainty: Certainty,
-    /// The position at which the certainty ended.
-    doubtful_from: Option<Position>,
+    /// What `cluster recover` has rehearsed, once it is past the commit index.
+    tail: Option<Box<Tail>>,
 }
 
 impl Machine {
@@ -129,8 +131,7 @@ impl Machine {
             known_uploads: KnownUploads::default(),
             audit_events: Vec::new(),
             last_writes: Vec::new(),
-            certainty: Certainty::default(),
-            doubtful_from: None,
+            tail: None,
         })
     }
 
@@ -192,6 +193,9 @@ impl Machine {
     }
 
     fn apply_record(&mut self, record: Record) -> Result<()> {
+        if let Record::AddSet(_) | Record::AddSetAndDrainFirst(_) = record {
+            self.note(|| Note::Set(record.clone()));
+        }
         match record {
             Record::Batch(batch) => self.apply_batch(batch)?,
             Record::OpenSession { set, server, nonce, seen } => {
@@ -236,6 +240,7 @@ impl Machine {
                 self.retract(server, incarnation, seen)
             }
             Record::Settle(all) => all.into_iter().try_for_each(|one| self.settle(one))?,
+            Record::Replay(decisions) => self.apply_decisions(decisions)?,
             Record::Label(server, incarnation, number) => self.label(server, incarnation, number),
         }
         Ok(())

@@ -8,7 +8,6 @@
 use shardwright_api::{Command, Etag, Position, Refusal, Sent, Step, TokenRecord, WriteId};
 
 use super::Machine;
-use super::fallbacks::Certainty;
 use super::writes::{Incoming, Verdict};
 use crate::model::forgotten::Forgotten;
 use crate::model::index::{IndexError, Result};
@@ -49,17 +48,38 @@ impl Machine {
             Verdict::Created(number) => Ok(Position(number)),
             Verdict::Refused(refusal) => Err(refusal),
         };
+        self.remember_id(id, (result, etag));
+        Ok(verdict)
+    }
+
+    /// Whether this is a copy of a write whose result is remembered.
+    pub(super) fn is_remembered(&self, command: &Command) -> Result<bool> {
+        let Some(id) = command.id() else { return Ok(false) };
+        Ok(self.buffer.get::<Remembered>(&rows::write_result(&id))?.is_some())
+    }
+
+    /// Gives this result to the copies of a write from before a recovery, if it has an id.
+    pub(super) fn remember(
+        &mut self,
+        command: &Command,
+        result: std::result::Result<Position, Refusal>,
+    ) -> Result<()> {
+        if let Some(id) = command.id()
+            && !self.is_remembered(command)?
+        {
+            self.remember_id(id, (result, etag_of(command.plain())));
+        }
+        Ok(())
+    }
+
+    fn remember_id(&mut self, id: WriteId, (result, etag): Remembered) {
         if let (Some(series), Ok(_)) = (id.series, result) {
             self.buffer.put(rows::series(series), &id.sent);
         }
-        // A recovery may yet undo this write, so no copy is told that the value is safe.
-        let is_doubtful = self.certainty != Certainty::Committed && etag.is_some();
-        let result = if is_doubtful { result.and(Err(Refusal::InDoubt)) } else { result };
         let additions = &mut self.meta.additions;
         self.buffer.put(rows::write_result(&id), &(result, etag));
         self.buffer.put(rows::write_id(additions.write_ids.end), &(id, additions.passed_ms));
         additions.write_ids.end += 1;
-        Ok(verdict)
     }
 
     /// Forgets up to `most` of the ids that are too old or too many.

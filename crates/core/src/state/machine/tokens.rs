@@ -50,7 +50,9 @@ impl Machine {
         // Dropping the key with the last token lets an operator replace a leaked key, by revoking
         // all tokens.
         if self.meta.tokens.count == 0 {
-            self.keyring().token_key = None;
+            let keyring = self.keyring();
+            keyring.token_key = None;
+            keyring.earlier_token_keys.clear();
         }
         Ok(Ok(()))
     }

@@ -8,7 +8,7 @@ use shardwright_api::{
 
 use super::Machine;
 use super::dates::Date;
-use super::fallbacks::Certainty;
+use super::tail::Note;
 use crate::flaws::Flaw;
 use crate::model::ids::{PackId, ServerId, SetId};
 use crate::model::index::{IndexError, Result};
@@ -51,14 +51,15 @@ impl Machine {
         // are then freed like deleted ones.
         let first_position = self.meta.position;
         self.add_packs(&batch);
+        self.note(|| Note::Packs(batch.clone()));
         let mut results = Vec::with_capacity(batch.writes.len());
         let mut ops = Vec::new();
         for write in std::mem::take(&mut batch.writes) {
             let extents = write.slices.iter().map(|slice| batch.extent(slice)).collect();
             let mut incoming = Incoming { extents, time_ms: batch.time_ms, gateway };
-            results.push(match self.certainty {
-                Certainty::Committed => self.apply_action(write.action, &mut incoming, &mut ops)?,
-                _ => self.apply_doubtful(write.action, &mut incoming, &mut ops)?,
+            results.push(match self.tail {
+                None => self.apply_beside_replays(write.action, &mut incoming, &mut ops)?,
+                Some(_) => self.rehearse(write.action, &mut incoming, &mut ops)?,
             });
             self.free(&incoming.extents)?;
         }
@@ -209,10 +210,8 @@ impl Machine {
 
     /// Frees a value that is being deleted or replaced, with its parts.
     pub(super) fn free_value(&mut self, value: &Value) -> Result<()> {
-        if self.certainty != Certainty::Replacing {
-            self.discard(value)?;
-            value.layout.iter().for_each(|layout| self.free_parts(layout.upload));
-        }
+        self.discard(value)?;
+        value.layout.iter().for_each(|layout| self.free_parts(layout.upload));
         Ok(())
     }
 
@@ -306,7 +305,7 @@ impl Machine {
         (size, etag)
     }
 
-    fn add_packs(&mut self, batch: &Batch) {
+    pub(super) fn add_packs(&mut self, batch: &Batch) {
         let mut used = vec![0u32; batch.packs.len()];
         for slice in batch.writes.iter().flat_map(|write| &write.slices) {
             used[slice.number as usize] += slice.len;

@@ -214,7 +214,8 @@ impl Rescue {
             let circumstances = circumstances.clone();
             *progress.searched.lock() = Arc::new(Searched { missing, circumstances });
         }
-        if circumstances.fallbacks == 0 && !progress.is_over() {
+        let is_decided = self.voter.state().meta.additions.losses.replays == 0;
+        if is_decided && circumstances.fallbacks == 0 && !progress.is_over() {
             tracing::info!(event = "kept_searched", "the kept packs hold no value that is lost");
             set_over(true);
         }

@@ -6,9 +6,10 @@
 //! command takes all three. On real machines the first and the last are run on each voter's host,
 //! and the reports and the plan travel as small JSON files.
 
+mod access;
+mod fencing;
 mod preview;
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -17,7 +18,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::de::DeserializeOwned;
 use shardwright_client::ClusterFile;
 use shardwright_core::model::ids::{Generation, ServerId, SetId};
-use shardwright_core::recovery::disaster::{DiskReport, NoPlan, Plan};
+use shardwright_core::recovery::disaster::{Access, Admin, Admins, DiskReport, NoPlan, Plan};
 use shardwright_erasure::Shape;
 use shardwright_node::Stop;
 
@@ -62,6 +63,13 @@ pub struct Args {
     /// The plan to apply to that voter.
     #[arg(long, value_name = "FILE", requires = "config")]
     plan: Option<PathBuf>,
+    /// Confirm that the old voters which gave no report, or whose machines were replaced, cannot serve:
+    /// they are destroyed, switched off for good, or cut off from all clients.
+    #[arg(long, conflicts_with = "config")]
+    fenced: bool,
+    /// Put a new admin key in cluster.json, because the one that is there may have been revoked.
+    #[arg(long, conflicts_with = "config")]
+    new_key: bool,
     /// Make the changes. Without this, the command only shows what it would do.
     #[arg(long)]
     yes: bool,
@@ -101,11 +109,14 @@ fn recover_cluster(args: &Args) -> Result<()> {
 
     preview::show_disks(shape, &reports);
     let wanted = args.from.map(ServerId);
-    let Some(mut plan) = choose(&reports, known, wanted)? else { return Ok(()) };
+    let access = |admins: &Admins| access::choose(&dir, &configs, admins, args.new_key);
+    let Some(mut plan) = choose(&reports, known, wanted, access)? else { return Ok(()) };
     if !is_local {
-        plan = earlier_plan(&dir, known, &reports, plan).unwrap_or(plan);
+        plan = earlier_plan(&dir, known, &reports, &plan).unwrap_or(plan);
     }
     preview::show_losses(shape, &reports, &plan);
+    access::show(&plan.access);
+    fencing::check(&dir, &configs, &reports, &plan, args)?;
     if !args.yes {
         say!("Nothing has been changed. To go ahead, run this again with --yes.");
         return Ok(());
@@ -113,6 +124,7 @@ fn recover_cluster(args: &Args) -> Result<()> {
 
     // The configuration comes first, so that no old disk can start once any has been changed.
     let generation = plan.generation;
+    access::save(&dir, &configs[0], &plan.access)?;
     dir.save_all(&Vec::from_iter(configs.into_iter().map(|it| Config { generation, ..it })))?;
     match is_local {
         true => apply_locally(&dir, voters, &plan),
@@ -125,8 +137,9 @@ fn choose(
     reports: &[DiskReport],
     known: Generation,
     wanted: Option<ServerId>,
+    access: impl FnOnce(&Admins) -> Access,
 ) -> Result<Option<Plan>> {
-    match (Plan::choose(reports, known, wanted), wanted) {
+    match (Plan::choose(reports, known, wanted, access), wanted) {
         (Ok(plan), _) => Ok(Some(plan)),
         (Err(NoPlan::HasMajority(disks)), _) => {
             say!(
@@ -154,10 +167,14 @@ fn earlier_plan(
     dir: &Directory,
     known: Generation,
     reports: &[DiskReport],
-    new: Plan,
+    new: &Plan,
 ) -> Option<Plan> {
     let earlier: Plan = read_json(&dir.path().join(PLAN_FILE)).ok()?;
-    let is_same = earlier == Plan { generation: known, ..new };
+    let mut new = Plan { generation: known, ..new.clone() };
+    if let (Admin::New(key), Admin::New(first)) = (&mut new.access.admin, &earlier.access.admin) {
+        *key = first.clone();
+    }
+    let is_same = earlier == new;
     (is_same && reports.iter().all(|report| report.generation < known)).then_some(earlier)
 }
 
@@ -175,8 +192,9 @@ fn apply_locally(dir: &Directory, mut voters: Vec<Voter>, plan: &Plan) -> Result
         false => format!("{program} node --config {path}/node-ID.toml    # each server of set 0"),
     };
     say!(
-        "Set 0 has been founded anew from server {}, as generation {}. Start it, and then list the \
-         keys whose bytes are gone:\n\n  {start}\n  {program} lost --cluster {path}",
+        "Set 0 has been founded anew from server {}, as generation {}. Start it, and then list what is \
+         suspended, and the keys whose bytes are gone:\n\n  {start}\n  \
+         {program} key confirm --cluster {path}\n  {program} lost --cluster {path}",
         plan.source,
         plan.generation
     );
@@ -194,9 +212,11 @@ Copy the plan and its node-ID.toml to each host of set 0, beginning with server 
   shardwright cluster recover --config node.toml --plan {PLAN_FILE} --yes
   shardwright node --config node.toml
 
-The cluster serves once server {} and {} others run. Then list the keys whose bytes are gone:
+The cluster serves once server {} and {} others run. Then list what is suspended, and the keys whose
+bytes are gone:
 
-  shardwright lost --cluster {}
+  shardwright key confirm --cluster {dir}
+  shardwright lost --cluster {dir}
 
 Delete the copies of the plan afterwards: like `format`, it is applied to a server only once.",
         path.display(),
@@ -204,7 +224,7 @@ Delete the copies of the plan afterwards: like `format`, it is applied to a serv
         plan.source,
         plan.source,
         shape.faults(),
-        dir.path().display()
+        dir = dir.path().display()
     );
     Ok(())
 }
@@ -252,11 +272,8 @@ fn read_configs(dir: &Directory) -> Result<Vec<Config>> {
 
 fn lock_voters(dir: &Directory, first: &Config) -> Result<Vec<Voter>> {
     // On one host of many, every other voter's disk would seem to be lost.
-    let hosts: BTreeSet<_> = first.peers.iter().filter_map(|at| at.rsplit_once(':')).collect();
-    let is_loopback =
-        |host: &str| host == "localhost" || host == "[::1]" || host.starts_with("127.");
     ensure!(
-        hosts.iter().all(|(host, _)| is_loopback(host)),
+        first.peers.iter().all(|at| fencing::is_loopback(at)),
         "the voters' disks are on other machines, so compare their --reports; see {RUNBOOK}"
     );
     let lock = |id| Voter::lock(Config::load(&dir.config_path(id))?);

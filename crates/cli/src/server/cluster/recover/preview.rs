@@ -56,7 +56,7 @@ fn show_disk(DiskReport { server, vote, has_diverged, history, has_shares, .. }:
 pub fn show_losses(shape: Shape, reports: &[DiskReport], plan: &Plan) {
     let source = reports.iter().find(|report| report.server == plan.source);
     let history = source.and_then(|it| it.history.as_ref()).expect("the source has a history");
-    let History { position, written_ms, generation, sizes, .. } = history;
+    let History { position, committed, written_ms, generation, sizes, .. } = history;
     let time =
         written_ms.and_then(|ms| OffsetDateTime::from_unix_timestamp((ms / 1000) as i64).ok());
     let time = time.and_then(|time| time.format(&Rfc3339).ok());
@@ -71,9 +71,14 @@ What may be lost:
 - Any of the last few writes whose bytes are gone. Its key keeps the value that it had before.
 - Older values that those writes deleted or overwrote. Their keys come back, but their bytes may not.
   Values that were only moved come back by themselves, if the set that they were moved to has them.
-- Changes to access keys and buckets made since then. Revoke again any key that was revoked.",
+- Changes to access keys and buckets made since then. A lifecycle rule that was removed is back.",
         plan.source
     );
+    if committed < position {
+        say!(
+            "- The positions after {committed}, which may never have been committed. Their writes get new ones."
+        );
+    }
     if generation.0 + 1 < plan.generation.0 {
         say!("- Anything written since an earlier recovery, of which this history knows nothing.");
     }
@@ -104,6 +109,6 @@ What may be lost:
     );
 }
 
-fn list(ids: &[ServerId]) -> String {
+pub fn list(ids: &[ServerId]) -> String {
     ids.iter().map(ServerId::to_string).collect::<Vec<_>>().join(", ")
 }

@@ -1,0 +1,221 @@
+//! Deciding the [replays](crate::model::replays) of a recovery, and applying clients' writes while some
+//! are undecided.
+//!
+//! Every replay is older than every write since the recovery. So a write whose result depends on one is
+//! refused for now, and a write that replaces its value cancels it.
+
+use shardwright_api::{Command, Condition, Name, Op, Pending, Position, Refusal, Step};
+
+use super::Machine;
+use super::tail::Note;
+use super::writes::Incoming;
+use crate::flaws::Flaw;
+use crate::model::index::Result;
+use crate::model::record::Action;
+use crate::model::replays::{self, Decision, Replay};
+use crate::model::rows::{self, ByKey, Value};
+use crate::state::read::Answer;
+use crate::state::undecided::replays_under;
+
+/// What becomes of a replay.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Fate {
+    Replayed,
+    /// It is as if it had never been made, so a repeat of it is carried out.
+    Dropped,
+    /// A newer write has taken its place, which no late copy of it may overwrite.
+    Superseded,
+}
+
+impl Machine {
+    pub(super) fn apply_decisions(&mut self, decisions: Vec<Decision>) -> Result<()> {
+        for Decision { name, number, is_readable } in decisions {
+            self.decide(&name, number, if is_readable { Fate::Replayed } else { Fate::Dropped })?;
+        }
+        Ok(())
+    }
+
+    /// Applies a write as usual, unless there are undecided replays.
+    pub(super) fn apply_beside_replays(
+        &mut self,
+        action: Action,
+        incoming: &mut Incoming,
+        ops: &mut Vec<Op>,
+    ) -> Answer<Position> {
+        let mut superseded = Vec::new();
+        if self.meta.additions.losses.replays > 0
+            && let Some(command) = action.command()
+            && !self.is_remembered(command)?
+            && !Flaw::ReplayOverNewerWrite.is_planted()
+        {
+            if self.depends_on_replay(command)? {
+                return Ok(Err(Refusal::InDoubt));
+            }
+            superseded = self.superseded_by(command)?;
+        }
+        let result = self.apply_action(action, incoming, ops)?;
+        for replay in superseded.iter().filter(|_| result.is_ok()) {
+            self.decide(&replay.name(), replay.number, Fate::Superseded)?;
+        }
+        Ok(result)
+    }
+
+    fn depends_on_replay(&mut self, command: &Command) -> Result<bool> {
+        if let Some(row) = replays::idempotency(command) {
+            return Ok(self.buffer.get::<()>(&row)?.is_some());
+        }
+        if let Command::DeleteBucket { bucket } = command {
+            let first = replays::row(&ByKey::Objects.start(bucket, ""));
+            return Ok(self.view().scan(&first, &rows::after_all(&first)).next().is_some());
+        }
+        let looks_at_object =
+            !matches!(command.condition(), None | Some(Condition::Always | Condition::Leased(_)));
+        let depends_on = |replay: &Replay| {
+            let is_copy_or_older = match (command.id(), replay.command.id()) {
+                (Some(id), Some(theirs)) => {
+                    let is_in_series = id.series.is_some() && id.series == theirs.series;
+                    id.digest == theirs.digest || is_in_series && theirs.sent.is_after(id.sent)
+                }
+                _ => false,
+            };
+            let meets_in_upload =
+                command.step().zip(replay.step()).is_some_and(|(step, theirs)| {
+                    let either_completes =
+                        theirs.1.is_none() || matches!(step, Step::Complete { .. });
+                    step.upload() == Some(theirs.0) && either_completes
+                });
+            is_copy_or_older || meets_in_upload || looks_at_object && replay.changes_object()
+        };
+        Ok(self.replays_beside(command)?.iter().any(depends_on))
+    }
+
+    /// The replays that are no longer wanted if this write takes effect.
+    pub(super) fn superseded_by(&self, command: &Command) -> Result<Vec<Replay>> {
+        let mut replays = self.replays_beside(command)?;
+        replays.retain(|replay| match command.step() {
+            None | Some(Step::Complete { .. }) => replay.changes_object(),
+            Some(&Step::Part { upload, number, .. }) => {
+                replay.step() == Some((upload, Some(number)))
+            }
+            Some(&Step::Abort { upload }) => replay.step().is_some_and(|(of, _)| of == upload),
+            Some(Step::Begin { .. }) => false,
+        });
+        Ok(replays)
+    }
+
+    /// Does nothing if the replay has been decided before.
+    pub(super) fn decide(&mut self, name: &Name, number: u64, fate: Fate) -> Result<()> {
+        self.take_replay(name, number)?.map_or(Ok(()), |replay| self.conclude(replay, fate))
+    }
+
+    /// Carries out a write of a tail, or frees what it would have stored.
+    pub(super) fn conclude(&mut self, replay: Replay, fate: Fate) -> Result<()> {
+        let held: Option<Value> = self.buffer.get(&replay.held_row())?;
+        self.buffer.remove(replay.held_row());
+        let mut incoming = Incoming {
+            extents: held.map(|value| value.extents).unwrap_or_default(),
+            time_ms: replay.time_ms.max(self.meta.additions.passed_ms),
+            gateway: replay.gateway,
+        };
+        match fate {
+            Fate::Replayed => self.replay(&replay, &mut incoming)?,
+            Fate::Superseded => self.remember(&replay.command, Err(Refusal::Overtaken))?,
+            Fate::Dropped => self.drop_replay(&replay)?,
+        }
+        // A completion that was acknowledged will never be sent again, and nor will an abort.
+        if let (Some(key), Some((upload, None))) = (replay.command.key(), replay.step()) {
+            let abort =
+                Command::Multipart { key: key.clone(), step: Step::Abort { upload }.into() };
+            for part in self.superseded_by(&abort)? {
+                self.decide(&part.name(), part.number, Fate::Superseded)?;
+            }
+            self.apply_command(abort, &mut incoming)?;
+        }
+        self.free(&incoming.extents)
+    }
+
+    fn replay(&mut self, replay: &Replay, incoming: &mut Incoming) -> Result<()> {
+        let mut command = replay.command.plain().clone();
+        if let Command::Multipart { key, step } = &mut command
+            && let Step::Complete { layout, replaced, .. } = &mut **step
+            && let Some(pending) = self.buffer.get::<Pending>(&rows::upload(key, layout.upload))?
+        {
+            // A part that it does not name may have been dropped.
+            *replaced = pending.replaced;
+        }
+        self.is_batch_timed = true;
+        let mut ops = Vec::new();
+        let action = match replay.author.clone() {
+            Some(author) => Action::Administer(author, Box::new(command)),
+            None => Action::Client(command),
+        };
+        let result = self.apply_action(action, incoming, &mut ops)?;
+        self.remember(&replay.command, result)?;
+        if let (Ok(new), Some(was)) = (result, replay.positions.first()) {
+            for &old in &replay.positions {
+                self.buffer.put(replays::new_position(old), &Some(new));
+            }
+            if !ops.is_empty() {
+                self.buffer.put(replays::old_position(new), was);
+                self.note(|| Note::Replayed(replay.name(), replay.number, new));
+            }
+        }
+        self.add_history(&ops);
+        self.last_writes.append(&mut ops);
+        Ok(())
+    }
+
+    fn drop_replay(&mut self, dropped: &Replay) -> Result<()> {
+        let mut later = self.replays_beside(&dropped.command)?;
+        later.retain(|it| it.number > dropped.number);
+        let replaces_it = |it: &Replay| match dropped.changes_object() {
+            true => it.changes_object(),
+            false => it.step() == dropped.step(),
+        };
+        if later.iter().any(replaces_it) {
+            self.remember(&dropped.command, Err(Refusal::Overtaken))?;
+        } else if let Some((upload, Some(number))) = dropped.step() {
+            for it in later {
+                if let Some(Step::Complete { layout, .. }) = it.command.step()
+                    && layout.upload == upload
+                    && layout.contains(number)
+                {
+                    self.decide(&it.name(), it.number, Fate::Dropped)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes a replay's rows, apart from that of its value.
+    pub(super) fn take_replay(&mut self, name: &Name, number: u64) -> Result<Option<Replay>> {
+        let mut all = self.replays_of(name)?;
+        let Some(at) = all.iter().position(|it| it.number == number) else { return Ok(None) };
+        let replay = all.remove(at);
+        let row = replays::row(&rows::value(name));
+        match all.is_empty() {
+            true => self.buffer.remove(row),
+            false => self.buffer.put(row, &all),
+        }
+        let positions = replay.positions.iter().map(|&old| replays::new_position(old));
+        for row in positions.chain(replays::idempotency(&replay.command)) {
+            self.buffer.remove(row);
+        }
+        let losses = self.losses();
+        losses.replays = losses.replays.saturating_sub(1);
+        Ok(Some(replay))
+    }
+
+    pub(super) fn replays_of(&self, name: &Name) -> Result<Vec<Replay>> {
+        Ok(self.buffer.get(&replays::row(&rows::value(name)))?.unwrap_or_default())
+    }
+
+    /// The replays that concern the same key as a command.
+    fn replays_beside(&self, command: &Command) -> Result<Vec<Replay>> {
+        command.key().map_or(Ok(Vec::new()), |key| self.replays_of(&Name::Key(key.clone())))
+    }
+
+    pub(super) fn replays_under(&mut self, prefix: &[u8]) -> Result<Vec<Replay>> {
+        replays_under(&*self.view(), prefix)
+    }
+}

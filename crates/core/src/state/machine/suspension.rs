@@ -1,0 +1,82 @@
+//! [Suspending](shardwright_api::Suspended) all access in a recovery, and confirming it afterwards.
+
+use std::sync::Arc;
+
+use shardwright_api::{BucketSetting, Confirmation, Refusal, token_serial};
+
+use super::Machine;
+use crate::flaws::Flaw;
+use crate::recovery::disaster::{Access, Admin};
+
+impl Machine {
+    /// Leaves only the operator's key in force. Call it before the tokens' serial numbers skip ahead.
+    pub(super) fn suspend_access(&mut self, access: &Access) {
+        if Flaw::TrustRecoveredKeys.is_planted() {
+            return;
+        }
+        for (bucket, config) in self.meta.catalog.configs.clone() {
+            let acl = (BucketSetting::Public(true), BucketSetting::Public(false));
+            let policy =
+                (BucketSetting::Policy(config.policy.clone()), BucketSetting::Policy(None));
+            let open = [config.is_public.then_some(acl), config.policy.is_some().then_some(policy)];
+            for (opens, closes) in open.into_iter().flatten() {
+                // A setting that makes the configuration no larger is never refused.
+                _ = self.configure(bucket.clone(), closes, None);
+                self.keyring().suspended.buckets.entry(bucket.clone()).or_default().push(opens);
+            }
+        }
+        let last_token = self.meta.tokens.last_serial;
+        let keyring = self.keyring();
+        let founders = access.founders.iter().filter(|id| !keyring.retired.contains(*id));
+        keyring.suspended.keys.extend(founders.chain(keyring.credentials.keys()).cloned());
+        keyring.suspended.keys.remove(access.admin.id());
+        if let Admin::New(key) = &access.admin {
+            keyring.credentials.insert(key.id.clone(), Arc::clone(key));
+        }
+        // The lost history may have dropped the signing key because it had leaked.
+        if let Some(key) = keyring.token_key.take() {
+            keyring.earlier_token_keys.push((last_token, key));
+        }
+        keyring.suspended.tokens.insert(0..last_token + 1);
+    }
+
+    /// Ends suspensions, and returns whether there were any. If one cannot be ended, none is.
+    pub(super) fn confirm(&mut self, confirmation: Confirmation) -> Result<bool, Refusal> {
+        let before = self.meta.catalog.clone();
+        let has_changed = self
+            .confirm_each(confirmation)
+            .map(|()| self.meta.catalog.keyring.suspended != before.keyring.suspended);
+        if has_changed != Ok(true) {
+            self.meta.catalog = before;
+        }
+        has_changed
+    }
+
+    fn confirm_each(&mut self, confirmation: Confirmation) -> Result<(), Refusal> {
+        let Confirmation { ids, mut buckets, all } = confirmation;
+        let issued = 1..=self.meta.tokens.last_serial;
+        let keyring = self.keyring();
+        let suspended = &mut keyring.suspended;
+        for id in ids {
+            match token_serial(&id) {
+                Some(it) if issued.contains(&it) && !keyring.revoked_tokens.contains(it) => {
+                    suspended.tokens.remove(it..it + 1)
+                }
+                None if suspended.keys.remove(&id) || keyring.credentials.contains_key(&id) => {}
+                _ => return Err(Refusal::NoSuchCredential),
+            }
+        }
+        if all {
+            suspended.keys.clear();
+            suspended.tokens = Default::default();
+            buckets.extend(suspended.buckets.keys().cloned());
+        }
+        for bucket in buckets {
+            self.meta.catalog.buckets.get(&bucket).ok_or(Refusal::NoSuchBucket)?;
+            for setting in self.keyring().suspended.buckets.remove(&bucket).unwrap_or_default() {
+                self.configure(bucket.clone(), setting, None)?;
+            }
+        }
+        Ok(())
+    }
+}

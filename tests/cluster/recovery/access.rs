@@ -1,0 +1,197 @@
+//! `cluster recover` cannot know which keys, tokens and public buckets the lost history had withdrawn.
+
+use anyhow::ensure;
+use shardwright_client::{ClusterFile, Config, CredentialKind, Grant, NewCredential, Right};
+
+use super::disaster::recover;
+use crate::harness::{BUCKET, Cluster, Request, eventually, fails, shardwright, succeeds};
+
+async fn run(cluster: &Cluster, arguments: &str) -> String {
+    succeeds(shardwright(arguments).arg("--cluster").arg(cluster.site.dir())).await
+}
+
+async fn admin_key(cluster: &Cluster) -> Config {
+    let wanted = NewCredential::new(CredentialKind::Key, Grant::everywhere(Right::Admin));
+    let made =
+        eventually("a key", async || Ok(cluster.client().create_credential(&wanted).await?)).await;
+    Config::new(made.id, made.secret.0)
+}
+
+async fn token(cluster: &Cluster) -> (String, String) {
+    let text = run(cluster, &format!("token create --bucket {BUCKET} --prefix k")).await;
+    let text = text.lines().find(|line| line.starts_with("swt_")).unwrap();
+    (text.split('_').nth(1).unwrap().into(), format!("Authorization: Bearer {text}"))
+}
+
+/// The first definite status of a request, which must be the same through every running server.
+async fn status(
+    cluster: &Cluster,
+    method: &str,
+    path: &str,
+    prove: impl Fn(Request) -> Request,
+) -> u16 {
+    let mut statuses = Vec::new();
+    for id in cluster.running() {
+        let url = format!("http://{}/{BUCKET}{path}", cluster.endpoint(id));
+        let definite = async || {
+            let (status, answer) = prove(Request::new(method, &url)).send().await;
+            ensure!(status < 500, "{answer}");
+            Ok(status)
+        };
+        statuses.push(eventually("a definite answer", definite).await);
+    }
+    assert!(statuses.iter().all(|&it| it == statuses[0]), "{statuses:?}");
+    statuses[0]
+}
+
+async fn with_key(cluster: &Cluster, key: &Config) -> u16 {
+    status(cluster, "GET", "/k", |it| it.signed(key)).await
+}
+
+async fn with_token(cluster: &Cluster, (_, header): &(String, String)) -> u16 {
+    status(cluster, "GET", "/k", |it| it.header(header)).await
+}
+
+async fn set_acl(cluster: &Cluster, acl: &str) {
+    let prove =
+        |it: Request| it.header(&format!("x-amz-acl: {acl}")).signed(&cluster.credentials());
+    assert_eq!(status(cluster, "PUT", "?acl", prove).await, 200);
+}
+
+/// Three servers, and an object that needs no shares.
+async fn with_object() -> Cluster {
+    let cluster = Cluster::new(3).await;
+    cluster.client().put(BUCKET, "k", "").await.unwrap();
+    cluster
+}
+
+async fn leave_behind(cluster: &mut Cluster) {
+    cluster.settled().await;
+    cluster.kill(&[0]);
+    cluster.serving().await;
+}
+
+async fn recover_from_the_first(cluster: &mut Cluster, options: &str) {
+    cluster.kill(&cluster.running());
+    cluster.wipe(&[1, 2]);
+    succeeds(&mut recover(cluster, options)).await;
+    cluster.start(&cluster.all());
+    cluster.serving().await;
+}
+
+fn key_in_file(cluster: &Cluster) -> Config {
+    Config::from(&ClusterFile::load(&cluster.site.path(ClusterFile::NAME)).unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_key_token_or_public_bucket_works_after_a_recovery_until_it_is_confirmed() {
+    let mut cluster = with_object().await;
+    let (revoked_key, good_key) = (admin_key(&cluster).await, admin_key(&cluster).await);
+    let (revoked_token, good_token) = (token(&cluster).await, token(&cluster).await);
+    set_acl(&cluster, "public-read").await;
+    leave_behind(&mut cluster).await;
+    let revoke = async |cluster: &Cluster| {
+        run(cluster, &format!("key revoke {}", revoked_key.access_key)).await;
+        run(cluster, &format!("token revoke {}", revoked_token.0)).await;
+    };
+    revoke(&cluster).await;
+    set_acl(&cluster, "private").await;
+    let lost_token = token(&cluster).await;
+
+    recover_from_the_first(&mut cluster, "--yes").await;
+    let cluster = &cluster;
+    assert_eq!(with_key(cluster, &cluster.credentials()).await, 200);
+    let statuses = async || {
+        let keys = [with_key(cluster, &revoked_key).await, with_key(cluster, &good_key).await];
+        (keys, [with_token(cluster, &revoked_token).await, with_token(cluster, &good_token).await])
+    };
+    assert_eq!(statuses().await, ([403, 403], [403, 403]));
+    assert_eq!(status(cluster, "GET", "/k", |it| it).await, 403);
+    assert_eq!(with_token(cluster, &token(cluster).await).await, 200);
+    let suspended = run(cluster, "key confirm").await;
+    assert!(
+        suspended.matches("suspended").count() == 4 && suspended.contains("public bucket test"),
+        "{suspended}"
+    );
+
+    let mut mistyped =
+        shardwright(&format!("key confirm {} nobody --cluster", revoked_key.access_key));
+    assert!(fails(mistyped.arg(cluster.site.dir())).await.contains("no key or token"));
+    run(cluster, &format!("key confirm {} {}", good_key.access_key, good_token.0)).await;
+    assert_eq!(statuses().await, ([403, 200], [403, 200]));
+
+    revoke(cluster).await;
+    run(cluster, "key confirm --all").await;
+    assert_eq!(statuses().await, ([403, 200], [403, 200]));
+    assert_eq!(with_token(cluster, &lost_token).await, 403);
+    assert_eq!(status(cluster, "GET", "/k", |it| it).await, 200);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bucket_that_is_closed_again_after_a_recovery_is_not_opened_by_a_confirmation() {
+    let mut cluster = with_object().await;
+    set_acl(&cluster, "public-read").await;
+    cluster.settled().await;
+    recover_from_the_first(&mut cluster, "--yes").await;
+    assert!(run(&cluster, "key confirm").await.contains("public bucket test"));
+    set_acl(&cluster, "private").await;
+    run(&cluster, "key confirm --all").await;
+    assert_eq!(status(&cluster, "GET", "/k", |it| it).await, 403);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_founding_key_that_the_lost_history_revoked_gives_way_to_a_new_key() {
+    let mut cluster = with_object().await;
+    let founder = cluster.credentials();
+    leave_behind(&mut cluster).await;
+    admin_key(&cluster).await;
+    run(&cluster, &format!("key revoke {}", founder.access_key)).await;
+
+    recover_from_the_first(&mut cluster, "--yes").await;
+    assert_eq!(with_key(&cluster, &founder).await, 403);
+    assert_eq!(with_key(&cluster, &key_in_file(&cluster)).await, 200);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn another_set_tells_a_recovery_that_the_founding_key_was_revoked() {
+    let mut cluster = Cluster::formatted_sets(2, 3).await;
+    cluster.open().await;
+    let founder = cluster.credentials();
+    leave_behind(&mut cluster).await;
+    admin_key(&cluster).await;
+    cluster.client().revoke_credential(&founder.access_key).await.unwrap();
+    for id in cluster.set(1) {
+        eventually("the revocation to arrive", async || {
+            ensure!(cluster.at(id).status().await.is_err_and(|it| it.status() == Some(403)));
+            Ok(())
+        })
+        .await;
+    }
+
+    cluster.kill(&[1, 2]);
+    cluster.wipe(&[1, 2]);
+    succeeds(&mut recover(&cluster, "--yes")).await;
+    assert_ne!(key_in_file(&cluster).access_key, founder.access_key);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_the_key_in_the_cluster_file_stays_in_force_unless_a_new_one_is_asked_for() {
+    let mut cluster = with_object().await;
+    let (founder, successor) = (cluster.credentials(), admin_key(&cluster).await);
+    cluster.settled().await;
+    let path = cluster.site.path(ClusterFile::NAME);
+    let Config { access_key, secret_key, .. } = successor.clone();
+    ClusterFile { access_key, secret_key, ..ClusterFile::load(&path).unwrap() }
+        .save(&path)
+        .unwrap();
+
+    for (options, of_successor) in [("--yes", 200), ("--yes --new-key", 403)] {
+        recover_from_the_first(&mut cluster, options).await;
+        assert_eq!(with_key(&cluster, &founder).await, 403);
+        assert_eq!(with_key(&cluster, &successor).await, of_successor);
+        assert_eq!(with_key(&cluster, &key_in_file(&cluster)).await, 200);
+    }
+    let mut last =
+        shardwright(&format!("key revoke {} --cluster", key_in_file(&cluster).access_key));
+    assert!(fails(last.arg(&path)).await.contains("the last admin key"));
+}
