@@ -71,4 +71,5 @@ A note on the reader's disk would go with that disk. So the list is replicated, 
 The compactor makes the reports. It already finds a pack's values and reads each, and so it also moves the sound ones out of a pack that can no longer be repaired.
 
 The cross-check reads each share from its disk once more for every two rounds of the scrub. Letting the scrub keep fingerprints would save that, but each holder scrubs in the order of its own files, and would have to store them.
+At first it read a pack whose plain fragment was missing, as a move's verifier does. On slow links that more than doubled the bytes sent during a repair, so now it only compares the shares that are there.
 For an old pack it also reads each live value, since the pack's checksum does not vouch for them. It cannot find a value that an earlier build altered before its checksum was taken: only its ETag shows that.

@@ -322,7 +322,7 @@ impl Keeper {
     /// higher even than one which an earlier run wrote elsewhere, and did not live to record.
     async fn renew(&mut self, set_view: &SetView) {
         let (context, label) = (&self.holder.context, &self.holder.label);
-        let (old, new) = (self.number, set_view.applied.max(self.number + 1));
+        let (old, new) = (self.number, set_view.applied.max(self.number.saturating_add(1)));
         let is_there = label.is_there();
         // A rename fails if the disk has just been unmounted, where a new file would go beneath it.
         let write = move |context: &Context| {

@@ -13,7 +13,6 @@ use shardwright_core::model::record::Record;
 use shardwright_core::model::rows::Pack;
 use shardwright_core::policy::health::Work;
 use shardwright_core::state::query::LiveExtentsIn;
-use shardwright_erasure::Consistency;
 use shardwright_runtime::context::{Context, on_disk};
 use shardwright_runtime::notes;
 
@@ -85,7 +84,7 @@ fn is_responsible(Context { identity, peers, .. }: &Context, id: PackId) -> bool
 
 async fn check(Server { context, reader, .. }: &Server, id: PackId, pack: &Pack) {
     let set = context.identity.set();
-    if reader.check_shares(&pack.extent(set, id), |_| true).await == Consistency::Contradictory {
+    if reader.has_wrong_share(&pack.extent(set, id)).await {
         tracing::error!(pack = %id, "a share is miscoded: the fingerprints of a pack contradict each other");
         reader.suspect(id);
     }

@@ -2,7 +2,7 @@
 //!
 //! Each holder sends the fingerprint of every layer, and the checksum of layer 0. The fingerprints
 //! show that the shares code one pack, and the plain fragments' checksums that it is the right one.
-//! Only if a plain fragment is missing does the pack have to be read.
+//! Only if a plain fragment is missing does a move's pack have to be read.
 
 use std::sync::Arc;
 
@@ -21,6 +21,9 @@ use shardwright_runtime::rpc::peers::Responder;
 use super::Reader;
 use crate::coding::padded_checksum;
 
+/// The fingerprints of some shares, by layer.
+type Prints = Vec<Vec<(CodeRow, Fingerprint)>>;
+
 impl Reader {
     /// Tells the server that has written a pack whether its shares are right. It refuses if too few
     /// holders answer.
@@ -34,7 +37,7 @@ impl Reader {
         }
         self.context.env.spawn(responder.reply_after(async move {
             let holds = |server: ServerId| !cover.absent.contains(&server.place(identity.shape));
-            match reader.check_shares(&whole, holds).await {
+            match reader.check_new_shares(&whole, holds).await {
                 Consistency::Layers(layers) if layers > cover.level.into() => {
                     tracing::debug!("verified the new pack of a move");
                     reader.context.counters.verified_moves.inc();
@@ -46,12 +49,33 @@ impl Reader {
         }));
     }
 
-    /// Whether the shares of those servers that are asked, and answer, code this `whole` pack.
-    pub(crate) async fn check_shares(
+    /// Whether the shares of the servers that hold a new pack, and answer, code this `whole` pack.
+    async fn check_new_shares(
+        &self,
+        whole: &Extent,
+        holds: impl Fn(ServerId) -> bool,
+    ) -> Consistency {
+        match self.check_shares(whole, holds).await {
+            (Consistency::Layers(1..), Some(prints)) => {
+                self.compare_with_pack(whole, prints).await.unwrap_or(Consistency::Layers(0))
+            }
+            (consistency, _) => consistency,
+        }
+    }
+
+    /// Whether any stored share of a `whole` pack is seen to be wrong. This never reads the pack, since
+    /// while fragments are missing the links are needed for their repair.
+    pub(crate) async fn has_wrong_share(&self, whole: &Extent) -> bool {
+        self.check_shares(whole, |_| true).await.0 == Consistency::Contradictory
+    }
+
+    /// Compares the shares of the servers that are asked with each other, and with the pack's checksum.
+    /// If a plain fragment is missing for that, it returns the fingerprints too.
+    async fn check_shares(
         &self,
         whole: &Extent,
         is_asked: impl Fn(ServerId) -> bool,
-    ) -> Consistency {
+    ) -> (Consistency, Option<Prints>) {
         let Context { code, identity, peers, settings, .. } = &*self.context;
         let (shape, pack) = (identity.shape, whole.pack);
         let ask = async |row| {
@@ -72,23 +96,17 @@ impl Reader {
         }
         prints.retain(|layer| !layer.is_empty());
         let consistency = code.compare(whole.len as usize, &prints);
-        if !matches!(consistency, Consistency::Layers(1..)) {
-            return consistency;
-        } else if plain_sums.len() < shape.threshold() {
-            return self.compare_with_pack(whole, prints).await.unwrap_or(Consistency::Layers(0));
+        if plain_sums.len() < shape.threshold() {
+            return (consistency, Some(prints));
         }
         let fragment_len = code.layer_len(whole.len as usize, 0) as u32;
         let sum = plain_sums.into_iter().fold(0, |sum, it| extend_checksum(sum, it, fragment_len));
         let is_right = sum == padded_checksum(shape, whole.len, whole.checksum);
-        if is_right { consistency } else { Consistency::Contradictory }
+        (if is_right { consistency } else { Consistency::Contradictory }, None)
     }
 
     /// Reads a pack, and compares it with its checksum and with its shares' fingerprints.
-    async fn compare_with_pack(
-        &self,
-        whole: &Extent,
-        mut prints: Vec<Vec<(CodeRow, Fingerprint)>>,
-    ) -> Option<Consistency> {
+    async fn compare_with_pack(&self, whole: &Extent, mut prints: Prints) -> Option<Consistency> {
         let _memory = self.rebuilds.reserve(whole.len.into()).await.ok()?;
         let bytes = self.read_unchecked(whole).await?;
         let (context, expected) = (self.context.clone(), whole.checksum);

@@ -12,7 +12,7 @@
 //! nor the admission control of clients' writes.
 //!
 //! A move frees good bytes, so it does not rest on one machine's word. Before its record is proposed,
-//! another server [checks](crate::read::Reader::check_shares) the shares as the holders have them.
+//! another server [checks](crate::read::Reader::verify_move) the shares as the holders have them.
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
