@@ -24,9 +24,10 @@ STEPS = ["install", "lint", "blackbox", "workspace", "flaws", "interop"]
 # The tests of these crates only compute. All others are taken to run in real time.
 TIMELESS = " | ".join(f"package(=shardwright-{name})" for name in ["core", "erasure", "sim"])
 INTEROP = "binary_id(=shardwright::interop)"
+# Nothing of the root package is built. It is named so that the dependencies keep their features.
 FLAWS_BUILD = [
-    *["--package=shardwright-core", "--package=shardwright-sim", "--features=flaws"],
-    *["--lib", "--test=model", "--test=flaws"],
+    *["--package=shardwright", "--package=shardwright-core", "--package=shardwright-sim"],
+    *["--features=flaws", "--lib", "--test=model", "--test=flaws"],
 ]
 FLAWS = (
     "(binary_id(=shardwright-core::model) & test(flaws::))"
