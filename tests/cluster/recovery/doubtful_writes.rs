@@ -7,13 +7,11 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use bytes::Bytes;
-use md5::{Digest, Md5};
 use shardwright_client::{Error, LogOp, LogQuery};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use super::disaster::{recover, with_dedicated_voters};
-use crate::faults::raft_log;
 use crate::harness::{
     BUCKET, Cluster, DriveFault, KIB, MIB, Request, Shim, Value, eventually, files, shardwright,
     succeeds, within,
@@ -38,12 +36,6 @@ async fn freed(cluster: &Cluster, value: &Bytes) {
         Ok(())
     })
     .await
-}
-
-pub fn has_logged(cluster: &Cluster, id: usize, value: &Bytes) -> anyhow::Result<bool> {
-    let md5 = Md5::digest(value);
-    let entries = raft_log::recover(cluster, id)?.entries;
-    Ok(entries.iter().any(|entry| entry.data.windows(md5.len()).any(|it| it == &md5[..])))
 }
 
 /// Returns the leader and the other voters.
@@ -73,7 +65,7 @@ pub async fn log_without_committing(cluster: &mut Cluster, key: &str, value: &By
         shim.hang_raft_logs(&followers);
         let put = put_in_vain(cluster, leader, key, value);
         _ = within(PUT_LIMIT, async || {
-            ensure!(has_logged(cluster, leader, value)?);
+            ensure!(cluster.has_logged(leader, value)?);
             Ok(())
         })
         .await;
@@ -81,7 +73,7 @@ pub async fn log_without_committing(cluster: &mut Cluster, key: &str, value: &By
         followers.iter().for_each(|&id| shim.mend_drive(id, DriveFault::Hang));
         put.await.unwrap();
         // On a busy machine, the leader may have been deposed first.
-        if has_logged(cluster, leader, value).unwrap() {
+        if cluster.has_logged(leader, value).unwrap() {
             return leader;
         }
     }

@@ -64,11 +64,6 @@ pub(super) fn has_diverged(status: &Status) -> bool {
     status.problem.as_ref().is_some_and(|problem| problem.contains("diverged"))
 }
 
-/// Whether this very server has halted, and has saved the evidence.
-pub(super) fn has_halted(status: &Status) -> bool {
-    status.problem.as_ref().is_some_and(|problem| problem.contains("this server has committed"))
-}
-
 impl Fork {
     /// Writes the first history, rolls the disk back, and starts the second side.
     async fn prepare(plan: Plan) -> Fork {
@@ -325,9 +320,7 @@ async fn a_voter_that_was_away_when_its_history_was_given_up_halts_alone() {
     fork.cluster.kill(&[absent]);
     fork.cluster.back_up(absent);
     fork.proxy.cut([]);
-    for id in SECOND_SIDE {
-        fork.cluster.until(id, "the voter to halt", has_halted).await;
-    }
+    fork.cluster.halted(&SECOND_SIDE, SECOND_SIDE.len()).await;
     fork.cluster.kill(&fork.cluster.running());
     fork.choose(&SECOND_SIDE, None).await;
     fork.cluster.start(&fork.cluster.all_but(&[absent]));

@@ -5,7 +5,7 @@ use std::fs;
 use anyhow::ensure;
 use shardwright_client::Status;
 
-use super::forks::{has_diverged, has_halted};
+use super::forks::has_diverged;
 use super::{SIZES, two_sets_with_values_in_the_second, write_in_turn};
 use crate::harness::{Cluster, Values, eventually};
 
@@ -40,15 +40,7 @@ async fn halted_voters() -> (Cluster, Values) {
     }
     // A voter that has committed no part of either history only reports that another has halted.
     // Two such voters would elect a leader, commit, and halt too.
-    eventually("a majority to halt", async || {
-        let mut halted = 0;
-        for &id in &voters {
-            halted += usize::from(has_halted(&cluster.at(id).status().await?));
-        }
-        ensure!(halted > voters.len() / 2);
-        Ok(())
-    })
-    .await;
+    cluster.halted(&voters, voters.len() / 2 + 1).await;
     (cluster, values)
 }
 

@@ -1,7 +1,7 @@
 //! `cluster recover` from a voter that missed a merge, a compaction or a drain. Its index names packs
 //! that have been freed, and the values must be found in those that replaced them.
 
-use anyhow::{anyhow, ensure};
+use anyhow::anyhow;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::future::join_all;
@@ -11,7 +11,7 @@ use shardwright_core::model::seal::checksum;
 
 use super::SIZES;
 use super::disaster::with_dedicated_voters;
-use super::doubtful_writes::{has_logged, recover_from};
+use super::doubtful_writes::recover_from;
 use crate::harness::{BUCKET, Cluster, KIB, MIB, UNCACHED, Value, Values, eventually};
 
 /// Kills voter 0 as soon as it has logged a last put, which it may not know to be committed.
@@ -19,11 +19,7 @@ async fn kill_source(cluster: &mut Cluster) -> Bytes {
     cluster.settled().await;
     let last = Value::fresh(90 * KIB).bytes();
     cluster.client().put(BUCKET, "last", last.clone()).await.unwrap();
-    eventually("the last put to be logged", async || {
-        ensure!(has_logged(cluster, 0, &last)?);
-        Ok(())
-    })
-    .await;
+    cluster.logged(0, &last).await;
     cluster.kill(&[0]);
     last
 }

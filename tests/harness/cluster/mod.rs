@@ -1,6 +1,7 @@
 //! A cluster made with `cluster init`, `format` and `node`, whose servers are children of the test.
 
 mod faults;
+mod raft_log;
 mod waiting;
 
 use std::fs;

@@ -72,6 +72,21 @@ impl Cluster {
         self.until(id, "word of the free space", |it| it.nodes.iter().all(has_measured)).await;
     }
 
+    /// Waits until `count` of these voters have halted at a fork, and have saved the evidence. A
+    /// voter that only reports another's halt does not count.
+    pub async fn halted(&self, ids: &[usize], count: usize) {
+        eventually(&format!("{count} of {ids:?} to halt"), async || {
+            let mut halted = Vec::new();
+            for &id in ids {
+                let problem = self.at(id).status().await?.problem.unwrap_or_default();
+                halted.extend(problem.contains("this server has committed").then_some(id));
+            }
+            ensure!(halted.len() >= count, "only {halted:?} have");
+            Ok(())
+        })
+        .await;
+    }
+
     /// Waits until one of these servers has printed this text, in any of its runs.
     pub async fn printed(&self, ids: &[usize], text: &str) {
         eventually(&format!("one of {ids:?} to print {text:?}"), async || {
