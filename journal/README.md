@@ -364,7 +364,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [The end of a drain failed the uploads that had begun in its set](bug-drain-fails-uploads.md)
 - [An upload that outlasted a drain by a minute got 503](bug-drain-fails-long-uploads.md)
 - [A drain that waited for an upload made `status --wait-up` wait too](bug-waiting-drain-blocks-restarts.md)
-- [At the end of a drain, the set's servers drop the requests that they have taken](bug-drained-server-drops-requests.md) (open)
+- [At the end of a drain, the set's servers drop the requests that they have taken](bug-drained-server-drops-requests.md)
 - [A flood of requests for the status made `may-stop` refuse](bug-flood-blocks-may-stop.md)
 - [A pack that could no longer commit kept other writes out](bug-dead-pack-holds-the-window.md)
 - [Bulk uploads were refused halfway for newer ones, and none ended](bug-bulk-uploads-refuse-each-other.md)

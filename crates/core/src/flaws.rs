@@ -42,6 +42,8 @@ pub enum Flaw {
     MoveBlindly,
     /// A set that is being drained is removed, whatever it still holds.
     RemoveUnemptied,
+    /// A drained set is removed while its servers still have requests.
+    RemoveUnclosed,
     /// A relay answers subscribers' queries from whatever it has applied, without a read index.
     RelayStale,
     /// A relay sends the changes that it remembers, though it has forgotten some that are needed.
@@ -190,7 +192,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 54] = [
+    pub const ALL: [Flaw; 55] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -205,6 +207,7 @@ impl Flaw {
         Flaw::ApplyTwice,
         Flaw::MoveBlindly,
         Flaw::RemoveUnemptied,
+        Flaw::RemoveUnclosed,
         Flaw::RelayStale,
         Flaw::FeedWithGaps,
         Flaw::FollowPartOfTable,

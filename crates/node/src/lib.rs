@@ -17,6 +17,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod admission;
+mod closing;
 mod coding;
 #[cfg(test)]
 mod fuzz;

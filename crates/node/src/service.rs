@@ -309,7 +309,7 @@ impl Service for Node {
 
     async fn health(&self) -> Result<()> {
         let Context { env, peers, isolation, identity, .. } = &*self.context;
-        if peers.is_leaving() {
+        if peers.is_leaving() || self.context.is_closing.get() {
             return Err(errors::stopping());
         }
         if isolation.is_cut_off() {

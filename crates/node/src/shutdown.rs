@@ -37,6 +37,24 @@ impl Node {
         futures::join!(notice, env.timeout(HAND_OVER_TIMEOUT, hand_over));
     }
 
+    /// Says whether this server's port is open, or it still has requests from there. While it does, its
+    /// set is not [removed](crate::closing).
+    pub fn set_has_clients(&self, has_clients: bool) {
+        self.context.has_clients.set(has_clients);
+    }
+
+    /// Returns once this server's set is about to be removed, and it has been failing its health checks
+    /// for `stop_notice_ms`. Its port should then close.
+    pub async fn until_closing(&self) {
+        self.context.is_closing.wait(|&is_closing| is_closing.then_some(())).await;
+        self.context.env.sleep(Duration::from_millis(self.context.settings.stop_notice_ms)).await;
+    }
+
+    /// Returns once that drain has been called off.
+    pub async fn until_kept(&self) {
+        self.context.is_closing.wait(|&is_closing| (!is_closing).then_some(())).await;
+    }
+
     /// Tells the peers to count this server as down. The process should end when this returns.
     pub async fn announce_gone(&self) {
         self.context.peers.announce(Presence::Gone);

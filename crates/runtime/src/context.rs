@@ -73,6 +73,10 @@ pub struct Context {
     pub room_waits: RoomWaits,
     /// Set once this server has halted for a diverged history, and has tried to save the evidence.
     pub(crate) has_recorded_divergence: Watch<bool>,
+    /// Its set has been drained, and is removed once its servers have no clients.
+    pub is_closing: Watch<bool>,
+    /// Its port is open, or it still has requests from there.
+    pub has_clients: Watch<bool>,
     stop: Watch<Option<Stop>>,
 }
 
@@ -117,6 +121,8 @@ impl Context {
             followed: Mutex::default(),
             room_waits: RoomWaits::default(),
             has_recorded_divergence: Watch::new(false),
+            is_closing: Watch::new(false),
+            has_clients: Watch::new(false),
             stop: Watch::new(None),
         }
     }

@@ -3,6 +3,7 @@
 //! Most have three sets of five, which is enough for each role: the voters, a set that a fault
 //! hits, and a set that it does not. `SHARDWRIGHT_LONG=1` selects longer and larger forms.
 
+mod closing;
 mod connections;
 mod disks;
 mod namespace;

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use std::{env, io};
 
 use anyhow::{Context, Result, bail};
+use futures::FutureExt;
 use shardwright_api::Service;
 use shardwright_core::model::ids::ServerId;
 use shardwright_env::{Env, TokioRuntime};
@@ -220,9 +221,10 @@ fn fit_open_file_limit(
 
 /// Serves S3 until `closed`. The port opens only once the server is healthy, because a refused
 /// client tries another server at once, while an accepted one would wait. After 3 s it opens
-/// anyway, so that an operator can ask what is wrong.
+/// anyway, so that an operator can ask what is wrong. At the end of a drain it closes, and opens again
+/// if that is called off.
 async fn serve_clients(
-    port: ReservedPort,
+    mut port: ReservedPort,
     node: Arc<Node>,
     options: shardwright_s3::Options,
     limits: shardwright_s3::Limits,
@@ -237,8 +239,25 @@ async fn serve_clients(
         _ = timeout(OPENING_TIMEOUT, healthy) => {}
         _ = &mut closed => return Ok(()),
     }
-    let closed = async { closed.await.unwrap_or_default() };
-    shardwright_s3::serve(port.open()?, node, options, limits, closed).await
+    let address = port.address()?;
+    let closed = closed.map(drop).shared();
+    loop {
+        node.set_has_clients(true);
+        let stop = async {
+            tokio::select! {
+                () = closed.clone() => {}
+                () = node.until_closing() => {}
+            }
+        };
+        shardwright_s3::serve(port.open()?, node.clone(), options.clone(), limits, stop).await?;
+        node.set_has_clients(false);
+        tokio::select! {
+            biased;
+            () = closed.clone() => return Ok(()),
+            () = node.until_kept() => info!("the drain has been called off"),
+        }
+        port = ReservedPort::reserve(&address).await?;
+    }
 }
 
 async fn with_retries<T, E>(attempt: impl AsyncFn() -> Result<T, E>) -> Result<T, E> {

@@ -27,6 +27,10 @@ impl ReservedPort {
         Ok(ReservedPort(socket))
     }
 
+    pub(super) fn address(&self) -> io::Result<String> {
+        Ok(self.0.local_addr()?.to_string())
+    }
+
     pub(super) fn open(self) -> io::Result<TcpListener> {
         // Connections inherit the option, so they do not block the next run's bind.
         self.0.set_reuseaddr(true)?;

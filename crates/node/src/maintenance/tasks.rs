@@ -19,6 +19,8 @@ use shardwright_core::voting::disk_budget::Limits;
 use shardwright_erasure::Shape;
 use shardwright_runtime::context::Context;
 
+use crate::closing::Closings;
+
 const INTERVAL: Duration = Duration::from_millis(500);
 /// How often history is trimmed while there is no room for it to grow.
 const HOLD_INTERVAL: Duration = Duration::from_millis(20);
@@ -94,16 +96,22 @@ pub(crate) async fn fence(context: Arc<Context>, order: Order) {
 pub(crate) async fn trim(context: Arc<Context>, voter: Arc<Voter>) {
     let env = &context.env;
     let mut drained = Drained::default();
+    let mut closings = Closings::default();
     let mut unrenewed = BTreeMap::new();
     loop {
         env.tick(INTERVAL).await;
         if !voter.is_leader() {
             drained = Drained::default();
+            closings = Closings::default();
             unrenewed.clear();
             continue;
         }
-        for set in drained.due(&voter.state().meta, context.identity.shape) {
-            voter.propose_once(Record::RemoveSet(set));
+        let (meta, shape) = (voter.state().meta, context.identity.shape);
+        closings.retain(|server| meta.catalog.is_leaving(server.set(shape)));
+        for set in drained.due(&meta, shape) {
+            if closings.are_over(&context, set).await {
+                voter.propose_once(Record::RemoveSet(set));
+            }
         }
         let holds = voter.state().meta.backups.holds.clone();
         let renewals = holds.iter().map(|hold| (hold.id, hold.renewed_at));

@@ -9,7 +9,7 @@ use shardwright_api::{SetStatus, Upload};
 use shardwright_node::Settings;
 
 use super::lasting::{end_disk_stalls, play_all};
-use super::{expect_failure, until};
+use super::until;
 use crate::client::PERMANENT_BUCKET;
 use crate::cluster::{Cluster, End};
 use crate::history::Value;
@@ -103,25 +103,35 @@ fn a_drain_does_not_wait_for_the_upload_of_a_set_that_has_died() {
 }
 
 /// The upload has no pack in the set, so nothing in the log tells of it.
+async fn upload_through_a_drained_server(cluster: Arc<Cluster>) {
+    end_disk_stalls(&cluster);
+    check::recovers(&cluster).await;
+    let node = cluster.process(3).expect("it runs").1;
+    node.set_has_clients(true);
+    let mut upload = node.upload(Default::default(), None).await.unwrap();
+    upload.push(FILM.bytes().slice(..100)).await.unwrap();
+    assert!(operator::change(&cluster, 0, Change::Drain { set: 1 }).await);
+    cluster.sleep(Duration::from_secs(8)).await;
+    assert!(!cluster.server(3).retired, "the server has exited during the upload");
+    assert!(node.health().await.is_err(), "it does not send clients elsewhere");
+
+    upload.push(FILM.bytes().slice(100..)).await.expect("the upload goes on");
+    let key = Key { bucket: PERMANENT_BUCKET.into(), key: "film".into() };
+    let (attributes, condition) = (FILM.attributes(), Condition::Always);
+    let put = Command::Put { key, attributes, condition };
+    upload.finish(put).await.expect("it is acknowledged");
+    node.set_has_clients(false);
+    until(&cluster, || (3..6).all(|id| cluster.server(id).retired)).await;
+}
+
 #[test]
 fn a_drained_server_finishes_the_upload_that_it_is_receiving() {
-    expect_failure("drained-server-drops-requests", "has exited", || {
-        run(|cluster| async move {
-            end_disk_stalls(&cluster);
-            check::recovers(&cluster).await;
-            let node = cluster.process(3).expect("it runs").1;
-            let mut upload = node.upload(Default::default(), None).await.unwrap();
-            upload.push(FILM.bytes().slice(..100)).await.unwrap();
-            assert!(operator::change(&cluster, 0, Change::Drain { set: 1 }).await);
-            cluster.sleep(Duration::from_secs(8)).await;
-            assert!(!cluster.server(3).retired, "the server has exited during the upload");
+    run(upload_through_a_drained_server);
+}
 
-            upload.push(FILM.bytes().slice(100..)).await.expect("the upload goes on");
-            let key = Key { bucket: PERMANENT_BUCKET.into(), key: "film".into() };
-            let (attributes, condition) = (FILM.attributes(), Condition::Always);
-            let put = Command::Put { key, attributes, condition };
-            upload.finish(put).await.expect("it is acknowledged");
-            until(&cluster, || (3..6).all(|id| cluster.server(id).retired)).await;
-        });
-    });
+#[cfg(feature = "flaws")]
+#[test]
+fn removing_a_set_whose_servers_have_requests_is_caught() {
+    let scenario = a_drained_server_finishes_the_upload_that_it_is_receiving;
+    super::fails_with(crate::Flaw::RemoveUnclosed, "has exited", scenario);
 }

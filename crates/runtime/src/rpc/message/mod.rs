@@ -297,6 +297,8 @@ pub enum Request {
     KeptValues(PackId),
     /// To the leader: have the kept packs been searched for every value that is lost?
     AreKeptSearched,
+    /// From the leader: the receiver's set is drained, so it must finish with its clients.
+    Close,
 }
 
 /// Which links to try.
@@ -391,6 +393,7 @@ impl Request {
                 | Request::MajorityAge
                 | Request::Watch(_)
                 | Request::Echo
+                | Request::Close
                 | Request::CheckSetLinks(_)
                 | Request::ConfirmDisks
                 | Request::KeptValues(_)
@@ -481,6 +484,8 @@ pub enum Reply {
     KeptShares(KeptShares),
     KeptValues(KeptValues),
     AreKeptSearched(bool),
+    /// Whether it has finished.
+    Close(bool),
 }
 
 impl Envelope {
