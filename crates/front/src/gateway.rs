@@ -156,7 +156,7 @@ impl Gateway {
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let ms = self.latest_ms.fetch_max(now_ms, Ordering::Relaxed).max(now_ms);
         let Gateway { name, run, .. } = self;
-        let id = format!("{ms} {name} {run:x}-{count:x} {run:x} {count}");
+        let id = format!("{ms} {name} {:x} {run:x} {count}", rand::random::<u64>());
         id.try_into().expect("the name is one word")
     }
 

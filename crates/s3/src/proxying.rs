@@ -29,7 +29,7 @@ use crate::{hoisted, query, virtual_hosts};
 pub struct ObjectWrite {
     /// A hash of its token, or of its key's id. Neither has been verified.
     pub sender: [u8; 32],
-    /// Its decoded path, which starts with the bucket.
+    /// Its decoded path, which starts with the bucket. Each part of an upload has one of its own.
     pub path: String,
     /// Whether it deletes its key, and does not put a value or a part.
     pub is_delete: bool,
@@ -61,6 +61,10 @@ impl ObjectWrite {
         let sender = match Signature::find(&head, query) {
             Ok(signature) => Sha256::digest(signature?.access_key),
             Err(_) => Sha256::digest(head.headers.get(AUTHORIZATION)?),
+        };
+        let path = match (query.get("uploadId"), query.get("partNumber")) {
+            (Some(upload), Some(part)) => format!("{path}?{upload}&{part}"),
+            _ => path,
         };
         Some(ObjectWrite { sender: sender.into(), path, is_delete })
     }

@@ -2,11 +2,13 @@
 
 use anyhow::ensure;
 use rustix::process::Signal;
+use shardwright_api::Refusal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 
 use super::Origin;
-use crate::harness::{BUCKET, KIB, MIB, Request, Value, eventually};
+use crate::harness::front::Front;
+use crate::harness::{BUCKET, KIB, MIB, Request, Site, Value, eventually, shardwright};
 
 #[tokio::test]
 async fn segments_are_stored_once_though_the_leader_is_frozen_and_then_wakes() {
@@ -169,4 +171,36 @@ async fn once_ffmpeg_has_pipelined_neither_a_server_nor_the_front_answers_it() {
             assert_eq!(text.matches("HTTP/1.1 200").count(), answers, "{agent} at {address}");
         }
     }
+}
+
+/// A real server says this only of an upload that has lasted ten minutes, or a million other writes.
+#[tokio::test]
+async fn a_write_whose_id_is_too_old_gets_a_new_one_unless_it_may_have_taken_effect() {
+    let site = Site::new(1).await;
+    let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut command = shardwright(&format!("front --endpoints {}", server.local_addr().unwrap()));
+    let front = Front::run(&site, command.env_remove("AWS_ACCESS_KEY_ID")).await;
+    let next_id = async |status: u16, message: &str| loop {
+        let (mut stream, _) = server.accept().await.unwrap();
+        let mut head = String::new();
+        while let (false, Ok(byte)) = (head.ends_with("\r\n\r"), stream.read_u8().await) {
+            head.push(byte.into());
+        }
+        let Some(id) = head.lines().find(|line| line.starts_with("shardwright-write-id")) else {
+            continue;
+        };
+        let answer = format!("HTTP/1.0 {status} -\r\n\r\n<Message>{message}</Message>");
+        stream.write_all(answer.as_bytes()).await.unwrap();
+        break id.to_owned();
+    };
+    let delete = || Request::new("DELETE", &front.url("/b/k")).header("Authorization: Bearer t");
+    let too_late = Refusal::TooLate.to_string();
+
+    let answer = tokio::spawn(delete().send());
+    assert_ne!(next_id(503, &too_late).await, next_id(200, "").await);
+    assert_eq!(answer.await.unwrap().0, 200);
+
+    let answer = tokio::spawn(delete().send());
+    assert_eq!(next_id(503, "there is no leader").await, next_id(503, &too_late).await);
+    assert_eq!(answer.await.unwrap().0, 503);
 }
