@@ -160,7 +160,7 @@ pub fn encode(writes: &[Write], origins: &[(u32, Origin)]) -> Vec<u8> {
 /// Reads a table of contents. One that is malformed is empty.
 pub fn decode(bytes: &[u8]) -> Table {
     let Some((entries, rest)) = take_list(bytes, MAX_ENTRIES) else { return Table::default() };
-    Table { origins: take_list(rest, entries.len()).map(|(origins, _)| origins), entries }
+    Table { origins: take_list(rest, MAX_ENTRIES).map(|(origins, _)| origins), entries }
 }
 
 /// A list of at most `limit` items, and the bytes that follow it.
