@@ -17,6 +17,7 @@ Its read is checked again, by a keyring as new as the version that it found.
 | End the right of the key that deletes the bucket too. | A customer could not empty and remake its own bucket. It keeps the right to make it, until another key does. |
 
 **Cost.** A limited caller's write is about 5 bytes longer in its record with a token, and 30 with a key. Its listings and its pages of the log take one more round of confirmation. So does a read of an object
-that is newer than all that its server has heard of. Deleting a bucket reads every token's row. A name that was reused before format 11 is not covered: nothing stored says which bucket a credential was meant for.
+that is newer than all that its server has heard of. Deleting a bucket reads every token's row.
+A name that was reused before format 11 is half covered. The upgrade finds its creation in the last two million lines, and so hides the earlier ones. But nothing stored says which bucket an old credential was meant for.
 
 **Test.** `security::reused_names`, and `deleting_a_bucket_revokes_its_tokens_and_no_others`.

@@ -86,7 +86,7 @@ pub struct Download {
 pub struct Bucket {
     /// Its name.
     pub name: String,
-    /// The position at which it was created, or 0 if that was before format 11.
+    /// The position at which it was created, or 0 if that was long before format 11.
     pub created_at: Position,
     /// When it was created, in milliseconds since 1970.
     pub created_ms: u64,

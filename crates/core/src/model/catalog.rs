@@ -44,7 +44,7 @@ pub struct Catalog {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BucketEntry {
     /// The position at which it was created. That is its identity, which no later bucket of its name
-    /// shares. It is 0 for one from before format 11.
+    /// shares. It is 0 for one from long before format 11.
     pub created_at: Position,
     /// When it was created, in milliseconds since 1970.
     pub created_ms: u64,

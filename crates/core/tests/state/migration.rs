@@ -8,6 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::Deserialize;
+use shardwright_api::{Command, Position};
+use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_core::model::index::{Index, Row};
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::Record;
@@ -19,6 +21,7 @@ use shardwright_core::state::read::State;
 use shardwright_erasure::Shape;
 
 use crate::index::MemoryIndex;
+use crate::story::Story;
 
 #[derive(Deserialize)]
 struct Step {
@@ -101,4 +104,18 @@ fn a_leaders_nonce_is_found_in_either_format() {
     for entry in [old, Record::Lead(u64::MAX).encode()] {
         assert_eq!(Record::leader_nonce(&entry), Some(u64::MAX));
     }
+}
+
+#[test]
+fn a_bucket_whose_name_was_reused_before_the_upgrade_gets_its_own_identity() {
+    let create = Command::CreateBucket { bucket: "b".into(), is_public: false };
+    let commands = [create.clone(), Command::DeleteBucket { bucket: "b".into() }, create];
+    let open = Record::OpenSession { set: SetId::FIRST, server: ServerId(0), nonce: 7, seen: 0 };
+    let mut machine =
+        Machine::open(Arc::new(MemoryIndex::default()), Shape::new(5).unwrap()).unwrap();
+    for (index, record) in [(1, open), (2, Record::Batch(Story::new().batch(1, commands)))] {
+        machine.apply(index, 1, Payload::Earlier(Format::V10, record)).unwrap();
+    }
+    machine.apply(3, 2, Payload::Record(Record::Lead(1))).unwrap();
+    assert_eq!(machine.publish().0.meta.catalog.buckets["b"].created_at, Position(3));
 }

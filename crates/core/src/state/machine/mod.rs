@@ -31,6 +31,7 @@ mod suspension;
 mod tail;
 mod tokens;
 mod trim;
+mod upgrade;
 mod uploads;
 mod writes;
 
@@ -150,7 +151,7 @@ impl Machine {
                 (self.meta.format, None)
             }
         };
-        self.meta.format = self.meta.format.max(format);
+        self.enter_format(format)?;
         let nonce = if let Some(Record::Lead(nonce)) = record { Some(nonce) } else { None };
         self.meta.lineage.extend(term, nonce);
         if self.meta.format < Format::V11 {
