@@ -36,6 +36,9 @@ The leader ends a snapshot that is not renewed for a minute, by counting its own
 The hash begins at a cluster's first snapshot, from that snapshot's random id. So a cluster without backups pays nothing, and voters that were upgraded at different entries agree. Points are trimmed with history.
 The log is not held for a backup: the cluster remembers the last head of up to 64 backups, so a gap costs one listing, and neither a copy nor the branch.
 
+A recovery makes its source's last writes again at new positions, so they lie beyond the last shared point. Taking all such writes for old would overwrite an acknowledged one, if the voters had gone back just before.
+Taking none for old would make every playlist a conflict. So a head also keeps 8 bytes of digest for each line, and a replay is old only if the head's history had that very line.
+
 **Appends.** Readers go by positions, so a new cluster skips to the head's position, as if those lines had passed the cap on history, and appends are placed where they were, in parallel.
 Appending them again would renumber them, and takes a round trip each. A recovered cluster has promised that its lost positions stay unused, so there they are appended again.
 
@@ -49,6 +52,8 @@ cluster's own key was rejected, since that is lost with the cluster. The price i
 ## What went wrong
 
 The skip first raised the position inside a batch. That broke the assertion that each position has a line, and stopped the server in every test with an empty cluster. It now takes effect at the entry's end.
+
+Reading the secrets is an audited change, and at first it entered the running hash too. So every run changed the cluster, and an idle one got a new head each time.
 
 ## What the mirror lost
 

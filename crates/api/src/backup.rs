@@ -12,7 +12,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    BucketConfig, Credential, Key, Position, RevokedTokens, Secret, TokenRecord, TokenSerial,
+    BucketConfig, Credential, Key, Keyring, Position, RevokedTokens, Secret, Suspended,
+    TokenRecord, TokenSerial,
 };
 
 /// 128 bits of BLAKE3. In JSON it is hexadecimal.
@@ -87,8 +88,8 @@ pub enum BackupChange {
     /// Begins the restore of a head. If `skip_from` is given, it must be the next position, and the log
     /// skips to the head's. Appends can then be placed there, and are not listed until the restore ends.
     Begin { head: Point, skip_from: Option<Position> },
-    /// Replaces a bucket's whole configuration.
-    Configure { bucket: String, config: BucketConfig },
+    /// Replaces a bucket's whole configuration. If it `is_suspended`, its public access must be confirmed.
+    Configure { bucket: String, config: BucketConfig, is_suspended: bool },
     /// Adds credentials, other than those that the cluster has revoked, and adds revocations.
     Merge(Access),
     /// Finishes the restore of the head at this point.
@@ -135,6 +136,8 @@ pub struct Ancestry {
     pub landmarks: Vec<Point>,
     /// The point of the last head that was restored into it, which may be of another history.
     pub restored: Option<Point>,
+    /// Whether a recovery has yet to replay or give up some writes.
+    pub is_undecided: bool,
 }
 
 /// A cluster at one point, apart from its values.
@@ -154,6 +157,8 @@ pub struct Snapshot {
     pub skipped: Range<Position>,
     /// The position after the last that any restore has skipped.
     pub skipped_before: Position,
+    /// The buckets whose public access a recovery has suspended. Their configuration here includes it.
+    pub suspended: BTreeSet<String>,
 }
 
 /// One entry of a snapshot's listing.
@@ -201,30 +206,75 @@ pub struct Access {
     pub revoked_keys: Vec<KeyIdentity>,
     /// The ids of founding keys that have been revoked.
     pub retired: BTreeSet<String>,
-    /// The digest of the key that signs the tokens. The fields below mean nothing under any other.
-    pub token_key_digest: Option<Digest>,
-    /// That key itself.
-    pub token_key: Option<Secret>,
+    /// The keys that sign tokens, oldest first. What follows holds for a serial number only in a cluster
+    /// that has the same key for it.
+    pub token_keys: Vec<TokenKey>,
     /// The last serial number that has been given to a token.
     pub last_token: TokenSerial,
     /// Tokens.
     pub tokens: Vec<(TokenSerial, TokenRecord)>,
     /// Tokens that have been revoked.
     pub revoked_tokens: RevokedTokens,
+    /// What a recovery has suspended.
+    pub suspended: Suspended,
 }
 
 impl Access {
-    /// The same, with no key for tokens, and with empty secrets in the access keys.
+    /// The same, with no secrets. Those of the access keys are empty.
     pub fn without_secrets(mut self) -> Access {
         self.keys.iter_mut().for_each(|key| Arc::make_mut(key).secret.0.clear());
-        Access { token_key: None, ..self }
+        self.token_keys.iter_mut().for_each(|key| key.secret = None);
+        self
+    }
+
+    /// The serial numbers for which it has the same key as these have.
+    pub fn serials_shared_with(&self, keys: &[TokenKey]) -> Vec<Range<TokenSerial>> {
+        let pairs = self.token_keys.iter().flat_map(|own| keys.iter().map(move |it| (own, it)));
+        let same = pairs.filter(|(own, other)| own.digest == other.digest);
+        same.filter_map(|(own, other)| overlap(&own.serials, &other.serials)).collect()
+    }
+
+    /// Those among them that it has revoked.
+    pub fn revoked_under(&self, keys: &[TokenKey]) -> Vec<Range<TokenSerial>> {
+        let within =
+            |shared| self.revoked_tokens.iter().filter_map(move |it| overlap(&it, &shared));
+        self.serials_shared_with(keys).into_iter().flat_map(within).collect()
     }
 }
 
-impl KeyIdentity {
-    /// That of the key which signs tokens, given its digest. It is revoked with the last token.
-    pub fn of_tokens(key: Digest) -> KeyIdentity {
-        KeyIdentity { id: format!("tokens {key}"), created_ms: 0 }
+fn overlap(one: &Range<u64>, other: &Range<u64>) -> Option<Range<u64>> {
+    Some(one.start.max(other.start)..one.end.min(other.end)).filter(|both| !both.is_empty())
+}
+
+/// A key that signs tokens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenKey {
+    /// The serial numbers that it has been used for.
+    pub serials: Range<TokenSerial>,
+    /// Its digest.
+    pub digest: Digest,
+    /// The key itself.
+    pub secret: Option<Secret>,
+}
+
+impl TokenKey {
+    /// Once it has been dropped with the last token, it is as a revoked access key of this identity.
+    pub fn identity(&self) -> KeyIdentity {
+        KeyIdentity { id: format!("tokens {}", self.digest), created_ms: 0 }
+    }
+}
+
+impl Keyring {
+    /// All its keys for tokens, given the last serial number.
+    pub fn token_keys(&self, last_token: TokenSerial) -> Vec<TokenKey> {
+        let current = self.token_key.clone().map(|key| (last_token, key));
+        let mut end = 1;
+        let describe = |(last, key): (TokenSerial, Secret)| TokenKey {
+            serials: std::mem::replace(&mut end, last.saturating_add(1))..end,
+            digest: Digest::of(key.0.as_bytes()),
+            secret: Some(key),
+        };
+        self.earlier_token_keys.iter().cloned().chain(current).map(describe).collect()
     }
 }
 
@@ -232,12 +282,5 @@ impl Credential {
     /// Its identity.
     pub fn identity(&self) -> KeyIdentity {
         KeyIdentity { id: self.id.clone(), created_ms: self.created_ms }
-    }
-}
-
-impl Secret {
-    /// A name for a random secret, which does not reveal it.
-    pub fn digest(&self) -> Digest {
-        Digest::of(self.0.as_bytes())
     }
 }

@@ -39,7 +39,7 @@ pub use access::{
 };
 pub use backup::{
     Access, Ancestry, BackupAnswer, BackupChange, BackupQuery, Digest, Item, KeyIdentity, Point,
-    Snapshot, SnapshotId, Version,
+    Snapshot, SnapshotId, TokenKey, Version,
 };
 pub use checksummed::{Checksummed, checksum};
 pub use command::{

@@ -34,9 +34,10 @@ pub async fn read(client: &Client, with_secrets: bool) -> Result<Access> {
     }
 }
 
-/// Encrypts the access keys, and the key that signs tokens.
-pub fn seal(Access { keys, token_key, .. }: &Access, passphrase: &Secret) -> Bytes {
-    let secrets = Access { keys: keys.clone(), token_key: token_key.clone(), ..Access::default() };
+/// Encrypts the access keys, and the keys that sign tokens.
+pub fn seal(Access { keys, token_keys, .. }: &Access, passphrase: &Secret) -> Bytes {
+    let secrets =
+        Access { keys: keys.clone(), token_keys: token_keys.clone(), ..Access::default() };
     let salt: [u8; SALT_BYTES] = rand::random();
     let (key, nonce) = cipher(passphrase, &salt);
     let mut text = Vec::from(json(&secrets));

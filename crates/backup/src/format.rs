@@ -10,7 +10,7 @@
 //!
 //! NUMBER is that of the head for which the object was written. A final DIGEST is that of its bytes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -93,6 +93,8 @@ pub struct Manifest {
     pub(crate) lines: Vec<Piece>,
     pub(crate) trimmed_before: Position,
     pub(crate) buckets: BTreeMap<String, Arc<BucketConfig>>,
+    /// The buckets whose public access was suspended.
+    pub(crate) suspended: BTreeSet<String>,
     /// The credentials and revocations, without any secret.
     pub(crate) access: Piece,
     /// The secrets, encrypted.
@@ -158,5 +160,35 @@ impl fmt::Display for Slot {
             Slot::Append(position) => write!(f, "the append at position {position}"),
             Slot::Object(Key { bucket, key }) => write!(f, "{bucket}/{}", key.escape_debug()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_the_first_release_wrote_can_be_read() {
+        let digest = "000102030405060708090a0b0c0d0e0f";
+        let name = HeadName::parse(&format!("0000000002-1-7-5-{digest}")).unwrap();
+        let piece = format!(r#"{{"object":"data/x","offset":0,"len":1,"digest":"{digest}"}}"#);
+        let manifest = format!(
+            r#"{{"format":1,"nonce":1,"cluster":"00000000000000ab.0",
+            "point":{{"serial":6,"position":9,"digest":"{digest}"}},
+            "parent":{{"number":2,"branch":1,"position":7,"serial":5,"digest":"{digest}"}},
+            "is_after_restore":false,"is_base":false,"pages":[{piece}],"points":[],"lines":[],
+            "trimmed_before":1,"access":{piece},"secrets":null,"copied":{{"count":1,"bytes":1}},
+            "buckets":{{"b":{{"cors":[],"lifecycle":[],"policy":null,"is_public":true,"wait_s":0}}}},
+            "suspended":[],"lacking":[]}}"#
+        );
+        assert_eq!(serde_json::from_str::<Manifest>(&manifest).unwrap().parent, Some(name));
+        let page = format!(
+            r#"[{{"deleted":{{"bucket":"b","key":"k"}}}},{{"value":{{"version":{{"key":null,"position":9,
+            "size":1,"etag":"{digest}","parts":[],"fingerprint":"{digest}"}},
+            "headers":{{"x-amz-meta-place":["cafÃ©"]}},"pieces":[{piece}]}}}}]"#
+        );
+        let page: Vec<Record> = serde_json::from_str(&page).unwrap();
+        let [Record::Deleted(_), Record::Value(entry)] = &page[..] else { panic!("{page:?}") };
+        assert_eq!(entry.headers.get("x-amz-meta-place"), Some("café"));
     }
 }

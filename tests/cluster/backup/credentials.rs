@@ -1,13 +1,14 @@
 //! Keys, tokens and revocations in a backup.
 
 use shardwright_client::{
-    Config, CredentialKind, Grant, IssuedCredential, NewCredential, Right, SingleClient,
+    Config, Confirmation, CredentialKind, Grant, IssuedCredential, NewCredential, Right,
+    SingleClient,
 };
 
 use super::{command, objects, ok, signed};
 use crate::harness::backup::{PLACE, empty_cluster};
 use crate::harness::{BUCKET, Cluster, Request, eventually, fails, succeeds};
-use crate::mirror::{go_back, keep_disk, put};
+use crate::mirror::{go_back, keep_disk, put, recover};
 
 /// A key and a token that may read.
 async fn issue(cluster: &Cluster) -> [IssuedCredential; 2] {
@@ -47,7 +48,11 @@ async fn credentials_work_in_a_new_cluster_unless_any_head_has_revoked_them() {
     for name in objects(&store, "").await {
         let bytes = store.client().get(PLACE, &name).await.unwrap().unwrap().bytes;
         let text = String::from_utf8_lossy(&bytes);
-        assert!(!text.contains(&good[0].secret.0) && !text.contains("\"token_key\":\""), "{text}");
+        assert!(
+            !text.contains(&good[0].secret.0)
+                && text.split("\"secret\":\"").skip(1).all(|rest| rest.starts_with('"')),
+            "{text}"
+        );
     }
 
     let restore = || command(&new, &store, "restore --head 1");
@@ -131,6 +136,53 @@ async fn a_restore_gives_no_credential_a_later_bucket_of_its_buckets_name() {
     for cluster in [&source, &new] {
         ok(cluster, &store, "restore").await;
         assert_eq!(statuses(cluster, &former).await, [403; 2]);
+    }
+}
+
+#[tokio::test]
+async fn a_restore_ends_no_suspension_and_leaves_nothing_to_confirm_that_was_withdrawn() {
+    let (mut source, store, new) =
+        (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
+    let client = source.client();
+    client.create_bucket("closed").await.unwrap();
+    for bucket in [BUCKET, "closed"] {
+        client.put(bucket, "key", "value").await.unwrap();
+        client.open_bucket(bucket, &["k".into()]).await.unwrap();
+    }
+    let (good, leaked) = (issue(&source).await, issue(&source).await);
+    ok(&source, &store, "run").await;
+    keep_disk(&mut source).await;
+    revoke(&source, &leaked).await;
+    client.close_bucket("closed").await.unwrap();
+    client.set_wait(BUCKET, 1).await.unwrap();
+    let lost = issue(&source).await;
+    ok(&source, &store, "run").await;
+    go_back(&mut source).await;
+    recover(&mut source).await;
+    ok(&source, &store, "restore").await;
+    let later = issue(&source).await;
+    ok(&source, &store, "run").await;
+    ok(&new, &store, "restore").await;
+
+    for cluster in [&source, &new] {
+        let access = async || {
+            let mut all = Vec::new();
+            for credentials in [&good, &leaked, &lost, &later] {
+                all.extend(statuses(cluster, credentials).await);
+            }
+            for bucket in [BUCKET, "closed"] {
+                all.push(
+                    Request::get(&format!("http://{}/{bucket}/key", cluster.endpoint(0)))
+                        .send()
+                        .await
+                        .0,
+                );
+            }
+            all
+        };
+        assert_eq!(access().await, [403, 403, 403, 403, 403, 403, 200, 200, 403, 403]);
+        cluster.client().confirm(&Confirmation { all: true, ..Default::default() }).await.unwrap();
+        assert_eq!(access().await, [200, 200, 403, 403, 200, 403, 200, 200, 200, 403]);
     }
 }
 

@@ -4,6 +4,7 @@
 use std::fs;
 
 use bytes::Bytes;
+use shardwright_api::BackupChange;
 
 use super::{heads, ok, refused};
 use crate::harness::backup::{appends, assert_same_objects, empty_cluster};
@@ -280,4 +281,27 @@ async fn a_restore_brings_back_a_write_that_the_recovery_has_given_up() {
     .await;
     ok(&source, &store, "restore").await;
     assert_holds(&source, "last=precious other=value").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replayed_write_that_the_heads_history_had_gives_way_to_the_heads_later_one() {
+    let (mut source, store) = (with_dedicated_voters().await, Cluster::new(1).await);
+    ok(&source, &store, "run").await;
+    let survivor = log_without_committing(&mut source, "playlist", &"replayed".into()).await;
+    source.back_up(survivor);
+    source.start(&[survivor, (survivor + 1) % 3]);
+    source.serving().await;
+    assert_holds(&source, "playlist=replayed").await;
+    // This snapshot keeps the value's shares, so that the recovery can replay it.
+    let take = BackupChange::Take { id: 1, parent: None, after: Default::default() };
+    source.client().change_for_backup(&take).await.unwrap();
+    put(&source, "playlist", "newest").await;
+    ok(&source, &store, "run").await;
+
+    source.kill(&source.running_in(0));
+    source.restore(survivor);
+    recover_from(&mut source, survivor).await;
+    assert_holds(&source, "playlist=replayed").await;
+    ok(&source, &store, "restore").await;
+    assert_holds(&source, "playlist=newest").await;
 }

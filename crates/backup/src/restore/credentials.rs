@@ -51,7 +51,7 @@ impl Credentials {
                 found.revocations.push(Access { keys, tokens, last_token: 0, ..access });
             }
         }
-        let has_secrets = !found.listed.keys.is_empty() || found.listed.token_key_digest.is_some();
+        let has_secrets = !found.listed.keys.is_empty() || !found.listed.token_keys.is_empty();
         if let Some(piece) = head.secrets.as_ref().filter(|_| has_secrets && options.with_secrets) {
             let Some(passphrase) = &options.passphrase else {
                 bail!(
@@ -66,14 +66,13 @@ impl Credentials {
         for access in [&mut found.listed, &mut found.secrets] {
             access.keys.retain(|key| !revoked.contains(&key.identity()));
         }
-        let Credentials { listed, secrets, revocations, .. } = &mut found;
-        if listed.token_key_digest.is_some_and(|it| revoked.contains(&KeyIdentity::of_tokens(it))) {
-            (listed.token_key_digest, secrets.token_key) = (None, None);
-            listed.tokens.clear();
-        }
-        for other in revocations.iter().filter(|it| it.token_key_digest == listed.token_key_digest)
+        let Credentials { listed, revocations, .. } = &mut found;
+        let dropped = listed.token_keys.iter().filter(|key| revoked.contains(&key.identity()));
+        let ranges = revocations.iter().flat_map(|other| other.revoked_under(&listed.token_keys));
+        for serials in
+            ranges.chain(dropped.map(|key| key.serials.clone())).filter(|it| !it.is_empty())
         {
-            other.revoked_tokens.iter().for_each(|serials| listed.revoked_tokens.insert(serials));
+            listed.revoked_tokens.insert(serials);
         }
         listed.tokens.retain(|&(serial, _)| !listed.revoked_tokens.contains(serial));
         Ok(found)
@@ -90,11 +89,15 @@ impl Credentials {
 
     /// Gives the cluster the credentials. Returns the ids of those that it does not have afterwards.
     pub async fn add(&self, client: &Client) -> Result<Vec<String>> {
-        let Access { token_key_digest, last_token, .. } = self.listed;
-        let revoked_tokens = self.listed.revoked_tokens.clone();
-        let token_key = self.secrets.token_key.clone();
-        let blank = || Access { token_key_digest, ..Access::default() };
-        merge(client, Access { token_key, last_token, revoked_tokens, ..blank() }).await?;
+        let Access { token_keys, suspended, last_token, revoked_tokens, .. } = self.listed.clone();
+        let blank = || Access {
+            token_keys: token_keys.clone(),
+            suspended: suspended.clone(),
+            ..Access::default()
+        };
+        let with_secrets = [&self.secrets.token_keys[..], &token_keys].concat();
+        merge(client, Access { token_keys: with_secrets, last_token, revoked_tokens, ..blank() })
+            .await?;
         for keys in
             self.secrets.keys.chunks(PER_REQUEST).chain(self.listed.keys.chunks(PER_REQUEST))
         {
@@ -105,7 +108,9 @@ impl Credentials {
         }
         let own = access::read(client, false).await?;
         let own_keys = BTreeSet::from_iter(own.keys.iter().map(|key| key.identity()));
-        let own_tokens = own.tokens.iter().filter(|_| own.token_key_digest == token_key_digest);
+        let shared = own.serials_shared_with(&token_keys);
+        let own_tokens =
+            own.tokens.iter().filter(|it| shared.iter().any(|serials| serials.contains(&it.0)));
         let own_tokens = BTreeSet::from_iter(own_tokens.map(|&(serial, _)| serial));
         let keys = self.listed.keys.iter().filter(|key| !own_keys.contains(&key.identity()));
         let tokens = self.listed.tokens.iter().filter(|(serial, _)| !own_tokens.contains(serial));

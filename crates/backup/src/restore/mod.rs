@@ -13,6 +13,7 @@ mod values;
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -30,6 +31,8 @@ use crate::progress::{Amount, Progress};
 use crate::snapshot::{self, Held, Wanted, holding};
 use crate::store::{OBJECTS_IN_FLIGHT, Store};
 use crate::tasks::spawned;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Which side wins where the cluster's own writes differ from the head.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,9 +97,12 @@ pub async fn restore(
     stop: impl Future<Output = anyhow::Error>,
 ) -> Result<(HeadName, Restored)> {
     let mut stop = pin!(stop);
-    progress.begin("reading the index", Amount::default());
     let read = async {
-        snapshot::ancestry(client).await?;
+        while snapshot::ancestry(client).await?.is_undecided {
+            progress.begin("waiting for the recovery to decide its last writes", Amount::default());
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        progress.begin("reading the index", Amount::default());
         let mut catalog = Catalog::read(store).await?;
         let name = catalog.choose(options.head.as_deref())?;
         let values = catalog.values(name).await;
@@ -237,7 +243,8 @@ impl Restore<'_> {
 
     async fn configure(&self, bucket: &str) -> Result<()> {
         let config = BucketConfig::clone(&self.head.buckets[bucket]);
-        let change = BackupChange::Configure { bucket: bucket.into(), config };
+        let is_suspended = self.head.suspended.contains(bucket);
+        let change = BackupChange::Configure { bucket: bucket.into(), config, is_suspended };
         let configured = self.writer.client.change_for_backup(&change).await;
         configured.with_context(|| format!("cannot configure {bucket}"))
     }

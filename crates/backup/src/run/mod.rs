@@ -227,6 +227,7 @@ impl Runner {
                 lines,
                 trimmed_before: snapshot.trimmed_before,
                 buckets: snapshot.buckets.clone(),
+                suspended: snapshot.suspended.clone(),
                 access,
                 secrets,
                 copied,
@@ -305,7 +306,9 @@ impl Runner {
         mut known: HashMap<Digest, Entry>,
     ) -> Result<Written> {
         // Each read of a lost value would take as long as the client's patience.
-        let has_losses = self.source.status().await?.lost_packs > 0;
+        let status = self.source.status().await?;
+        let has_losses =
+            status.lost_packs > 0 || status.sets.iter().any(|set| set.damaged_values > 0);
         let lost = if has_losses { snapshot::lost(&self.source).await? } else { BTreeSet::new() };
         let mut written = Written::default();
         let (mut records, mut wanted) = (Vec::new(), Vec::new());
@@ -367,7 +370,7 @@ impl Runner {
         let mut access = access::read(&self.source, false).await?;
         let passphrase = self.options.passphrase.as_ref();
         if passphrase.is_none()
-            && (!access.keys.is_empty() || access.token_key_digest.is_some())
+            && (!access.keys.is_empty() || !access.token_keys.is_empty())
             && !std::mem::replace(&mut self.has_warned_of_secrets, true)
         {
             warn!("BACKUP_PASSPHRASE is not set, so the secrets of keys and tokens are left out");

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use shardwright_api::{
     Access, Ancestry, BackupAnswer, BackupQuery, Digest, Item, Key, Line, LogRequest, Name, Op,
-    Point, Position, Refusal, Secret, Snapshot, SnapshotId, TOKENS_PER_PAGE, Version,
+    Point, Position, Refusal, Snapshot, SnapshotId, TOKENS_PER_PAGE, Version,
 };
 
 use crate::model::backups::{self, Hold, Landmark, Table};
@@ -32,6 +32,7 @@ impl State {
                 point: backups.point,
                 landmarks: backups.landmarks.iter().flat_map(Landmark::points).collect(),
                 restored: backups.restored,
+                is_undecided: self.meta.additions.losses.undecided() > 0,
             }),
             BackupQuery::Points(serials) => BackupAnswer::Points(self.points(serials)?),
             BackupQuery::Access { with_secrets, from } => self.access(*with_secrets, from)?,
@@ -218,11 +219,11 @@ impl State {
         }
         let keyring = &self.meta.catalog.keyring;
         access.retired = keyring.retired.clone();
-        access.token_key_digest = keyring.token_key.as_ref().map(Secret::digest);
+        access.token_keys = keyring.token_keys(self.meta.tokens.last_serial);
         access.last_token = self.meta.tokens.last_serial;
         access.revoked_tokens = keyring.revoked_tokens.clone();
         access.keys = keyring.credentials.values().cloned().collect();
-        access.token_key = keyring.token_key.clone();
+        access.suspended = keyring.suspended.clone();
         Ok(BackupAnswer::Access(if with_secrets { access } else { access.without_secrets() }, None))
     }
 }

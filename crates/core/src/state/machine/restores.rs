@@ -2,14 +2,15 @@
 //! their old positions, and credentials with their old secrets.
 //!
 //! A restore never lifts a revocation. For that, a cluster that has backups remembers each key that it
-//! has revoked.
+//! has revoked. Nor does it give any access while a recovery has some suspended: what it brings back
+//! then waits to be confirmed too.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use shardwright_api::{
-    Access, Attributes, BackupChange, BucketConfig, Info, KeyIdentity, Keyring, MAX_TOKENS, Point,
-    Position, Refusal, Secret,
+    Access, Attributes, BackupChange, BucketConfig, BucketSetting, Info, KeyIdentity, Keyring,
+    MAX_TOKENS, Point, Position, Refusal, Suspended, TokenKey,
 };
 
 use super::Machine;
@@ -41,7 +42,9 @@ impl Machine {
             }
             BackupChange::ReadSecrets => Ok(true),
             BackupChange::Begin { head, skip_from } => self.begin_restore(head, skip_from),
-            BackupChange::Configure { bucket, config } => self.configure_wholly(&bucket, config),
+            BackupChange::Configure { bucket, config, is_suspended } => {
+                self.configure_wholly(&bucket, config, is_suspended || self.has_suspensions())
+            }
             BackupChange::Merge(access) => self.merge(access, founder)?,
             BackupChange::Finish(head) => {
                 let backups = &mut self.meta.backups;
@@ -119,12 +122,32 @@ impl Machine {
         &mut self,
         bucket: &str,
         config: BucketConfig,
+        is_suspended: bool,
     ) -> std::result::Result<bool, Refusal> {
         let mut has_changed = false;
         for setting in config.into_settings() {
-            has_changed |= self.configure(bucket.into(), setting, None)?;
+            let opens =
+                matches!(setting, BucketSetting::Public(true) | BucketSetting::Policy(Some(_)));
+            let differs = self.meta.catalog.configured(bucket, setting.clone(), None)?.is_some();
+            let must_wait = opens && differs && is_suspended;
+            if self.meta.catalog.keyring.suspended.is_replaced_by(bucket, &setting) {
+                self.keyring().suspended.replace(bucket, &setting);
+                has_changed = true;
+            }
+            match must_wait {
+                true => {
+                    self.keyring().suspended.buckets.entry(bucket.into()).or_default().push(setting)
+                }
+                false => _ = self.configure(bucket.into(), setting, None)?,
+            }
+            has_changed |= differs;
         }
         Ok(has_changed)
+    }
+
+    fn has_suspensions(&self) -> bool {
+        !self.meta.catalog.recoveries.is_empty()
+            && self.meta.catalog.keyring.suspended != Suspended::default()
     }
 
     /// Remembers the keys that this entry has removed from the keyring.
@@ -134,9 +157,11 @@ impl Machine {
             return;
         }
         let keys = before.credentials.values().filter(|key| !now.holds(&key.id, key.created_ms));
-        let token_key = before.token_key.as_ref().filter(|_| now.token_key != before.token_key);
-        let token_key = token_key.map(|key| KeyIdentity::of_tokens(key.digest()));
-        for key in keys.map(|key| key.identity()).chain(token_key) {
+        let identities =
+            |it: &Keyring| Vec::from_iter(it.token_keys(0).iter().map(|key| key.identity()));
+        let (mut dropped, left) = (identities(before), identities(&now));
+        dropped.retain(|key| !left.contains(key));
+        for key in keys.map(|key| key.identity()).chain(dropped) {
             self.buffer.put(revoked_key(&key), &());
         }
     }
@@ -160,7 +185,11 @@ impl Machine {
                 }
             } else if !key.secret.0.is_empty() && !self.is_revoked(&key.identity())? {
                 // Its id may be another key's by now.
-                let _ = keyring.issue(key.clone());
+                let is_added = !keyring.credentials.contains_key(&key.id)
+                    && keyring.issue(key.clone()).is_ok();
+                if is_added && (self.has_suspensions() || access.suspended.keys.contains(&key.id)) {
+                    keyring.suspended.keys.insert(key.id.clone());
+                }
             }
         }
         let held = access.revoked_keys.iter().filter(|key| keyring.holds(&key.id, key.created_ms));
@@ -180,36 +209,46 @@ impl Machine {
     }
 
     fn merge_tokens(&mut self, access: Access) -> Result<()> {
-        if let Some(key) = &self.meta.catalog.keyring.token_key
-            && self.is_revoked(&KeyIdentity::of_tokens(key.digest()))?
-        {
-            self.revoke_tokens(1..self.meta.tokens.last_serial + 1)?;
-            self.keyring().token_key = None;
+        for key in &access.token_keys {
+            let last = key.serials.end.saturating_sub(1).min(access.last_token).min(RESTORED_LIMIT);
+            let own = self.token_keys().into_iter().find(|own| own.digest == key.digest);
+            if let Some(secret) = own.and_then(|own| own.secret).or(key.secret.clone())
+                && last > self.meta.tokens.last_serial
+                && !self.is_revoked(&key.identity())?
+            {
+                // The key may have signed more tokens after the head was made, so it gets no further numbers.
+                let previous = std::mem::replace(&mut self.meta.tokens.last_serial, last);
+                let all = self.has_suspensions().then_some(0..u64::MAX);
+                let keyring = self.keyring();
+                keyring
+                    .earlier_token_keys
+                    .extend(keyring.token_key.take().map(|it| (previous, it)));
+                keyring.earlier_token_keys.pop_if(|(_, earlier)| *earlier == secret);
+                keyring.earlier_token_keys.push((last, secret));
+                let suspended = access.suspended.tokens.iter().chain(all);
+                let suspended =
+                    suspended.map(|it| it.start.max(previous + 1)..it.end.min(last + 1));
+                suspended
+                    .filter(|it| !it.is_empty())
+                    .for_each(|it| keyring.suspended.tokens.insert(it));
+            }
         }
-        let mut is_adopted = false;
-        if let (None, Some(key)) = (&self.meta.catalog.keyring.token_key, access.token_key)
-            && Some(key.digest()) == access.token_key_digest
-            && !self.is_revoked(&KeyIdentity::of_tokens(key.digest()))?
-        {
-            self.keyring().token_key = Some(key);
-            is_adopted = true;
+        let keys = self.token_keys();
+        for key in &keys {
+            if self.is_revoked(&key.identity())? {
+                self.revoke_tokens(key.serials.clone())?;
+                if self.meta.catalog.keyring.token_key == key.secret {
+                    self.keyring().token_key = None;
+                }
+            }
         }
-        let own_key = self.meta.catalog.keyring.token_key.as_ref().map(Secret::digest);
-        if own_key.is_none() || own_key != access.token_key_digest {
-            return Ok(());
-        }
-        let last_token = access.last_token.min(RESTORED_LIMIT);
-        if is_adopted || last_token > self.meta.tokens.last_serial {
-            // The same key may have signed more tokens after the backup was made.
-            self.meta.tokens.last_serial = last_token.max(self.meta.tokens.last_serial);
-            self.revoke_lost_tokens(1);
-        }
-        let issued = 1..self.meta.tokens.last_serial + 1;
-        for serials in access.revoked_tokens.iter() {
-            self.revoke_tokens(serials.start..serials.end.min(issued.end))?;
-        }
+        access
+            .revoked_under(&keys)
+            .into_iter()
+            .try_for_each(|serials| self.revoke_tokens(serials))?;
+        let shared = access.serials_shared_with(&keys);
         for (serial, token) in access.tokens {
-            if issued.contains(&serial)
+            if shared.iter().any(|serials| serials.contains(&serial))
                 && self.meta.tokens.count < MAX_TOKENS
                 && !self.meta.catalog.keyring.revoked_tokens.contains(serial)
             {
@@ -218,6 +257,10 @@ impl Machine {
             }
         }
         Ok(())
+    }
+
+    fn token_keys(&self) -> Vec<TokenKey> {
+        self.meta.catalog.keyring.token_keys(self.meta.tokens.last_serial)
     }
 
     fn revoke_tokens(&mut self, serials: Range<u64>) -> Result<()> {

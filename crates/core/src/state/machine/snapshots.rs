@@ -84,8 +84,13 @@ impl Machine {
         self.add_point();
         let (backups, catalog) = (&self.meta.backups, &self.meta.catalog);
         let point = backups.point.expect("it was begun above");
-        let with_config =
-            |name: &String| (name.clone(), catalog.configs.get(name).cloned().unwrap_or_default());
+        let with_config = |name: &String| {
+            let mut config = catalog.configs.get(name).cloned().unwrap_or_default();
+            for setting in catalog.keyring.suspended.buckets.get(name).into_iter().flatten() {
+                Arc::make_mut(&mut config).set(setting.clone());
+            }
+            (name.clone(), config)
+        };
         let snapshot = Snapshot {
             point,
             trimmed_before: self.meta.retained.trimmed_before,
@@ -93,6 +98,7 @@ impl Machine {
             configured_at: backups.configured_at,
             skipped: backups.skipped.clone(),
             skipped_before: self.meta.retained.skipped_before,
+            suspended: catalog.keyring.suspended.buckets.keys().cloned().collect(),
             restoring: backups.restoring,
         };
         self.buffer.put(Table::Snapshots.key(id), &snapshot);
