@@ -49,6 +49,17 @@ cluster's own key was rejected, since that is lost with the cluster. The price i
 
 **Pruning** takes no lock and reads no date. [`prune.rs`](../crates/backup/src/prune.rs) has the argument.
 
+## Figures
+
+`benchmarks/backup`, in seconds: three alternating runs of the tests' build, from 3 servers to 1, in tmpfs. All shared 3 cores of a busy machine, so the runs are noisy.
+
+| | `mirror --once` | `backup run` | `mirror --fill` | `backup restore` |
+|---|---|---|---|---|
+| 600 values of 500 KiB | 3.9, 3.3, 3.1 | 2.7, 3.2, 2.9 | 2.6, 2.8, 3.2 | 2.0, 3.4, 4.1 |
+| 10,000 of 4 KiB | 4.9, 4.2, 5.2 | 4.6, 4.5, 4.7 | 4.3, 4.4, 3.6 | 3.2, 4.7, 4.4 |
+
+So a backup is about as fast as the mirror here, with twice its memory: 420 MiB at most. A distant store, where writing 1,000 small values as one object should matter, has not been measured.
+
 ## What went wrong
 
 The skip first raised the position inside a batch. That broke the assertion that each position has a line, and stopped the server in every test with an empty cluster. It now takes effect at the entry's end.
