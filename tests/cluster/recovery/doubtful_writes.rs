@@ -108,8 +108,13 @@ async fn a_recovery_undoes_an_uncommitted_write_whose_bytes_are_gone() {
     let [old, new] = [300 * KIB, 1400 * KIB].map(|len| Value::fresh(len).bytes());
     cluster.client().put(BUCKET, "key", old.clone()).await.unwrap();
     let survivor = log_without_committing(&mut cluster, "key", &new).await;
-    cluster.start(&cluster.all_but(&[&[survivor], &cluster.set(1)[..]].concat()));
+    // The shares of an absent voter's last writes are kept, so it must rejoin on another disk.
+    cluster.back_up(survivor);
+    cluster.wipe(&[survivor]);
+    cluster.start(&cluster.set(0));
     freed(&cluster, &new).await;
+    cluster.kill(&cluster.set(0));
+    cluster.restore(survivor);
 
     recover_from(&mut cluster, survivor).await;
     assert!(read(&cluster, "key").await == old);
