@@ -43,7 +43,7 @@ The holder of a presigned URL could date ids far ahead and so shut its key out. 
 
 ## The balancers
 
-- **HAProxy's buffer is now 16 MiB.** It copies a whole buffer for each request that it may repeat. 500 GETs of 100 kB took 4.9 ms of its processor each, and 0.9 ms with 2 MiB; with 50 waiting reads it had 680 MB, and 124 MB. `--largest-segment` trades that back.
+- **HAProxy's buffer is now 16 MiB.** It copies a whole buffer for each request that it may repeat. 500 GETs of 100 kB took 4.9 ms of its processor each, and 0.9 ms with 2 MiB; with 50 waiting reads it had 680 MB, and 124 MB. A burst of 200 writes that all had to be repeated took 5.1 s and 1.3 GB, against 0.8 s and 144 MB. `--largest-segment` trades that back.
   At first every write failed: HTTP/2's frames default to the buffer's size, which the protocol does not allow beyond 16 MiB.
 - **`on-marked-down shutdown-sessions` makes HAProxy repeat a request.** But in an election all servers fail their checks, and it would end every request. So a 503 now only stops new requests (`error-status L7OKC`), and only silence counts as down.
   A port that closes gracefully counts as down too, so only whole spooled writes and reads of media are ended.

@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::{Balancer, Program, with_each_program};
-use crate::harness::{KIB, Request, Site, eventually};
+use crate::harness::{KIB, MIB, Request, Site, eventually};
 
 const SERVERS: usize = 5;
 const TOKEN: &str = "Authorization: Bearer token";
@@ -24,6 +24,7 @@ const SIGNATURE: &str = "Authorization: AWS4-HMAC-SHA256 Credential=key/20270101
 with_each_program!(
     a_key_has_one_server_and_a_crowd_is_spread,
     only_reads_and_encoders_writes_are_sent_twice,
+    a_segment_of_16_mib_is_sent_twice,
     a_write_that_is_cut_short_reaches_no_server_as_a_whole_one,
     a_write_that_no_server_has_received_goes_to_another,
     a_write_that_is_arriving_outlasts_a_graceful_stop,
@@ -101,7 +102,13 @@ struct Stage {
 }
 
 impl Stage {
+    /// Hundreds of requests at once would take gigabytes of HAProxy's default buffers.
     async fn new(program: Program, dead: &[usize]) -> Stage {
+        let options = if program == Program::Haproxy { "--largest-segment 2M" } else { "" };
+        Stage::with(program, dead, options).await
+    }
+
+    async fn with(program: Program, dead: &[usize], options: &str) -> Stage {
         let (site, record) = (Site::new(SERVERS).await, Arc::<Mutex<Record>>::default());
         let mut nodes = Vec::new();
         for id in 0..SERVERS {
@@ -119,7 +126,7 @@ impl Stage {
         }
         let file = json!({ "access_key": "", "secret_key": "", "nodes": nodes });
         std::fs::write(site.path("cluster.json"), file.to_string()).unwrap();
-        let balancer = Balancer::start(program, &site, SERVERS, "").await;
+        let balancer = Balancer::start(program, &site, SERVERS, options).await;
         Stage { balancer, record, _site: site }
     }
 
@@ -195,8 +202,7 @@ async fn only_reads_and_encoders_writes_are_sent_twice(program: Program) {
         let path = format!("/b/fatal/{number}{query}");
         let mut request = stage.request(method, &path);
         if method == "PUT" {
-            let kib = if headers == [TOKEN] { 16 * KIB } else { 1500 };
-            request = request.chunked(vec![b'x'; kib * KIB]);
+            request = request.chunked(vec![b'x'; 1500 * KIB]);
         }
         let (status, _) = headers.iter().fold(request, |it, line| it.header(line)).send().await;
         let case = format!("{method} with {headers:?} got {status}");
@@ -255,6 +261,14 @@ async fn only_reads_and_encoders_writes_are_sent_twice(program: Program) {
     }
 }
 
+async fn a_segment_of_16_mib_is_sent_twice(program: Program) {
+    let stage = Stage::with(program, &[], "").await;
+    let post = stage.request("POST", "/b/fatal/large").header(TOKEN);
+    assert_eq!(post.chunked(vec![b'x'; 16 * MIB]).send().await.0, 200);
+    let ids = stage.record.lock().unwrap().write_ids_of("/b/fatal/large");
+    assert!(ids.len() >= 2 && ids.iter().all(|id| *id == ids[0]), "{ids:?}");
+}
+
 /// No balancer can do this.
 #[tokio::test]
 async fn pipelined_writes_are_passed_on_though_their_encoder_has_hung_up() {
@@ -279,7 +293,7 @@ async fn a_write_that_is_cut_short_reaches_no_server_as_a_whole_one(program: Pro
     let stage = Stage::new(program, &[]).await;
     let head = format!("PUT /b/cut HTTP/1.1\r\nhost: h\r\ntransfer-encoding: chunked\r\n{TOKEN}");
     // The larger does not fit in HAProxy's buffer, so it is passed on before it has ended.
-    for bytes in [KIB, 3000 * KIB, 18_000 * KIB].repeat(10) {
+    for bytes in [KIB, 3000 * KIB].repeat(10) {
         let mut encoder = TcpStream::connect(&stage.balancer.address).await.unwrap();
         let start = format!("{head}\r\n\r\n{bytes:x}\r\n{}\r\n", "x".repeat(bytes));
         encoder.write_all(start.as_bytes()).await.unwrap();
@@ -287,7 +301,7 @@ async fn a_write_that_is_cut_short_reaches_no_server_as_a_whole_one(program: Pro
         encoder.shutdown().await.unwrap();
         _ = encoder.read_to_end(&mut Vec::new()).await;
     }
-    let whole = stage.request("PUT", "/b/whole").header(TOKEN).chunked(vec![b'x'; 18_000 * KIB]);
+    let whole = stage.request("PUT", "/b/whole").header(TOKEN).chunked(vec![b'x'; 3000 * KIB]);
     assert_eq!(whole.send().await.0, 200);
     assert_eq!(stage.servers_of("/b/cut"), [0; 0]);
 }
