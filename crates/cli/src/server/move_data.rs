@@ -54,10 +54,12 @@ fn move_data(args: &Args, old: &Config, new: &Config) -> Result<()> {
     let (original, copy) = (DataDir::lock(old)?, DataDir::lock(new)?);
     ensure!(copy.is_empty()?, "that directory is not empty");
 
-    files::copy_tree(&old.data_dir, &new.data_dir)?;
-    if !args.keep_config {
-        drives::save_key(&args.config, "data_dir", &new.data_dir)?;
-    }
+    let switched =
+        files::copy_tree(&old.data_dir, &new.data_dir).and_then(|()| match args.keep_config {
+            true => Ok(()),
+            false => drives::save_key(&args.config, "data_dir", &new.data_dir),
+        });
+    switched.context("the original is unchanged; empty the new directory before you try again")?;
     shardwright_node::hand_over(old.identity()?, &original.disk, &copy.disk)
         .map_err(|stop| anyhow!(reason(stop)))
 }

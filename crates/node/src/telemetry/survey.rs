@@ -199,8 +199,8 @@ fn all_problems(set_report: &SetReport, shape: Shape) -> Option<String> {
     };
     let old = servers_that(|node| node.keeps_other_history).map(|servers| {
         format!(
-            "these servers free nothing, since their shares have been used in a history that the \
-                 cluster lacks: {servers}; the data directories are probably old ones (see \"An \
+            "the set frees nothing, since these servers' shares have been used in a history that \
+                 the cluster lacks: {servers}; the data directories are probably old ones (see \"An \
                  old disk was restored\" in docs/operations.md)"
         )
     });
