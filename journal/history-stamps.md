@@ -1,6 +1,6 @@
 # Stamping the history into the batches of shares
 
-**What holds now.** Every batch of shares carries the point that the committed history had reached, and the name of one empty file follows that point between batches. A store prunes nothing until the cluster's
+**What holds now.** Every batch of shares carries the point that the committed history had reached, and one small file, the mark, follows that point between batches. A store prunes nothing until the cluster's
 history is known to continue its latest stamp. `cluster reopen` gives a stamp up.
 
 ## The problem
@@ -14,9 +14,11 @@ If most data directories are restored from backups, and `shares/` or the drives 
 |---|---|---|
 | Save the note before each batch | two more syncs for each write | a missing note |
 | A stamp in each batch | about 18 bytes a batch, and no sync | a drive that takes no shares learns nothing, and a segment that is freed takes its stamp along |
-| **That, and a file whose name is the latest stamp** | also a rename, at most ten times a second, and one sync a second | see below |
+| **That, and a mark that is overwritten in place** | also a small write, at most ten times a second, and one sync a second | see below |
 
-A name takes no blocks and needs no read. So the rules for a note that cannot be written or read are gone, and one task serves flash and drives. A stamp counts how often its store has changed histories, because the
+The mark was first an empty file with the stamp in its name, which needs no block and no read. But a name that changes ten times a second makes `du` and `rsync` stumble.
+
+A mark that is missing or torn leaves the batches' stamps, and a file that can be read again begins a new doubt. So the rules for an unreadable note are gone, and one task serves flash and drives. A stamp counts how often its store has changed histories, because the
 history that an operator keeps may be the shorter one, and the old segments still have the other's stamps.
 
 Servers hear of a commit at different times. So one server that finds its stamp lacking stops the pruning of its whole set.

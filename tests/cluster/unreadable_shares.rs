@@ -132,7 +132,9 @@ async fn a_server_with_many_unreadable_files_stops_and_keeps_them() {
         values.write_more(&cluster.client(), [20 * KIB]).await;
     }
     cluster.settled().await;
-    let before = files::contents(&shares(&cluster, 0));
+    let mut before = files::contents(&shares(&cluster, 0));
+    // The mark follows the log, and holds no share.
+    before.retain(|(path, _)| path.extension() != Some("history".as_ref()));
     shim.fail_reads(0, "shares");
     // The server stops while it runs, and again when it is restarted.
     for _ in 0..2 {

@@ -250,6 +250,12 @@ static int lacks_deleted_room(int fd) {
     return 0;
 }
 
+// It is written beside the shares, and may come before one that a test means to lose.
+static int is_mark_of_history(int fd) {
+    char path[PATH_MAX];
+    return path_of(fd, path) > 0 && strstr(path, "mark.history");
+}
+
 // Returns what the system call would: a count, or a negated error.
 static long write_or_fail(int fd, const struct iovec *parts, long count, off_t offset) {
     int error = drive_error(fd, 1);
@@ -263,7 +269,7 @@ static long write_or_fail(int fd, const struct iovec *parts, long count, off_t o
         struct space space = space_of(fd);
         if (is_armed(no_space, fd) || (space.total_bytes && growth > space.free_bytes)) return -ENOSPC;
     }
-    if (is_armed(lose_write, fd) && unlink(lose_write) == 0) {
+    if (is_armed(lose_write, fd) && !is_mark_of_history(fd) && unlink(lose_write) == 0) {
         doomed.start = offset;
         doomed.end = end;
         doomed.fd = fd;

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::path::Path;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -205,18 +204,16 @@ async fn a_drive_knows_an_old_data_directory_although_it_has_taken_no_share_sinc
     cluster.recovered().await;
     cluster.client().put(BUCKET, "empty", "").await.unwrap();
     cluster.kill(&[0]);
-    let drive = cluster.drive(0, 0);
-    let mark =
-        || files::under(&drive).into_iter().find(|it| it.extension() == Some("history".as_ref()));
-    let before = mark();
+    let name = format!("shares/{:016x}-0-mark.history", cluster.owner(0).cluster);
+    let mark = cluster.drive(0, 0).join(name);
+    let before = fs::read(&mark).unwrap();
     cluster.start(&[0]);
-    let has_left = async |old: Option<&PathBuf>| {
-        mark().filter(|new| Some(new) != old).context("the mark is as it was")
+    let has_left = async |old: &[u8]| {
+        Some(fs::read(&mark)?).filter(|new| new != old).context("the mark is as it was")
     };
-    let started =
-        eventually("the drive to note the start", async || has_left(before.as_ref()).await).await;
+    let started = eventually("the drive to note the start", async || has_left(&before).await).await;
     cluster.client().delete(BUCKET, "empty").await.unwrap();
-    eventually("the drive to note a later write", async || has_left(Some(&started)).await).await;
+    eventually("the drive to note a later write", async || has_left(&started).await).await;
 
     cluster.kill(&[0]);
     files::remove(cluster.data_dir(0).to_owned());

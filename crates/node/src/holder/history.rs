@@ -22,7 +22,7 @@ use shardwright_store::{ShareStore, StoreError};
 use super::Holder;
 use super::stores::Store;
 
-/// A store's mark is renamed at most this often.
+/// A store's mark is written at most this often.
 const MARK_INTERVAL: Duration = Duration::from_millis(100);
 /// It is synced at most this often, since clients' shares wait behind that.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
@@ -171,6 +171,8 @@ async fn judge(holder: &Holder, order: &Order, store: &Store, point: HistoryPoin
         let reopened_at =
             || order.set_view().losses.reopened_at.get(&holder.context.identity.set()).copied();
         let before = reopened_at();
+        // A file that has come back may be older than this history's batches, which would hide it.
+        _ = mark(holder, store, true).await;
         report(true);
         while own_verdict(holder, order, point) != Fate::GivenUp && reopened_at() == before {
             holder.env().tick(IDLE_POLL).await;

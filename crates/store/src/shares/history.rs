@@ -2,8 +2,8 @@
 //!
 //! Every batch is *stamped* with how far the committed history had got, so that evidence is durable
 //! with the shares, costs no sync, and cannot go missing without them. The history also grows after
-//! the last batch, which is when its packs commit. So the latest stamp is also the *name* of an
-//! empty file, the mark. That takes no blocks, and can be listed when nothing can be read.
+//! the last batch, which is when its packs commit. So the latest stamp is also kept in a small
+//! file, the *mark*. That is overwritten in place, which takes no new block and renames nothing.
 //!
 //! A stamp that is found on the disk is in *doubt*, until the server says what has become of that
 //! history. Meanwhile new batches get the same stamp, so that another history never covers it.
@@ -14,37 +14,19 @@ use serde::{Deserialize, Serialize};
 use shardwright_core::model::ids::Owner;
 use shardwright_core::model::lineage::{Epoch, Lineage};
 use shardwright_core::model::point::HistoryPoint;
-use shardwright_core::model::seal::checksum;
 
 use super::files::Files;
+use super::names::Directory;
 use super::{DIR, ShareOptions, ShareStore};
+use crate::frame::{self, Place};
 use crate::{Result, StoreError, note};
 
 /// The greatest of a store's stamps is its latest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct HistoryStamp {
-    /// How often the store has left a history that was given up. The next may be shorter.
+    /// How often the store has changed histories. The next one may be the shorter.
     switches: u32,
     point: HistoryPoint,
-}
-
-impl HistoryStamp {
-    /// The name ends with a checksum, so that a corrupt one is detected.
-    fn mark_name(self, Owner { cluster, server }: Owner) -> String {
-        let HistoryStamp { switches, point: HistoryPoint { index, epoch, next_era } } = self;
-        let stem = format!("{cluster:016x}-{server}-{switches:x}-{index:x}-{epoch:x}-{next_era:x}");
-        format!("{stem}-{:x}.history", checksum(stem.as_bytes()))
-    }
-
-    fn of_mark(owner: Owner, name: &str) -> Option<HistoryStamp> {
-        let mut fields = name.strip_suffix(".history")?.split('-').skip(2);
-        let mut next = || u64::from_str_radix(fields.next()?, 16).ok();
-        let stamp = HistoryStamp {
-            switches: next()?.try_into().ok()?,
-            point: HistoryPoint { index: next()?, epoch: next()?, next_era: next()? },
-        };
-        (stamp.mark_name(owner) == name).then_some(stamp)
-    }
 }
 
 /// What is known in memory of a store's stamps.
@@ -59,57 +41,80 @@ pub struct Stamps {
 impl Stamps {
     /// Notes a stamp that has been read from the disk.
     pub fn note_found(&mut self, stamp: Option<HistoryStamp>) {
-        if stamp > self.latest_found {
-            self.latest_found = stamp;
-            self.is_in_doubt = true;
-            self.current = self.current.max(stamp);
-        }
+        let Some(found) = stamp.filter(|_| stamp > self.latest_found) else { return };
+        self.latest_found = stamp;
+        self.is_in_doubt = true;
+        // While the file was away, another history may have got further.
+        let overtaken = self.current.filter(|&current| current > found);
+        let switches = overtaken.map_or(found.switches, |it| it.switches.saturating_add(1));
+        self.current = Some(HistoryStamp { switches, ..found });
     }
 }
 
-/// The file whose name is a stamp.
+const MARK: u8 = b'M';
+
+/// The file that holds the latest stamp.
 #[derive(Default)]
 pub struct HistoryMark {
     stamp: Option<HistoryStamp>,
     is_unsynced: bool,
-    /// The paths of the files that it replaces, once it is durable.
-    outdated: Vec<String>,
+    is_name_unsynced: bool,
+    /// The path of the note that it replaces, once it is durable.
+    old_note: Option<String>,
 }
 
 impl HistoryMark {
-    /// Finds the mark, and tells `stamps` what it says. It changes nothing on the disk.
-    pub fn find(files: &Files, options: ShareOptions, stamps: &mut Stamps) -> Result<HistoryMark> {
-        let names = files.disk.list(DIR).map_err(|error| StoreError::io(DIR, error))?;
-        let mut marks: Vec<_> =
-            names.iter().filter_map(|name| HistoryStamp::of_mark(files.owner, name)).collect();
-        marks.sort_unstable();
-        let stamp = marks.pop();
+    /// Reads the mark if it can, and tells `stamps` what it says. It changes nothing on the disk.
+    pub fn find(files: &Files, options: ShareOptions, stamps: &mut Stamps) -> HistoryMark {
+        let read = || {
+            let file = files.disk.open(&path(files)).ok()?;
+            let frame =
+                frame::read(&*file, &path(files), file.size().ok()?, place(files)).ok()??;
+            postcard::from_bytes(&frame.body).ok().filter(|_| frame.kind == MARK)
+        };
+        let stamp = read();
         stamps.note_found(stamp);
-        let mut outdated: Vec<_> = marks.into_iter().map(|it| path(files, it)).collect();
-        if let Some((path, point)) = note_of_version_10(files, options) {
-            stamps.note_found(Some(HistoryStamp { switches: 0, point }));
-            outdated.push(path);
-        }
-        Ok(HistoryMark { stamp, is_unsynced: false, outdated })
+        let (old_note, point) = note_of_version_10(files, options).unzip();
+        stamps.note_found(point.map(|point| HistoryStamp { switches: 0, point }));
+        HistoryMark { stamp, old_note, ..HistoryMark::default() }
     }
 
     fn set(&mut self, files: &Files, stamp: HistoryStamp) -> Result<()> {
-        let new = path(files, stamp);
-        match self.stamp.map(|old| files.disk.rename(&path(files, old), &new)) {
-            Some(Ok(())) => {}
-            Some(Err(error)) if error.kind() != ErrorKind::NotFound => {
-                return Err(StoreError::io(&new, error));
+        let path = path(files);
+        let file = match files.disk.open(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                self.is_name_unsynced = true;
+                files.disk.create(&path)
             }
-            _ => files.create_empty(&new)?,
-        }
+            opened => opened,
+        };
+        let body = postcard::to_stdvec(&stamp).expect("a stamp can be encoded");
+        file.and_then(|file| file.write_at(0, &[&frame::encode(place(files), MARK, &body)]))
+            .map_err(|error| StoreError::io(&path, error))?;
         self.stamp = Some(stamp);
         self.is_unsynced = true;
         Ok(())
     }
+
+    fn sync(&mut self, store: &ShareStore) -> Result<()> {
+        let (files, path) = (&store.files, path(&store.files));
+        let file = files.disk.open(&path).map_err(|error| StoreError::io(&path, error))?;
+        file.sync().map_err(|error| StoreError::sync(&path, error))?;
+        if std::mem::take(&mut self.is_name_unsynced) {
+            store.unless_failed(|| files.sync_names(Directory::TOP))?;
+        }
+        self.is_unsynced = false;
+        self.old_note.take().map_or(Ok(()), |note| files.unlink(&note))
+    }
 }
 
-fn path(files: &Files, stamp: HistoryStamp) -> String {
-    format!("{DIR}/{}", stamp.mark_name(files.owner))
+fn path(files: &Files) -> String {
+    let Owner { cluster, server } = files.owner;
+    format!("{DIR}/{cluster:016x}-{server}-mark.history")
+}
+
+fn place(files: &Files) -> Place {
+    Place { owner: files.owner, file: MARK.into(), offset: 0 }
 }
 
 /// Until version 10 batches had no stamps, and each disk had a note instead. A drive may come back
@@ -159,19 +164,16 @@ impl ShareStore {
     pub fn mark_history(&self) -> Result<()> {
         let mark = &mut *self.history_mark.lock();
         let stamp = self.index.lock().stamps.current.filter(|&stamp| Some(stamp) != mark.stamp);
-        let is_used =
-            || mark.stamp.is_some() || !mark.outdated.is_empty() || self.usage().disk_bytes > 0;
-        stamp.filter(|_| is_used()).map_or(Ok(()), |stamp| mark.set(&self.files, stamp))
+        let usage = self.usage();
+        // The mark may be unreadable too, and be all that will show the history once the fault is over.
+        let is_blind = usage.unreadable_files > 0 && usage.held_bytes == 0;
+        let is_used = mark.stamp.is_some() || mark.old_note.is_some() || usage.disk_bytes > 0;
+        stamp.filter(|_| is_used && !is_blind).map_or(Ok(()), |stamp| mark.set(&self.files, stamp))
     }
 
     /// Makes the mark durable.
     pub fn sync_history(&self) -> Result<()> {
         let mark = &mut *self.history_mark.lock();
-        if mark.is_unsynced {
-            self.unless_failed(|| self.files.sync_names(super::names::Directory::TOP))?;
-            mark.is_unsynced = false;
-            mark.outdated.drain(..).try_for_each(|path| self.files.unlink(&path))?;
-        }
-        Ok(())
+        if mark.is_unsynced { mark.sync(self) } else { Ok(()) }
     }
 }

@@ -200,7 +200,7 @@ impl ShareStore {
         let files = Files::new(disk, owner, run, options);
         let health = Health::new(options.drive_id.is_some());
         let (mut index, mark, scrubber) = recover::recover(&files, &health, options, step)?;
-        let history_mark = HistoryMark::find(&files, options, &mut index.stamps)?;
+        let history_mark = HistoryMark::find(&files, options, &mut index.stamps);
         let store = ShareStore {
             options,
             files,

@@ -50,7 +50,8 @@ fn the_stamp_and_the_mark_are_pinned_and_the_mark_outlasts_the_segments() {
     forget_all(&store);
     settle(&store);
     disk.crash();
-    assert_eq!(marks(&disk), ["shares/0000000000000001-7-0-1a-e9-100000000-672811f9.history"]);
+    let mark = contents(&disk, "shares/0000000000000001-7-mark.history");
+    assert_eq!(mark[24..], [&[0, 26], &stamp[2..]].concat());
     assert_eq!(open(&disk).history_in_doubt(), Some(point(26)));
 }
 
@@ -87,4 +88,23 @@ fn the_note_of_version_10_counts_until_a_mark_has_replaced_it() {
         assert!(disk.contents(path).is_none());
         assert_eq!(open().history_in_doubt(), Some(point(8)));
     }
+}
+
+#[test]
+fn a_segment_that_comes_back_begins_a_doubt_that_outlasts_a_restart() {
+    let disk = MemoryDisk::new(0);
+    let store = open(&disk);
+    store.follow_history(point(5));
+    store.append(&[delivery(1, 0, &[5])]).unwrap();
+    let (path, _) = segments(&disk).remove(0);
+    disk.move_file(&path, "shares/away");
+    let store = ShareStore::open(disk.shared(), OWNER, u64::MAX, ShareOptions::tiny()).unwrap();
+    store.follow_history(point(9));
+    store.append(&[delivery(2, 0, &[5])]).unwrap();
+
+    disk.move_file("shares/away", &path);
+    store.recheck().unwrap();
+    assert_eq!(store.history_in_doubt(), Some(point(5)));
+    store.mark_history().unwrap();
+    assert_eq!(open(&disk).history_in_doubt(), Some(point(5)));
 }
