@@ -1,7 +1,5 @@
 //! A bucket's configuration (CORS, anonymous reads and expiry), and writes by video encoders.
 
-use std::time::Duration;
-
 use anyhow::{Context, ensure};
 use futures::{StreamExt, stream};
 use shardwright_client::{LogLine, LogOp, LogQuery};
@@ -195,8 +193,6 @@ async fn an_encoders_writes_keep_their_order_through_a_pause_on_new_and_on_idle_
             idle.push(stream);
         }
         cluster.pause(&[0]);
-        // The signal takes a moment to stop every thread.
-        tokio::time::sleep(Duration::from_millis(300)).await;
         let mut sent = Vec::new();
         for version in 1..=VERSIONS {
             for name in [format!("{version}.ts"), "index.m3u8".into()] {
