@@ -65,7 +65,7 @@ def run(
 ) -> None:
     """Runs the tests that the filter `which` selects, and adds to `results`."""
     config, report = job.log.with_suffix(".toml"), job.log.with_suffix(".xml")
-    config.write_text(profile(report, servers))
+    config.write_text(profile(report, which, servers))
     report.unlink(missing_ok=True)
     options = [
         f"--binaries-metadata={binaries}",
@@ -73,7 +73,6 @@ def run(
         f"--tool-config-file=suite:{config}",
         "--profile=weighed",
         "--retries=0",
-        f"--filterset={which}",
     ]
     status = job.status(PROGRAM, "nextest", "run", *options, env=test_environment())
     if report.exists():
@@ -83,9 +82,10 @@ def run(
         raise Failed(f"nextest ended with status {status}")
 
 
-def profile(report: Path, servers: Mapping[Test, int]) -> str:
+def profile(report: Path, which: str, servers: Mapping[Test, int]) -> str:
     lines = [
         "[profile.weighed]",
+        f"default-filter = {json.dumps(which)}",
         f"test-threads = {weights.SLOTS}",
         f"threads-required = {weights.SLOTS_PER_CORE}",
         f"junit = {{ path = {json.dumps(str(report))}, store-success-output = true }}",
