@@ -89,6 +89,7 @@ In this order, they explain why the system is as it is.
 **Testing**
 
 - [The simulator's fault budget](aimed-faults.md), and [model checking restarts and elections](model-checking.md)
+- [A suite that keeps the machine busy](quick-suite.md), and [tests that fail only for a reason](steady-tests.md)
 - [Failing real servers under load](fault-tests.md), and [failing their disks](failing-disks-in-tests.md)
 - [Checking every promise from outside](checking-the-promises.md)
 - [Assertions, and invalid messages from peers](assertions.md)

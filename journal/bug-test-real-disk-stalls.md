@@ -4,7 +4,7 @@
 
 **Cause.** They assert that no write is held back or shed. A gateway rightly does both once a sync has stalled, as one may while other tests load the disk.
 
-**Fix.** The servers of those tests skip their syncs. None of them restarts, and the assertions are the same.
+**Fix.** The servers of those tests have syncs that take 2 ms, and leave the real disk alone. None of them restarts, and the assertions are the same.
 
 **Cost.** None.
 

@@ -1,0 +1,64 @@
+# A suite that keeps the machine busy
+
+**What holds now.** `scripts/test` runs its jobs side by side. All tests that run in real time share one queue under cargo-nextest, weighted by their servers and their measured load.
+The simulator, the model checker and lint use the cores that those leave idle. [CONTRIBUTING.md](../CONTRIBUTING.md#run-the-whole-suite) has the commands.
+
+## The problem
+
+On 32 cores the suite took 24 to 49 minutes. Eleven builds ran in turn, and then 41 test binaries, each waiting for its slowest test.
+Most tests with real servers wait, and a semaphore admitted only three servers for each core.
+
+## Where the processor time goes
+
+These are single runs of the tests of `16c6663`, on a machine whose load average was 50 to 150. So they give processor time, which load changes least.
+
+| job | processor seconds | |
+|---|---|---|
+| building the tests | 3,380 | |
+| building the release | 1,690 | |
+| building nextest | 300 | unoptimized |
+| Clippy, and the check that the server refuses flaws | 810 | |
+| 1,206 tests in real time | 6,700 | 11,700 s if run in turn; the longest took 156 s |
+| 564 tests of the simulator, the core and the code | 4,310 | the longest on one thread needs 210 s |
+| building the tests of flaws | 1,010 | before they shared the dependencies |
+| the tests of flaws | 690 | |
+
+That is 18,900 s, or 9.8 minutes of 32 cores. The limit is therefore processor time, and not any test's waiting, so no test's waits were shortened.
+
+## What each change saved
+
+| change | gain |
+|---|---|
+| One queue, with ten slots for each core | The tests in real time took 1,233 s on 8 cores, and kept them 68% busy. |
+| The simulator, the model checker and lint run at idle priority, beside that queue | They fill the other 32%. |
+| No incremental builds, and no debug information for dependencies | Building the tests fell from 4,140 to 3,380 s, and left 4.6 GB less of incremental state. |
+| The tests of flaws are built once, with the workspace's features | One build instead of three, in which no dependency is built again. Naming only their two packages rebuilt about 80. |
+| Builds, installation and lint overlap | Not measured by itself. Each build ends in a chain of large crates that cannot fill 32 cores. |
+| Long tests start first | Not measured by itself. In alphabetical order, the simulator's six costliest tests came last. |
+
+## Weights
+
+nextest runs each test in a process of its own, where the harness's semaphore would admit everything.
+
+| option | verdict |
+|---|---|
+| Lists of heavy tests in nextest's configuration | A new or renamed test silently gets the wrong weight. |
+| The size in each test's name | It renames hundreds of tests that the documents cite. |
+| A semaphore of file locks | A waiting test holds a thread, its wait counts as its time, and nothing orders the queue. |
+| **Ask each test** | Chosen. Started with `SHARDWRIGHT_WEIGH`, a test ends at its first site and prints its size. All 685 took 2 s. |
+
+A test that later wants more than it declared, and over ten servers, fails and says what to add. Plain `cargo test` keeps the semaphore.
+
+Servers alone do not tell the load: two tests of three servers took 0 and 113 processor seconds. So a table of measured costs can raise a weight, and gives the order. A stale table costs only time.
+
+## What failed
+
+- **Six slots for each core.** On 8 cores, the 40 tests of 25 servers then ran one at a time. Projected to 32 cores, the queue took over ten minutes.
+- **The newest nextest,** 0.9.155, needed a crate that the registry did not have. The script pins 0.9.148.
+- **nextest's own stress mode** repeats a test in turn, so 50 runs of half a minute take 25 minutes. `scripts/test stress` runs copies side by side.
+
+## `quick`
+
+It builds only the tests, and runs those that took under 5 s: 1,170 of 1,770, which need 480 processor seconds. The build is the larger part.
+A change to a test with real servers costs 120 s of processor time, and one to `core` about 2,700. So three minutes hold for any change only with some 20 cores or more, by projection.
+Incremental builds would help a small machine, but Rust 1.95 crashed on one of `cli`.
