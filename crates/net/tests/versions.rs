@@ -59,6 +59,6 @@ async fn another_version_is_named_in_the_log_but_cannot_fill_it() {
 
     let log = LOG.lock();
     assert_eq!(log.lines().count(), 2, "{log}");
-    assert!(log.contains("speaks version 2 of the wire format, and this server version 10"));
-    assert!(log.contains("the peer does not speak version 10 of the wire format"));
+    assert!(log.contains("speaks version 2 of the wire format, and this server version 11"));
+    assert!(log.contains("the peer does not speak version 11 of the wire format"));
 }

@@ -90,7 +90,7 @@ async fn an_expired_certificate_is_refused_only_by_a_server_that_was_renewed_aft
     assert!(b.send(A, Lane::Read, "not yet renewed"));
     assert_eq!(a.next().await, Event::Frame(B, Lane::Read, "not yet renewed".into()));
 
-    let left_out = cluster.call(Some(issue(C, expired(40))), "shardwright/10/write").await;
+    let left_out = cluster.call(Some(issue(C, expired(40))), "shardwright/11/write").await;
     closed(left_out.unwrap()).await;
     assert!(a.has_heard_nothing());
 }

@@ -113,7 +113,7 @@ impl Cluster {
 
     /// A well-made connection to A's write lane, from `me`.
     pub async fn call_as(&self, me: ServerId) -> TlsStream<TcpStream> {
-        self.call(Some(self.authority.issue(me).unwrap()), "shardwright/10/write").await.unwrap()
+        self.call(Some(self.authority.issue(me).unwrap()), "shardwright/11/write").await.unwrap()
     }
 
     /// Connects to A. The names here are spelled out in order to pin them.

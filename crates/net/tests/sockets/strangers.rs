@@ -53,10 +53,10 @@ async fn a_caller_needs_another_servers_certificate_and_a_known_protocol() {
     let ours = |id| Some(cluster.authority.issue(id).unwrap());
     let foreign = Authority::generate().unwrap().issue(B).unwrap();
     for (credentials, protocol) in [
-        (None, "shardwright/10/write"),
-        (Some(foreign), "shardwright/10/write"),
-        (Some(Authority::generate().unwrap().issue(ServerId(9)).unwrap()), "shardwright/10/write"),
-        (ours(A), "shardwright/10/write"),
+        (None, "shardwright/11/write"),
+        (Some(foreign), "shardwright/11/write"),
+        (Some(Authority::generate().unwrap().issue(ServerId(9)).unwrap()), "shardwright/11/write"),
+        (ours(A), "shardwright/11/write"),
         (ours(B), "shardwright/2/write"),
         (ours(B), ""),
     ] {
@@ -69,7 +69,7 @@ async fn a_caller_needs_another_servers_certificate_and_a_known_protocol() {
     assert_undisturbed(&cluster, &mut a).await;
 
     // The same call is heard with our own authority's certificate, so that alone made the difference.
-    let mut newcomer = cluster.call(ours(ServerId(9)), "shardwright/10/write").await.unwrap();
+    let mut newcomer = cluster.call(ours(ServerId(9)), "shardwright/11/write").await.unwrap();
     newcomer.write_all(b"\x04\0\0\0good").await.unwrap();
     newcomer.flush().await.unwrap();
     let heard = Event::Frame(ServerId(9), Lane::Write, "good".into());
