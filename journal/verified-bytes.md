@@ -52,6 +52,8 @@ Wider vectors, and one pass that codes, seals and fingerprints each tile, are le
 A move frees good bytes, and a machine that computes wrongly may also check wrongly. Reading the new pack back would move its bytes once more, and show only the plain fragments.
 So the verifier asks every holder for its fingerprints, and for the CRC of its layer 0. That covers parity and upper layers, as they are stored, for about 70 bytes a layer. Only while a plain fragment's holder is down does it read the pack.
 A holder that does not answer is left out, if the rest suffice for every layer. Otherwise one faulty server could stop all compaction.
+The simulator then showed a verifier with a broken link leaving out a sound holder, whose share was wrong. So each holder that was left out is now asked to verify too. One that cannot is faulty, and the cross-check sees its share later.
+That run had spoiled one share of a move. Since a holder may also crash with such a share, which costs one failure and no data, the simulator now spoils the whole pack.
 
 ## Choosing among candidates
 

@@ -16,7 +16,7 @@ pub enum Site {
     Repair,
     /// A layer that has been coded, and is about to be sealed.
     Coder,
-    /// The same in a move, whose server then also fails to notice.
+    /// A move's pack, whose server then also fails to notice.
     Mover,
     /// A value in the cache.
     Cache,

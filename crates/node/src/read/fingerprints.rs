@@ -4,6 +4,7 @@
 //! show that the shares code one pack, and the plain fragments' checksums that it is the right one.
 //! Only if a plain fragment is missing does a move's pack have to be read.
 
+use std::iter::repeat;
 use std::sync::Arc;
 
 use futures::future::join_all;
@@ -24,6 +25,14 @@ use crate::coding::padded_checksum;
 /// The fingerprints of some shares, by layer.
 type Prints = Vec<Vec<(CodeRow, Fingerprint)>>;
 
+/// What the holders' answers show.
+struct Check {
+    consistency: Consistency,
+    /// Whether that includes the pack's checksum, which takes every plain fragment.
+    is_summed: bool,
+    prints: Prints,
+}
+
 impl Reader {
     /// Tells the server that has written a pack whether its shares are right. It refuses if too few
     /// holders answer.
@@ -37,45 +46,38 @@ impl Reader {
         }
         self.context.env.spawn(responder.reply_after(async move {
             let holds = |server: ServerId| !cover.absent.contains(&server.place(identity.shape));
-            match reader.check_new_shares(&whole, holds).await {
+            let Check { mut consistency, is_summed, prints } =
+                reader.check_shares(&whole, holds).await;
+            let row = |server: ServerId| id.row(identity.shape, server.place(identity.shape));
+            let is_heard = |server| prints.iter().flatten().any(|print| print.0 == row(server));
+            let unheard =
+                set.servers(identity.shape).filter(|&it| holds(it) && !is_heard(it)).collect();
+            if matches!(consistency, Consistency::Layers(1..)) && !is_summed {
+                consistency = reader
+                    .compare_with_pack(&whole, prints)
+                    .await
+                    .unwrap_or(Consistency::Layers(0));
+            }
+            match consistency {
                 Consistency::Layers(layers) if layers > cover.level.into() => {
                     tracing::debug!("verified the new pack of a move");
                     reader.context.counters.verified_moves.inc();
-                    Reply::VerifyMove(true)
+                    Reply::VerifyMove { unheard }
                 }
                 Consistency::Layers(_) => Reply::Refused,
-                Consistency::Contradictory => Reply::VerifyMove(false),
+                Consistency::Contradictory => Reply::Miscoded,
             }
         }));
-    }
-
-    /// Whether the shares of the servers that hold a new pack, and answer, code this `whole` pack.
-    async fn check_new_shares(
-        &self,
-        whole: &Extent,
-        holds: impl Fn(ServerId) -> bool,
-    ) -> Consistency {
-        match self.check_shares(whole, holds).await {
-            (Consistency::Layers(1..), Some(prints)) => {
-                self.compare_with_pack(whole, prints).await.unwrap_or(Consistency::Layers(0))
-            }
-            (consistency, _) => consistency,
-        }
     }
 
     /// Whether any stored share of a `whole` pack is seen to be wrong. This never reads the pack, since
     /// while fragments are missing the links are needed for their repair.
     pub(crate) async fn has_wrong_share(&self, whole: &Extent) -> bool {
-        self.check_shares(whole, |_| true).await.0 == Consistency::Contradictory
+        self.check_shares(whole, |_| true).await.consistency == Consistency::Contradictory
     }
 
     /// Compares the shares of the servers that are asked with each other, and with the pack's checksum.
-    /// If a plain fragment is missing for that, it returns the fingerprints too.
-    async fn check_shares(
-        &self,
-        whole: &Extent,
-        is_asked: impl Fn(ServerId) -> bool,
-    ) -> (Consistency, Option<Prints>) {
+    async fn check_shares(&self, whole: &Extent, is_asked: impl Fn(ServerId) -> bool) -> Check {
         let Context { code, identity, peers, settings, .. } = &*self.context;
         let (shape, pack) = (identity.shape, whole.pack);
         let ask = async |row| {
@@ -97,12 +99,13 @@ impl Reader {
         prints.retain(|layer| !layer.is_empty());
         let consistency = code.compare(whole.len as usize, &prints);
         if plain_sums.len() < shape.threshold() {
-            return (consistency, Some(prints));
+            return Check { consistency, is_summed: false, prints };
         }
         let fragment_len = code.layer_len(whole.len as usize, 0) as u32;
         let sum = plain_sums.into_iter().fold(0, |sum, it| extend_checksum(sum, it, fragment_len));
         let is_right = sum == padded_checksum(shape, whole.len, whole.checksum);
-        (if is_right { consistency } else { Consistency::Contradictory }, None)
+        let consistency = if is_right { consistency } else { Consistency::Contradictory };
+        Check { consistency, is_summed: true, prints }
     }
 
     /// Reads a pack, and compares it with its checksum and with its shares' fingerprints.
@@ -112,7 +115,13 @@ impl Reader {
         let (context, expected) = (self.context.clone(), whole.checksum);
         let compare = move || {
             let fragments = bytes.chunks(context.code.layer_len(bytes.len(), 0));
-            prints[0].extend(context.identity.shape.rows().zip(fragments.map(Fingerprint::of)));
+            prints[0].extend(
+                context
+                    .identity
+                    .shape
+                    .rows()
+                    .zip(fragments.chain(repeat(&[][..])).map(Fingerprint::of)),
+            );
             match checksum(&bytes) == expected {
                 true => context.code.compare(bytes.len(), &prints),
                 false => Consistency::Contradictory,

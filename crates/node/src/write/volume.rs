@@ -14,6 +14,7 @@
 //! A move frees good bytes, so it does not rest on one machine's word. Before its record is proposed,
 //! another server [checks](crate::read::Reader::verify_move) the shares as the holders have them.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 use std::time::Duration;
@@ -23,13 +24,13 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use shardwright_api::{Checksummed, Error, Phase, Result};
 use shardwright_core::bit_flips::Site;
-use shardwright_core::flaws::{self, Flaw};
+use shardwright_core::flaws::Flaw;
 use shardwright_core::maintenance::merging;
 use shardwright_core::model::contents::LiveExtent;
-use shardwright_core::model::ids::{PackId, Place, SetId};
+use shardwright_core::model::ids::{PackId, Place, ServerId, SetId};
 use shardwright_core::model::record::{Action, Cover, NewPack};
 use shardwright_core::model::rows::{MAX_PACK_BYTES, MAX_VOLUME_BYTES};
-use shardwright_core::model::seal::{Label, Sealed};
+use shardwright_core::model::seal::Sealed;
 use shardwright_core::model::set::SetView;
 use shardwright_core::policy::dispersal::Dispersal;
 use shardwright_core::policy::health::{Recipients, Work};
@@ -66,18 +67,6 @@ struct Shipment {
     place: Place,
     first_layer: Level,
     layers: Vec<Sealed>,
-}
-
-impl Shipment {
-    /// For the simulator: lets a layer be wrong under a valid seal, as if its check had failed too.
-    fn exposed(mut self, Context { identity, .. }: &Context, pack: PackId) -> Shipment {
-        let owner = identity.owner_of(identity.set().server(identity.shape, self.place));
-        for (sealed, layer) in self.layers.iter_mut().zip(self.first_layer..) {
-            let bytes = Site::Mover.expose(sealed.bytes.clone());
-            *sealed = Sealed::new(Label { pack, owner, layer }, bytes);
-        }
-        self
-    }
 }
 
 impl Gateway {
@@ -226,22 +215,30 @@ impl Gateway {
                 || server != identity.me && peers.can_do(server, Work::Necessary)
         };
         let verifiers = peers.contacts(set, peers.any(Work::Optional), None);
-        for verifier in verifiers.into_iter().filter(can_verify) {
+        let mut asked = BTreeSet::new();
+        // A verifier may be cut off from sound holders, so each that it has not heard is asked too.
+        let mut unheard: Option<Vec<ServerId>> = None;
+        for verifier in verifiers.iter().chain(&verifiers).copied().filter(can_verify) {
+            let would_help = |it: &Vec<_>| it.contains(&verifier) || it.contains(&identity.me);
+            if !unheard.as_ref().is_none_or(would_help) || !asked.insert(verifier) {
+                continue;
+            }
             let request = Request::VerifyMove { id, pack: pack.clone() };
             let limit = settings.request_timeout() / 2;
             let reply = peers.call_patiently(verifier, Lane::Background, request, limit);
             match env.timeout((settings.request_timeout() + sending) * 4, reply).await {
-                Some(Reply::VerifyMove(is_right)) if is_right || Flaw::TrustMover.is_planted() => {
-                    return Ok(());
+                Some(Reply::VerifyMove { unheard: silent }) => {
+                    unheard.get_or_insert(silent.clone()).retain(|holder| silent.contains(holder));
                 }
-                Some(Reply::VerifyMove(_)) => {
+                Some(Reply::Miscoded) if Flaw::TrustMover.is_planted() => return Ok(()),
+                Some(Reply::Miscoded) => {
                     coding::report_memory_error(&self.context, "the new pack of a move");
                     return Err(abandoned("another server has found its shares wrong"));
                 }
                 _ => {}
             }
         }
-        Err(abandoned("no other server could verify it"))
+        unheard.map(drop).ok_or_else(|| abandoned("no other server could verify it"))
     }
 
     /// Gets a volume covered in this server's own set. In each round, every server that is present
@@ -302,10 +299,11 @@ impl Gateway {
     ) -> Result<Vec<Shipment>> {
         let (context, volume) = (self.context.clone(), volume.clone());
         let code = move || {
-            let shares = coding::seal_shares(&context, pack, &volume, &sends)?;
-            let address = |((place, due), layers): (Wanted, _)| {
-                let shipment = Shipment { place, first_layer: *due.start(), layers };
-                if flaws::ARE_BUILT_IN { shipment.exposed(&context, pack) } else { shipment }
+            let shares = coding::seal_shares(&context, pack, &exposed(volume), &sends)?;
+            let address = |((place, due), layers): (Wanted, _)| Shipment {
+                place,
+                first_layer: *due.start(),
+                layers,
             };
             Some(sends.into_iter().zip(shares).map(address).collect())
         };
@@ -348,6 +346,12 @@ impl Gateway {
             }
         }
     }
+}
+
+/// Lets the simulator flip a bit that this server's own check will miss.
+fn exposed(volume: Checksummed) -> Checksummed {
+    let bytes = Site::Mover.expose(volume.bytes.clone());
+    if bytes.as_ptr() == volume.bytes.as_ptr() { volume } else { Checksummed::new(bytes) }
 }
 
 fn abandoned(reason: &str) -> Error {

@@ -248,7 +248,8 @@ pub enum Request {
     Miscoded(PackId),
     /// Send the fingerprint of each layer of this pack, as it is on disk.
     Fingerprints(PackId),
-    /// Are the shares of this new pack right, so that values may be moved into it?
+    /// Are the shares of this new pack right, so that values may be moved into it? If not, the reply
+    /// is [`Reply::Miscoded`].
     VerifyMove { id: PackId, pack: NewPack },
     /// Decode this pack, and code these layers of the asker's share.
     Rebuild { id: PackId, pack: Pack, first_layer: Level, level: Level },
@@ -436,7 +437,10 @@ pub enum Reply {
         checksum: u32,
         layers: Vec<Fingerprint>,
     },
-    VerifyMove(bool),
+    VerifyMove {
+        /// The holders that have not answered. The shares of the others are right, and suffice.
+        unheard: Vec<ServerId>,
+    },
     Rebuild(Vec<Sealed>),
     ReadIndex(Commit),
     Tables {
