@@ -26,6 +26,7 @@ In this order, they explain why the system is as it is.
 - [Versions of rows and records](formats.md)
 - [Watermarks go through Raft](marks-in-the-log.md)
 - [The layers of `core`, and its number types](core-layout.md)
+- [Quorums that share two voters](quorums.md)
 - [The Raft library](raft-library.md), [the rules that a voter adds to it](voting-rules.md), and [the Raft log on disk](raft-log.md)
 - [Shares that are lost before their pack commits](retractions.md)
 - [Shares that cannot be read](unreadable-shares.md)
@@ -156,7 +157,8 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A resumed leader put other entries in the places of committed ones](bug-resumed-leader-rewrites-its-term.md)
 - [A resumed leader that was killed at once kept entries that it should not have made](bug-resumed-leader-killed-at-once.md)
 - [A follower that went back for a moment helped to elect a leader without an acknowledged write](bug-briefly-resumed-follower.md)
-- [A voter that goes back for a moment can fork the history, or lose a write](bug-brief-resumption-forks.md) (open)
+- [A voter that goes back for a moment could fork the history, or lose a write](bug-brief-resumption-forks.md)
+- [With one server down, a short freeze of the rest was a long outage](bug-short-freeze-is-a-long-outage.md)
 - [A deposed leader's late append looked like a fork](bug-late-append-looks-like-a-fork.md)
 - [Voters in a crash loop ended every election before its canvass did](bug-crash-loops-outrun-canvass.md)
 - [Two faulty voters kept a sound majority from electing a leader](bug-abstaining-blocks-elections.md)
@@ -388,7 +390,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [Retiring every drive filled the flash](bug-retiring-fills-flash.md)
 - [A sound majority never served, because a large tail took no detour](bug-large-tail-without-detour.md)
 - [With megabytes uncommitted on slow links, a failover can take over a minute](bug-large-tail-slows-failover.md) (open)
-- [A restart beside a hung disk, and then eleven paused leaders, take over 20 s](bug-paused-leaders-after-a-restart.md) (open)
+- [A restart beside a hung disk, and then eleven paused leaders, took over 20 s](bug-paused-leaders-after-a-restart.md)
 - [A voter whose files were copied waits for dead voters, although the copy is current](bug-current-copy-of-a-log-waits.md)
 - [A copied voter was called up before a restart would trust it, and waited for empty voters](bug-copy-called-up-too-soon.md)
 - [On a full btrfs, one election spent the whole ballast](bug-btrfs-spends-the-ballast.md)

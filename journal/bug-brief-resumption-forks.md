@@ -1,8 +1,8 @@
-# A voter that goes back for a moment can fork the history, or lose a write
+# A voter that goes back for a moment could fork the history, or lose a write
 
-**This is open** for a leader. For a follower it is [fixed](bug-briefly-resumed-follower.md), unless the other holders of the write are late as well.
+**This is fixed** for one such voter at a time, by [quorums that share two voters](quorums.md).
 
-**How it shows.** A voter is resumed from a snapshot of a moment before, with its memory. All of it must happen within 2 s, or its peers [notice the silence](bug-resumed-server-trusted.md), and its connections must survive.
+**How it showed.** A voter is resumed from a snapshot of a moment before, with its memory. All of it must happen within 2 s, or its peers [notice the silence](bug-resumed-server-trusted.md), and its connections must survive.
 Restoring a virtual machine takes longer, but a standby that is kept in step with it does not.
 
 - **A leader** commits a write with F followers, and the other F get none of its messages. It is resumed from before that, reaches only the other F, and commits another write in the same place. The voters then halt.
@@ -20,7 +20,7 @@ So every fix waits that long for voters that have just fallen silent: a leader b
 
 The machine is no witness. Its disk, its clock and its boot id go back with its memory. A hypervisor may announce a new generation, but need not, and a server may have sent its vote before it is told.
 
-## What was tried
+## What was tried first
 
 [Marking the leader's rounds](bug-resumed-leader-killed-at-once.md) closes every case in which a resumed leader hears one follower that has heard its later self, or needs one. That is in use. So is a check that makes the leader's fork loud:
 an append carries the checksums of the four entries before it, and a follower also compares the entries that it is sent again. If they differ under one term and index, the voters halt as for [any other fork](divergence.md).
@@ -44,7 +44,7 @@ The rest were prototypes, run only in the simulator. These are the median times 
 - **Rounds wait.** A round needs 19 of 25, so that any two have more than F in common, or waits 2 s for followers that have just fallen silent. Of those 50 scenarios, one could no longer be set up.
   A set of three would always go at the pace of its slowest server. It confirms before it appends, so by reading it does nothing for a follower that forgets the append.
 
-Elections now wait in a cheaper way, which [closes the follower's case](bug-briefly-resumed-follower.md) for holders that are prompt. They cannot wait much longer: by projection, 12 leaders that are paused in turn already take 12.5 of the 20 s.
+Elections then waited in a cheaper way, which [closed the follower's case](bug-briefly-resumed-follower.md) for holders that are prompt. They could not wait much longer: by projection, 12 leaders that are paused in turn already took 12.5 of the 20 s.
 
 For the leader, "rounds wait" is not enough, by reading. It passes the test because the links heal within its 2 s. If they stay broken, the resumed leader excuses the F that it cannot reach, and forks as before, with only itself faulty.
 So the followers would also have to tell each other which rounds they have heard, and a leader would have to confirm its round afresh after the wait. That has not been built.
@@ -52,5 +52,5 @@ Every follower that stalls would then stall all reads and writes of a set of thr
 
 **Cost.** Of the check that is in use: an append is up to 21 bytes longer, and both ends take those checksums.
 
-**Test.** `a_leader_that_goes_back_for_a_moment_unheard_by_half_of_its_followers_loses_nothing` and `a_follower_that_goes_back_for_a_moment_loses_nothing_though_the_other_holders_are_late`, which are expected to fail,
-and `two_entries_with_one_term_and_index_halt_the_voters`.
+**Test.** `a_leader_that_goes_back_for_a_moment_unheard_by_half_of_its_followers_loses_nothing`, `a_follower_that_goes_back_for_a_moment_loses_nothing_though_the_other_holders_are_late`,
+and the model's `two_named_quorums_that_share_only_a_resumed_voter`. In `two_entries_with_one_term_and_index_halt_the_voters` it now takes three of five that go back together.

@@ -1,5 +1,7 @@
 # A follower that went back for a moment helped to elect a leader without an acknowledged write
 
+The waits and figures here have since been replaced by [quorums that share two voters](quorums.md).
+
 **How it showed.** A follower acknowledged a write that only a bare majority had. Within 2 s, and so [unnoticed](bug-resumed-server-trusted.md), it was resumed from a snapshot of before that, and the leader died.
 It then helped to elect one of the F that lacked the write, and nothing halted. The other holder was sound and prompt, and refused its vote, but a majority wins without it. With five servers that is two faults, and it went wrong in 19 seeds of 20.
 The model showed two more ways. A follower that forgets its vote gives a term two leaders, and one that forgets its leader helps the one before to serve a stale read.

@@ -19,6 +19,7 @@ The table has the seconds until the next write, for six seeds. A run was ended a
 - The simulated link has one queue, and these servers had not measured it. So pings wait behind the tails, and the voters take each other for dead. We have not tried real servers, whose lanes are separate connections.
 
 **What was tried.** Asking only once a minute sends fewer copies, and still misses the limit. It is also unsafe: a restarted voter's inquiry goes on without a tail that has not come by its deadline, so one lost message could cost a write.
+Keeping proposals out of the log while 512 KiB are uncommitted made the test's three seeds pass. It has not been adopted: its cost in throughput is unmeasured, and so is whether a tail of 10,000 writes still fits.
 A fix must limit the uncommitted entries to what the slowest links can carry in a few seconds, and hand a tail over in pieces that are acknowledged.
 
 **Cost.** None, since nothing has changed.

@@ -10,7 +10,7 @@ on its disk lags, and a follower never did.
 A resumed leader gets no such majority, so it can append only what was settled before the snapshot, as its later self did too. The taking back of entries is gone.
 
 Each round is also marked with a hash of its entries, its time and the mark before. A follower that has heard the later self goes on echoing that self's mark, which confirms nothing and makes the leader restart. That needs no ping and no clock.
-[One case is left](bug-brief-resumption-forks.md), in which F followers have heard nothing of it.
+[One case was left](bug-brief-resumption-forks.md), in which F followers have heard nothing of it. [Wider quorums](quorums.md) close that.
 
 | other ways | what is wrong with them |
 |---|---|
@@ -20,7 +20,7 @@ Each round is also marked with a hash of its entries, its time and the mark befo
 **Cost.** Every write takes one more round trip from the leader to a majority, which needs no disk. With 25 voters a round has 76 messages instead of 48, unless reads were being confirmed anyway. Each message is 8 bytes longer. No stored format has changed.
 
 **Test.** `a_resumed_leader_that_is_killed_at_once_contradicts_nothing`, `a_leader_and_a_follower_that_are_resumed_together_contradict_nothing` and `a_leader_that_is_resumed_without_a_break_contradicts_nothing`.
-The model has `a_resumed_leader_that_takes_another_write` and `a_resumed_leader_contradicts_its_later_self_only_with_f_followers_that_never_heard_it`, which catch the flaws `AppendUnconfirmed` and `TrustUnmarkedEchoes`.
+The model has `a_resumed_leader_that_takes_another_write` and `a_resumed_leader_neither_contradicts_its_later_self_nor_serves_a_stale_read`, which catch the flaws `AppendUnconfirmed` and `TrustUnmarkedEchoes`.
 
 Tests that need a minority with longer logs used to cut it off. They now hang the others' Raft logs, since a leader that is alone appends nothing.
 

@@ -19,8 +19,7 @@ A server that is short of witnesses only because it has just lost their connecti
 The simulator found one bug in this fix. A voter that doubted itself while it copied a snapshot took the snapshot's sender for its leader, and so never asked to recover. It now forgets that leader (`a_receiver_that_doubts_itself_during_the_copy_recovers_afterwards`).
 The flaw `TrustOldEchoes` switches these rules off, since they stop a leader that has been paused for long before it can serve a stale read.
 
-**Cost.** A server that has been paused or cut off for 2 s is `recovering` for a moment afterwards, and its uncommitted packs lose its acknowledgements. If that happens while F other voters are down, the rest wait 5 s for those, as after a restart.
-Each such pause begins that wait again, so nothing is served while F are down and another stalls for 2 s every few seconds.
+**Cost.** A server that has been paused or cut off for 2 s is `recovering` for a moment afterwards, and its uncommitted packs lose its acknowledgements. At first the rest also [waited 5 s for any voter that was down](bug-short-freeze-is-a-long-outage.md).
 Frames are about 11 bytes longer, and each takes one more lock.
 
 **Test.** `a_resumed_voter_does_not_vote_with_its_old_log`, `a_resumed_server_is_not_up_until_it_has_the_shares_that_its_clone_took` and `of_two_machines_with_one_id_one_stops`.

@@ -87,6 +87,16 @@ pub enum Flaw {
     CountForgottenVote,
     /// A voter lets its vote stand without asking the others what they know.
     SkipCanvass,
+    /// Any majority counts as a wide quorum.
+    TrustBareMajority,
+    /// A leader whose quorum is named goes on with any majority.
+    IgnoreNames,
+    /// A voter that has been left out of a quorum waits no longer for its members than for others.
+    IgnoreWarning,
+    /// A voter that has been out of touch takes it that nobody has left it out meanwhile.
+    OverlookLapse,
+    /// A leader's read index is its own commit index, whatever its followers have acknowledged.
+    TrustOwnCommits,
     /// A voter says nothing of its log until it can answer an inquiry in full.
     KeepCommitsQuiet,
     /// A voter whose log is a copy gives up on silent voters, like any other.
@@ -192,7 +202,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 55] = [
+    pub const ALL: [Flaw; 60] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -228,6 +238,11 @@ impl Flaw {
         Flaw::InquireWithoutFence,
         Flaw::CountForgottenVote,
         Flaw::SkipCanvass,
+        Flaw::TrustBareMajority,
+        Flaw::IgnoreNames,
+        Flaw::IgnoreWarning,
+        Flaw::OverlookLapse,
+        Flaw::TrustOwnCommits,
         Flaw::KeepCommitsQuiet,
         Flaw::TrustCopiedLog,
         Flaw::LeaveSharesUnstamped,

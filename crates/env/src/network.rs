@@ -53,7 +53,7 @@ pub trait Network: Send + Sync + 'static {
     fn supersede(&self, _server: ServerId, _cert_version: u64) {}
 }
 
-/// Receives frames from other servers. Both calls return at once.
+/// Receives frames from other servers. Every call returns at once.
 pub trait Inbox: Send + Sync + 'static {
     /// A frame has arrived.
     fn receive(&self, from: ServerId, lane: Lane, frame: Bytes);
@@ -61,4 +61,8 @@ pub trait Inbox: Send + Sync + 'static {
     /// A connection has broken or been refused, so frames may have been lost. This is only a hint:
     /// it saves waiting for a server that has died.
     fn broken(&self, peer: ServerId, lane: Lane);
+
+    /// A dial has just found nothing listening at a peer's address. So that server is not running,
+    /// or the link to it is broken. This is said again at each further dial.
+    fn refused(&self, _peer: ServerId) {}
 }

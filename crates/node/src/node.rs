@@ -113,4 +113,8 @@ impl Inbox for Node {
     fn broken(&self, peer: ServerId, lane: Lane) {
         self.context.peers.broken(peer, lane);
     }
+
+    fn refused(&self, peer: ServerId) {
+        self.context.peers.refused(peer);
+    }
 }

@@ -315,7 +315,11 @@ impl Service for Node {
         if isolation.is_cut_off() {
             return Err(self.timed_out());
         }
-        let server = self.server.get().filter(|server| server.order.leader().is_some());
+        // If a whole majority failed the check while it is named, a balancer would have nobody left.
+        let server = self.server.get().filter(|server| {
+            server.order.leader().is_some()
+                || server.order.voter().is_some_and(|voter| voter.is_about_to_have_leader())
+        });
         let server = server.ok_or_else(|| self.timed_out())?;
         if peers.is_self_lagging() {
             return Err(unavailable::lagging(&self.context, &server.order));

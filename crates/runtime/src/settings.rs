@@ -8,6 +8,7 @@ use shardwright_core::model::ids::SetId;
 use shardwright_core::model::record::Record;
 use shardwright_core::model::retained::Caps;
 use shardwright_core::model::rows::MAX_PACK_BYTES;
+use shardwright_core::recovery::timers;
 use shardwright_store::ShareOptions;
 
 const MIB: u64 = 1 << 20;
@@ -174,7 +175,7 @@ pub struct Settings {
     pub round_interval_ms: u64,
     /// A round with this many writes, or with reads from this many servers, counts as load.
     pub round_interval_from_requests: u64,
-    /// How many voters beyond a majority the leader asks to confirm a round of reads.
+    /// How many voters beyond a wide quorum the leader asks to confirm a round.
     pub read_spares: u64,
     /// How much of the Raft log is applied between checkpoints of the index, at most.
     pub checkpoint_bytes: u64,
@@ -206,8 +207,8 @@ impl Default for Settings {
     fn default() -> Settings {
         Settings {
             request_timeout_ms: 8000,
-            election_timeout_ms: 600,
-            silence_limit_ms: 5000,
+            election_timeout_ms: timers::ELECTION_TIMEOUT.as_millis() as u64,
+            silence_limit_ms: timers::SILENCE_LIMIT.as_millis() as u64,
             wait_for_all_voters: false,
             stop_notice_ms: 500,
             stop_timeout_ms: 10_000,
@@ -251,7 +252,7 @@ impl Default for Settings {
             volume_share_bytes: 8 * MIB,
             round_interval_ms: 20,
             round_interval_from_requests: 8,
-            read_spares: 2,
+            read_spares: 1,
             checkpoint_bytes: 8 * MIB,
             log_keep_bytes: 256 * 1024 * MIB,
             log_memory_bytes: 64 * MIB,

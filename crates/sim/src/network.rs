@@ -83,6 +83,8 @@ struct State {
     /// The servers whose frames are being recorded.
     recording: Option<(Vec<usize>, Tape)>,
     listeners: Vec<Option<(Pid, Arc<dyn Inbox>)>>,
+    /// For each server, whether its machine runs on without it, and so refuses connections.
+    refuses: Vec<bool>,
     /// For each process, the servers that it has been told of or has heard from. Its configuration
     /// names only its own set and the voters.
     located: Vec<BTreeSet<usize>>,
@@ -140,6 +142,7 @@ impl SimNetwork {
             sent_bytes: 0,
             recording: None,
             listeners: vec![None; servers],
+            refuses: vec![false; servers],
             located: vec![BTreeSet::new(); servers],
             cert_versions: vec![0; servers],
         };
@@ -153,6 +156,7 @@ impl SimNetwork {
     }
 
     pub fn listen(&self, server: usize, pid: Pid, inbox: Arc<dyn Inbox>) {
+        self.state.lock().refuses[server] = false;
         self.state.lock().listeners[server] = Some((pid, inbox));
     }
 
@@ -162,6 +166,7 @@ impl SimNetwork {
         let mut state = self.state.lock();
         let listener = state.listeners[server].take();
         state.located[server].clear();
+        state.refuses[server] = loudly;
         for peer in (0..state.listeners.len()).filter(|_| loudly) {
             for lane in LANES {
                 self.hint(&mut state, Link { from: peer, to: server, lane });
@@ -243,6 +248,19 @@ impl SimNetwork {
         }
     }
 
+    /// Tells a link's sender if nothing listens at the other end, a round trip from now.
+    fn refuse(&self, state: &mut State, link: Link) {
+        let back = Link { from: link.to, to: link.from, ..link };
+        if state.refuses[link.to]
+            && link.lane == Lane::Order
+            && *state.cuts(link) + *state.cuts(back) == 0
+            && let Some((pid, inbox)) = state.listeners[link.from].clone()
+        {
+            let round_trip = Duration::from_micros(2 * state.conditions.latency_us);
+            self.world.after(pid, round_trip, move || inbox.refused(ServerId(link.to as u16)));
+        }
+    }
+
     fn send(self: &Arc<Self>, link: Link, frame: Bytes) -> bool {
         let state = &mut *self.state.lock();
         let set = |id| id / self.shape.servers();
@@ -262,6 +280,7 @@ impl SimNetwork {
             if reachable {
                 count("fault: frame lost");
             }
+            self.refuse(state, link);
             if state.rng.chance(0.1) {
                 self.hint(state, link);
             }

@@ -141,3 +141,20 @@ async fn of_two_machines_with_one_id_the_one_at_its_address_goes_on() {
     cluster.settled().await;
     values.check(&cluster.client_of(&[1])).await;
 }
+
+/// They cannot tell a freeze from having been resumed, and recover. If they waited out the silence
+/// limit for the dead server, that would take an hour here.
+#[tokio::test]
+async fn survivors_of_a_freeze_do_not_wait_for_a_dead_server() {
+    let mut cluster = Cluster::tuned(5, &[("silence_limit_ms", 3_600_000)]).await;
+    let mut values = Values::write(&cluster.client(), [KIB]).await;
+    for dead in [4, 3] {
+        let survivors = Vec::from_iter(0..dead);
+        cluster.kill(&[dead]);
+        cluster.pause(&survivors);
+        sleep(SILENCE).await;
+        cluster.resume(&survivors);
+        values.write_more(&cluster.client_of(&survivors), [KIB]).await;
+        values.check(&cluster.client_of(&survivors)).await;
+    }
+}

@@ -310,6 +310,11 @@ impl Voter {
             && self.shared.checkpoint.get().membership.is_settled_voter(id)
     }
 
+    /// Whether a majority with this voter has chosen its leader, and only gives notice to the rest.
+    pub fn is_about_to_have_leader(&self) -> bool {
+        self.shared.is_being_named.load(Ordering::Relaxed)
+    }
+
     /// The size on disk of the Raft log, its archive and the index.
     pub fn disk_bytes(&self) -> u64 {
         self.shared.log_disk_bytes.load(Ordering::Relaxed)

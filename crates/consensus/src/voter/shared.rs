@@ -66,6 +66,8 @@ pub(super) struct Shared {
     pub(super) is_electing: AtomicBool,
     /// From the driver: the entries that Raft has removed from the log, until somebody takes them.
     pub(super) replaced: Watch<Vec<Bytes>>,
+    /// This voter belongs to a quorum that is being named.
+    pub(super) is_being_named: AtomicBool,
     /// From the driver: a leader's latest offer of a snapshot, until one has been copied.
     pub(super) offered: Watch<Option<Message>>,
 
@@ -110,6 +112,7 @@ impl Shared {
             awaited: Watch::new(Vec::new()),
             is_electing: AtomicBool::new(true),
             replaced: Watch::new(Vec::new()),
+            is_being_named: AtomicBool::new(false),
             offered: Watch::new(None),
             copying: Watch::new(None),
             log_disk_bytes: AtomicU64::new(log.disk_bytes()),

@@ -81,6 +81,26 @@ impl Membership {
         has_majority(&self.voters) && (self.outgoing.is_empty() || has_majority(&self.outgoing))
     }
 
+    /// The highest value that a majority has reached, of both configurations if there are two.
+    pub fn majority_reach(&self, value_of: impl Fn(RaftId) -> u64) -> u64 {
+        self.reach(0, value_of)
+    }
+
+    /// The same for a majority and so many `more` voters, as far as there are any.
+    pub(crate) fn reach(&self, more: usize, value_of: impl Fn(RaftId) -> u64) -> u64 {
+        let reach = |voters: &[RaftId]| {
+            let mut values: Vec<_> = voters.iter().copied().map(&value_of).collect();
+            let spare = ((voters.len() - 1) / 2).saturating_sub(more);
+            *values.select_nth_unstable(spare).1
+        };
+        self.configurations().map(reach).min().unwrap_or(0)
+    }
+
+    /// The voters, and during a joint change the previous ones too.
+    pub fn configurations(&self) -> impl Iterator<Item = &[RaftId]> {
+        [&self.voters[..], &self.outgoing].into_iter().filter(|voters| !voters.is_empty())
+    }
+
     /// Whether an incarnation is a voter, and no joint change is under way.
     pub fn is_settled_voter(&self, id: RaftId) -> bool {
         self.outgoing.is_empty() && self.voters.contains(&id)

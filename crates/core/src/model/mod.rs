@@ -29,6 +29,7 @@ pub mod membership;
 pub mod meta;
 mod migration;
 pub mod point;
+pub mod quorum;
 pub mod record;
 pub mod replays;
 pub mod retained;

@@ -1,40 +1,41 @@
-//! Asking all the voters before a vote counts, since some of the majority may have gone back in time.
+//! Asking all the voters before a vote counts, since one of the majority may have gone back in time.
 //!
 //! A voter that is resumed from a snapshot of a moment before shows no
-//! [break](super::continuity). It may have forgotten an entry or a vote that only a dead leader
-//! knew it to have given, and two majorities may have no other member in common.
+//! [break](super::continuity). It may have forgotten an entry or a vote, and two majorities may have
+//! no other member in common.
 //!
 //! So a voter *canvasses* all the others before it tells a candidate that its vote
 //! [stands](super::election), and the candidate does so for its own vote. Each of them enters the
 //! candidate's term, which fences any earlier leader, and agrees unless it has a fuller log, or
 //! knows of a rival that has a majority too. A fuller [tail](super::tail) is fetched, and ends the
-//! candidacy only once it is here, so a voter that is too sick to hand it over has no veto.
+//! candidacy only once it is here, so a voter that is too sick to hand it over has no veto. An answer
+//! needs no disk: a voter that forgets it in a crash recovers before it takes part again.
 //!
-//! **Invariant: a leader has been agreed to by every sound voter.** Its majority has a sound member,
-//! which has heard them all. Every entry that is committed is with one of them.
+//! How long the silent are waited for depends on the [`Quorum`] that the candidate bids for.
 //!
-//! That rests on time, as an [inquiry](super::inquiry) does. But every failover pays for this wait,
-//! and F of them must fit into the 20 s of promise 4, so it is much shorter. An answer needs no
-//! disk: a voter that forgets it in a crash recovers before it takes part again.
+//! - A wide one is safe as soon as F+2 have agreed. The rest get a moment's [`GRACE`], which helps
+//!   if several voters have gone back at once.
+//! - **A named one shares two voters with every earlier quorum that matters, or else has been agreed
+//!   to by every sound voter.** If it shares only one, all its other members were left out of that
+//!   quorum. One of them is sound, and [knows](super::attendance) that it must wait until the silence
+//!   limit. Any other voter only gives [`NOTICE`], so that those whom it leaves out will know it in
+//!   their turn.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::Stage;
+use super::attendance::Silence;
 use super::election::VoteCheck;
 use super::tail::LogEnd;
+use super::timers::{ELECTION_TIMEOUT, GRACE, NOTICE};
 use crate::flaws::Flaw;
 use crate::model::ids::ServerId;
+use crate::model::quorum::Quorum;
 
-/// How long a voter is waited for. The first tick counts in full, so it may get one tick less.
-const PATIENCE: Duration = Duration::from_millis(600);
-/// The same for one that seems to be down. Its connection may only have been reset.
-const PATIENCE_IF_DOWN: Duration = Duration::from_millis(200);
-/// Those who know of a canvass do not stand for this long. Otherwise a voter that pings and never
-/// answers would make each election outlast the election timeout.
-const RESPITE: Duration = Duration::from_millis(900);
+/// Those who know of a canvass do not stand for this long.
+const RESPITE: Duration = ELECTION_TIMEOUT;
 
 /// A candidacy for which a majority has voted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -45,6 +46,22 @@ pub struct Bid {
     pub candidate: ServerId,
     /// The end of its log.
     pub end: LogEnd,
+    /// The quorum with which it would lead. It may go on from a wide one to a named one, once.
+    pub quorum: Quorum,
+}
+
+impl Bid {
+    /// Whether one candidate may have made both bids without going back in time.
+    pub fn goes_with(self, other: Bid) -> bool {
+        let is_either_wide = [self.quorum, other.quorum].contains(&Quorum::Wide);
+        self == other || is_either_wide && self == Bid { quorum: self.quorum, ..other }
+    }
+
+    /// Whether this takes the place of a bid that was heard before it.
+    pub fn supersedes(self, other: Bid) -> bool {
+        self.term > other.term
+            || self.goes_with(other) && self != other && other.quorum == Quorum::Wide
+    }
 }
 
 /// One voter's part in canvassing for the latest term of which it knows a bid.
@@ -52,17 +69,19 @@ pub struct Bid {
 pub struct Canvass {
     /// The first bid of that term that it has heard of. It agrees to no other.
     pub bid: Bid,
-    /// There is another bid in that term, so somebody has voted twice.
+    /// There is another bid in that term, so somebody has gone back in time.
     is_contested: bool,
     /// The end of this voter's log when it heard of the bid.
     own_end: LogEnd,
-    /// The time since then, up to [`RESPITE`].
+    /// The time since then, or since a fellow member was last seen to canvass, up to [`RESPITE`].
     age: Duration,
     /// The candidate's latest check, until it is answered. Nobody is asked without one.
     check: Option<VoteCheck>,
     /// The voters that have neither agreed, nor been waited for long enough.
     awaited: BTreeSet<ServerId>,
     waited: Duration,
+    /// For how long every named voter has known of the bid, and so has been warning the others.
+    notice: Duration,
 }
 
 impl Canvass {
@@ -76,12 +95,13 @@ impl Canvass {
             check: None,
             awaited: peers.filter(|_| !is_switched_off()).collect(),
             waited: Duration::ZERO,
+            notice: Duration::ZERO,
         }
     }
 
     /// Notes a bid of this term or an earlier one.
     pub fn compare(&mut self, bid: Bid) {
-        self.is_contested |= bid.term == self.bid.term && bid != self.bid;
+        self.is_contested |= bid.term == self.bid.term && !bid.goes_with(self.bid);
     }
 
     /// Takes a check from the candidate. Returns the voters to ask, unless that has been done.
@@ -97,21 +117,44 @@ impl Canvass {
         }
     }
 
-    /// Notes that time has passed. Returns the voters to ask again.
+    /// Notes that a member of the same named quorum is still waiting.
+    pub fn prolong(&mut self) {
+        self.age = Duration::ZERO;
+    }
+
+    /// Notes that time has passed. Nobody is waited for beyond the `deadline`.
     pub fn tick(
         &mut self,
         elapsed: Duration,
-        stage_of: impl Fn(ServerId) -> Option<Stage>,
-    ) -> Vec<ServerId> {
-        self.age = RESPITE.min(self.age + elapsed);
+        deadline: Duration,
+        silence_of: impl Fn(ServerId) -> Silence,
+    ) {
         if self.check.is_none() {
-            return Vec::new();
+            self.age = RESPITE.min(self.age + elapsed);
+            return;
         }
+        let quorum = self.bid.quorum;
         self.waited += elapsed;
-        let is_up = |voter| stage_of(voter).is_some_and(Stage::has_disk);
-        let patience = |voter| if is_up(voter) { PATIENCE } else { PATIENCE_IF_DOWN };
-        self.awaited.retain(|&voter| self.waited < patience(voter));
-        self.awaited.iter().copied().collect()
+        if !self.awaited.iter().any(|&voter| quorum.names(voter)) {
+            self.notice += elapsed;
+        }
+        let is_over = |&voter: &ServerId| match silence_of(voter) {
+            Silence::Absent if !quorum.names(voter) => true,
+            _ if quorum == Quorum::Wide => self.waited >= GRACE,
+            Silence::Harmless if self.notice >= NOTICE => true,
+            _ => self.waited >= deadline,
+        };
+        // Only voters that are absent at one and the same moment add up to F faults.
+        if self.awaited.iter().all(is_over) {
+            self.awaited.clear();
+            (self.waited, self.notice) = Default::default();
+        }
+    }
+
+    /// Whether to ask a voter again. A named one is asked even if it has agreed, so that it
+    /// [goes on waiting](Canvass::prolong).
+    pub fn must_ask(&self, voter: ServerId) -> bool {
+        self.is_open() && (self.awaited.contains(&voter) || self.bid.quorum.names(voter))
     }
 
     /// Returns the check once nobody is awaited. It is dropped unless this voter still `supports` the
@@ -129,7 +172,7 @@ impl Canvass {
     /// Whether a voter in this term, whose log ends here, should let the candidate finish. A log that
     /// has grown shows that it has won, or that it lacked something.
     pub fn deserves_respite(&self, term: u64, end: LogEnd) -> bool {
-        (term, end) == (self.bid.term, self.own_end) && self.age < RESPITE
+        (term, end) == (self.bid.term, self.own_end) && (self.age < RESPITE || self.is_open())
     }
 }
 

@@ -70,13 +70,13 @@ impl Choice {
             | Message::Answer(_, findings) => findings.end,
             Message::Holds(end) | Message::Committed(end) => *end,
             Message::Tail(tail) => tail.end(),
-            Message::Recover(_)
+            Message::Recover(..)
             | Message::Inquire { .. }
             | Message::Fetch(_)
             | Message::CheckVote(_)
             | Message::VoteStands(_)
             | Message::Canvass(_)
-            | Message::Agrees(_)
+            | Message::Agrees(..)
             | Message::Rival(_) => return true,
         };
         offered <= held || self.predates(offered.term)

@@ -12,15 +12,20 @@
 //! the others. Michael et al. call such a quorum crash-consistent (DISC 2017). The second round
 //! writes nothing to disk. Each voter [canvasses](super::canvass) before it answers, so the
 //! candidate asks itself too.
+//!
+//! The election also fixes the term's [`Quorum`]. That is wide if one more voter has agreed than the
+//! majority whose votes stand. If none has, the candidate names that majority, and asks it again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::Run;
+use super::canvass::Bid;
 use super::tail::LogEnd;
 use crate::flaws::Flaw;
-use crate::model::membership::{Membership, RaftId};
+use crate::model::membership::{Membership, RaftId, server_of};
+use crate::model::quorum::Quorum;
 
 /// A candidate's check on one voter, which sends it back unchanged if it still remembers its vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -30,6 +35,8 @@ pub struct VoteCheck {
     /// The end of the candidate's log. Before a restart, the candidate may have got the vote for a
     /// longer log.
     pub end: LogEnd,
+    /// The quorum with which the candidate would lead.
+    pub quorum: Quorum,
     /// The voter's run when it voted.
     pub voter_run: Run,
     candidate_run: Run,
@@ -53,6 +60,9 @@ pub struct Tally {
     /// The number of rounds of checks that have begun.
     rounds: u32,
     grants: BTreeMap<RaftId, Grant>,
+    quorum: Quorum,
+    /// The voters that have agreed to the candidate's canvass, with or without a vote.
+    witnesses: BTreeSet<RaftId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -65,11 +75,17 @@ struct Grant {
 }
 
 impl Tally {
-    /// The tally of a candidate that has only its own vote.
-    pub fn new(me: RaftId, run: Run, term: u64) -> Tally {
-        let mut tally = Tally { me, run, term, rounds: 0, grants: BTreeMap::new() };
+    /// The tally of a candidate that has only its own vote, and bids for this quorum.
+    pub fn new(me: RaftId, run: Run, term: u64, quorum: Quorum) -> Tally {
+        let (grants, witnesses) = Default::default();
+        let mut tally = Tally { me, run, term, rounds: 0, grants, quorum, witnesses };
         tally.grant(me, run);
         tally
+    }
+
+    /// The quorum that the candidate bids for by now.
+    pub fn quorum(&self) -> Quorum {
+        self.quorum
     }
 
     /// The term of the election.
@@ -79,31 +95,54 @@ impl Tally {
 
     /// Notes that this run of a voter has durably granted its vote.
     pub fn grant(&mut self, voter: RaftId, run: Run) {
-        if self.grants.get(&voter).is_none_or(|grant| grant.run != run) {
+        let is_news = self.grants.get(&voter).is_none_or(|grant| grant.run != run);
+        if is_news && !self.quorum.leaves_out(server_of(voter)) {
             self.grants.insert(voter, Grant { run, first_round: self.rounds + 1, last_round: 0 });
         }
     }
 
-    /// Begins a round of checks, if a majority has voted and some vote has not been checked yet.
+    /// Notes that a voter which has recovered from its last restart has agreed to a bid. `end` is the
+    /// end of the candidate's log.
+    pub fn witness(&mut self, voter: RaftId, bid: Bid, end: LogEnd) {
+        let own = Bid { term: self.term, candidate: server_of(self.me), end, quorum: self.quorum };
+        self.witnesses.extend((bid == own && self.quorum == Quorum::Wide).then_some(voter));
+    }
+
+    /// Begins a round of checks, if enough have voted and some vote has not been checked yet.
     /// Returns the checks to send. `end` is the end of the candidate's log.
     pub fn check(&mut self, voters: &Membership, end: LogEnd) -> Vec<(RaftId, VoteCheck)> {
+        let stands = |id| self.grants.get(&id).is_some_and(|grant| grant.last_round > 0);
+        if self.quorum == Quorum::Wide
+            && stands(self.me)
+            && self.has_majority(voters)
+            && !self.is_won(voters)
+        {
+            self.quorum = Quorum::named(voters, stands);
+            self.witnesses.clear();
+            std::mem::take(&mut self.grants).iter().for_each(|(&id, it)| self.grant(id, it.run));
+        }
         let has_news = self.grants.values().any(|grant| grant.first_round > self.rounds);
-        if !has_news || !self.is_majority(voters, |_| true) {
+        if !has_news || !self.are_enough(voters, |_| true) {
             return Vec::new();
         }
         self.rounds += 1;
-        let term = self.term;
-        let candidate_run = self.run;
-        let round = self.rounds;
+        self.unanswered(end)
+    }
+
+    /// The checks of the latest round that have not come back.
+    pub fn unanswered(&self, end: LogEnd) -> Vec<(RaftId, VoteCheck)> {
+        let Tally { term, quorum, run: candidate_run, rounds: round, .. } = *self;
         let check = |(&voter, grant): (&RaftId, &Grant)| {
-            (voter, VoteCheck { term, end, voter_run: grant.run, candidate_run, voter, round })
+            let voter_run = grant.run;
+            (voter, VoteCheck { term, end, quorum, voter_run, candidate_run, voter, round })
         };
-        self.grants.iter().map(check).collect()
+        let is_open = |grant: &Grant| grant.first_round <= round && grant.last_round < round;
+        self.grants.iter().filter(|(_, grant)| is_open(grant)).map(check).collect()
     }
 
     /// Notes that a check has come back.
     pub fn confirm(&mut self, check: VoteCheck) {
-        if (check.term, check.candidate_run) == (self.term, self.run)
+        if (check.term, check.candidate_run, check.quorum) == (self.term, self.run, self.quorum)
             && let Some(grant) = self.grants.get_mut(&check.voter)
             && grant.run == check.voter_run
         {
@@ -111,12 +150,21 @@ impl Tally {
         }
     }
 
+    /// Whether the candidate may lead, with [`Tally::quorum`].
+    pub fn is_won(&self, voters: &Membership) -> bool {
+        let agrees = |id| {
+            self.witnesses.contains(&id)
+                || self.grants.get(&id).is_some_and(|grant| grant.last_round > 0)
+        };
+        self.has_majority(voters) && self.quorum.is_met(voters, agrees)
+            || Flaw::CountForgottenVote.is_planted() && self.are_enough(voters, |_| true)
+    }
+
     /// Whether, for some round, a majority voted before it began and answered it without
     /// restarting.
-    pub fn is_won(&self, voters: &Membership) -> bool {
+    fn has_majority(&self, voters: &Membership) -> bool {
         let spans = |round, grant: &Grant| (grant.first_round..=grant.last_round).contains(&round);
-        (1..=self.rounds).any(|round| self.is_majority(voters, |grant| spans(round, grant)))
-            || Flaw::CountForgottenVote.is_planted() && self.is_majority(voters, |_| true)
+        (1..=self.rounds).any(|round| self.are_enough(voters, |grant| spans(round, grant)))
     }
 
     /// The other voters that have granted their votes.
@@ -124,7 +172,12 @@ impl Tally {
         self.grants.keys().copied().filter(|&voter| voter != self.me)
     }
 
-    fn is_majority(&self, voters: &Membership, passes: impl Fn(&Grant) -> bool) -> bool {
-        voters.is_majority(|id| self.grants.get(&id).is_some_and(&passes))
+    /// Whether the votes that pass a test are a majority, with all who are named.
+    fn are_enough(&self, voters: &Membership, passes: impl Fn(&Grant) -> bool) -> bool {
+        let passes = |id| self.grants.get(&id).is_some_and(&passes);
+        match self.quorum {
+            Quorum::Wide => voters.is_majority(passes),
+            named => named.is_met(voters, passes),
+        }
     }
 }

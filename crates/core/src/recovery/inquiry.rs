@@ -14,8 +14,8 @@
 //! 2. It says how far its log goes. If that is further than the inquirer's, it hands over its tail.
 //!
 //! The inquirer reports its findings when every voter has done both, or once a majority has had no
-//! leader for a whole deadline. Whoever has not done them by then is faulty. This is the one place
-//! where safety depends on time. Time is counted in ticks that the inquirer has lived through, so
+//! leader for a whole deadline. Whoever has not done them by then is faulty. Here and in the
+//! [canvass](super::canvass), safety depends on time. Time is counted in ticks that the inquirer has lived through, so
 //! its own pause is not its peers' silence.
 //!
 //! A leader starts the deadline again, and a faulty one may come and go without helping the
@@ -35,6 +35,7 @@ use std::time::Duration;
 use shardwright_erasure::Shape;
 
 use super::Run;
+use super::attendance::Silence;
 use super::tail::LogEnd;
 use crate::model::ids::{ServerId, SetId};
 
@@ -47,6 +48,8 @@ pub struct Inquiry {
     /// The term and the end of the log of each voter that has answered.
     answers: BTreeMap<ServerId, (u64, LogEnd)>,
     deadline: Duration,
+    /// Whether even those that are known to be absent get until then.
+    awaits_absent: bool,
     /// How long a majority has had no leader, without interruption.
     waited: Duration,
     /// The same, with the waits before brief interruptions, and without the time in which another
@@ -62,11 +65,12 @@ pub struct Inquiry {
 
 impl Inquiry {
     /// An inquiry that nobody has answered yet.
-    pub fn new(run: Run, deadline: Duration) -> Inquiry {
+    pub fn new(run: Run, deadline: Duration, awaits_absent: bool) -> Inquiry {
         Inquiry {
             run,
             answers: BTreeMap::new(),
             deadline,
+            awaits_absent,
             waited: Duration::ZERO,
             waited_in_all: Duration::ZERO,
             interrupted_for: Duration::ZERO,
@@ -107,7 +111,10 @@ impl Inquiry {
 
     /// Whether the deadline has passed for a voter. One that `is_heard` may be loading a large disk,
     /// so it gets twice as long in all.
-    pub fn is_late(&self, is_heard: bool) -> bool {
+    pub fn is_late(&self, is_heard: bool, silence: Silence) -> bool {
+        if silence == Silence::Absent && !self.awaits_absent {
+            return true;
+        }
         self.waited >= self.deadline
             && (!is_heard || self.waited.max(self.waited_in_all) >= 2 * self.deadline)
     }

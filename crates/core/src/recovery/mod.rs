@@ -18,6 +18,8 @@
 //! - [`continuity`] makes a server recover in the same way if it may have been resumed from a
 //!   snapshot, which is no restart.
 //! - [`canvass`] keeps an election safe when such a server has gone back too briefly to notice.
+//! - [`attendance`] tells how long that must wait for a voter that is silent.
+//! - [`timers`] adds up the waits of all these.
 //! - [`lineage`](crate::model::lineage) detects divergent histories, which can arise only beyond
 //!   the fault bound.
 //!
@@ -31,6 +33,7 @@
 //! - [`loss`] tells which packs cannot be rebuilt.
 //! - [`disaster`] plans `cluster recover`, after most of the voters' disks are lost.
 
+pub mod attendance;
 pub mod canvass;
 pub mod choice;
 pub mod continuity;
@@ -44,6 +47,7 @@ pub mod snapshot;
 pub mod sponsor;
 pub mod startup;
 pub mod tail;
+pub mod timers;
 
 use serde::{Deserialize, Serialize};
 

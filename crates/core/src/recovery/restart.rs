@@ -34,6 +34,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shardwright_erasure::Shape;
 
+use super::attendance::Silence;
 use super::canvass::{Bid, Canvass};
 use super::election::VoteCheck;
 use super::inquiry::Inquiry;
@@ -41,6 +42,8 @@ use super::tail::{LogEnd, Tail};
 use super::{Run, Stage};
 use crate::flaws::Flaw;
 use crate::model::ids::{COUNTER_LIMIT, ServerId, SetId};
+use crate::model::membership::RaftId;
+use crate::model::quorum::Quorum;
 
 /// A tail may be megabytes, so each peer is asked for its tail at most this often.
 const FETCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -51,8 +54,8 @@ const DEFERRAL_DIVISOR: u32 = 5;
 /// What voters say to each other about restarts. Any of these may be lost, late or repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
-    /// The sender has restarted, and asks what it may have forgotten.
-    Recover(Run),
+    /// The sender asks what it may have forgotten.
+    Recover(Run, Cause),
     /// The sender has had a majority confirm that it still leads, after it heard of this run.
     FromLeader(Run, Findings),
     /// The sender's inquiry for this run has heard from every voter, or has reached its deadline.
@@ -84,10 +87,22 @@ pub enum Message {
     VoteStands(VoteCheck),
     /// The receiver must enter the term of this bid, and say whether it agrees to it.
     Canvass(Bid),
-    /// The sender has entered the term of this bid, has no fuller log, and knew of no rival.
-    Agrees(Bid),
+    /// The sender has entered the term of this bid, has no fuller log, and knew of no rival. It gives
+    /// its Raft id if it has recovered, and so may count towards a wide quorum.
+    Agrees(Bid, Option<RaftId>),
     /// The sender does not agree, since it had heard of this other bid, in that term or a later one.
     Rival(Bid),
+}
+
+/// Why a voter must recover.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Cause {
+    /// It has restarted. Others may be booting too, so even the absent are waited for.
+    #[default]
+    Restart,
+    /// It has only been [out of contact](super::continuity). Nobody waits for the
+    /// [absent](Silence::Absent) again, or every short freeze would be a long outage.
+    Doubt,
 }
 
 /// What a restarted voter must catch up to: a term, and the end of the most complete log that the
@@ -108,7 +123,7 @@ impl Message {
             | Message::FromInquiry(_, findings)
             | Message::Answer(_, findings) => findings.term < COUNTER_LIMIT,
             Message::Inquire { term, .. } => *term < COUNTER_LIMIT,
-            Message::Canvass(bid) | Message::Agrees(bid) | Message::Rival(bid) => {
+            Message::Canvass(bid) | Message::Agrees(bid, _) | Message::Rival(bid) => {
                 bid.term < COUNTER_LIMIT
             }
             Message::Tail(tail) => tail.is_well_formed(),
@@ -136,6 +151,8 @@ pub fn hand_over(tail: &Tail, message: &Message) -> Vec<Message> {
 /// The present state of this voter's Raft, whether or not it is durable yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RaftState {
+    /// Its Raft id.
+    pub id: RaftId,
     /// Its term.
     pub term: u64,
     /// Whom it has voted for in that term.
@@ -162,6 +179,8 @@ pub enum Action {
     /// Have a majority confirm that this voter still leads, and then call
     /// [`Recovery::lead_confirmed`].
     ConfirmLead(ServerId, Run),
+    /// From now on, [warn](super::attendance) those whom this quorum leaves out in this term.
+    Warn(u64, Quorum),
 }
 
 /// One run of one voter: its own recovery, and its part in that of the others.
@@ -198,6 +217,7 @@ pub struct Recovery {
 /// The findings that a restarted voter has received.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Told {
+    cause: Cause,
     by_leader: Option<(ServerId, Findings)>,
     by_inquiries: BTreeMap<ServerId, Findings>,
 }
@@ -233,7 +253,9 @@ impl Recovery {
     /// Begins again under a new run, because this voter may have gone back in time without a
     /// restart. Raft must become a follower with no leader.
     pub fn doubt(&mut self, run: Run) {
-        let afresh = Recovery::new(self.shape, self.me, run, self.deadline);
+        let mut afresh = Recovery::new(self.shape, self.me, run, self.deadline);
+        let cause = self.told.as_ref().map_or(Cause::Doubt, |told| told.cause);
+        afresh.told.iter_mut().for_each(|told| told.cause = cause);
         *self = Recovery { needs_everyone: self.needs_everyone, ..afresh };
     }
 
@@ -294,9 +316,29 @@ impl Recovery {
             && raft.leader.is_none()
     }
 
-    /// Whether this voter is asking the others if its vote may stand.
-    pub fn is_canvassing(&self) -> bool {
-        self.canvass.as_ref().is_some_and(Canvass::is_open)
+    /// The bid for which this voter is asking the others if its vote may stand.
+    pub fn canvassing(&self) -> Option<Bid> {
+        self.canvass.as_ref().filter(|canvass| canvass.is_open()).map(|canvass| canvass.bid)
+    }
+
+    /// Whether the present term is known to do without this voter.
+    pub fn is_left_out(&self, term: u64) -> bool {
+        let bid = self.canvass.as_ref().map(|canvass| canvass.bid);
+        bid.is_some_and(|bid| bid.term == term && bid.quorum.leaves_out(self.me))
+    }
+
+    /// Whether this voter belongs to a quorum that is being named.
+    pub fn is_being_named(&self, raft: RaftState) -> bool {
+        let is_member = |canvass: &Canvass| canvass.bid.quorum.names(self.me);
+        self.awaits_election(raft) && self.canvass.as_ref().is_some_and(is_member)
+    }
+
+    /// Whether to ignore a request for a vote, because this voter belongs to a quorum that is being
+    /// named. That may take until the deadline, and faulty candidates could interrupt it every time.
+    /// Its own candidate may stand again with a fuller log.
+    pub fn is_pledged(&self, raft: RaftState, candidate: ServerId, end: LogEnd) -> bool {
+        let is_retry = |Canvass { bid, .. }: &Canvass| candidate == bid.candidate && end > bid.end;
+        self.is_being_named(raft) && !self.canvass.as_ref().is_some_and(is_retry)
     }
 
     /// Checks a request for a vote from a candidate whose log ends at `end`. If this voter holds a
@@ -310,7 +352,7 @@ impl Recovery {
     pub fn receive(&mut self, raft: RaftState, from: ServerId, message: Message) -> Vec<Action> {
         let mut actions = Vec::new();
         match message {
-            Message::Recover(run) => actions.extend(self.help(raft, from, run)),
+            Message::Recover(run, cause) => actions.extend(self.help(raft, from, run, cause)),
             Message::FromLeader(run, findings) if run == self.run => {
                 // A busy leader's log keeps growing, so only its first findings in each term are
                 // kept. Otherwise this voter might never catch up to them.
@@ -357,15 +399,16 @@ impl Recovery {
             }
             Message::Committed(end) if end > self.held(raft) => self.tail = Some(Tail::empty(end)),
             Message::CheckVote(check) if (check.voter_run, check.term) == (self.run, raft.term) => {
-                let bid = Bid { term: check.term, candidate: from, end: check.end };
-                let canvass = self.note_bid(raft, bid);
+                let VoteCheck { term, end, quorum, .. } = check;
+                let bid = Bid { term, candidate: from, end, quorum };
+                let canvass = self.note_bid(raft, bid, &mut actions);
                 let asked = if canvass.bid == bid { canvass.begin(check) } else { Vec::new() };
                 actions.extend(asked.into_iter().map(|to| Action::Send(to, Message::Canvass(bid))));
             }
             Message::Canvass(bid) => return self.answer_canvass(raft, from, bid),
-            Message::Agrees(bid) => self.note_bid(raft, bid).record(from, bid),
+            Message::Agrees(bid, _) => self.note_bid(raft, bid, &mut actions).record(from, bid),
             Message::Rival(bid) => {
-                self.note_bid(raft, bid);
+                self.note_bid(raft, bid, &mut actions);
                 actions.extend((bid.term > raft.term).then_some(Action::EnterTerm(bid.term, None)));
                 return actions;
             }
@@ -393,6 +436,7 @@ impl Recovery {
         raft: RaftState,
         elapsed: Duration,
         stage_of: impl Fn(ServerId) -> Option<Stage>,
+        silence_of: impl Fn(ServerId) -> Silence,
     ) -> Vec<Action> {
         let mut actions = Vec::new();
         let held = self.held(raft);
@@ -418,27 +462,31 @@ impl Recovery {
             self.offers.clear();
             return actions;
         }
-        if !self.is_recovered() {
-            let recover = |voter| Action::Send(voter, Message::Recover(self.run));
+        if let Some(told) = &self.told {
+            let recover = |voter| Action::Send(voter, Message::Recover(self.run, told.cause));
             actions.extend(self.voters().map(recover));
         }
         actions.extend(self.fetch(raft));
-        self.inquire(raft, elapsed, stage_of, &mut actions);
+        self.inquire(raft, elapsed, stage_of, silence_of, &mut actions);
         actions
     }
 
-    /// The same as [`Recovery::tick`], for the canvass.
+    /// Notes that `elapsed` has passed for the canvass.
     pub fn tick_canvass(
         &mut self,
         raft: RaftState,
         elapsed: Duration,
-        stage_of: impl Fn(ServerId) -> Option<Stage>,
+        silence_of: impl Fn(ServerId) -> Silence,
     ) -> Vec<Action> {
-        let Some(canvass) = &mut self.canvass else { return Vec::new() };
-        let bid = canvass.bid;
-        let asked = canvass.tick(elapsed, stage_of);
-        let asks = asked.into_iter().map(|voter| Action::Send(voter, Message::Canvass(bid)));
-        asks.chain(self.conclude_canvass(raft)).collect()
+        self.canvass.iter_mut().for_each(|it| it.tick(elapsed, self.deadline, &silence_of));
+        Vec::from_iter(self.conclude_canvass(raft))
+    }
+
+    /// Repeats the questions of the canvass.
+    pub fn repeat_canvass(&self) -> Vec<Action> {
+        let Some(canvass) = &self.canvass else { return Vec::new() };
+        let asked = self.voters().filter(|&voter| voter != self.me && canvass.must_ask(voter));
+        asked.map(|voter| Action::Send(voter, Message::Canvass(canvass.bid))).collect()
     }
 
     /// The voters that this one is waiting for, before it or another can take part in an election.
@@ -510,15 +558,15 @@ impl Recovery {
     }
 
     /// Handles a restarted voter's request for help.
-    fn help(&mut self, raft: RaftState, asker: ServerId, run: Run) -> Option<Action> {
+    fn help(&mut self, raft: RaftState, asker: ServerId, run: Run, cause: Cause) -> Option<Action> {
         if let Some(leader) = raft.leader {
             return (leader == self.me).then_some(Action::ConfirmLead(asker, run));
         }
         let end = self.held(raft);
-        let inquiry =
-            self.inquiries.entry(asker).or_insert_with(|| Inquiry::new(run, self.deadline));
+        let new = || Inquiry::new(run, self.deadline, cause == Cause::Restart);
+        let inquiry = self.inquiries.entry(asker).or_insert_with(new);
         if inquiry.run != run {
-            *inquiry = Inquiry::new(run, self.deadline);
+            *inquiry = new();
         }
         let findings = Findings { term: inquiry.term(), end };
         inquiry.has_findings.then_some(Action::Send(asker, Message::FromInquiry(run, findings)))
@@ -557,9 +605,12 @@ impl Recovery {
     }
 
     /// Notes that a majority has voted for a candidate, and returns the canvass of the latest term.
-    fn note_bid(&mut self, raft: RaftState, bid: Bid) -> &mut Canvass {
+    fn note_bid(&mut self, raft: RaftState, bid: Bid, actions: &mut Vec<Action>) -> &mut Canvass {
         let (me, voters) = (self.me, self.voters());
-        self.canvass.take_if(|canvass| canvass.bid.term < bid.term);
+        self.canvass.take_if(|canvass| bid.supersedes(canvass.bid));
+        if self.canvass.is_none() && bid.quorum != Quorum::Wide {
+            actions.push(Action::Warn(bid.term, bid.quorum));
+        }
         let peers = voters.filter(|&voter| voter != me);
         let canvass = self.canvass.get_or_insert_with(|| Canvass::new(bid, raft.end, peers));
         canvass.compare(bid);
@@ -568,16 +619,24 @@ impl Recovery {
 
     /// Takes part in another voter's canvass.
     fn answer_canvass(&mut self, raft: RaftState, to: ServerId, asked: Bid) -> Vec<Action> {
-        let (held, bid) = (self.held(raft), self.note_bid(raft, asked).bid);
-        let enter = (bid.term > raft.term).then_some(Action::EnterTerm(bid.term, None));
-        let answer = match bid == asked {
+        let mut actions = Vec::new();
+        let held = self.held(raft);
+        let witness = self.is_recovered().then_some(raft.id);
+        let is_member = asked.quorum.names(self.me);
+        let canvass = self.note_bid(raft, asked, &mut actions);
+        let bid = canvass.bid;
+        if bid == asked && is_member {
+            canvass.prolong();
+        }
+        actions.extend((bid.term > raft.term).then_some(Action::EnterTerm(bid.term, None)));
+        let answer = match bid.goes_with(asked) {
             true if held > bid.end => Message::Holds(held),
-            true => Message::Agrees(bid),
+            true => Message::Agrees(asked, witness),
             false => Message::Rival(bid),
         };
         let committed = (raft.committed > asked.end).then_some(Message::Committed(raft.committed));
-        let answers = committed.into_iter().chain([answer]).map(|it| Action::Send(to, it));
-        enter.into_iter().chain(answers).collect()
+        actions.extend(committed.into_iter().chain([answer]).map(|it| Action::Send(to, it)));
+        actions
     }
 
     /// Tells the candidate that this voter's vote stands, or that its log is too short, once that is
@@ -585,7 +644,7 @@ impl Recovery {
     fn conclude_canvass(&mut self, raft: RaftState) -> Option<Action> {
         let held = self.held(raft);
         let canvass = self.canvass.as_mut().filter(|canvass| canvass.is_open())?;
-        let Bid { term, candidate, end } = canvass.bid;
+        let Bid { term, candidate, end, .. } = canvass.bid;
         let has_voted = (raft.term, raft.vote) == (term, Some(candidate));
         let stands = canvass.conclude(has_voted && held <= end).map(Message::VoteStands);
         let answer = stands.or((held > end).then_some(Message::Holds(held)))?;
@@ -602,6 +661,7 @@ impl Recovery {
         raft: RaftState,
         elapsed: Duration,
         stage_of: impl Fn(ServerId) -> Option<Stage>,
+        silence_of: impl Fn(ServerId) -> Silence,
         actions: &mut Vec<Action>,
     ) {
         // An inquiry deposes any leader, so it runs only while a majority has none. Its time counts
@@ -615,7 +675,9 @@ impl Recovery {
         }
         let abstains = self.abstains();
         self.inquiries.values_mut().for_each(|inquiry| inquiry.tick(elapsed, abstains));
-        let is_late = |voter, inquiry: &Inquiry| inquiry.is_late(stage_of(voter).is_some());
+        let is_late = |voter, inquiry: &Inquiry| {
+            inquiry.is_late(stage_of(voter).is_some(), silence_of(voter))
+        };
         self.report_findings(raft, is_late, actions);
         let held = self.held(raft);
         for voter in self.voters() {

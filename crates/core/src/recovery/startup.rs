@@ -166,7 +166,7 @@ impl Startup {
 ///
 /// Its disk is sound, and Raft may still count it as a voter: it may have asked to rejoin before
 /// its disk turned up again. So it keeps voting until `current_peers`, the other voters that are
-/// running and not superseded, are a majority without it.
+/// not superseded and have a leader, are a majority without it.
 pub fn should_retire(shape: Shape, current_peers: usize) -> bool {
     current_peers >= shape.threshold() || Flaw::DeposeFoundDisk.is_planted()
 }

@@ -1,25 +1,32 @@
 //! Confirming that a leader still leads, before it answers a read or adds to its log.
 //!
-//! **Invariant: a request is answered only after a majority has acknowledged this leader in a round
+//! **Invariant: a request is answered only after the term's [quorum](crate::model::quorum) has
+//! acknowledged this leader in a round
 //! that began after the request arrived.** No later leader can then have been elected before that
 //! round began. So the commit index at the round's start covers every write that was acknowledged
 //! before the request, and is its *read index*. No clock is involved. A
 //! [restarted voter](crate::recovery::restart) that asks what it may have forgotten waits for a
 //! round in the same way.
 //!
-//! **Invariant: an entry enters the log only after a majority has acknowledged a round that began
+//! **Invariant: an entry enters the log only after a quorum has acknowledged a round that began
 //! with it.** Raft takes two entries with one term and index for the same. A leader that is
 //! [resumed from a snapshot](crate::recovery::continuity) would break that, by making others than
-//! its later self did. But no majority acknowledges it any more, so it can append only what was
-//! settled before the snapshot, as its later self did too.
+//! its later self did. But every quorum has a follower that has heard that self, so it can append
+//! only what was settled before the snapshot, as its later self did too.
+//!
+//! **Invariant: a read index covers every entry that a quorum may have acknowledged.** The later self
+//! may have committed such an entry, and answered its writer, without beginning a round. So each echo
+//! says how much its follower has acknowledged, and the reads wait until that is settled. The later
+//! self's own disk may have had anything, so reads could wait for ever if this one's is full. A leader
+//! that is short of room therefore counts its own disk only as far as a confirmed round has *claimed*.
 //!
 //! The leader numbers its rounds, and *marks* each with a hash of its entries, its time and the mark
 //! before. Every append and heartbeat carries the latest [`Stamp`]. In its answers, a follower
 //! *echoes* the latest that it received while it was in that leader's term. A follower that has heard
 //! a later self goes on echoing that, and so shows the leader that it has gone back.
 //!
-//! A round sends heartbeats to the followers that were quickest last time: enough for a majority,
-//! and a few spares, which by default makes 14 of 24. If the round is still unconfirmed at its
+//! A round sends heartbeats to the followers that were quickest last time: enough for a quorum,
+//! and a spare, which by default makes 14 of 24. If the round is still unconfirmed at its
 //! second tick, all the others are asked too.
 
 use std::cmp::Reverse;
@@ -33,7 +40,7 @@ use shardwright_erasure::Shape;
 use super::raft::RaftView;
 use crate::flaws::Flaw;
 use crate::model::ids::ServerId;
-use crate::model::membership::{Membership, RaftId};
+use crate::model::membership::{Membership, RaftId, server_of};
 use crate::model::seal::{checksum, checksum_of};
 use crate::recovery::Run;
 use crate::recovery::tail::LogEnd;
@@ -51,7 +58,7 @@ pub const MAX_WAITING: usize = 4096;
 #[derive(Clone)]
 pub struct Confirmation<R> {
     shape: Shape,
-    /// How many followers a round asks beyond a bare majority.
+    /// How many followers a round asks beyond a wide quorum.
     spares: usize,
     /// The latest round. Its number is never reused, so a late echo confirms nothing newer.
     latest: Stamp,
@@ -65,13 +72,23 @@ pub struct Confirmation<R> {
     restarted: BTreeMap<ServerId, Run>,
     /// The restarted voters whose rounds have been confirmed, until the caller takes them.
     confirmed_restarts: BTreeMap<ServerId, Run>,
-    /// The rounds that a majority has yet to echo, oldest first.
+    /// The rounds that a quorum has yet to echo, oldest first.
     unconfirmed: VecDeque<Round<R>>,
+    /// The confirmed rounds whose reads wait for entries that a quorum may have acknowledged.
+    unsettled: VecDeque<Round<R>>,
+    /// The claim of the next round, of the latest, and of the last that was confirmed.
+    next_claim: u64,
+    latest_claim: u64,
+    claim: u64,
     /// Each follower's highest echo in this term.
     echoes: BTreeMap<RaftId, Echo>,
     echo_count: u64,
     /// As a follower: the latest round that any leader has sent, and that leader's term.
     heard: (u64, Stamp),
+    /// As a follower: the last index that it has acknowledged, and the term in which it did so.
+    acknowledged: LogEnd,
+    /// As a follower: the last entry that it has received.
+    received: LogEnd,
 }
 
 /// What a message says of a round.
@@ -81,14 +98,33 @@ pub struct Stamp {
     pub round: u64,
     /// Its mark, and that of the round before it.
     marks: [[u8; 4]; ROUNDS_IN_FLIGHT],
+    /// In an echo, how much of this term's log the follower has.
+    receipt: Receipt,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Receipt {
+    /// The last entry that it has in memory.
+    received: u64,
+    /// The last that it has acknowledged as durable.
+    acknowledged: u64,
 }
 
 impl Stamp {
+    /// In an echo, the last entry of this term that the follower has, if only in memory.
+    pub fn received(self) -> u64 {
+        self.receipt.received
+    }
+
     fn next(self, now: Duration, entries: &[Bytes]) -> Stamp {
         let entries = checksum_of(entries).to_le_bytes();
         let mark =
             checksum(&[&self.marks[0], &entries[..], &now.as_nanos().to_le_bytes()].concat());
-        Stamp { round: self.round + 1, marks: [mark.to_le_bytes(), self.marks[0]] }
+        Stamp {
+            round: self.round + 1,
+            marks: [mark.to_le_bytes(), self.marks[0]],
+            receipt: Receipt::default(),
+        }
     }
 
     /// Whether this may be the `other` round, or follow from it.
@@ -108,6 +144,10 @@ struct Round<R> {
     number: u64,
     /// The commit index when it began.
     read_index: LogEnd,
+    /// No later entry can have been committed by then, even by a later self of this leader.
+    ceiling: u64,
+    /// The last entry for which the leader's own disk counts, until a later round is confirmed.
+    claim: u64,
     reads: Vec<R>,
     restarted: BTreeMap<ServerId, Run>,
     ticks: u32,
@@ -119,6 +159,7 @@ struct Echo {
     round: Reverse<u64>,
     /// How many echoes had arrived up to this one.
     arrival: u64,
+    receipt: Receipt,
 }
 
 impl<R> Confirmation<R> {
@@ -134,15 +175,21 @@ impl<R> Confirmation<R> {
             restarted: BTreeMap::new(),
             confirmed_restarts: BTreeMap::new(),
             unconfirmed: VecDeque::new(),
+            unsettled: VecDeque::new(),
+            next_claim: u64::MAX,
+            latest_claim: u64::MAX,
+            claim: u64::MAX,
             echoes: BTreeMap::new(),
             echo_count: 0,
             heard: Default::default(),
+            acknowledged: LogEnd::default(),
+            received: LogEnd::default(),
         }
     }
 
     /// Queues a request for a read index. If too many are waiting, it is returned to be refused.
     pub fn request(&mut self, read: R) -> Result<(), R> {
-        if self.waiting.len() >= MAX_WAITING {
+        if self.waiting.len() + self.unsettled.len() >= MAX_WAITING {
             return Err(read);
         }
         self.waiting.push(read);
@@ -162,6 +209,17 @@ impl<R> Confirmation<R> {
     /// How many requests for a read index are in rounds that are not yet confirmed.
     pub fn unconfirmed_reads(&self) -> usize {
         self.unconfirmed.iter().map(|round| round.reads.len()).sum()
+    }
+
+    /// Sets the claim of the next round. A leader that is short of room gives the last entry on its
+    /// disk. `settled` is the last that it has appended or staged, which no claim may take back.
+    pub fn prepare_claim(&mut self, durable: Option<u64>, settled: u64) {
+        self.next_claim = durable.map_or(u64::MAX, |it| it.max(self.latest_claim.min(settled)));
+    }
+
+    /// The last entry for which the leader may count its own disk.
+    pub fn claim(&self) -> u64 {
+        self.claim
     }
 
     /// Whether a round may begin.
@@ -184,19 +242,27 @@ impl<R> Confirmation<R> {
         // A restarted voter need not wait for that: it is not told the commit index, and the leader
         // may need its acknowledgement to commit the entry.
         let has_reads = !self.waiting.is_empty() && raft.has_committed_in_term();
-        if !has_reads && self.restarted.is_empty() && entries.is_empty() || !self.has_room() {
+        let claims_more = self.next_claim > self.latest_claim.max(raft.committed());
+        let has_work =
+            has_reads || claims_more || !self.restarted.is_empty() || !entries.is_empty();
+        if !has_work || !self.has_room() {
             return None;
         }
+        self.latest_claim = self.next_claim;
         self.latest = self.latest.next(now, entries);
         self.unconfirmed.push_back(Round {
             number: self.latest.round,
             read_index: LogEnd { index: raft.committed(), term: raft.term() },
+            ceiling: u64::MAX,
+            claim: self.next_claim,
             reads: if has_reads { std::mem::take(&mut self.waiting) } else { Vec::new() },
             restarted: std::mem::take(&mut self.restarted),
             ticks: 0,
         });
         let mut followers = self.quickest_first(raft);
-        followers.truncate(followers.len().div_ceil(2) + self.spares);
+        let wanted = followers.len().div_ceil(2) + 1 + self.spares;
+        followers.retain(|&id| !raft.quorum().leaves_out(server_of(id)));
+        followers.truncate(wanted);
         Some(followers)
     }
 
@@ -221,9 +287,24 @@ impl<R> Confirmation<R> {
         }
     }
 
+    /// As a follower, notes that it is about to acknowledge the log up to this index to the leader of
+    /// this term, or that it may have done so before it recovered.
+    pub fn acknowledge(&mut self, end: LogEnd) {
+        self.acknowledged = self.acknowledged.max(end);
+        self.note_received(end);
+    }
+
+    /// As a follower, notes where its log ends, whether or not that is durable yet.
+    pub fn note_received(&mut self, end: LogEnd) {
+        self.received = self.received.max(end);
+    }
+
     /// The round that a follower's answer in this term echoes.
     pub fn echo(&self, term: u64) -> Stamp {
-        if term == self.heard.0 { self.heard.1 } else { Stamp::default() }
+        let index = |end: LogEnd| if end.term == term { end.index } else { 0 };
+        let receipt =
+            Receipt { received: index(self.received), acknowledged: index(self.acknowledged) };
+        Stamp { receipt, ..if term == self.heard.0 { self.heard.1 } else { Stamp::default() } }
     }
 
     /// Notes the echo in a follower's answer of this term, before Raft is given the message. After
@@ -241,10 +322,15 @@ impl<R> Confirmation<R> {
         if !self.latest.may_follow(stamp) {
             return Err(WentBack);
         }
-        if stamp.round > self.echoed(follower) && raft.replica(follower).is_some() {
-            self.echo_count += 1;
-            let echo = Echo { round: Reverse(stamp.round), arrival: self.echo_count };
-            self.echoes.insert(follower, echo);
+        if raft.replica(follower).is_some() {
+            let echo = self.echoes.entry(follower).or_default();
+            if stamp.round > echo.round.0 {
+                self.echo_count += 1;
+                (echo.round, echo.arrival) = (Reverse(stamp.round), self.echo_count);
+            }
+            if stamp.round == echo.round.0 {
+                echo.receipt = stamp.receipt;
+            }
         }
         Ok(())
     }
@@ -260,22 +346,74 @@ impl<R> Confirmation<R> {
         Some(followers)
     }
 
-    /// Takes the oldest round's read index and its requests, if a majority has echoed that round.
+    /// Takes a read index and the requests that may use it, if a round has got that far. There may be
+    /// none, so call this until it returns `None`.
     pub fn take_confirmed(&mut self, raft: &impl RaftView) -> Option<(LogEnd, Vec<R>)> {
+        loop {
+            if let Some(settled) = self.take_settled(raft) {
+                return Some(settled);
+            }
+            let round = self.confirm_oldest(raft)?;
+            if round.reads.is_empty() || Flaw::TrustOwnCommits.is_planted() {
+                return Some((round.read_index, round.reads));
+            }
+            self.unsettled.push_back(round);
+        }
+    }
+
+    /// Takes the oldest confirmed reads, once all that may have been committed before them is known
+    /// to be. A follower that has not echoed their round may have acknowledged anything.
+    fn take_settled(&mut self, raft: &impl RaftView) -> Option<(LogEnd, Vec<R>)> {
+        let round = self.unsettled.front_mut()?;
+        let is_recent =
+            |echo: &&Echo| echo.round.0 >= round.number || Flaw::TrustOldEchoes.is_planted();
+        let receipt = |id| self.echoes.get(&id).filter(is_recent).map(|echo| echo.receipt);
+        let voters = raft.membership();
+        let received =
+            raft.quorum().reach(&voters, |id| receipt(id).map_or(u64::MAX, |it| it.received));
+        let unheard = |id| if id == raft.id() { round.claim } else { u64::MAX };
+        let durable =
+            voters.majority_reach(|id| receipt(id).map_or(unheard(id), |it| it.acknowledged));
+        let ceiling = match received.min(durable) {
+            // A lone voter has nobody to ask, and tolerates no fault.
+            _ if self.shape.faults() == 0 => 0,
+            u64::MAX => raft.last_index(),
+            ceiling => ceiling,
+        };
+        round.ceiling = round.ceiling.min(ceiling);
+        let round = self.unsettled.pop_front_if(|round| round.ceiling <= raft.committed())?;
+        let index = round.read_index.index.max(round.ceiling);
+        Some((LogEnd { index, ..round.read_index }, round.reads))
+    }
+
+    /// Takes the oldest round, if a quorum has echoed it.
+    fn confirm_oldest(&mut self, raft: &impl RaftView) -> Option<Round<R>> {
         let oldest = self.unconfirmed.front()?.number;
         let least = if Flaw::TrustOldEchoes.is_planted() { self.last_read } else { oldest };
         let is_recent = |echo: &Echo| echo.round.0 >= least;
         let confirms = |id| id == raft.id() || self.echoes.get(&id).is_some_and(is_recent);
         // Counting first is much cheaper, and no smaller number can be a majority of the voters.
         let count = 1 + self.echoes.values().filter(|echo| is_recent(echo)).count();
-        if count < self.shape.threshold() || !raft.membership().is_majority(confirms) {
+        if count < self.shape.threshold() || !raft.quorum().is_met(&raft.membership(), confirms) {
             return None;
         }
-        let round = self.unconfirmed.pop_front()?;
+        let mut round = self.unconfirmed.pop_front()?;
         self.confirmed = round.number;
+        self.claim = round.claim;
         self.last_read = if round.reads.is_empty() { self.last_read } else { round.number };
-        self.confirmed_restarts.extend(round.restarted);
-        Some((round.read_index, round.reads))
+        self.confirmed_restarts.append(&mut round.restarted);
+        Some(round)
+    }
+
+    /// The followers that have yet to echo a late round, which a majority has echoed.
+    pub fn stragglers(&self, raft: &impl RaftView) -> Vec<RaftId> {
+        let late = self.unconfirmed.front().filter(|round| round.ticks > LATE_TICKS);
+        let Some(late) = late else { return Vec::new() };
+        let has_echoed = |id| id == raft.id() || self.echoed(id) >= late.number;
+        let has_majority = raft.membership().is_majority(has_echoed);
+        let mut followers = self.quickest_first(raft);
+        followers.retain(|&id| has_majority && !has_echoed(id));
+        followers
     }
 
     /// Takes the restarted voters of the rounds that [`Confirmation::take_confirmed`] has taken.
@@ -289,8 +427,9 @@ impl<R> Confirmation<R> {
     pub fn abandon(&mut self) -> Vec<R> {
         self.restarted.clear();
         self.echoes.clear();
-        let unconfirmed = self.unconfirmed.drain(..).flat_map(|round| round.reads);
-        unconfirmed.chain(self.waiting.drain(..)).collect()
+        [self.next_claim, self.latest_claim, self.claim] = [u64::MAX; 3];
+        let rounds = self.unsettled.drain(..).chain(self.unconfirmed.drain(..));
+        rounds.flat_map(|round| round.reads).chain(self.waiting.drain(..)).collect()
     }
 
     fn echoed(&self, follower: RaftId) -> u64 {

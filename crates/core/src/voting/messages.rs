@@ -13,7 +13,7 @@
 //! Dropping a message is always safe, since the network might have dropped it too.
 
 use super::raft::{RaftView, Replication};
-use crate::model::membership::RaftId;
+use crate::model::membership::{RaftId, server_of};
 use crate::recovery::restart::{self, Recovery};
 use crate::recovery::tail::LogEnd;
 
@@ -106,6 +106,11 @@ pub fn judge(
     content: Content,
 ) -> Verdict {
     match content {
+        Content::VoteRequest(end)
+            if recovery.is_pledged(raft.recovery_state(), server_of(from), end) =>
+        {
+            Verdict::Drop
+        }
         Content::VoteRequest(end) => {
             recovery.objection(raft.recovery_state(), end).map_or(Verdict::Deliver, Verdict::Object)
         }

@@ -14,6 +14,7 @@
 //! | [`pacing`] | How fast may the leader's log grow while disks are nearly full? |
 //! | [`backpressure`] | When must a follower drop entries, or a leader resign, for its own disk's sake? |
 //! | [`headway`] | When must a leader that commits nothing give way? |
+//! | [`renewal`] | When must a leader stand again, for another quorum? |
 //!
 //! `tests/transcripts/failover.txt` is an annotated run of a change of leader.
 
@@ -25,3 +26,4 @@ pub mod messages;
 pub mod pacing;
 pub mod raft;
 pub mod reads;
+pub mod renewal;

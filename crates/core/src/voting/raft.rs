@@ -1,6 +1,7 @@
 //! What the rules may read of one voter's Raft state. They never change it.
 
 use crate::model::membership::{Membership, RaftId};
+use crate::model::quorum::Quorum;
 use crate::recovery::restart::RaftState;
 use crate::recovery::tail::LogEnd;
 
@@ -22,6 +23,8 @@ pub struct Replica {
     pub id: RaftId,
     /// The last entry that it has acknowledged.
     pub matched: u64,
+    /// The last that it is known to have, if only in memory.
+    pub received: u64,
     /// The next entry to send it.
     pub next: u64,
     /// How entries are being sent to it.
@@ -61,6 +64,8 @@ pub trait RaftView {
 
     /// Raft's configuration.
     fn membership(&self) -> Membership;
+    /// The quorum with which it leads, if it does.
+    fn quorum(&self) -> Quorum;
     /// One voter or learner, if it is in the configuration.
     fn replica(&self, id: RaftId) -> Option<Replica>;
     /// All voters and learners.

@@ -2,6 +2,7 @@
 
 use shardwright_core::model::ids::{Incarnation, ServerId};
 use shardwright_core::model::membership::{Membership, RaftId, raft_id, server_of};
+use shardwright_core::model::quorum::Quorum;
 use shardwright_core::recovery::restart::RaftState;
 use shardwright_core::recovery::tail::LogEnd;
 use shardwright_core::voting::raft::{RaftView, Replica, Replication};
@@ -24,6 +25,7 @@ pub struct PlainRaft {
     /// How many of the committed entries are not yet applied.
     pub unapplied: u64,
     pub membership: Membership,
+    pub quorum: Quorum,
     pub replicas: Vec<Replica>,
 }
 
@@ -32,7 +34,8 @@ impl PlainRaft {
     pub fn new(me: u16, servers: u16) -> PlainRaft {
         let voters: Vec<_> = (0..servers).map(id).collect();
         let replication = Replication::Streaming;
-        let replica = |&id| Replica { id, matched: 0, next: 1, replication, is_paused: false };
+        let replica =
+            |&id| Replica { id, matched: 0, received: 0, next: 1, replication, is_paused: false };
         PlainRaft {
             id: id(me),
             term: 0,
@@ -40,6 +43,7 @@ impl PlainRaft {
             log: Vec::new(),
             committed: 0,
             unapplied: 0,
+            quorum: Quorum::Wide,
             replicas: voters.iter().map(replica).collect(),
             membership: Membership { voters, ..Membership::default() },
         }
@@ -68,6 +72,7 @@ impl RaftView for PlainRaft {
     fn recovery_state(&self) -> RaftState {
         let leader = self.is_leader.then(|| server_of(self.id));
         RaftState {
+            id: self.id,
             term: self.term,
             vote: leader,
             end: self.entry(self.last_index()),
@@ -110,6 +115,10 @@ impl RaftView for PlainRaft {
 
     fn membership(&self) -> Membership {
         self.membership.clone()
+    }
+
+    fn quorum(&self) -> Quorum {
+        self.quorum
     }
 
     fn replica(&self, id: RaftId) -> Option<Replica> {

@@ -2,9 +2,11 @@
 
 use shardwright_core::flaws::Flaw;
 
+use crate::later_selves::{self, Mishap};
 use crate::progress::Ailment;
 use crate::scenario::Scenario;
 use crate::scenarios::*;
+use crate::unnoticed;
 
 fn assert_found(flaw: Flaw, mut scenario: Scenario) -> String {
     scenario.flaw = Some(flaw);
@@ -47,9 +49,40 @@ fn count_forgotten_vote() {
 
 #[test]
 fn skip_canvass() {
-    assert_found(Flaw::SkipCanvass, unnoticed_resumption(1, &[2]));
-    assert_found(Flaw::SkipCanvass, unnoticed_resumption(0, &[0, 2]));
-    assert_found(Flaw::SkipCanvass, unnoticed_loss_of_an_acknowledgement());
+    assert_found(Flaw::SkipCanvass, unnoticed::two_namings(1));
+}
+
+#[test]
+fn trust_bare_majority() {
+    assert_found(Flaw::TrustBareMajority, unnoticed::follower(1, &[2]));
+    assert_found(Flaw::TrustBareMajority, unnoticed::follower(0, &[0, 2]));
+    assert_found(Flaw::TrustBareMajority, unnoticed::leader());
+    assert_found(Flaw::TrustBareMajority, unnoticed::lost_acknowledgement());
+}
+
+#[test]
+fn ignore_names() {
+    assert_found(Flaw::IgnoreNames, unnoticed::named_leader());
+}
+
+#[test]
+fn ignore_warning() {
+    assert_found(Flaw::IgnoreWarning, unnoticed::two_namings(0));
+    assert_found(Flaw::IgnoreWarning, unnoticed::two_namings(1));
+    shardwright_core::flaws::plant(Some(Flaw::IgnoreWarning));
+    assert!(crate::left_out::oversights(3).next().is_some());
+}
+
+#[test]
+fn overlook_lapse() {
+    shardwright_core::flaws::plant(Some(Flaw::OverlookLapse));
+    assert!(crate::left_out::oversights(3).next().is_some());
+}
+
+#[test]
+fn trust_own_commits() {
+    shardwright_core::flaws::plant(Some(Flaw::TrustOwnCommits));
+    assert!(later_selves::mishaps(3, false).any(|mishap| mishap == Mishap::StaleRead));
 }
 
 #[test]
@@ -75,12 +108,14 @@ fn trust_resumed_run() {
 #[test]
 fn append_unconfirmed() {
     assert_found(Flaw::AppendUnconfirmed, resumed_leader());
+    // Wide quorums do not make that round needless.
+    assert_found(Flaw::AppendUnconfirmed, unnoticed::leader());
 }
 
 #[test]
 fn trust_unmarked_echoes() {
     shardwright_core::flaws::plant(Some(Flaw::TrustUnmarkedEchoes));
-    assert!(crate::later_selves::contradictions(3).any(|ignorant| ignorant == 0));
+    assert!(later_selves::mishaps(3, false).any(|mishap| mishap == Mishap::Contradiction));
 }
 
 #[test]

@@ -40,7 +40,7 @@ impl Adversary for Holder {
 
 fn restart_after(steps: impl IntoIterator<Item = Step>) -> TimedRun {
     let take = |state: State, step| state.take(&step, &[], &Scenario::new(THREE).bounds).0;
-    let mut world = steps.into_iter().fold(State::new(3), take).world;
+    let mut world = steps.into_iter().fold(State::new(&THREE), take).world;
     world.servers().for_each(|server| world.restart(server));
     TimedRun::new(world, Vec::new())
 }

@@ -15,7 +15,8 @@
 //!
 //! Read the modules in this order: [`disk`], [`server`], [`world`], [`search`], [`timed`],
 //! [`progress`], [`scenario`], and then the tests in [`scenarios`], [`moving_faults`],
-//! [`late_holders`], [`resuming`], [`later_selves`], [`sick_leaders`] and `flaws`.
+//! [`late_holders`], [`resuming`], [`unnoticed`], [`later_selves`], [`left_out`],
+//! [`sick_leaders`] and `flaws`.
 //! `journal/model-checking.md` has the results, and says what the model leaves out.
 //!
 //! ```text
@@ -29,6 +30,7 @@ mod disk;
 mod flaws;
 mod late_holders;
 mod later_selves;
+mod left_out;
 mod moving_faults;
 mod progress;
 #[path = "../common/raft.rs"]
@@ -40,6 +42,7 @@ mod search;
 mod server;
 mod sick_leaders;
 mod timed;
+mod unnoticed;
 mod world;
 
 /// The search spends most of its time in cloning and dropping states.

@@ -65,7 +65,7 @@ impl Adversary for Faults {
 
     fn passes(&self, &Envelope { from, to, ref message }: &Envelope) -> bool {
         match message {
-            Message::Recovery(Recover(_)) if from == OLD => to == OLD || Some(to) == self.asked,
+            Message::Recovery(Recover(..)) if from == OLD => to == OLD || Some(to) == self.asked,
             Message::Raft { body: Raft::Append { .. }, .. } => !LAGGARDS.contains(&to),
             _ => true,
         }

@@ -148,12 +148,16 @@ impl Adversary for SickMinority {
     fn passes(&self, envelope: &Envelope) -> bool {
         match (self.ailment_of(envelope.from), &envelope.message) {
             (Some(Ailment::Feeble), Message::Recovery(Tail(_))) => false,
-            (Some(Ailment::Aloof), Message::Recovery(Agrees(_))) => false,
+            (Some(Ailment::Aloof), Message::Recovery(Agrees(..))) => false,
             (Some(Ailment::Stuck), Message::Recovery(Answer(..))) => false,
             (Some(Ailment::Stuck), Message::Raft { body, .. }) => {
                 matches!(
                     body,
-                    Raft::Append { .. } | Raft::Heartbeat { .. } | Raft::Echo(_) | Raft::Refused(_)
+                    Raft::Append { .. }
+                        | Raft::Heartbeat { .. }
+                        | Raft::Echo(_)
+                        | Raft::Refused(_)
+                        | Raft::Received(_)
                 )
             }
             _ => true,

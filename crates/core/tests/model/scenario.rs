@@ -34,9 +34,12 @@ pub struct Bounds {
     pub roll_backs: u8,
     /// Whether a roll-back takes the server's memory back too, and does not restart it.
     pub resumes: bool,
-    /// Whether that shows no break, so that only the canvass can make up for it. The victims then count
-    /// as faulty throughout, and no snapshot is of a leader.
+    /// Whether that shows no break, so that only the quorums can make up for it. The victims then count
+    /// as faulty throughout.
     pub is_unnoticed: bool,
+    /// Whether sound servers answer every canvass in time, however short. Several victims can then go
+    /// back unnoticed, but no snapshot is of a leader.
+    pub is_prompt: bool,
     /// Times that a server's files go out of sight, for any time or for good.
     pub hidings: u8,
     /// Times that a voter stops because a later incarnation has superseded it.
@@ -131,7 +134,7 @@ impl Scenario {
     fn tell(&self, outcomes: &[Outcome]) -> String {
         let prelude = self.prelude.iter().map(|(step, fates)| (step, *fates));
         let searched = outcomes.iter().map(|outcome| (&outcome.step, &outcome.fates[..]));
-        let mut state = State::new(self.bounds.servers);
+        let mut state = State::new(&self.bounds);
         let mut story = String::new();
         for (step, fates) in prelude.chain(searched) {
             let (next, messages) = state.take(step, fates, &self.bounds);
@@ -167,7 +170,7 @@ impl Model for Scenario {
 
     fn init_states(&self) -> Vec<State> {
         self.plant_flaw();
-        let mut state = State::new(self.bounds.servers);
+        let mut state = State::new(&self.bounds);
         for (step, fates) in &self.prelude {
             state = state.take(step, fates, &self.bounds).0;
         }

@@ -19,6 +19,7 @@ pub const THREE: Bounds = Bounds {
     roll_backs: 0,
     resumes: false,
     is_unnoticed: false,
+    is_prompt: false,
     hidings: 0,
     retirements: 0,
     late: 0,
@@ -33,7 +34,7 @@ pub const THREE: Bounds = Bounds {
 
 pub const FIVE: Bounds = Bounds { servers: 5, candidates: &[0, 1, 2, 3, 4], ..THREE };
 
-fn holds(scenario: Scenario) {
+pub fn holds(scenario: Scenario) {
     scenario.check().unwrap_or_else(|story| panic!("\n{story}"));
 }
 
@@ -52,20 +53,6 @@ pub fn one_old_disk() -> Scenario {
 
 pub fn one_resumed_server() -> Scenario {
     Scenario::new(Bounds { resumes: true, ..one_old_disk().bounds })
-}
-
-/// Server 1 goes back, at any moment, and nobody notices.
-pub fn unnoticed_resumption(writes: u8, candidates: &'static [usize]) -> Scenario {
-    let bounds = one_resumed_server().bounds;
-    Scenario::new(Bounds { is_unnoticed: true, victims: &[1], writes, candidates, ..bounds })
-}
-
-/// Servers 1 and 2 acknowledge a write, 1 forgets it unnoticed, and the leader is faulty too.
-pub fn unnoticed_loss_of_an_acknowledgement() -> Scenario {
-    let bounds = unnoticed_resumption(0, &[3]).bounds;
-    let write = [1, 2].map(|follower| Replicate { leader: 0, follower, last: 2 });
-    let scenario = Scenario::new(Bounds { servers: 5, roll_backs: 0, unreliable: &[0], ..bounds });
-    scenario.after([Snapshot(1), Write(0)]).after(write).after([Resume(1)])
 }
 
 /// The leader commits a write with server 1, goes back to before that, and may be killed at once.
@@ -118,12 +105,6 @@ mod safety_on_three {
     #[test]
     fn a_server_that_is_resumed_with_its_memory() {
         holds(one_resumed_server());
-    }
-
-    #[test]
-    fn a_follower_that_is_resumed_unnoticed() {
-        holds(unnoticed_resumption(1, &[2]));
-        holds(unnoticed_resumption(0, &[0, 2]));
     }
 
     #[test]
@@ -225,18 +206,13 @@ mod five {
     }
 
     #[test]
-    fn no_candidate_wins_by_an_acknowledgement_that_was_forgotten_unnoticed() {
-        holds(unnoticed_loss_of_an_acknowledgement());
-    }
-
-    #[test]
     fn a_paused_leader_does_not_commit_by_a_forgotten_acknowledgement() {
         holds(forgotten_acknowledgement(3));
     }
 }
 
 /// Every kind of fault at once, and none of the optional reductions of the search.
-fn sample(bounds: Bounds, steps: usize) {
+pub fn sample(bounds: Bounds, steps: usize) {
     let bounds = Bounds {
         term: 7,
         writes: 3,
@@ -290,17 +266,6 @@ mod large {
     fn an_old_disk_with_two_inquiries_at_once() {
         let bounds = Bounds { term: 3, inquiries: 2, candidates: &[2], ..THREE };
         holds(Scenario::new(bounds).after(forget_a_write(1)));
-    }
-
-    #[test]
-    fn an_unnoticed_resumption_with_a_write_and_two_candidates() {
-        holds(unnoticed_resumption(1, &[0, 2]));
-    }
-
-    #[test]
-    fn random_runs_on_five_with_unnoticed_resumptions() {
-        let bounds = unnoticed_resumption(0, &[0, 3, 4]).bounds;
-        sample(Bounds { servers: 5, victims: &[1, 2], ..bounds }, 2_000_000);
     }
 
     #[test]

@@ -17,14 +17,18 @@
 //!   scenarios do without this, by `keeps_findings`.
 //! - A server's messages to itself arrive at once.
 //! - An inquiry is dropped once its asker has recovered or has restarted again.
-//! - A canvass reaches nobody and ends at once, unless a resumption may go unnoticed.
+//! - A canvass reaches nobody and ends at once, and any majority is a quorum, unless a
+//!   resumption may go unnoticed.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use itertools::Itertools;
 use shardwright_core::model::ids::ServerId;
-use shardwright_core::recovery::restart::{self, RaftState};
+use shardwright_core::model::quorum::Quorum;
+use shardwright_core::recovery::attendance::Silence;
+use shardwright_core::recovery::restart::{self, Cause, RaftState};
+use shardwright_core::recovery::timers::NOTICE;
 use shardwright_core::recovery::{Run, Stage, startup};
 
 use crate::disk::{Disk, Payload};
@@ -86,8 +90,12 @@ pub enum Step {
         canvasser: usize,
         peer: usize,
     },
-    /// A server's canvass runs out of time. If it is sound, it first reaches all who are.
+    /// A server's canvass runs out of time. If it is sound and the quorum is named, it first reaches
+    /// all who are.
     EndCanvass(usize),
+    /// A server reaches the rest of a named quorum, and its notice to the others passes unanswered.
+    /// They then know that they may have been left out, as [`left_out`](crate::left_out) shows.
+    GiveNotice(usize),
     /// The late message with this number arrives.
     Arrive(usize),
     Crash(usize),
@@ -157,9 +165,11 @@ struct Unfinished<'a> {
 }
 
 impl State {
-    pub fn new(servers: usize) -> State {
+    pub fn new(bounds: &Bounds) -> State {
+        let mut world = World::new(bounds.servers);
+        world.set_lax(!bounds.is_unnoticed);
         State {
-            world: World::new(servers),
+            world,
             late: Vec::new(),
             inquiries: BTreeSet::new(),
             copy: None,
@@ -303,11 +313,14 @@ impl State {
                 steps.push(Step::Deadline { server: me, faulty });
             }
         }
-        if server.recovery.is_canvassing() {
+        if let Some(bid) = server.recovery.canvassing() {
+            let is_for_witnesses = bid.quorum == Quorum::Wide && usize::from(bid.candidate.0) == me;
             // On five servers, the order of the answers would take too many states.
-            let peers = self.peers(me).filter(|_| bounds.servers == 3);
+            let peers = self.peers(me).filter(|_| bounds.servers == 3 || is_for_witnesses);
             steps.extend(peers.map(|peer| Step::Canvass { canvasser: me, peer }));
             steps.push(Step::EndCanvass(me));
+            let needs_only_notice = bid.quorum != Quorum::Wide && !server.is_wary();
+            steps.extend((needs_only_notice && !bounds.is_prompt).then_some(Step::GiveNotice(me)));
         }
         if self.retirements > 0 && server.is_superseded() {
             steps.push(Step::Retire(me));
@@ -337,7 +350,7 @@ impl State {
         let may_roll_back = self.roll_backs > 0 && bounds.victims.contains(&me);
         if may_roll_back && bounds.resumes {
             match &self.snapshot {
-                None if bounds.is_unnoticed && machine.server.leads() => {}
+                None if bounds.is_prompt && machine.server.leads() => {}
                 None => steps.push(Step::Snapshot(me)),
                 Some(snapshot) if snapshot.me() == me && snapshot.disk != machine.server.disk => {
                     steps.extend(is_affordable().then_some(Step::Resume(me)));
@@ -388,7 +401,7 @@ impl Unfinished<'_> {
         let io = &mut self.io;
         let world = &mut state.world;
         match *step {
-            Step::Stand(me) => world.act(me, io, |server, _| server.stand()),
+            Step::Stand(me) => world.act(me, io, |server, _| server.stand(Quorum::Wide)),
             Step::RequestVote { candidate, voter } => {
                 world.act(candidate, io, |server, io| server.request_vote(voter, io))
             }
@@ -424,6 +437,7 @@ impl Unfinished<'_> {
                 self.tick_canvass(canvasser, Duration::ZERO, |to| to == peer)
             }
             Step::EndCanvass(me) => self.end_canvass(me),
+            Step::GiveNotice(me) => self.give_notice(me),
             Step::Arrive(number) => {
                 let envelope = state.late.remove(number);
                 self.deliver(envelope);
@@ -448,6 +462,7 @@ impl Unfinished<'_> {
                 let later_run = machine.server.run;
                 machine.server = *state.snapshot.take().expect("a snapshot has been taken");
                 machine.damage.is_old = true;
+                machine.has_been_resumed = self.bounds.is_unnoticed;
                 if !self.bounds.is_unnoticed && resuming::is_noticed(machine.server.servers) {
                     // The run is of no use until it notices, and no later one may repeat it.
                     (machine.server.run, machine.server.is_unaware) = (later_run, true);
@@ -481,7 +496,7 @@ impl Unfinished<'_> {
 
     fn ask_for_help(&mut self, asker: usize, helper: usize) {
         let world = &mut self.state.world;
-        let request = restart::Message::Recover(world.machine(asker).server.run);
+        let request = restart::Message::Recover(world.machine(asker).server.run, Cause::Restart);
         let message = Message::Recovery(request);
         world.deliver(Envelope { from: asker, to: helper, message }, &mut self.io);
         // The helper answers at once if it has already held that inquiry.
@@ -500,7 +515,7 @@ impl Unfinished<'_> {
             self.state.inquiries.retain(|&(inquirer, _)| inquirer != me);
         }
         self.io.sent.retain(|envelope| match envelope.message {
-            Message::Recovery(restart::Message::Recover(_)) => false,
+            Message::Recovery(restart::Message::Recover(..)) => false,
             Message::Recovery(restart::Message::FromInquiry(..)) => true,
             _ => envelope.to == me || reaches(envelope.to),
         });
@@ -534,19 +549,33 @@ impl Unfinished<'_> {
 
     /// Ticks a server's canvass, whose questions go only to those that it `reaches`.
     fn tick_canvass(&mut self, me: usize, elapsed: Duration, reaches: impl Fn(usize) -> bool) {
-        let stage_of = |_| Some(Stage::Electing);
         let io = &mut self.io;
-        self.state.world.act(me, io, |server, io| server.tick_canvass(elapsed, stage_of, io));
+        self.state.world.act(me, io, |server, io| server.tick_canvass(elapsed, |_| false, io));
         io.sent.retain(|envelope| !is_canvass(envelope) || reaches(envelope.to));
     }
 
     /// Has a sound server ask the other sound ones and fetch from each, and then lets its time pass.
     fn end_canvass(&mut self, me: usize) {
         let faulty = self.state.faulty(self.bounds);
-        let is_sound = |server| !faulty.contains(&server);
+        let bid = self.state.world.machine(me).server.recovery.canvassing();
+        let waits = self.bounds.is_prompt || bid.is_some_and(|bid| bid.quorum != Quorum::Wide);
+        self.canvass(me, |server| waits && !faulty.contains(&server), DEADLINE);
+    }
+
+    fn give_notice(&mut self, me: usize) {
+        let world = &mut self.state.world;
+        let Some(bid) = world.machine(me).server.recovery.canvassing() else { return };
+        self.canvass(me, |server| bid.quorum.names(ServerId(server as u16)), NOTICE);
+        for server in self.state.world.servers() {
+            self.state.world.machine_mut(server).server.warn(bid.term, bid.quorum);
+        }
+    }
+
+    /// Has a server exchange messages with those that it `reaches`, and then lets some time pass.
+    fn canvass(&mut self, me: usize, reaches: impl Fn(usize) -> bool + Copy, elapsed: Duration) {
         let mut verdicts = Vec::new();
-        if is_sound(me) {
-            self.tick_canvass(me, Duration::ZERO, is_sound);
+        if reaches(me) {
+            self.tick_canvass(me, Duration::ZERO, reaches);
             for round in self.state.world.servers() {
                 while self.has_message() {
                     let envelope = self.next_message();
@@ -554,17 +583,17 @@ impl Unfinished<'_> {
                         Message::Recovery(restart::Message::VoteStands(_)) => {
                             verdicts.push(envelope)
                         }
-                        _ if is_sound(envelope.to) => self.deliver(envelope),
+                        _ if reaches(envelope.to) => self.deliver(envelope),
                         _ => {}
                     }
                 }
                 if round + 1 < self.bounds.servers {
-                    self.tick(me, Duration::from_secs(1), is_sound);
+                    self.tick(me, Duration::from_secs(1), reaches);
                 }
             }
         }
         self.io.sent = verdicts;
-        self.tick_canvass(me, DEADLINE, |_| false);
+        self.tick_canvass(me, elapsed, |_| false);
     }
 
     /// Delivers the messages that servers have sent to themselves, up to the first that is for
@@ -581,10 +610,12 @@ impl Unfinished<'_> {
     fn deliver(&mut self, envelope: Envelope) {
         let world = &mut self.state.world;
         let io = &mut self.io;
-        if let Message::Recovery(restart::Message::CheckVote(_)) = envelope.message {
+        if let Message::Recovery(restart::Message::CheckVote(check)) = envelope.message {
             let voter = envelope.to;
+            let Bounds { is_unnoticed, is_prompt, .. } = *self.bounds;
+            let matters = is_prompt || check.quorum != Quorum::Wide || envelope.from == voter;
             world.deliver(envelope, io);
-            let elapsed = if self.bounds.is_unnoticed { Duration::ZERO } else { DEADLINE };
+            let elapsed = if is_unnoticed && matters { Duration::ZERO } else { DEADLINE };
             return self.tick_canvass(voter, elapsed, |_| false);
         }
         if !is_inquiry(&envelope) {
@@ -648,9 +679,13 @@ impl Unfinished<'_> {
             if let Role::Follower(leader) = &mut server.role {
                 *leader = None;
             }
+            // Nobody heeds a respite here, so its age need not tell states apart.
+            if server.recovery.canvassing().is_none() {
+                server.tick_canvass(DEADLINE, |_| false, &mut Io::default());
+            }
             if forgets {
                 let with_leader = RaftState { leader: Some(ServerId(0)), ..server.state() };
-                server.recovery.tick(with_leader, DEADLINE, |_| None);
+                server.recovery.tick(with_leader, DEADLINE, |_| None, |_| Silence::Suspect);
             }
         }
         state

@@ -9,6 +9,9 @@ use std::time::Duration;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::model::ids::{Incarnation, ServerId};
 use shardwright_core::model::membership::{self, Membership, RaftId, raft_id, server_of};
+use shardwright_core::model::quorum::Quorum;
+use shardwright_core::recovery::attendance::Silence;
+use shardwright_core::recovery::canvass::Bid;
 use shardwright_core::recovery::election::Tally;
 use shardwright_core::recovery::restart::{self, Action, RaftState, Recovery};
 use shardwright_core::recovery::tail::LogEnd;
@@ -19,7 +22,7 @@ use shardwright_erasure::Shape;
 use crate::disk::{Disk, Entry, Payload, index_of};
 
 /// How long an inquiry waits for a voter that cannot be heard. It is the server's default.
-pub const DEADLINE: Duration = Duration::from_secs(5);
+pub const DEADLINE: Duration = shardwright_core::recovery::timers::SILENCE_LIMIT;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Envelope {
@@ -46,12 +49,15 @@ pub enum Raft {
         commit: usize,
     },
     Appended(usize),
+    /// The same from a follower whose disk hangs, so that it has the entries only in memory.
+    Received(usize),
     /// The sender lacks the entry at this index, or is in a later term than the message that it
     /// got.
     Refused(usize),
     Heartbeat {
         commit: LogEnd,
         round: u32,
+        marks: Vec<Payload>,
     },
     Echo(u32),
 }
@@ -69,7 +75,11 @@ pub enum Role {
 pub struct Leader {
     /// How much each follower has acknowledged. This outlives a roll-back of that follower's disk.
     pub matched: BTreeMap<RaftId, usize>,
+    pub received: BTreeMap<RaftId, usize>,
     pub round: Option<Round>,
+    pub quorum: Quorum,
+    /// The entries for which it has begun rounds. The real marks are hashes of these.
+    pub marks: Vec<Payload>,
 }
 
 /// A leader's check that it still leads.
@@ -112,6 +122,12 @@ pub struct Server {
     pub is_loading: bool,
     /// It has been resumed from a snapshot, and has heard nobody since.
     pub is_unaware: bool,
+    /// It wins and leads with any majority. That allows more than a quorum would.
+    pub is_lax: bool,
+    /// The last term in which it knows that it may have been left out.
+    pub left_out_in: u64,
+    /// The marks of the latest round that it has heard, and their term.
+    heard: (u64, Vec<Payload>),
 }
 
 impl Server {
@@ -130,6 +146,9 @@ impl Server {
             is_stuck: false,
             is_loading: false,
             is_unaware: false,
+            is_lax: false,
+            left_out_in: 0,
+            heard: Default::default(),
         }
     }
 
@@ -166,6 +185,7 @@ impl Server {
 
     pub fn state(&self) -> RaftState {
         RaftState {
+            id: self.disk.id,
             term: self.disk.term,
             vote: self.disk.vote.map(server_of),
             end: self.disk.end(),
@@ -234,18 +254,42 @@ impl Server {
         if self.is_loading {
             return;
         }
-        let actions = self.recovery.tick(self.state(), elapsed, |id| stage_of(id.0.into()));
+        let stage_of = |id: ServerId| stage_of(id.0.into());
+        let actions = self.recovery.tick(self.state(), elapsed, stage_of, |_| Silence::Suspect);
         self.carry_out(actions, io);
     }
 
+    /// Lets time pass for its canvass, and repeats that.
     pub fn tick_canvass(
         &mut self,
         elapsed: Duration,
-        stage_of: impl Fn(usize) -> Option<Stage>,
+        is_absent: impl Fn(usize) -> bool,
         io: &mut Io,
     ) {
-        let actions = self.recovery.tick_canvass(self.state(), elapsed, |id| stage_of(id.0.into()));
+        let silence = if self.is_wary() { Silence::Suspect } else { Silence::Harmless };
+        let silence_of =
+            |id: ServerId| if is_absent(id.0.into()) { Silence::Absent } else { silence };
+        let mut actions = self.recovery.tick_canvass(self.state(), elapsed, silence_of);
+        actions.extend(self.recovery.repeat_canvass());
         self.carry_out(actions, io);
+    }
+
+    pub fn repeat_checks(&self, io: &mut Io) {
+        let Role::Candidate(tally) = &self.role else { return };
+        for (voter, check) in tally.unanswered(self.disk.end()) {
+            self.send_recovery(server_of(voter), restart::Message::CheckVote(check), io);
+        }
+    }
+
+    /// Tells it of a quorum that a term may get.
+    pub fn warn(&mut self, term: u64, quorum: Quorum) {
+        if quorum.leaves_out(server_of(self.disk.id)) {
+            self.left_out_in = self.left_out_in.max(term);
+        }
+    }
+
+    pub fn is_wary(&self) -> bool {
+        self.left_out_in >= self.state().committed.term.max(1) && !Flaw::IgnoreWarning.is_planted()
     }
 
     pub fn ask_for_pre_votes(&mut self, io: &mut Io) {
@@ -255,10 +299,15 @@ impl Server {
         }
     }
 
-    pub fn stand(&mut self) {
+    pub fn stand(&mut self, quorum: Quorum) {
         self.disk.term += 1;
         self.disk.vote = Some(self.disk.id);
-        self.role = Role::Candidate(Tally::new(self.disk.id, self.run, self.disk.term));
+        self.role = Role::Candidate(Tally::new(self.disk.id, self.run, self.disk.term, quorum));
+    }
+
+    pub fn campaign(&mut self, quorum: Quorum, io: &mut Io) {
+        self.stand(quorum);
+        (0..self.servers).for_each(|peer| self.request_vote(peer, io));
     }
 
     pub fn request_vote(&self, peer: usize, io: &mut Io) {
@@ -300,7 +349,12 @@ impl Server {
             let matched = leader.matched.get(&id).copied().unwrap_or(0);
             let commit = self.disk.end_at(matched.min(self.disk.commit));
             let round = leader.round.as_ref().map_or(0, |round| round.number);
-            self.send(id, self.disk.term, Raft::Heartbeat { commit, round }, io);
+            self.send(
+                id,
+                self.disk.term,
+                Raft::Heartbeat { commit, round, marks: leader.marks.clone() },
+                io,
+            );
         }
     }
 
@@ -308,9 +362,12 @@ impl Server {
     /// term.
     pub fn confirm_lead(&mut self, purpose: Purpose, io: &mut Io) {
         let has_committed = self.disk.end_at(self.disk.commit).term == self.disk.term;
-        if let Role::Leader(Leader { round: round @ None, .. }) = &mut self.role
+        if let Role::Leader(Leader { round: round @ None, marks, .. }) = &mut self.role
             && (has_committed || purpose != Purpose::Read)
         {
+            if let Purpose::Append(payload) = purpose {
+                marks.push(payload);
+            }
             let echoes = BTreeSet::from([self.disk.id]);
             *round = Some(Round { number: io.fresh_round, purpose, echoes });
             io.fresh_round += 1;
@@ -333,8 +390,14 @@ impl Server {
                 self.check_votes(io);
             }
             Message::Recovery(message) => {
+                if let Role::Candidate(tally) = &mut self.role
+                    && let restart::Message::Agrees(bid, Some(witness)) = message
+                {
+                    tally.witness(witness, bid, self.disk.end());
+                }
                 let actions = self.recovery.receive(self.state(), ServerId(sender as u16), message);
                 self.carry_out(actions, io);
+                self.check_votes(io);
             }
             Message::Raft { from, to, term, body } => {
                 let asks_for_vote = matches!(body, Raft::RequestPreVote(_) | Raft::RequestVote(_));
@@ -365,6 +428,7 @@ impl Server {
                 Action::ConfirmLead(asker, run) => {
                     self.confirm_lead(Purpose::Restart(asker, run), io)
                 }
+                Action::Warn(term, quorum) => self.warn(term, quorum),
             }
         }
         if let Some(tail) = self.recovery.tail(self.state())
@@ -377,6 +441,9 @@ impl Server {
 
     fn receive_raft(&mut self, from: RaftId, term: u64, body: Raft, io: &mut Io) {
         if let Raft::RequestPreVote(end) | Raft::RequestVote(end) = body {
+            if self.recovery.is_pledged(self.state(), server_of(from), end) {
+                return;
+            }
             if let Some(objection) = self.recovery.objection(self.state(), end) {
                 return self.send_recovery(server_of(from), objection, io);
             }
@@ -426,18 +493,28 @@ impl Server {
                 }
                 self.disk.merge(index, &entries);
                 self.disk.commit = self.disk.commit.max(commit.min(last));
-                self.send(from, term, Raft::Appended(last), io);
+                let answer = if self.is_stuck { Raft::Received } else { Raft::Appended };
+                self.send(from, term, answer(last), io);
             }
-            Raft::Heartbeat { commit, round } => {
+            Raft::Heartbeat { commit, round, marks } => {
                 self.role = Role::Follower(Some(index_of(from)));
                 let index = commit.index as usize;
                 match self.disk.contains(commit) {
                     true => self.disk.commit = self.disk.commit.max(index),
                     false => self.send(from, term, Raft::Refused(index), io),
                 }
-                self.send(from, term, Raft::Echo(round), io);
+                if self.heard.0 < term || marks.starts_with(&self.heard.1) {
+                    self.heard = if marks.is_empty() { Default::default() } else { (term, marks) };
+                    self.send(from, term, Raft::Echo(round), io);
+                }
             }
             Raft::Appended(index) => self.count_acknowledgement(from, index),
+            Raft::Received(index) => {
+                if let Role::Leader(leader) = &mut self.role {
+                    leader.received.insert(from, index);
+                }
+                self.count_acknowledgement(from, 0);
+            }
             Raft::Refused(index) => {
                 if let Role::Leader(Leader { matched, .. }) = &mut self.role
                     && matched.get(&from).is_some_and(|&known| (1..=known).contains(&index))
@@ -456,17 +533,26 @@ impl Server {
             && granted.insert(from)
             && voters.is_majority(|id| granted.contains(&id))
         {
-            self.stand();
-            (0..self.servers).for_each(|peer| self.request_vote(peer, io));
+            self.campaign(Quorum::Wide, io);
         }
     }
 
     fn check_votes(&mut self, io: &mut Io) {
+        let Role::Candidate(_) = self.role else { return };
         let voters = self.membership();
         let Role::Candidate(tally) = &mut self.role else { return };
+        if self.is_lax {
+            let (candidate, end) = (server_of(self.disk.id), self.disk.end());
+            let bid = Bid { term: self.disk.term, candidate, end, quorum: Quorum::Wide };
+            voters
+                .voters
+                .iter()
+                .chain(&voters.outgoing)
+                .for_each(|&id| tally.witness(id, bid, end));
+        }
         let checks = tally.check(&voters, self.disk.end());
         if tally.is_won(&voters) {
-            self.role = Role::Leader(Leader::default());
+            self.role = Role::Leader(Leader { quorum: tally.quorum(), ..Leader::default() });
             return self.propose(Payload::Write);
         }
         for (voter, check) in checks {
@@ -476,16 +562,19 @@ impl Server {
 
     fn count_acknowledgement(&mut self, from: RaftId, index: usize) {
         let voters = self.membership();
-        let Role::Leader(Leader { matched, .. }) = &mut self.role else { return };
+        let Role::Leader(Leader { matched, received, quorum, .. }) = &mut self.role else { return };
         let known = matched.entry(from).or_default();
         *known = index.max(*known);
         let has = |id, index| match id == self.disk.id {
             true => !self.is_stuck,
             false => matched.get(&id).is_some_and(|&known| known >= index),
         };
+        let knows =
+            |id, index| id == self.disk.id || has(id, index) || received.get(&id) >= Some(&index);
         let is_committed = |&index: &usize| {
             self.disk.end_at(index).term == self.disk.term
                 && voters.is_majority(|id| has(id, index))
+                && (self.is_lax || quorum.is_met(&voters, |id| knows(id, index)))
         };
         let commit = (self.disk.commit + 1..=self.disk.log.len()).rfind(is_committed);
         self.disk.commit = commit.unwrap_or(self.disk.commit);
@@ -519,10 +608,11 @@ impl Server {
     fn count_echo(&mut self, from: RaftId, number: u32, io: &mut Io) {
         let Role::Leader(Leader { round: Some(_), .. }) = self.role else { return };
         let voters = self.membership();
-        let Role::Leader(Leader { round: open, .. }) = &mut self.role else { return };
+        let Role::Leader(Leader { round: open, quorum, .. }) = &mut self.role else { return };
         let is_confirmed = |round: &mut Round| {
             round.echoes.extend((round.number == number).then_some(from));
-            voters.is_majority(|id| round.echoes.contains(&id))
+            let has_echoed = |id| round.echoes.contains(&id);
+            voters.is_majority(has_echoed) && (self.is_lax || quorum.is_met(&voters, has_echoed))
         };
         let Some(round) = open.take_if(is_confirmed) else { return };
         let (asker, run) = match round.purpose {

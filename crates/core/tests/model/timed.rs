@@ -1,14 +1,19 @@
 //! Running a world forward in time, with a given adversary.
 //!
 //! Unlike the search, a timed run has the rules that depend on time: pings, pre-votes, election
-//! timeouts, and a leader that steps down when it hears no majority. It is deterministic.
+//! timeouts, and a leader that changes its quorum, or steps down when it hears no majority. It is
+//! deterministic.
 
 use std::time::Duration;
 
+use itertools::Itertools;
 use shardwright_core::recovery::Stage;
+use shardwright_core::voting::raft::{Replica, Replication};
+use shardwright_core::voting::renewal::{Renewal, Sight};
 
-use crate::disk::Payload;
-use crate::server::{Envelope, Io, Message, Raft, Role, Server};
+use crate::disk::{Payload, index_of};
+use crate::raft::PlainRaft;
+use crate::server::{DEADLINE, Envelope, Io, Message, Raft, Role, Server};
 use crate::world::World;
 
 /// The interval at which the real driver ticks `Recovery`, and sends pings and heartbeats.
@@ -43,12 +48,16 @@ pub struct TimedRun {
     pub now: usize,
     /// For each server, the tick at which it last had a Raft message from each other one.
     heard_at: Vec<Vec<usize>>,
+    /// The same for pings.
+    pinged_at: Vec<Vec<usize>>,
     /// For each server, the tick at which it last voted or heard a leader.
     calm_at: Vec<usize>,
+    renewals: Vec<Renewal>,
 }
 
 impl TimedRun {
-    pub fn new(world: World, in_flight: Vec<Envelope>) -> TimedRun {
+    pub fn new(mut world: World, in_flight: Vec<Envelope>) -> TimedRun {
+        world.set_lax(false);
         let servers = world.servers().len();
         let lengths = world.servers().map(|server| world.machine(server).server.disk.log.len());
         TimedRun {
@@ -57,7 +66,9 @@ impl TimedRun {
             io: Io { sent: in_flight, fresh_round: 100, has_served_read: false },
             now: 0,
             heard_at: vec![vec![0; servers]; servers],
+            pinged_at: vec![vec![0; servers]; servers],
             calm_at: vec![0; servers],
+            renewals: vec![Renewal::default(); servers],
         }
     }
 
@@ -71,13 +82,21 @@ impl TimedRun {
             // A ping counts only if it shows that its sender hears this server too.
             let is_heard =
                 |peer| peer == me || adversary.has_link(peer, me) && adversary.has_link(me, peer);
-            self.world.retire_if_due(me, TICK, is_heard);
+            for peer in self.world.servers().filter(|&peer| is_heard(peer)) {
+                self.pinged_at[me][peer] = self.now;
+            }
+            self.world
+                .retire_if_due(me, TICK, |peer| is_heard(peer) && stages[peer] == Stage::Running);
             if self.world.running(me).is_some() {
                 self.tick_raft(me, adversary);
+                let is_absent =
+                    |peer: usize| TICK * (self.now - self.pinged_at[me][peer]) as u32 >= DEADLINE;
                 let stage_of = |peer| is_heard(peer).then(|| stages[peer]);
                 self.world.act(me, &mut self.io, |server, io| {
                     server.tick(TICK, stage_of, io);
-                    server.tick_canvass(TICK, stage_of, io);
+                    server.tick_canvass(TICK, is_absent, io);
+                    server.repeat_checks(io);
+                    renew(server, &mut self.renewals[me], stage_of, io);
                 });
             } else {
                 let leads = |peer| self.world.running(peer).is_some_and(Server::leads);
@@ -124,6 +143,8 @@ impl TimedRun {
             let led = self.world.machine(to).server.leads();
             self.world.deliver(envelope, &mut self.io);
             if !led && self.world.machine(to).server.leads() {
+                // As in the library, a new leader has a whole timeout in which to hear a majority.
+                self.heard_at[to].fill(self.now);
                 self.world.act(to, &mut self.io, |server, io| lead(server, self.goal, io));
             }
             if is_raft {
@@ -133,6 +154,53 @@ impl TimedRun {
                 }
             }
         }
+    }
+}
+
+/// Has a leader stand again, if it needs another quorum.
+fn renew(
+    server: &mut Server,
+    renewal: &mut Renewal,
+    stage_of: impl Fn(usize) -> Option<Stage>,
+    io: &mut Io,
+) {
+    let Role::Leader(leader) = &server.role else { return };
+    let (disk, membership) = (&server.disk, server.membership());
+    let replica = |&id| {
+        let own = (id == disk.id && !server.is_stuck).then_some(disk.log.len());
+        let matched = own.or(leader.matched.get(&id).copied()).unwrap_or(0) as u64;
+        Replica {
+            id,
+            matched,
+            received: matched,
+            next: 0,
+            replication: Replication::Streaming,
+            is_paused: false,
+        }
+    };
+    let raft = PlainRaft {
+        id: disk.id,
+        term: disk.term,
+        is_leader: true,
+        log: disk.log.iter().map(|entry| entry.term).collect(),
+        committed: disk.commit as u64,
+        unapplied: 0,
+        quorum: leader.quorum,
+        replicas: membership
+            .voters
+            .iter()
+            .chain(&membership.outgoing)
+            .unique()
+            .map(replica)
+            .collect(),
+        membership,
+    };
+    let sight_of = |id| match stage_of(index_of(id)) {
+        Some(Stage::Electing | Stage::Running) => Sight::Present,
+        _ => Sight::Missing,
+    };
+    if let Some(quorum) = renewal.tick(&raft, TICK, Duration::ZERO, sight_of) {
+        server.campaign(quorum, io);
     }
 }
 

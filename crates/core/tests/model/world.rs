@@ -7,6 +7,7 @@ use std::time::Duration;
 use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{Incarnation, ServerId};
 use shardwright_core::model::membership::raft_id;
+use shardwright_core::model::quorum::Quorum;
 use shardwright_core::model::record::Rejoin;
 use shardwright_core::recovery::Run;
 use shardwright_core::recovery::restart::{self, Findings};
@@ -14,7 +15,7 @@ use shardwright_core::recovery::startup::{self, Event, Startup, should_retire};
 use shardwright_erasure::Shape;
 
 use crate::disk::{Disk, Entry, Payload, first_id};
-use crate::server::{Envelope, Io, Leader, Role, Server};
+use crate::server::{Envelope, Io, Leader, Message, Role, Server};
 
 /// How long a directory may be out of sight without being given up. That is two attempts to load
 /// it.
@@ -61,6 +62,8 @@ pub struct Machine {
     /// How much longer it must run before it may retire.
     retirement_delay: Duration,
     pub damage: Damage,
+    /// It has gone back with its memory, unnoticed.
+    pub has_been_resumed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -70,6 +73,8 @@ pub struct World {
     pub committed: Vec<Entry>,
     /// The run that won each term.
     winners: BTreeMap<u64, Run>,
+    /// The terms that have been won with named quorums, by leaders that keep to them.
+    named: BTreeMap<u64, Quorum>,
     pub violation: Option<Violation>,
 }
 
@@ -87,17 +92,24 @@ impl World {
             server.recovery.receive(server.state(), ServerId(0), told);
             if me == 0 {
                 let matched = (1..servers).map(|peer| (first_id(peer), 1)).collect();
-                server.role = Role::Leader(Leader { matched, round: None });
+                server.role = Role::Leader(Leader { matched, ..Leader::default() });
             }
             Arc::new(Machine {
                 server,
                 boot: None,
                 retirement_delay: Duration::ZERO,
                 damage: Damage::default(),
+                has_been_resumed: false,
             })
         };
         let machines = (0..servers).map(machine).collect();
-        World { machines, committed: log, winners: BTreeMap::from([(1, Run(0))]), violation: None }
+        let winners = BTreeMap::from([(1, Run(0))]);
+        World { machines, committed: log, winners, named: BTreeMap::new(), violation: None }
+    }
+
+    /// Says whether leaders go on with any majority.
+    pub fn set_lax(&mut self, is_lax: bool) {
+        self.servers().for_each(|server| self.machine_mut(server).server.is_lax = is_lax);
     }
 
     pub fn servers(&self) -> std::ops::Range<usize> {
@@ -154,6 +166,12 @@ impl World {
     }
 
     pub fn deliver(&mut self, Envelope { from, to, message }: Envelope, io: &mut Io) {
+        // A leader's pings reach a restarted voter before any of its messages pass.
+        if let Message::Recovery(restart::Message::FromLeader(_, Findings { term, .. })) = message
+            && let Some(&quorum) = self.named.get(&term)
+        {
+            self.machine_mut(to).server.warn(term, quorum);
+        }
         if !self.machine(to).server.is_unaware {
             self.act(to, io, |server, io| server.receive(from, message, io));
         }
@@ -167,6 +185,11 @@ impl World {
         if server.leads() && self.winners.entry(disk.term).or_insert(*run) != run {
             return Err(Violation::TwoLeadersInOneTerm);
         }
+        if let Role::Leader(Leader { quorum: quorum @ Quorum::Named(_), .. }) = server.role
+            && !server.is_lax
+        {
+            self.named.insert(disk.term, quorum);
+        }
         if disk.log[..disk.commit].iter().zip(&self.committed).any(|(own, first)| own != first) {
             return Err(Violation::CommittedEntryLost);
         }
@@ -174,10 +197,15 @@ impl World {
         self.committed.extend(news);
         // A leader commits only by entries of its own term, so the last one tells when that was.
         let term = self.committed.last().map_or(0, |entry| entry.term);
+        // A resumed leader may lack what its later self committed, as long as it gets nothing done.
+        let is_later = |server: &Server| match self.machine(server.me()).has_been_resumed {
+            true => server.disk.term > term,
+            false => server.disk.term >= term,
+        };
         let lacks_entries = |server: &Server| {
             server.leads()
                 && !server.is_unaware
-                && server.disk.term >= term
+                && is_later(server)
                 && !server.disk.log.starts_with(&self.committed)
         };
         match self.servers().filter_map(|server| self.running(server)).any(lacks_entries) {
@@ -233,7 +261,9 @@ impl World {
 
     fn reboot(&mut self, me: usize, is_superseded: bool) {
         let Machine { server, boot, .. } = self.machine_mut(me);
+        let is_lax = server.is_lax;
         *server = Server::start(server.servers, Run(server.run.0 + 1), server.disk.clone());
+        server.is_lax = is_lax;
         let (startup, next) =
             Startup::new(ServerId(me as u16), PATIENCE, server.run.0, is_superseded);
         *boot = Some(Boot { startup, next, has_retired: is_superseded });

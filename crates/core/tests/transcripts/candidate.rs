@@ -7,7 +7,9 @@ use itertools::Itertools;
 use shardwright_core::model::ids::{Incarnation, ServerId};
 use shardwright_core::model::membership::{RaftId, raft_id, server_of};
 use shardwright_core::model::meta::ClusterMeta;
+use shardwright_core::model::quorum::Quorum;
 use shardwright_core::recovery::Run;
+use shardwright_core::recovery::canvass::Bid;
 use shardwright_core::recovery::election::{Tally, VoteCheck};
 use shardwright_core::recovery::tail::LogEnd;
 use shardwright_erasure::Shape;
@@ -18,6 +20,8 @@ pub enum Command {
     Stand,
     /// A voter's vote arrives.
     Grant(u16),
+    /// A voter agrees to its canvass.
+    Agree(u16),
     /// The oldest check that was sent to a voter comes back.
     Confirm(u16),
 }
@@ -44,10 +48,15 @@ impl goldenscript::Runner for Candidate {
         if let Command::Stand = command {
             *self = Candidate::default();
         }
-        let tally = self.tally.get_or_insert_with(|| Tally::new(id(0), Run(0), 2));
+        let tally = self.tally.get_or_insert_with(|| Tally::new(id(0), Run(0), 2, Quorum::Wide));
         match *command {
             Command::Stand => {}
             Command::Grant(voter) => tally.grant(id(voter), Run(voter.into())),
+            Command::Agree(voter) => {
+                let end = LogEnd::default();
+                let bid = Bid { term: 2, candidate: ServerId(0), end, quorum: Quorum::Wide };
+                tally.witness(id(voter), bid, end)
+            }
             Command::Confirm(voter) => {
                 tally.confirm(self.checks.get_mut(&id(voter)).ok_or("no check")?.remove(0))
             }
@@ -57,10 +66,11 @@ impl goldenscript::Runner for Candidate {
         for (voter, check) in checks {
             self.checks.entry(voter).or_default().push(check);
         }
+        let kind = if tally.quorum() == Quorum::Wide { "wide" } else { "named" };
         Ok(match tally.is_won(&voters) {
-            true => "leads".into(),
+            true => format!("leads with a {kind} quorum"),
             false if asked.is_empty() => "waits".into(),
-            false => format!("asks {asked} whether their votes stand"),
+            false => format!("asks {asked} whether their votes stand, for a {kind} quorum"),
         })
     }
 }

@@ -13,6 +13,8 @@ use std::time::Duration;
 use itertools::Itertools;
 use shardwright_api::{Name, Position};
 use shardwright_core::model::effect::Effect;
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::quorum::Quorum;
 use shardwright_core::model::record::{Record, Write};
 use shardwright_core::model::session::Outcome;
 use shardwright_core::recovery::Run;
@@ -149,7 +151,7 @@ impl Cluster {
         self.enter_term(candidate, term);
         let raft = &self.voter(candidate).raft;
         let (end, membership) = (raft.recovery_state().end, raft.membership());
-        let mut tally = Tally::new(id(candidate), Run(0), term);
+        let mut tally = Tally::new(id(candidate), Run(0), term, Quorum::Wide);
         for &voter in asked {
             self.enter_term(voter, term);
             if self.voter(voter).raft.recovery_state().end <= end {
@@ -158,16 +160,22 @@ impl Cluster {
                 self.lines.push(format!("{voter} has a fuller log, and refuses its vote"));
             }
         }
-        tally.check(&membership, end).into_iter().for_each(|(_, check)| tally.confirm(check));
+        // A bare majority is asked twice.
+        for _ in 0..2 {
+            tally.check(&membership, end).into_iter().for_each(|(_, check)| tally.confirm(check));
+        }
         if !tally.is_won(&membership) {
             return self.lines.push(format!("{candidate} is not elected in term {term}"));
         }
         let leader = self.voter(candidate);
         leader.raft.is_leader = true;
+        leader.raft.quorum = tally.quorum();
         leader.raft.replicas.iter_mut().for_each(|replica| replica.matched = 0);
         leader.append(Record::Lead(term));
         let index = leader.raft.last_index();
         self.lines.push(format!("{candidate} leads term {term}, which begins with entry {index}"));
+        let named = (0..VOTERS).filter(|&voter| tally.quorum().names(ServerId(voter))).join(", ");
+        self.lines.extend((!named.is_empty()).then(|| format!("its quorum is {named}")));
     }
 
     fn put(&mut self, batch: u64, server: u16) {
@@ -213,6 +221,7 @@ impl Cluster {
             follower.records.clone_from(&leader.records);
             follower.commit(leader.raft.committed);
 
+            follower.confirmation.acknowledge(follower.raft.recovery_state().end);
             let echo = follower.confirmation.echo(term);
             leader.confirmation.receive_echo(&leader.raft, id(to), term, echo).unwrap();
             leader.raft.replicas[usize::from(to)].matched = follower.raft.last_index();
@@ -223,12 +232,12 @@ impl Cluster {
         Ok(())
     }
 
-    /// Commits a leader's whole log if a majority has it, and acknowledges the batches in it.
+    /// Commits a leader's whole log if its quorum has it, and acknowledges the batches in it.
     fn commit(&mut self, server: u16) {
         let leader = &mut self.voters[usize::from(server)];
         let last = leader.raft.last_index();
         let has_all = |id| id == leader.raft.id || leader.raft.replica(id).unwrap().matched == last;
-        if !leader.raft.membership.is_majority(has_all) {
+        if !leader.raft.quorum.is_met(&leader.raft.membership, has_all) {
             return;
         }
         for index in leader.raft.committed + 1..=last {
@@ -259,7 +268,7 @@ impl Cluster {
             }
         }
         if leader.confirmation.unconfirmed_reads() > 0 {
-            self.lines.push(format!("{server} lacks a majority for its round"));
+            self.lines.push(format!("{server} lacks a quorum for its round"));
         }
     }
 

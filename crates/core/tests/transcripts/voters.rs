@@ -11,6 +11,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::recovery::Run;
+use shardwright_core::recovery::attendance::Silence;
 use shardwright_core::recovery::restart::{Action, Findings, Message, RaftState, Recovery};
 use shardwright_core::recovery::tail::{Entry, LogEnd, Tail};
 use shardwright_erasure::Shape;
@@ -48,6 +49,7 @@ pub enum Command {
 }
 
 struct Voter {
+    me: u16,
     recovery: Recovery,
     term: u64,
     vote: Option<ServerId>,
@@ -63,6 +65,7 @@ impl Voter {
 
     fn raft(&self) -> RaftState {
         RaftState {
+            id: crate::raft::id(self.me),
             term: self.term,
             vote: self.vote,
             end: self.tail().end(),
@@ -112,8 +115,12 @@ impl Voters {
                 let stages: BTreeMap<_, _> =
                     heard.map(|(&peer, it)| (peer, it.recovery.stage(it.raft()))).collect();
                 let voter = self.running.get_mut(&id).expect("it runs");
-                let actions =
-                    voter.recovery.tick(voter.raft(), TICK, |it| stages.get(&it).copied());
+                let actions = voter.recovery.tick(
+                    voter.raft(),
+                    TICK,
+                    |it| stages.get(&it).copied(),
+                    |_| Silence::Suspect,
+                );
                 self.carry_out(id, actions);
             }
             while let Some((from, to, message)) = self.in_flight.pop_front() {
@@ -145,6 +152,7 @@ impl Voters {
                 Action::ConfirmLead(to, run) => {
                     (to, voter.recovery.lead_confirmed(voter.raft(), run).expect("it leads"))
                 }
+                Action::Warn(..) => continue,
                 Action::EnterTerm(term, vote) => {
                     (voter.term, voter.vote, voter.leader) = (term, vote, None);
                     continue;
@@ -159,7 +167,7 @@ fn describe(message: &Message) -> String {
     let end = |end: LogEnd| format!("{}@{}", end.index, end.term);
     let told = |&Findings { term, end: last }| format!("term {term}, log up to {}", end(last));
     match message {
-        Message::Recover(_) => "Recover".into(),
+        Message::Recover(..) => "Recover".into(),
         Message::FromLeader(_, findings) => format!("FromLeader: {}", told(findings)),
         Message::FromInquiry(_, findings) => format!("FromInquiry: {}", told(findings)),
         Message::Inquire { term, .. } => format!("Inquire: at least term {term}"),
@@ -187,7 +195,8 @@ impl goldenscript::Runner for Voters {
                 let vote = vote.map(ServerId);
                 let recovery = Recovery::new(Shape::new(3)?, id, Run(self.runs), DEADLINE);
                 let log = log.bytes().map(|digit| u64::from(digit - b'0')).collect();
-                self.running.insert(id, Voter { recovery, term, vote, log, leader: None });
+                self.running
+                    .insert(id, Voter { me: voter, recovery, term, vote, log, leader: None });
             }
             Command::Elect(leader) => {
                 let (leader, winner) = (Some(ServerId(leader)), &self.running[&ServerId(leader)]);

@@ -3,7 +3,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use shardwright_core::model::ids::{Incarnation, ServerId};
 use shardwright_core::model::membership::raft_id;
+use shardwright_core::model::quorum::Quorum;
 use shardwright_core::recovery::Run;
+use shardwright_core::recovery::tail::LogEnd;
 use shardwright_core::voting::confirmation::{Confirmation, MAX_WAITING, Stamp, WentBack};
 use shardwright_erasure::Shape;
 
@@ -20,7 +22,7 @@ struct Leader {
 
 impl Leader {
     fn of(servers: u16) -> Leader {
-        let rounds = Confirmation::new(Shape::new(servers.into()).unwrap(), 2);
+        let rounds = Confirmation::new(Shape::new(servers.into()).unwrap(), 1);
         Leader { raft: leader(servers, 7), rounds, stamps: vec![Stamp::default()] }
     }
 
@@ -51,16 +53,16 @@ impl Leader {
 }
 
 #[test]
-fn a_read_needs_a_majority_in_a_round_that_began_after_it_arrived() {
+fn a_read_needs_a_quorum_in_a_round_that_began_after_it_arrived() {
     let mut leader = Leader::of(5);
     leader.read("first");
     leader.raft.log.push(2);
     leader.raft.committed = 8;
     leader.read("second");
-    assert_eq!(leader.echo(&[1, 1], 2, 1), None, "one follower counts once");
+    assert_eq!(leader.echo(&[1, 1, 2], 2, 1), None, "one follower counts once");
     assert_eq!(leader.echo(&[2, 3, 4], 2, 1), Some((7, vec!["first"])));
     assert_eq!(leader.echo(&[], 2, 1), None, "those echoes may be older than the second read");
-    assert_eq!(leader.echo(&[3, 4], 2, 2), Some((8, vec!["second"])));
+    assert_eq!(leader.echo(&[2, 3, 4], 2, 2), Some((8, vec!["second"])));
 }
 
 #[test]
@@ -80,25 +82,25 @@ fn echoes_of_other_terms_and_of_rounds_that_have_not_begun_count_for_nothing() {
 }
 
 #[test]
-fn entries_wait_for_a_majority_in_their_own_round() {
+fn entries_wait_for_a_quorum_in_their_own_round() {
     let mut leader = Leader::of(5);
     leader.read("read");
     assert_eq!(leader.begin(&["entry".into()]), Some((1..5).map(id).collect()));
     leader.echo(&[1, 2, 3, 4], 2, 1).unwrap();
-    assert_eq!(leader.echo(&[1], 2, 2), None);
+    assert_eq!(leader.echo(&[1, 3], 2, 2), None);
     assert!(!leader.rounds.is_confirmed(2));
     leader.echo(&[2], 2, 2).unwrap();
     assert!(leader.rounds.is_confirmed(2));
 }
 
 #[test]
-fn a_joint_configuration_needs_a_majority_of_both_halves() {
-    let mut leader = Leader::of(3);
+fn a_joint_configuration_needs_a_quorum_of_both_halves() {
+    let mut leader = Leader::of(5);
     let successor = raft_id(ServerId(2), Incarnation(2));
     leader.raft.membership.outgoing = leader.raft.membership.voters.clone();
     leader.raft.membership.voters[2] = successor;
-    assert_eq!(leader.read("read"), Some(vec![id(1), id(2), successor]));
-    assert_eq!(leader.echo(&[2], 2, 1), None);
+    assert_eq!(leader.read("read"), Some(vec![id(1), id(2), id(3), id(4), successor]));
+    assert_eq!(leader.echo(&[2, 3, 4], 2, 1), None);
     assert_eq!(leader.echo(&[1], 2, 1), Some((7, vec!["read"])));
 }
 
@@ -110,13 +112,13 @@ fn until_a_new_leader_has_committed_an_entry_it_answers_restarted_voters_but_no_
     leader.rounds.request_for_restart(ServerId(2), Run(9));
     leader.begin(&[]).unwrap();
     assert!(leader.rounds.take_confirmed_restarts().is_empty());
-    assert_eq!(leader.echo(&[1], 3, 1), Some((7, Vec::new())));
+    assert_eq!(leader.echo(&[1, 2], 3, 1), Some((7, Vec::new())));
     assert_eq!(leader.rounds.take_confirmed_restarts(), [(ServerId(2), Run(9))].into());
 
     leader.raft.log.push(3);
     leader.raft.committed = 8;
     leader.begin(&[]).unwrap();
-    assert_eq!(leader.echo(&[1], 3, 2), Some((8, vec!["read"])));
+    assert_eq!(leader.echo(&[1, 2], 3, 2), Some((8, vec!["read"])));
 }
 
 #[test]
@@ -127,7 +129,7 @@ fn a_deposed_leader_refuses_every_read_and_never_reuses_a_round() {
     assert_eq!(leader.rounds.abandon(), ["first", "second", "third"]);
     leader.read("fourth");
     assert_eq!(leader.echo(&[1, 2], 2, 2), None);
-    assert_eq!(leader.echo(&[1], 2, 3), Some((7, vec!["fourth"])));
+    assert_eq!(leader.echo(&[1, 2], 2, 3), Some((7, vec!["fourth"])));
 }
 
 #[test]
@@ -137,7 +139,7 @@ fn a_follower_does_not_echo_a_round_that_arrived_after_it_had_left_the_term() {
     let mut leader = Leader::of(3);
     for round in 1..=6 {
         leader.read("read");
-        leader.echo(&[1], 2, round);
+        leader.echo(&[1, 2], 2, round);
     }
     rounds.receive_round(&raft, 2, leader.stamps[5]);
     rounds.receive_round(&raft, 2, leader.stamps[4]);
@@ -154,9 +156,59 @@ fn a_round_asks_the_quickest_fourteen_and_the_others_only_when_it_is_late() {
     leader.read("first");
     leader.echo(&Vec::from_iter((1..25).rev()), 2, 1).unwrap();
     assert_eq!(leader.read("second"), Some((11..25).rev().map(id).collect()));
-    assert_eq!(leader.echo(&Vec::from_iter(14..25), 2, 2), None);
+    assert_eq!(leader.echo(&Vec::from_iter(13..25), 2, 2), None);
     let asked = [(); 3].map(|()| leader.rounds.tick(&leader.raft));
-    assert_eq!(asked, [None, Some((1..14).rev().map(id).collect()), None]);
+    assert_eq!(asked, [None, Some((1..13).rev().map(id).collect()), None]);
+}
+
+#[test]
+fn a_named_quorum_is_asked_alone_and_nobody_can_stand_in_for_a_member() {
+    let mut leader = Leader::of(5);
+    leader.raft.quorum = Quorum::named(&leader.raft.membership, |voter| voter <= id(2));
+    assert_eq!(leader.read("read"), Some(vec![id(1), id(2)]));
+    assert_eq!(leader.echo(&[1, 3, 4], 2, 1), None);
+    assert_eq!(leader.echo(&[2], 2, 1), Some((7, vec!["read"])));
+}
+
+#[test]
+fn a_read_waits_for_an_entry_only_while_a_quorum_may_have_acknowledged_it() {
+    for commits in [false, true] {
+        let mut leader = Leader::of(5);
+        leader.raft.log.push(2);
+        leader.read("read");
+        let mut holder = Confirmation::<()>::new(Shape::new(5).unwrap(), 0);
+        holder.acknowledge(LogEnd { term: 2, index: 8 });
+        holder.receive_round(&leader.raft, 2, leader.stamps[1]);
+        for follower in [1, 2] {
+            leader.rounds.receive_echo(&leader.raft, id(follower), 2, holder.echo(2)).unwrap();
+        }
+        assert_eq!(leader.echo(&[3], 2, 1), None, "server 4 may have acknowledged it too");
+        leader.raft.committed += u64::from(commits);
+        let lacking: &[u16] = if commits { &[] } else { &[4] };
+        assert_eq!(leader.echo(lacking, 2, 1), Some((leader.raft.committed, vec!["read"])));
+    }
+}
+
+#[test]
+fn a_read_does_not_wait_for_the_leaders_own_disk_if_that_is_full() {
+    let mut leader = Leader::of(3);
+    leader.rounds.prepare_claim(Some(7), 7);
+    leader.begin(&["entry".into()]);
+    leader.echo(&[1, 2], 2, 1).unwrap();
+    leader.raft.log.push(2);
+    leader.rounds.prepare_claim(Some(7), 8);
+    leader.read("read");
+    let mut holder = Confirmation::<()>::new(Shape::new(3).unwrap(), 0);
+    holder.acknowledge(LogEnd { term: 2, index: 8 });
+    holder.receive_round(&leader.raft, 2, leader.stamps[2]);
+    leader.rounds.receive_echo(&leader.raft, id(1), 2, holder.echo(2)).unwrap();
+    assert_eq!(leader.echo(&[2], 2, 2), Some((7, vec!["read"])));
+
+    leader.rounds.prepare_claim(Some(8), 8);
+    leader.begin(&[]).expect("the entry has found room, and that takes a round");
+    assert_eq!(leader.rounds.claim(), 7);
+    leader.echo(&[1, 2], 2, 3).unwrap();
+    assert_eq!(leader.rounds.claim(), 8);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod confirmation;
 mod full_disks;
 mod messages;
+mod quorums;
 #[path = "../common/raft.rs"]
 mod raft;
 mod reads;

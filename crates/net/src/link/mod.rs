@@ -324,6 +324,11 @@ impl Link {
         self.changed.notify_one();
     }
 
+    /// Whether it has a connection, which either end may have dialled.
+    pub fn is_connected(&self) -> bool {
+        self.state.lock().active.is_some()
+    }
+
     /// The address to dial now, if a dial is needed. The dialler asks until none is.
     pub fn needs_dial(&self) -> Option<Arc<str>> {
         let mut state = self.state.lock();

@@ -228,7 +228,7 @@ fn read_memory_bytes(node: &Node) -> u64 {
 #[test]
 fn an_early_fetch_of_a_replaced_value_gives_up_its_memory_before_the_right_one_is_fetched() {
     const SIZE: u64 = 100_000;
-    run(3, Settings { cache_bytes: 0, ..Settings::default() }, |cluster| async move {
+    run(5, Settings { cache_bytes: 0, ..Settings::default() }, |cluster| async move {
         end_disk_stalls(&cluster);
         check::recovers(&cluster).await;
         put(&cluster, Value { seed: 1, size: SIZE }).await;

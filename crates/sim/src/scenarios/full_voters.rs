@@ -54,10 +54,14 @@ async fn strand(cluster: &Arc<Cluster>) -> (usize, Vec<String>) {
     cluster.stop(late, End::Kill);
     keys.extend(put_keys(cluster, leader, 20).await);
     let used_bytes = cluster.disk(late).used_bytes();
-    cluster.limit_disk(late, used_bytes + index_bytes(cluster, leader) / 2);
+    let room_bytes = index_bytes(cluster, leader) / 2;
+    cluster.limit_disk(late, used_bytes + room_bytes);
     cluster.start(late);
     let wait = || cluster.own_status(late).and_then(|own| own.waits_for_room);
     until(cluster, || wait() == Some(RoomFor::Snapshot)).await;
+    // A voter that runs short frees what it can, which may be enough, so that is taken too.
+    cluster.sleep(Duration::from_millis(1500)).await;
+    cluster.limit_disk(late, cluster.disk(late).used_bytes().min(used_bytes) + room_bytes);
     (late, keys)
 }
 

@@ -190,6 +190,7 @@ fn too_many_lost_disks_are_reported_though_a_leader_is_still_believed_in() {
         until(&cluster, || status().leader.is_some()).await;
         // If all three went at once, the other two would doubt themselves and forget their leader.
         for id in lost {
+            Client::new(&cluster).retry(add_to_fingerprint, || Request::Buckets).await;
             wipe(&cluster, id);
             cluster.sleep(Duration::from_millis(300)).await;
         }

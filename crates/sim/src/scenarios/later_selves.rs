@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::select;
+use futures::future::{join, select};
 use parking_lot::Mutex;
 use shardwright_api::{Command, Condition, Name, Service};
 use shardwright_core::model::ids::ServerId;
@@ -20,7 +20,7 @@ use shardwright_runtime::rpc::message::{Body, Envelope, Notice};
 
 use super::lasting::{end_disk_stalls, follower, run_on_sizes};
 use super::old_disks::{key, last_answer, write};
-use super::{expect_failure, until};
+use super::until;
 use crate::check;
 use crate::client::Client;
 use crate::cluster::{Cluster, End};
@@ -58,22 +58,31 @@ fn go_back<F: Future<Output = ()> + Send + 'static>(
     sequel: fn(Arc<Cluster>, usize) -> F,
 ) {
     let alone = move |cluster: &Cluster| vec![chosen(cluster)];
-    go_back_together(
-        &SIZES,
-        alone,
-        |_, _| true,
-        lasts,
-        move |cluster, ids| sequel(cluster, ids[0]),
-    );
+    let later = Later { lasts, ..Later::HEARD };
+    go_back_together(&SIZES, alone, later, move |cluster, ids| sequel(cluster, ids[0]));
 }
 
-/// The same for several servers, the first of which makes the delete. What they send meanwhile
-/// reaches only those that `hear` it.
+/// What happens between a snapshot and the return to it.
+#[derive(Clone, Copy)]
+struct Later {
+    /// The links that are held up meanwhile.
+    stalls: fn(&Cluster) -> Vec<Link>,
+    /// Whether a server gets what the later selves have sent.
+    hears: fn(&Cluster, usize) -> bool,
+    /// How long they go on after the delete.
+    lasts: Duration,
+}
+
+impl Later {
+    const HEARD: Later =
+        Later { stalls: |_| Vec::new(), hears: |_, _| true, lasts: Duration::ZERO };
+}
+
+/// The same for several servers, the first of which makes the delete.
 fn go_back_together<F: Future<Output = ()> + Send + 'static>(
     sizes: &[(usize, u64)],
     chosen: impl Fn(&Cluster) -> Vec<usize> + Copy + Send + 'static,
-    hear: fn(&Cluster, usize) -> bool,
-    lasts: Duration,
+    Later { stalls, hears, lasts }: Later,
     sequel: impl Fn(Arc<Cluster>, Vec<usize>) -> F + Copy + Send + 'static,
 ) {
     let tapes: &Mutex<BTreeMap<u64, Tape>> = Box::leak(Box::default());
@@ -86,6 +95,8 @@ fn go_back_together<F: Future<Output = ()> + Send + 'static>(
         check::recovers(&cluster).await;
         cluster.sleep(Duration::from_secs(3)).await;
         let moment = cluster.world.fingerprint();
+        let stalls = stalls(&cluster);
+        cluster.network.stall(&stalls);
         let Some(mut tape) = tapes.lock().remove(&moment) else {
             let later_self = async {
                 Client::prompt(&cluster).retry(ids[0], || delete("first")).await;
@@ -95,7 +106,11 @@ fn go_back_together<F: Future<Output = ()> + Send + 'static>(
             tapes.lock().insert(moment, tape);
             return;
         };
-        tape.retain(|(_, link, frame)| hear(&cluster, link.to) && !is_echo(frame));
+        tape.retain(|(_, link, frame)| {
+            hears(&cluster, link.to) && !stalls.contains(link) && !is_echo(frame)
+        });
+        // The peers may send fewer pings this time, and must not hear the echo of one before it is sent.
+        tape.iter_mut().for_each(|(at, ..)| *at += lasts.min(cluster.settings.ping_interval()));
         let processes = Vec::from_iter(ids.iter().map(|&id| cluster.process(id).expect("it runs")));
         for (&id, &(pid, _)) in ids.iter().zip(&processes) {
             cluster.server(id).may_rejoin = true;
@@ -107,6 +122,7 @@ fn go_back_together<F: Future<Output = ()> + Send + 'static>(
         for (&id, (pid, node)) in ids.iter().zip(processes) {
             cluster.network.listen(id, pid, node);
         }
+        cluster.network.stall(&[]);
         sequel(cluster, ids).await;
     };
     (0..2).for_each(|_| run_on_sizes(sizes, Settings::default(), scenario));
@@ -208,21 +224,14 @@ fn a_resumed_leader_that_is_killed_at_once_contradicts_nothing() {
 #[test]
 fn a_leader_and_a_follower_that_are_resumed_together_contradict_nothing() {
     let pair = |cluster: &Cluster| vec![leader(cluster), follower(cluster)];
-    go_back_together(
-        &[(5, 8)],
-        pair,
-        |_, _| true,
-        Duration::ZERO,
-        |cluster, ids| async move {
-            let links =
-                both_ways(&ids, &Vec::from_iter(cluster.ids().filter(|id| !ids.contains(id))));
-            cluster.network.cut(&links);
-            ids.iter().for_each(|&id| resume(&cluster, id));
-            Client::prompt(&cluster).ask(ids[0], delete("second"), Duration::from_secs(5)).await;
-            cluster.network.heal(&links);
-            assert_deleted(&cluster, "first").await;
-        },
-    );
+    go_back_together(&[(5, 8)], pair, Later::HEARD, |cluster, ids| async move {
+        let links = both_ways(&ids, &Vec::from_iter(cluster.ids().filter(|id| !ids.contains(id))));
+        cluster.network.cut(&links);
+        ids.iter().for_each(|&id| resume(&cluster, id));
+        Client::prompt(&cluster).ask(ids[0], delete("second"), Duration::from_secs(5)).await;
+        cluster.network.heal(&links);
+        assert_deleted(&cluster, "first").await;
+    });
 }
 
 /// It has gone back by less than a ping, and all its links work.
@@ -244,37 +253,57 @@ fn appending_without_confirmation_is_caught() {
     super::fails_with(crate::Flaw::AppendUnconfirmed, "history has diverged", scenario);
 }
 
-/// One follower hears the later self commit a delete. The other hears only the resumed self, a moment
-/// later, and helps it to commit another in the same place.
-fn split_between_selves<F: Future<Output = ()> + Send + 'static>(
-    is_fork_allowed: bool,
-    sequel: impl Fn(Arc<Cluster>) -> F + Copy + Send + 'static,
-) {
-    let alone = |cluster: &Cluster| vec![leader(cluster)];
-    let hears = |cluster: &Cluster, id| id == follower(cluster);
-    go_back_together(&[(3, 8)], alone, hears, Duration::ZERO, move |cluster, ids| async move {
-        cluster.oracle.lock().is_forked = is_fork_allowed;
-        let links = both_ways(&ids, &[follower(&cluster)]);
-        cluster.network.cut(&links);
-        resume(&cluster, ids[0]);
-        Client::prompt(&cluster).ask(ids[0], delete("second"), Duration::from_millis(100)).await;
-        cluster.network.heal(&links);
-        sequel(cluster).await;
-    });
-}
-
+/// F followers hear nothing while the later self commits a delete with the other F. The resumed self
+/// then reaches only those, and the messages of the others are held up for three more seconds.
 #[test]
 fn a_leader_that_goes_back_for_a_moment_unheard_by_half_of_its_followers_loses_nothing() {
-    expect_failure("brief-resumption-forks", "two orders", || {
-        split_between_selves(false, async |cluster: Arc<Cluster>| {
-            assert_deleted(&cluster, "first").await
-        })
+    fn halves(cluster: &Cluster, leader: usize) -> (Vec<usize>, Vec<usize>) {
+        let mut holders = others(cluster, leader);
+        (holders.split_off(holders.len() / 2), holders)
+    }
+    let cut_off_half = |cluster: &Cluster| {
+        let (unaware, holders) = halves(cluster, leader(cluster));
+        both_ways(&unaware, &[holders, vec![leader(cluster)]].concat())
+    };
+    let later = Later { stalls: cut_off_half, ..Later::HEARD };
+    let alone = |cluster: &Cluster| vec![leader(cluster)];
+    go_back_together(&SIZES, alone, later, |cluster, ids| async move {
+        let (unaware, holders) = halves(&cluster, ids[0]);
+        let links = both_ways(&ids, &holders);
+        cluster.network.cut(&links);
+        cluster.network.stall(&both_ways(&unaware, &holders));
+        resume(&cluster, ids[0]);
+        let (mut client, delay) = (Client::prompt(&cluster), Duration::from_secs(3));
+        join(client.ask(ids[0], delete("second"), delay), cluster.sleep(delay)).await;
+        cluster.network.stall(&[]);
+        check::writes_within(&cluster, &unaware, check::MAJORITY_LIMIT).await;
+        cluster.network.heal(&links);
+        assert_deleted(&cluster, "first").await;
     });
 }
 
+#[cfg(feature = "flaws")]
+#[test]
+fn overlooking_a_lapse_or_skipping_the_canvass_is_caught() {
+    let scenario =
+        a_leader_that_goes_back_for_a_moment_unheard_by_half_of_its_followers_loses_nothing;
+    super::fails_with(crate::Flaw::OverlookLapse, "history has diverged", scenario);
+    super::fails_with(crate::Flaw::SkipCanvass, "history has diverged", scenario);
+}
+
+/// Two wide quorums of five share three voters, and those all go back. Of the other two, one hears
+/// only their later selves, and one only the resumed ones.
 #[test]
 fn two_entries_with_one_term_and_index_halt_the_voters() {
-    split_between_selves(true, async |cluster: Arc<Cluster>| {
+    let three = |cluster: &Cluster| Vec::from_iter((0..3).map(|step| (leader(cluster) + step) % 5));
+    let later = Later { hears: |cluster, id| id == (leader(cluster) + 3) % 5, ..Later::HEARD };
+    go_back_together(&[(5, 8)], three, later, |cluster, ids| async move {
+        cluster.oracle.lock().is_forked = true;
+        let links = both_ways(&ids, &[(ids[0] + 3) % 5]);
+        cluster.network.cut(&links);
+        ids.iter().for_each(|&id| resume(&cluster, id));
+        Client::prompt(&cluster).ask(ids[0], delete("second"), Duration::from_millis(100)).await;
+        cluster.network.heal(&links);
         let problem = |id| cluster.process(id).and_then(|(_, node)| node.status().problem);
         let has_halted = |id| problem(id).is_some_and(|problem| problem.contains("diverged"));
         cluster.sleep(Duration::from_secs(10)).await;
@@ -331,7 +360,7 @@ async fn forget_an_acknowledgement(cluster: Arc<Cluster>, delay: Duration) {
     let mut client = Client::prompt(&cluster);
     let deletion = client.ask(leader, delete("first"), Duration::from_millis(300));
     select(pin!(later_self), pin!(deletion)).await;
-    assert!(matches!(last_answer(&cluster), Answer::Written(_)), "it is not as scripted");
+    let is_acknowledged = matches!(last_answer(&cluster), Answer::Written(_));
 
     let from = |ids: &[usize]| one_way(ids, &[holder, resumed, unaware[0], unaware[1]]);
     cluster.network.stall(&from(&[leader]));
@@ -344,7 +373,9 @@ async fn forget_an_acknowledgement(cluster: Arc<Cluster>, delay: Duration) {
         cluster.network.stall(&from(&[leader]));
     }
     Client::new(&cluster).retry(holder, || Request::Get(Name::Key(key("first")), None)).await;
-    assert!(matches!(last_answer(&cluster), Answer::Refused(_)), "the deleted key is back");
+    let is_deleted = matches!(last_answer(&cluster), Answer::Refused(_));
+    assert!(is_deleted || !is_acknowledged, "the deleted key is back");
+    assert!(!is_acknowledged, "three of five have committed without notice to the other two");
 }
 
 #[test]
@@ -358,15 +389,14 @@ fn a_follower_that_goes_back_for_a_moment_as_its_leader_dies_loses_nothing() {
 
 #[test]
 fn a_follower_that_goes_back_for_a_moment_loses_nothing_though_the_other_holders_are_late() {
-    expect_failure("brief-resumption-forks", "is back", || {
-        let delay = Duration::from_millis(1900);
-        run_on_sizes(&[(5, 8)], Settings::default(), move |it| forget_an_acknowledgement(it, delay))
-    });
+    let delay = Duration::from_millis(1900);
+    run_on_sizes(&[(5, 8)], Settings::default(), move |it| forget_an_acknowledgement(it, delay));
 }
 
 #[cfg(feature = "flaws")]
 #[test]
-fn skipping_the_canvass_is_caught() {
-    let scenario = a_follower_that_goes_back_for_a_moment_as_its_leader_dies_loses_nothing;
-    super::fails_with(crate::Flaw::SkipCanvass, "is back", scenario);
+fn trusting_a_bare_majority_is_caught() {
+    let scenario =
+        a_follower_that_goes_back_for_a_moment_loses_nothing_though_the_other_holders_are_late;
+    super::fails_with(crate::Flaw::TrustBareMajority, "is back", scenario);
 }

@@ -31,6 +31,7 @@ mod old_directories;
 mod old_disks;
 mod overload;
 mod overruled;
+mod quorums;
 mod recovery;
 mod relays;
 mod restarts;

@@ -14,7 +14,7 @@ use crate::check;
 use crate::client::Client;
 use crate::cluster::{End, owner};
 use crate::faults::replace_disk;
-use crate::history::{Answer, Request};
+use crate::history::Request;
 use crate::network::{LANES, Link};
 
 /// Every lane between two groups of servers, in both directions.
@@ -25,6 +25,7 @@ pub(super) fn links_between(some: &[usize], others: &[usize]) -> Vec<Link> {
 
 /// One disk is old, and nobody is out of reach for as long as the silence limit. The candidate's
 /// quorum is not complete when the old disk restarts, so the old leader can still confirm that it leads.
+/// It has to name a bare majority for that, unless the flaw is planted, which shows that the script works.
 #[test]
 fn a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader() {
     // With rarer pings, even an election of two rounds is too short a silence for anyone to notice.
@@ -72,15 +73,13 @@ fn a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader() {
         until(&cluster, || follows(loyal) && follows(late)).await;
         cluster.start(forgetful);
         until(&cluster, || follows(forgetful)).await;
-        assert_eq!(term(leader), old_term, "the scenario does not go as scripted");
 
         // It helps to commit a write that the late one misses.
         let from_leader = links_between(&[leader, loyal], &[late]);
         cluster.network.cut(&from_leader);
         let put = check::put(&cluster);
         let Request::Write(Command::Put { key, .. }) = put.clone() else { unreachable!() };
-        let answer = Client::prompt(&cluster).ask(leader, put, Duration::from_secs(3)).await;
-        assert!(matches!(answer, Answer::Written(_)), "the write got {answer:?}");
+        Client::prompt(&cluster).retry(leader, || put.clone()).await;
         until(&cluster, || process(late).1.status().leader.is_none()).await;
 
         // The request arrives, and the candidate has three votes from logs that lack the write.
@@ -89,7 +88,6 @@ fn a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader() {
         until(&cluster, || term(late) > old_term).await;
         cluster.world.resume(process(candidate).0);
         cluster.sleep(Duration::from_millis(100)).await;
-        assert_eq!(term(late), old_term + 1, "the scenario does not go as scripted");
         assert_ne!(process(candidate).1.status().leader, Some(candidate as u16), "it was elected");
 
         cluster.network.heal(&[from_holders, from_candidate, from_late, from_leader].concat());

@@ -1,4 +1,4 @@
-//! Failovers and restarts that take longer than the 20 s of promise 4.
+//! Failovers and restarts that come close to the 20 s of promise 4.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -52,30 +52,28 @@ fn megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links() {
 /// voters are faulty. It takes the largest set to add up to 20 s.
 #[test]
 fn a_restart_beside_a_hung_disk_and_eleven_paused_leaders_end_in_time() {
-    expect_failure("paused-leaders-after-a-restart", "no progress in time", || {
-        run_on_sizes(&[(25, 1)], Settings::default(), async |cluster: Arc<Cluster>| {
-            check::recovers(&cluster).await;
-            end_disk_stalls(&cluster);
-            let hung = follower(&cluster);
-            cluster.server(hung).timing.lock().disk_delay = Duration::from_secs(600);
-            let mut running = Vec::from_iter(cluster.ids().filter(|&id| id != hung));
-            running.iter().for_each(|&id| cluster.stop(id, End::Kill));
-            running.iter().for_each(|&id| cluster.start(id));
-            // The gateway is never paused, so if it should win, the scenario shows nothing.
-            let gateway = [running.remove(0)];
-            let pause_leaders = async {
-                for _ in 1..cluster.shape.faults() {
-                    let winner = || running.iter().position(|&id| cluster.leads(id));
-                    until(&cluster, || winner().is_some()).await;
-                    let leader = running.remove(winner().expect("a leader"));
-                    cluster.world.pause(cluster.process(leader).expect("it runs").0);
-                    cluster.sleep(Duration::from_millis(500)).await;
-                }
-                pending::<()>().await;
-            };
-            let writes = check::writes_within(&cluster, &gateway, MAJORITY_LIMIT);
-            select(pin!(pause_leaders), pin!(writes)).await;
-        });
+    run_on_sizes(&[(25, 1)], Settings::default(), async |cluster: Arc<Cluster>| {
+        check::recovers(&cluster).await;
+        end_disk_stalls(&cluster);
+        let hung = follower(&cluster);
+        cluster.server(hung).timing.lock().disk_delay = Duration::from_secs(600);
+        let mut running = Vec::from_iter(cluster.ids().filter(|&id| id != hung));
+        running.iter().for_each(|&id| cluster.stop(id, End::Kill));
+        running.iter().for_each(|&id| cluster.start(id));
+        // The gateway is never paused, so if it should win, the scenario shows nothing.
+        let gateway = [running.remove(0)];
+        let pause_leaders = async {
+            for _ in 1..cluster.shape.faults() {
+                let winner = || running.iter().position(|&id| cluster.leads(id));
+                until(&cluster, || winner().is_some()).await;
+                let leader = running.remove(winner().expect("a leader"));
+                cluster.world.pause(cluster.process(leader).expect("it runs").0);
+                cluster.sleep(Duration::from_millis(500)).await;
+            }
+            pending::<()>().await;
+        };
+        let writes = check::writes_within(&cluster, &gateway, MAJORITY_LIMIT);
+        select(pin!(pause_leaders), pin!(writes)).await;
     });
 }
 

@@ -12,6 +12,8 @@ use raft::eraftpb::{Message, MessageType};
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::membership::server_of;
 use shardwright_core::policy::health::Work;
+use shardwright_core::recovery::Stage;
+use shardwright_core::recovery::timers::TURN;
 use shardwright_core::voting::raft::{RaftView, Replica, Replication};
 use shardwright_runtime::context::Context;
 
@@ -21,7 +23,7 @@ use crate::voter::library::{HEARTBEAT_TICKS, RaftNode};
 pub(super) const TICK: Duration = Duration::from_millis(20);
 
 /// The time between one server's turn and the next one's.
-const TURN_TICKS: usize = 2;
+const TURN_TICKS: usize = (TURN.as_millis() / TICK.as_millis()) as usize;
 /// After granting a pre-vote, a voter does not stand for this long. It is what the candidate needs:
 /// two round trips and two syncs.
 const HOLD_BACK_TICKS: usize = 15;
@@ -59,7 +61,10 @@ impl Election {
         let due = !raft.is_leader() && raft.election_elapsed() + 1 >= raft.election_timeout();
 
         let wait = if due && may_stand && is_able(raft) && self.hold_back == 0 {
-            self.turn(raft) * TURN_TICKS
+            // Servers that disagree about who is alive could otherwise collide time after time. It is
+            // less than a turn, or those that agree would.
+            let jitter = usize::from(!self.context.env.random().is_multiple_of(2));
+            self.turn(raft) * TURN_TICKS + jitter
         } else {
             usize::MAX / 2
         };
@@ -157,8 +162,10 @@ impl Election {
         let is_leader = |peer| raft.leader() == Some(peer);
         let ahead =
             identity.peers().filter(|&peer| rank(peer) < rank(identity.me) && !is_leader(peer));
-        // Servers that disagree about who is alive could otherwise collide time after time.
-        let jitter = usize::from(!self.context.env.random().is_multiple_of(2));
-        ahead.filter(|&peer| self.context.peers.can_do(peer, Work::Necessary)).count() + jitter
+        let peers = &self.context.peers;
+        let may_stand = |&peer: &ServerId| {
+            peers.can_do(peer, Work::Necessary) || peers.stage_of(peer) == Some(Stage::Electing)
+        };
+        ahead.filter(may_stand).count()
     }
 }

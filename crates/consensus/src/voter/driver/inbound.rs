@@ -50,7 +50,7 @@ impl Driver {
             return Ok(());
         }
         message.to = self.raft.id();
-        confirmation::receive(&mut self.confirmation, &self.raft, &message, round)
+        confirmation::receive(&mut self.confirmation, &mut self.raft, &message, round)
             .map_err(|WentBack| Stop::went_back(sender))?;
         self.throttle.receive(&message);
         full_disk::probe_after_commit(&self.shared, &mut self.raft, &message);

@@ -213,6 +213,8 @@ impl Leading {
         }
         staged.entries.extend(self.step.take_if(|_| may_stage).map(membership_entry));
         let entries: Vec<_> = staged.entries.iter().map(|entry| entry.data.clone()).collect();
+        let durable = shared.disk_budget.is_low_on_disk().then(|| raft.persisted());
+        confirmation.prepare_claim(durable, raft.last_index() + self.staging.entries());
         if (may_read || !entries.is_empty())
             && let Some(followers) = confirmation.begin(raft, now, &entries)
         {
@@ -237,6 +239,7 @@ impl Leading {
         owed: &mut BTreeSet<ServerId>,
     ) {
         answer_reads(confirmation, raft, commit, owed);
+        raft.set_claim(confirmation.claim());
         // Raft would drop the entries while it hands over, and the hand-over may yet fail.
         while !raft.is_transferring_leadership()
             && let Some(Staged { entries, waiters }) = self.staging.pop(confirmation)

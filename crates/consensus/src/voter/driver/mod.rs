@@ -14,6 +14,7 @@ mod inbound;
 mod leading;
 mod overruling;
 mod persistence;
+mod quorum;
 mod recovery;
 mod retention;
 mod spacing;
@@ -41,6 +42,7 @@ use shardwright_core::voting::backpressure::Backpressure;
 use shardwright_core::voting::headway::Headway;
 use shardwright_core::voting::pacing::Pacing;
 use shardwright_core::voting::raft::RaftView;
+use shardwright_core::voting::renewal::Renewal;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Commit, Notice, RaftMessage, Reply};
 use shardwright_runtime::stop::Stop;
@@ -100,6 +102,7 @@ pub(super) struct Driver {
     persistence: Persistence,
     backpressure: Backpressure,
     headway: Headway,
+    renewal: Renewal,
     compressor: Compressor,
     lookahead: Arc<Lookahead>,
     ticks: u64,
@@ -131,6 +134,7 @@ impl Driver {
         if raft.term() < least_term {
             raft.enter_term(least_term, None);
         }
+        context.peers.start_in(raft.term());
 
         Driver {
             raft,
@@ -157,6 +161,7 @@ impl Driver {
             persistence,
             backpressure: Backpressure::new(context.settings.log_tail_bytes(), meta.applied),
             headway: Headway::default(),
+            renewal: Renewal::default(),
             compressor: Compressor::default(),
             lookahead: lookahead.clone(),
             ticks: 0,
@@ -306,6 +311,11 @@ impl Driver {
             self.follow_choice();
         }
         self.tick_recovery();
+        self.tick_canvass();
+        if self.raft.is_leader() {
+            self.ask_for_receipts();
+            self.tick_renewal();
+        }
         self.leading.tick();
         self.persistence.tick();
         if let Some(followers) = self.confirmation.tick(&self.raft) {
@@ -329,7 +339,10 @@ impl Driver {
             || TICK.mul_f64(self.ticks as f64) >= context.startup_status.retirement_delay.get();
         if is_superseded
             && is_due()
-            && should_retire(context.identity.shape, context.peers.settled_voters())
+            && should_retire(
+                context.identity.shape,
+                context.peers.settled_voters(|stage| stage == Stage::Running),
+            )
         {
             return Err(Stop::Superseded);
         }
@@ -397,8 +410,8 @@ impl Driver {
         self.note_catching_up();
         let elapsed = TICK * RECOVERY_TICKS as u32;
         let stage_of = |voter| peers.stage_of(voter);
-        let mut actions = self.recovery.tick(state, elapsed, stage_of);
-        actions.extend(self.recovery.tick_canvass(state, elapsed, stage_of));
+        let silence_of = |voter| peers.silence_of(voter, state.committed.term);
+        let actions = self.recovery.tick(state, elapsed, stage_of, silence_of);
         self.carry_out(actions);
         let mut awaited = self.recovery.awaited(state);
         awaited.retain(|&voter| voter != identity.me);
@@ -425,9 +438,14 @@ impl Driver {
     }
 
     fn receive_recovery(&mut self, from: ServerId, message: restart::Message) {
-        if let restart::Message::VoteStands(check) = message {
-            let votes = self.votes.confirm(&self.raft, check);
-            return votes.into_iter().for_each(|vote| self.raft.step(vote));
+        match message {
+            restart::Message::VoteStands(check) => {
+                return self.votes.confirm(&mut self.raft, check);
+            }
+            restart::Message::Agrees(bid, Some(voter)) if server_of(voter) == from => {
+                self.votes.witness(&self.raft, voter, bid)
+            }
+            _ => {}
         }
         self.note_answer(from, &message);
         let was_recovered = self.recovery.is_recovered();
@@ -438,6 +456,7 @@ impl Driver {
         if self.recovery.is_recovered() && !was_recovered {
             tracing::info!(term = self.raft.term(), "this voter takes part in Raft again");
             self.election.begin(&mut self.raft);
+            self.confirmation.acknowledge(self.recovery.held(self.raft.recovery_state()));
             let overruled = self.recovery.overruled();
             if !is_by_leader && !overruled.is_empty() {
                 tracing::warn!(
@@ -460,6 +479,7 @@ impl Driver {
                     self.send_recovery(to, restart::Message::Tail(tail));
                 }
                 Action::EnterTerm(term, vote) => recovery::enter_term(&mut self.raft, term, vote),
+                Action::Warn(term, quorum) => self.shared.context.peers.warn(term, quorum),
                 Action::ConfirmLead(asker, run) => {
                     self.confirmation.request_for_restart(asker, run)
                 }
@@ -483,14 +503,6 @@ impl Driver {
                 self.election.stand_again(&mut self.raft);
             }
         }
-    }
-
-    /// Asks the voters whether they remember their votes, once those make a majority.
-    fn check_votes(&mut self) {
-        for (voter, check) in self.votes.checks(&self.raft) {
-            self.send_recovery(server_of(voter), restart::Message::CheckVote(check));
-        }
-        self.votes.winning(&self.raft).into_iter().for_each(|vote| self.raft.step(vote));
     }
 
     /// Makes the answers to restarted voters wait until all of Raft's pending writes are durable.
@@ -581,8 +593,12 @@ impl Driver {
         let leader = raft.leader().filter(|_| !is_silent);
         // A follower whose log is stuck cannot stand either, so its leader may be long gone too.
         let is_overdue = raft.is_election_overdue();
-        let is_electing = leader.is_none() || is_overdue || !raft.has_committed_in_term();
+        let is_unsettled = leader.is_none() || !raft.has_committed_in_term();
+        let is_electing = is_overdue || is_unsettled && !self.recovery.is_left_out(raft.term());
         self.shared.is_electing.store(is_electing, Ordering::Relaxed);
+        let is_being_named =
+            leader.is_none() && self.recovery.is_being_named(raft.recovery_state());
+        self.shared.is_being_named.store(is_being_named, Ordering::Relaxed);
         let leadership = Leadership { leader, term: raft.term() };
         if leadership != self.shared.leadership.get() {
             if raft.is_leader() {
@@ -636,7 +652,7 @@ impl Driver {
         for message in messages {
             let is_behind = || self.handoff.is_applier_behind(&self.shared, self.raft.log());
             let Some(mut message) = self.throttle.pass(message, is_behind) else { continue };
-            if self.leading.is_needless(&self.raft, &message) {
+            if self.leading.is_needless(&self.raft, &message) || self.votes.is_needless(&message) {
                 continue;
             }
             self.election.sending(&self.raft, &message);
@@ -647,7 +663,7 @@ impl Driver {
             let history = self.history.summary_for(&message);
             let is_vote = message.msg_type == MessageType::MsgRequestVoteResponse;
             let run = is_vote.then(|| self.recovery.run());
-            let round = confirmation::round_for(&self.confirmation, &message);
+            let round = confirmation::round_for(&mut self.confirmation, &self.raft, &message);
             let preceding = contents::preceding(&self.raft, &message);
             let message = RaftMessage { preceding, ..wire::encode(message, round, history, run) };
             let notice = Notice::Raft(self.compressor.compress(message));

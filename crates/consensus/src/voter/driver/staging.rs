@@ -32,6 +32,10 @@ impl Staging {
         self.rounds.len()
     }
 
+    pub(super) fn entries(&self) -> u64 {
+        self.rounds.iter().map(|(_, staged)| staged.entries.len() as u64).sum()
+    }
+
     /// What the entries will add to the size of the log.
     pub(super) fn bytes(&self) -> u64 {
         self.bytes

@@ -279,7 +279,8 @@ fn choose_source(shared: &Shared, least: u64, failures: &BTreeMap<ServerId, u32>
 fn free_room(shared: &Shared, needed_bytes: u64) -> Result<u64, Stop> {
     let context = &shared.context;
     shared.index.discard_copies();
-    let is_held_elsewhere = context.peers.settled_voters() >= context.identity.shape.threshold();
+    let is_held_elsewhere =
+        context.peers.settled_voters(|_| true) >= context.identity.shape.threshold();
     if context.disk.space()?.free_bytes < needed_bytes && is_held_elsewhere {
         shared.index.remove_replaced()?;
     }

@@ -29,6 +29,7 @@ use shardwright_core::model::seal::Sealed;
 use shardwright_core::model::watermarks::Watermarks;
 use shardwright_core::policy::placement::Fitness;
 use shardwright_core::policy::room::{Headroom, Purpose};
+use shardwright_core::recovery::attendance::Warning;
 use shardwright_core::recovery::choice::Choice;
 use shardwright_core::recovery::continuity::{Greeting, Origin};
 use shardwright_core::recovery::loss::LostPack;
@@ -120,6 +121,8 @@ pub struct Clock {
     pub echo_us: Option<(Run, u64)>,
     /// Whether the two have kept in contact.
     pub greeting: Greeting,
+    /// Whether a quorum has left the receiver out.
+    pub warning: Warning,
 }
 
 /// A server's state, which it sends in every ping.

@@ -10,10 +10,12 @@
 //! - `contacts` chooses servers in other sets, and `detour` routes around a broken link to the
 //!   leader.
 //! - `moves` has the servers that are not where the configuration says.
-//! - `continuity` holds back Raft's messages after a break in contact.
+//! - `continuity` holds back Raft's messages after a break in contact, and `attendance` tells how
+//!   long a silent voter must be waited for.
 //! - `restarts` carries the messages by which voters recover.
 //! - `fence` drops frames of another generation, and `halt` nearly all frames after a divergence.
 
+mod attendance;
 mod calls;
 mod contacts;
 mod continuity;
@@ -39,6 +41,7 @@ use parking_lot::Mutex;
 use shardwright_core::clocks::Clocks;
 use shardwright_core::model::ids::{Generation, ServerId};
 use shardwright_core::model::lineage::Lineage;
+use shardwright_core::recovery::attendance::Attendance;
 use shardwright_core::recovery::choice::Choice;
 use shardwright_core::recovery::tail::Tail;
 use shardwright_core::recovery::{Run, Stage};
@@ -84,6 +87,7 @@ pub struct Peers {
     received_bytes: AtomicU64,
     run: Run,
     doubts: Doubts,
+    attendance: Mutex<Attendance>,
     /// Every frame is dropped until the server has read from its disk which machines have been
     /// replaced.
     is_listening: AtomicBool,
@@ -141,6 +145,11 @@ impl Peers {
             received_bytes: AtomicU64::new(0),
             run,
             doubts: Doubts::new(identity, run, ping_timeout),
+            attendance: Mutex::new(Attendance::new(
+                identity.shape,
+                identity.me,
+                settings.silence_limit(),
+            )),
             is_listening: AtomicBool::new(false),
             stage: Mutex::default(),
             report: Mutex::default(),

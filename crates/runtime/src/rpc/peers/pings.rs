@@ -1,5 +1,5 @@
 //! Which servers of this set seem to be alive, and how they are doing. That is only a guess, which
-//! saves time and bytes. Safety depends only on the greeting that each ping carries.
+//! saves time and bytes. Safety depends only on the greeting and the warning that each ping carries.
 //!
 //! Voters ping each other in every interval, which is 250 ms by default. There are only N voters,
 //! but the pings of the other sets grow with the cluster, and wake processes that have nothing else
@@ -201,11 +201,22 @@ impl Peers {
 
     /// The median round trip to the peers. One slow peer does not move it; a slow self does.
     pub fn round_trip(&self) -> Duration {
+        let times = self.round_trips();
+        times.get(times.len() / 2).copied().unwrap_or_default()
+    }
+
+    /// The round trip to the farthest member of the nearest majority.
+    pub fn round_trip_to_majority(&self) -> Duration {
+        let nearest = self.round_trips().into_iter().take(self.identity.shape.faults().into());
+        nearest.max().unwrap_or_default()
+    }
+
+    fn round_trips(&self) -> Vec<Duration> {
         let all = self.heard.lock();
         let mut times: Vec<_> =
             all.values().filter_map(|heard| heard.at.and(heard.round_trip)).collect();
         times.sort_unstable();
-        times.get(times.len() / 2).copied().unwrap_or_default()
+        times
     }
 
     /// The round trip to the peers when nothing queues on the way.
@@ -268,11 +279,13 @@ impl Peers {
         Some(self.env.since(heard.since))
     }
 
-    /// How many other voters are alive, with no change of membership under way that concerns them.
-    pub fn settled_voters(&self) -> usize {
+    /// How many other voters are alive at such a stage, with no change of membership under way that
+    /// concerns them.
+    pub fn settled_voters(&self, counts: impl Fn(Stage) -> bool) -> usize {
         let is_settled_voter = |report: &Report, alive| alive && report.is_settled_voter;
         self.identity
             .peers()
+            .filter(|&peer| self.stage_of(peer).is_some_and(&counts))
             .filter(|&peer| self.with_report(peer, is_settled_voter) == Some(true))
             .count()
     }
@@ -292,7 +305,9 @@ impl Peers {
         let phase = Phase { run, serving: report.serving, hears_us: clock.echo_us.is_some() };
         let now = self.env.now();
         let echo = clock.echo_us.filter(|&(run, _)| run == self.run);
-        let round_trip = echo.map(|(_, us)| now.saturating_sub(Duration::from_micros(us)));
+        let sent_at = echo.map(|(_, us)| Duration::from_micros(us));
+        self.attendance.lock().hear(now, (from, run), sent_at, clock.warning);
+        let round_trip = sent_at.map(|at| now.saturating_sub(at));
         if let Some(round_trip) = round_trip {
             self.hear_clock(from, clock.wall_ms, round_trip);
         }
@@ -327,7 +342,9 @@ impl Peers {
         };
         let echo_us = self.heard.lock().get(&peer).and_then(echo);
         let sent_us = self.env.now().as_micros() as u64;
-        let clock = Clock { sent_us, wall_ms: self.env.wall_ms(), echo_us, greeting };
+        // The warning must be no older than the echo, by which the peer dates it.
+        let warning = self.attendance.lock().warning_for(peer);
+        let clock = Clock { sent_us, wall_ms: self.env.wall_ms(), echo_us, greeting, warning };
         let stage = *self.stage.lock();
         self.send(peer, Lane::Order, Body::Ping { stage, clock, report: Box::new(report) });
     }

@@ -1,0 +1,83 @@
+//! Winning a term together with its quorum, and standing again when another quorum is needed.
+
+use itertools::Itertools;
+use shardwright_core::model::ids::SetId;
+use shardwright_core::model::membership::{RaftId, server_of};
+use shardwright_core::model::quorum::Quorum;
+use shardwright_core::recovery::Stage;
+use shardwright_core::recovery::attendance::Silence;
+use shardwright_core::recovery::election::VoteCheck;
+use shardwright_core::recovery::restart::Message;
+use shardwright_core::voting::raft::RaftView;
+use shardwright_core::voting::renewal::Sight;
+
+use super::election::TICK;
+use super::{Driver, RECOVERY_TICKS};
+
+impl Driver {
+    /// Asks the voters whether they remember their votes, once those make a majority.
+    pub(super) fn check_votes(&mut self) {
+        let checks = self.votes.checks(&self.raft);
+        self.send_checks(checks);
+        self.votes.win_if_elected(&mut self.raft);
+    }
+
+    /// Lets a tick pass for the canvass, and now and then repeats what has not been answered.
+    pub(super) fn tick_canvass(&mut self) {
+        let state = self.raft.recovery_state();
+        let peers = &self.shared.context.peers;
+        let silence_of = |voter| peers.silence_of(voter, state.committed.term);
+        let mut actions = self.recovery.tick_canvass(state, TICK, silence_of);
+        if self.ticks % RECOVERY_TICKS == 1 {
+            actions.extend(self.recovery.repeat_canvass());
+            let checks = self.votes.unanswered(&self.raft);
+            self.send_checks(checks);
+        }
+        self.carry_out(actions);
+    }
+
+    /// If a majority has entries on disk that the quorum is not known to have, asks the others what
+    /// they have in memory. A slow disk then holds up no commit for more than a tick.
+    pub(super) fn ask_for_receipts(&mut self) {
+        let raft = &mut self.raft;
+        let durable =
+            raft.membership().majority_reach(|id| raft.replica(id).map_or(0, |it| it.matched));
+        if durable > raft.committed() {
+            let lacking = Vec::from_iter(raft.replicas().filter(|it| it.received < durable));
+            lacking.into_iter().for_each(|follower| raft.send_heartbeat(follower.id));
+        }
+    }
+
+    pub(super) fn tick_renewal(&mut self) {
+        let context = &self.shared.context;
+        let stragglers = self.confirmation.stragglers(&self.raft);
+        let is_absent = |server| context.peers.silence_of(server, 0) == Silence::Absent;
+        let sight_of = |id| match context.peers.stage_of(server_of(id)) {
+            Some(Stage::Electing | Stage::Running) if stragglers.contains(&id) => Sight::Awaited,
+            Some(Stage::Electing | Stage::Running) => Sight::Present,
+            None if is_absent(server_of(id)) => Sight::Gone,
+            _ => Sight::Missing,
+        };
+        let round_trip = context.peers.round_trip_to_majority();
+        let Some(quorum) = self.renewal.tick(&self.raft, TICK, round_trip, sight_of) else {
+            return;
+        };
+        if self.raft.is_transferring_leadership() {
+            return;
+        }
+        if quorum == Quorum::Wide {
+            tracing::info!("more than a bare majority keeps up, so this leader stands again");
+        } else {
+            let voters = SetId::FIRST.servers(context.identity.shape);
+            let without = voters.filter(|&voter| quorum.leaves_out(voter)).join(", ");
+            tracing::info!(without, "only a bare majority keeps up, so this leader stands again");
+        }
+        self.votes.renew(&mut self.raft, quorum);
+    }
+
+    fn send_checks(&mut self, checks: Vec<(RaftId, VoteCheck)>) {
+        for (voter, check) in checks {
+            self.send_recovery(server_of(voter), Message::CheckVote(check));
+        }
+    }
+}

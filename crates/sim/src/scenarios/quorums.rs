@@ -1,0 +1,86 @@
+//! What ordinary failures cost, now that a bare majority must be named before it goes on.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_api::{Command, Condition};
+use shardwright_node::Settings;
+
+use super::lasting::{end_disk_stalls, run_on_sizes};
+use super::old_disks::{key, last_answer};
+use crate::check;
+use crate::client::Client;
+use crate::cluster::{Cluster, End};
+use crate::history::{Answer, Request};
+
+/// The longest that a live stream's write may take.
+const LIVE_LIMIT: Duration = Duration::from_secs(2);
+/// The same if the servers that fail refuse connections, so that nobody waits for them.
+const REFUSED_LIMIT: Duration = Duration::from_millis(750);
+const SIZES: [(usize, u64); 3] = [(3, 6), (5, 4), (9, 1)];
+
+async fn assert_orders_within(cluster: &Arc<Cluster>, gateway: usize, limit: Duration, what: &str) {
+    let began = cluster.world.now();
+    let delete = Request::Write(Command::Delete { key: key("key"), condition: Condition::Always });
+    Client::prompt(cluster).ask(gateway, delete, limit).await;
+    println!("{what}, of {}: {:?}", cluster.shape.servers(), cluster.world.now() - began);
+    assert!(matches!(last_answer(cluster), Answer::Written(_)), "{what}: no write in {limit:?}");
+}
+
+fn set_frozen(cluster: &Cluster, ids: &[usize], is_frozen: bool) {
+    for (pid, _) in ids.iter().filter_map(|&id| cluster.process(id)) {
+        if is_frozen { cluster.world.pause(pid) } else { cluster.world.resume(pid) }
+    }
+}
+
+/// Each failure comes half a second after the servers of the last are back.
+#[test]
+fn up_to_f_servers_are_killed_or_frozen_time_after_time_and_no_write_waits_two_seconds() {
+    run_on_sizes(&SIZES, Settings::default(), async |cluster: Arc<Cluster>| {
+        end_disk_stalls(&cluster);
+        let (servers, faults) = (cluster.shape.servers(), usize::from(cluster.shape.faults()));
+        for (count, first) in [(1, 0), (1, 1), (faults, 0), (faults, 1)] {
+            for is_killed in [true, false] {
+                check::recovers(&cluster).await;
+                cluster.sleep(Duration::from_millis(500)).await;
+                let leader = cluster.leader().expect("a cluster that has recovered has a leader");
+                let victims =
+                    Vec::from_iter((first..first + count).map(|it| (leader + it) % servers));
+                let gateway = (leader + servers - 1) % servers;
+                let who = format!("{count} {} the leader", ["with", "without"][first]);
+                if is_killed {
+                    victims.iter().for_each(|&id| cluster.stop(id, End::Kill));
+                    let what = format!("{who} killed");
+                    assert_orders_within(&cluster, gateway, REFUSED_LIMIT, &what).await;
+                    victims.iter().for_each(|&id| cluster.start(id));
+                } else {
+                    set_frozen(&cluster, &victims, true);
+                    assert_orders_within(&cluster, gateway, LIVE_LIMIT, &format!("{who} frozen"))
+                        .await;
+                    set_frozen(&cluster, &victims, false);
+                }
+            }
+        }
+    });
+}
+
+#[test]
+fn a_short_freeze_of_the_survivors_is_a_short_outage_however_many_are_dead() {
+    for end in [End::Kill, End::PowerCut] {
+        run_on_sizes(&SIZES[..2], Settings::default(), move |cluster: Arc<Cluster>| async move {
+            end_disk_stalls(&cluster);
+            let mut running = Vec::from_iter(cluster.ids());
+            while running.len() > cluster.shape.threshold() {
+                cluster.stop(running.pop().expect("a server"), end);
+                cluster.sleep(cluster.settings.silence_limit()).await;
+                for _ in 0..3 {
+                    set_frozen(&cluster, &running, true);
+                    cluster.sleep(Duration::from_millis(2500)).await;
+                    set_frozen(&cluster, &running, false);
+                    let what = format!("{} frozen after {end:?}", running.len());
+                    assert_orders_within(&cluster, 0, LIVE_LIMIT, &what).await;
+                }
+            }
+        });
+    }
+}
