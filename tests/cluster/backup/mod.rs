@@ -178,10 +178,12 @@ async fn every_head_is_a_snapshot_although_two_runs_race_under_load_and_the_lead
     ok(&source, &store, "run").await;
     ok(&source, &store, "verify").await;
 
-    let (new, heads) = (empty_cluster().await, heads(&store).await);
+    let new = empty_cluster().await;
     let names = objects(&store, "heads/").await;
-    for (name, (_, branch, position)) in names.iter().zip(heads).step_by(names.len().div_ceil(6)) {
+    for name in names.iter().step_by(names.len().div_ceil(6)) {
         let name = name.strip_prefix("heads/").unwrap();
+        let [branch, position]: [u64; 2] =
+            [1, 2].map(|at| name.split('-').nth(at).unwrap().parse().unwrap());
         ok(&new, &store, &format!("restore --head {name} --overwrite --delete-extra")).await;
         assert_eq!(branch, 1);
         assert_eq!(tags(&new.client(), BUCKET).await, tags_at(&source, position).await, "{name}");
