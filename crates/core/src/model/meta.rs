@@ -57,17 +57,6 @@ pub struct ClusterMeta {
     pub changed_at: u64,
     /// Counters for the tokens in the index.
     pub tokens: Tokens,
-    /// Counters for dates and writes' ids, and what remains of losses.
-    pub additions: Additions,
-    /// The newest labels of each set's servers.
-    pub labels: BTreeMap<SetId, Arc<Labels>>,
-    /// The running hash of the history, and the snapshots that backups are reading.
-    pub backups: Backups,
-}
-
-/// Counters for dates and writes' ids, and what remains of losses.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Additions {
     /// The latest time that a majority of the voters' clocks is known to have passed. No later write
     /// is dated before it.
     pub passed_ms: u64,
@@ -81,15 +70,10 @@ pub struct Additions {
     pub forgotten_ms: u64,
     /// What remains of losses beyond the fault bound.
     pub losses: Arc<Losses>,
-}
-
-impl Additions {
-    /// Whether records could have led to these counters.
-    pub(crate) fn is_valid(&self) -> bool {
-        let Range { start, end } = self.write_ids;
-        let counters = [end, self.tombstones, self.losses.undecided(), self.losses.replays_made];
-        start <= end && counters.iter().all(|&counter| counter < COUNTER_LIMIT)
-    }
+    /// The newest labels of each set's servers.
+    pub labels: BTreeMap<SetId, Arc<Labels>>,
+    /// The running hash of the history, and the snapshots that backups are reading.
+    pub backups: Backups,
 }
 
 /// Counters for the tokens in the index.
@@ -121,7 +105,12 @@ impl ClusterMeta {
             changed_at: 0,
             last_upload: 0,
             tokens: Tokens::default(),
-            additions: Additions::default(),
+            passed_ms: 0,
+            tombstones: 0,
+            tombstones_from_ms: 0,
+            write_ids: 0..0,
+            forgotten_ms: 0,
+            losses: Arc::default(),
             labels: BTreeMap::new(),
             backups: Backups::default(),
             catalog: Arc::new(Catalog { phases, ..Catalog::default() }),
@@ -142,6 +131,13 @@ impl ClusterMeta {
                 kept_to: 0,
             },
         }
+    }
+
+    /// Whether records could have led to its counts of ids, tombstones and losses.
+    pub(crate) fn has_valid_counters(&self) -> bool {
+        let Range { start, end } = self.write_ids;
+        let counters = [end, self.tombstones, self.losses.undecided(), self.losses.replays_made];
+        start <= end && counters.iter().all(|&counter| counter < COUNTER_LIMIT)
     }
 
     /// The value of its row in the index.
@@ -165,7 +161,7 @@ impl ClusterMeta {
             position,
             retained,
             set: self.sets.get(&set)?.clone(),
-            losses: self.additions.losses.clone(),
+            losses: self.losses.clone(),
             labels: self.labels.get(&set).cloned().unwrap_or_default(),
             catalog: self.catalog.clone(),
         })

@@ -192,7 +192,7 @@ fn is_possible(meta: &ClusterMeta, shape: Shape) -> bool {
         && meta.sets.values().all(|set| set.is_valid(shape, meta.applied))
         && meta.position.0.max(meta.last_upload).max(meta.tokens.last_serial) < COUNTER_LIMIT
         && meta.retained.is_valid(meta.position)
-        && meta.additions.is_valid()
+        && meta.has_valid_counters()
         && meta.backups.is_valid()
         && is_configuration(&meta.membership)
 }

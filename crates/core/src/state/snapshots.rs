@@ -32,7 +32,7 @@ impl State {
                 point: backups.point,
                 landmarks: backups.landmarks.iter().flat_map(Landmark::points).collect(),
                 restored: backups.restored,
-                is_undecided: self.meta.additions.losses.undecided() > 0,
+                is_undecided: self.meta.losses.undecided() > 0,
             }),
             BackupQuery::Points(serials) => BackupAnswer::Points(self.points(serials)?),
             BackupQuery::Access { with_secrets, from } => self.access(*with_secrets, from)?,

@@ -88,7 +88,7 @@ impl State {
     }
 
     fn has_replays(&self) -> bool {
-        self.meta.additions.losses.replays > 0 && !Flaw::ReadPastReplay.is_planted()
+        self.meta.losses.replays > 0 && !Flaw::ReadPastReplay.is_planted()
     }
 
     /// Whether a key has an undecided replay that matters.
@@ -134,7 +134,7 @@ impl State {
     /// Tells the replayed writes among these lines which positions they had.
     pub(super) fn mark_replays(&self, lines: &mut [Line]) -> Result<()> {
         let (Some(first), Some(last)) = (lines.first(), lines.last()) else { return Ok(()) };
-        if self.meta.additions.losses.replays_made == 0 {
+        if self.meta.losses.replays_made == 0 {
             return Ok(());
         }
         let [from, to] = [first.position, last.position + 1].map(replays::old_position);

@@ -33,7 +33,7 @@ fn a_date_that_lies_ahead_moves_only_its_own_key_and_outlives_a_delete() {
     write(&mut story, now, delete("j"));
     assert_eq!(story.rows_in(b"dg"), 4);
     write(&mut story, Time::exactly(ahead_ms + HOUR_MS), delete("i"));
-    assert_eq!((story.rows_in(b"dg"), story.state.meta.additions.tombstones), (0, 0));
+    assert_eq!((story.rows_in(b"dg"), story.state.meta.tombstones), (0, 0));
 }
 
 #[test]
@@ -66,7 +66,12 @@ fn a_batch_of_an_earlier_build_is_dated_by_its_gateway_alone() {
     story.write_at(5, [put("k")]);
     let row = story.state.view().get(&rows::object(&key("k"))).unwrap().unwrap();
     assert_eq!(rows::decode::<Value>(&row).unwrap().info.modified_ms, 5);
-    assert_eq!(story.state.meta.additions, Default::default());
+    let meta = &story.state.meta;
+    assert_eq!(
+        [meta.passed_ms, meta.tombstones, meta.tombstones_from_ms, meta.forgotten_ms],
+        [0; 4]
+    );
+    assert_eq!((&meta.write_ids, &*meta.losses), (&(0..0), &Default::default()));
 }
 
 #[test]

@@ -91,10 +91,7 @@ impl Story {
     /// Decides every replay, and returns how many values and parts are left.
     fn settle(&mut self, gone: &[PackId]) -> u64 {
         self.decide(gone, Finding::Gone, true);
-        assert_eq!(
-            (self.state.meta.additions.losses.replays, self.state.replays().unwrap()),
-            (0, vec![])
-        );
+        assert_eq!((self.state.meta.losses.replays, self.state.replays().unwrap()), (0, vec![]));
         self.trimmed()
     }
 }
@@ -154,7 +151,7 @@ fn a_doubtful_move_leaves_its_value_where_it_was() {
     assert_ne!(story.object(), before);
     story.recover();
     assert_eq!((story.settle(&[]), story.object()), (1, before));
-    assert!(story.state.meta.additions.losses.keeps(copy));
+    assert!(story.state.meta.losses.keeps(copy));
 }
 
 #[test]

@@ -197,7 +197,7 @@ fn any_record(random: &mut StdRng, meta: &ClusterMeta) -> Record {
     let incarnation = member.incarnation;
     let through = meta.sets[&own].last_serial;
     match random.random_range(0..20) {
-        19 if nonce % 5 == 0 => match meta.additions.losses.overruled.get(&server) {
+        19 if nonce % 5 == 0 => match meta.losses.overruled.get(&server) {
             Some(&at) => Record::Reconcile(server, at),
             None => Record::Overrule(vec![server]),
         },

@@ -37,7 +37,7 @@ pub(crate) async fn run(rescue: &Rescue) {
     let env = &search.context.env;
     let mut began = None;
     loop {
-        voter.wait(|meta| (meta.additions.losses.undecided() > 0).then_some(())).await;
+        voter.wait(|meta| (meta.losses.undecided() > 0).then_some(())).await;
         if voter.is_leader() {
             let is_patient = env.since(*began.get_or_insert(env.now())) < PATIENCE;
             decide(rescue, is_patient).await;
@@ -52,7 +52,7 @@ async fn decide(rescue: &Rescue, is_patient: bool) -> Option<()> {
     let state = rescue.voter.current().await;
     let meta = state.meta.clone();
     // What an earlier release's recovery has applied in doubt is older than any replay.
-    if meta.additions.losses.fallbacks > 0 {
+    if meta.losses.fallbacks > 0 {
         let writes = rescue.voter.read(move || state.fallbacks()).await.ok()?;
         let mut findings = look_for(rescue, writes, &searched, &meta).await?;
         findings.retain(|(_, finding)| matches!(finding, Finding::Readable | Finding::Gone));
@@ -96,9 +96,9 @@ async fn propose<D: Clone>(
     record: fn(Vec<D>) -> Record,
 ) -> Option<()> {
     for decisions in decisions.chunks(RECORD_REPLAYS) {
-        let before = voter.state().meta.additions.losses.undecided();
+        let before = voter.state().meta.losses.undecided();
         let has_shrunk =
-            |meta: &ClusterMeta| (meta.additions.losses.undecided() < before.max(1)).then_some(());
+            |meta: &ClusterMeta| (meta.losses.undecided() < before.max(1)).then_some(());
         let record = record(decisions.to_vec());
         let limit = search.context.settings.request_timeout();
         search.context.env.timeout(limit, voter.propose(&record, has_shrunk)).await?;

@@ -46,13 +46,7 @@ pub(crate) async fn run(server: Arc<Server>) {
             report.settled_at.take_if(|&mut at| {
                 voter.disk_budget().has_excess_archive()
                     || voter.has_index_work(at)
-                    || voter
-                        .state()
-                        .meta
-                        .additions
-                        .losses
-                        .overruled
-                        .contains_key(&context.identity.me)
+                    || voter.state().meta.losses.overruled.contains_key(&context.identity.me)
             });
             report.status.index_full = report.index.room >= Room::Reserve;
             report.status.unapplied_writes = server.unapplied_writes.get();

@@ -102,8 +102,7 @@ async fn play(cluster: &Arc<Cluster>) {
         }
         holders.iter().for_each(|&id| cluster.start(id));
     }
-    let undecided =
-        || cluster.meta().filter(|it| it.applied > 0).map(|it| it.additions.losses.replays);
+    let undecided = || cluster.meta().filter(|it| it.applied > 0).map(|it| it.losses.replays);
     if rng.chance(0.4) {
         match rng.chance(0.5) {
             true => until(cluster, || undecided() == Some(0)).await,

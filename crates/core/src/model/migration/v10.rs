@@ -132,7 +132,12 @@ frozen! {
         last_expiry: u64,
         changed_at: u64,
         tokens: Tokens,
-        [old] additions: Additions,
+        passed_ms: u64,
+        tombstones: u64,
+        tombstones_from_ms: u64,
+        write_ids: Range<u64>,
+        forgotten_ms: u64,
+        [old] losses: Box<Losses>,
         labels: BTreeMap<SetId, Arc<Labels>>,
     } with {
         backups: Default::default(),
@@ -150,15 +155,6 @@ frozen! {
         part_gc_cursor: u32,
         part_gc_to: u64,
     } with { skipped_before: Position(0), kept_from: 0, released_before: 0, kept_to: 0 };
-
-    struct Additions => meta::Additions {
-        passed_ms: u64,
-        tombstones: u64,
-        tombstones_from_ms: u64,
-        write_ids: Range<u64>,
-        forgotten_ms: u64,
-        [old] losses: Box<Losses>,
-    };
 
     struct Losses => losses::Losses {
         reopened_at: BTreeMap<SetId, u64>,
@@ -254,7 +250,7 @@ impl Stored for Record {
 }
 
 impl Stored for ClusterMeta {
-    /// It began with a version of its own. Version 7 left out `labels`, and version 6 `additions` too.
+    /// It began with a version of its own. Version 7 left out `labels`, and 6 all from `passed_ms` on.
     /// Each of their fields was then zero or empty, which is encoded as one zero.
     fn take(format: Format, body: &[u8]) -> Option<(Self, &[u8])> {
         let (meta, zeros) = match (format, body) {

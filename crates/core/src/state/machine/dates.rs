@@ -41,7 +41,7 @@ impl Date {
 impl Machine {
     /// Takes note of the time at which a batch was ordered, and returns the date of its writes.
     pub(super) fn advance_time(&mut self, time: Time, writes: usize) -> Result<u64> {
-        let passed_ms = &mut self.meta.additions.passed_ms;
+        let passed_ms = &mut self.meta.passed_ms;
         // A leader that has not heard a majority's clocks gives no lower bound.
         let is_set_back =
             time.earliest_ms > 0 && time.latest_ms.saturating_add(SET_BACK_MS) < *passed_ms;
@@ -77,22 +77,22 @@ impl Machine {
 
     /// The start of the earliest second in which a write can still be dated.
     fn open_second_ms(&self) -> u64 {
-        let passed_ms = self.meta.additions.passed_ms;
+        let passed_ms = self.meta.passed_ms;
         if self.meta.format >= Format::V11 { passed_ms - passed_ms % 1000 } else { passed_ms }
     }
 
     /// Remembers the date of an object that is deleted, unless every later date is in a later second.
     pub(super) fn leave_tombstone(&mut self, row: &[u8], date_ms: u64) -> Result<()> {
-        let additions = &self.meta.additions;
-        let keeps_time = self.is_batch_timed || additions.passed_ms > 0;
-        let may_recur = date_ms > additions.passed_ms
+        let meta = &self.meta;
+        let keeps_time = self.is_batch_timed || meta.passed_ms > 0;
+        let may_recur = date_ms > meta.passed_ms
             || self.meta.format >= Format::V11 && date_ms >= self.open_second_ms();
         if keeps_time && may_recur {
             let name = rows::tombstone_name(row);
             let date_ms = date_ms.max(self.take_tombstone(&name)?.unwrap_or(0));
-            let additions = &mut self.meta.additions;
-            additions.tombstones += 1;
-            additions.tombstones_from_ms = additions.tombstones_from_ms.min(date_ms);
+            let meta = &mut self.meta;
+            meta.tombstones += 1;
+            meta.tombstones_from_ms = meta.tombstones_from_ms.min(date_ms);
             self.buffer.put(rows::tombstone(&name), &date_ms);
             self.buffer.put(rows::tombstone_by_date(date_ms, &name), &());
         }
@@ -100,21 +100,21 @@ impl Machine {
     }
 
     fn take_tombstone(&mut self, name: &[u8]) -> Result<Option<u64>> {
-        if self.meta.additions.tombstones == 0 {
+        if self.meta.tombstones == 0 {
             return Ok(None);
         }
         let Some(date_ms) = self.buffer.get(&rows::tombstone(name))? else { return Ok(None) };
         self.buffer.remove(rows::tombstone(name));
         self.buffer.remove(rows::tombstone_by_date(date_ms, name));
-        self.meta.additions.tombstones -= 1;
+        self.meta.tombstones -= 1;
         Ok(Some(date_ms))
     }
 
     /// A scan is costly, so this waits until the first date is a second behind.
     fn remove_passed_tombstones(&mut self, most: usize) -> Result<()> {
-        let additions = &self.meta.additions;
-        let (from_ms, passed_ms) = (additions.tombstones_from_ms, self.open_second_ms());
-        if additions.tombstones == 0 || from_ms.saturating_add(1000) > passed_ms {
+        let meta = &self.meta;
+        let (from_ms, passed_ms) = (meta.tombstones_from_ms, self.open_second_ms());
+        if meta.tombstones == 0 || from_ms.saturating_add(1000) > passed_ms {
             return Ok(());
         }
         let view = self.view();
@@ -122,11 +122,11 @@ impl Machine {
         let mut passed = view.scan(&from, &to);
         for _ in 0..most {
             let Some((key, _)) = passed.next().transpose()? else {
-                self.meta.additions.tombstones_from_ms = passed_ms;
+                self.meta.tombstones_from_ms = passed_ms;
                 break;
             };
             let (date_ms, name) = rows::tombstone_in(&key)?;
-            self.meta.additions.tombstones_from_ms = date_ms;
+            self.meta.tombstones_from_ms = date_ms;
             self.take_tombstone(name)?;
         }
         Ok(())

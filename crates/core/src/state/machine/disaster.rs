@@ -54,7 +54,7 @@ impl Machine {
         let voters = meta.newest_voters();
         meta.membership = Arc::new(Membership { voters, ..Membership::default() });
 
-        Arc::make_mut(&mut meta.additions.losses).recovered_at = meta.applied;
+        Arc::make_mut(&mut meta.losses).recovered_at = meta.applied;
 
         let shape = meta.shape;
         let position = meta.position;

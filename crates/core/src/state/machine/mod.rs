@@ -333,7 +333,7 @@ impl Machine {
     }
 
     fn losses(&mut self) -> &mut Losses {
-        Arc::make_mut(&mut self.meta.additions.losses)
+        Arc::make_mut(&mut self.meta.losses)
     }
 
     /// A server's state, if `incarnation` is its current one.

@@ -14,7 +14,7 @@ impl Machine {
     /// The answer to a repeat of the append or the completion that has this position. Its client
     /// will take that to mean that the bytes are safe, so it must wait while they are in doubt.
     pub(super) fn answer_repeat(&mut self, first: Position) -> Result<Verdict> {
-        if self.meta.additions.losses.fallbacks > 0 {
+        if self.meta.losses.fallbacks > 0 {
             for row in self.view().scan(b"b", b"c") {
                 if let Fallback::Receipt { written, .. } = rows::decode(&row?.1)?
                     && written.info.position == first

@@ -36,6 +36,6 @@ impl Machine {
     }
 
     fn last_overruling(&self) -> u64 {
-        self.meta.additions.losses.overruled.values().copied().max().unwrap_or(0)
+        self.meta.losses.overruled.values().copied().max().unwrap_or(0)
     }
 }

@@ -76,25 +76,25 @@ impl Machine {
         if let (Some(series), Ok(_)) = (id.series, result) {
             self.buffer.put(rows::series(series), &id.sent);
         }
-        let additions = &mut self.meta.additions;
+        let meta = &mut self.meta;
         self.buffer.put(rows::write_result(&id), &(result, etag));
-        self.buffer.put(rows::write_id(additions.write_ids.end), &(id, additions.passed_ms));
-        additions.write_ids.end += 1;
+        self.buffer.put(rows::write_id(meta.write_ids.end), &(id, meta.passed_ms));
+        meta.write_ids.end += 1;
     }
 
     /// Forgets up to `most` of the ids that are too old or too many.
     pub(super) fn forget_write_ids(&mut self, most: usize) -> Result<()> {
-        for number in self.meta.additions.write_ids.clone().take(most) {
+        for number in self.meta.write_ids.clone().take(most) {
             let missing = || IndexError::Invalid("the id of a write is missing".into());
             let (id, ordered_ms): (WriteId, u64) =
                 self.buffer.get(&rows::write_id(number))?.ok_or_else(missing)?;
-            let additions = &mut self.meta.additions;
-            let is_recent = additions.passed_ms.abs_diff(ordered_ms) < REMEMBERED_MS;
-            if is_recent && additions.write_ids.end - number <= MOST_IDS {
+            let meta = &mut self.meta;
+            let is_recent = meta.passed_ms.abs_diff(ordered_ms) < REMEMBERED_MS;
+            if is_recent && meta.write_ids.end - number <= MOST_IDS {
                 break;
             }
-            additions.write_ids.start = number + 1;
-            additions.forgotten_ms = additions.forgotten_ms.max(id.sent.ms);
+            meta.write_ids.start = number + 1;
+            meta.forgotten_ms = meta.forgotten_ms.max(id.sent.ms);
             self.buffer.remove(rows::write_id(number));
             self.buffer.remove(rows::write_result(&id));
             if self.is_listed(&id)? {
@@ -117,7 +117,7 @@ impl Machine {
     fn may_be_forgotten(&self, id: &WriteId) -> Result<bool> {
         match self.buffer.get::<Forgotten>(&rows::forgotten_writes(id.token))? {
             Some(forgotten) => Ok(forgotten.may_include(id.sent)),
-            None => Ok(!self.is_listed(id)? && id.sent.ms <= self.meta.additions.forgotten_ms),
+            None => Ok(!self.is_listed(id)? && id.sent.ms <= self.meta.forgotten_ms),
         }
     }
 

@@ -43,7 +43,7 @@ impl Machine {
         ops: &mut Vec<Op>,
     ) -> Answer<Position> {
         let mut superseded = Vec::new();
-        if self.meta.additions.losses.replays > 0
+        if self.meta.losses.replays > 0
             && let Some(command) = action.command()
             && !self.is_remembered(command)?
             && !Flaw::ReplayOverNewerWrite.is_planted()
@@ -114,7 +114,7 @@ impl Machine {
         self.buffer.remove(replay.held_row());
         let mut incoming = Incoming {
             extents: held.map(|value| value.extents).unwrap_or_default(),
-            time_ms: replay.time_ms.max(self.meta.additions.passed_ms),
+            time_ms: replay.time_ms.max(self.meta.passed_ms),
             gateway: replay.gateway,
         };
         match fate {

@@ -232,7 +232,7 @@ impl Machine {
     }
 
     fn apply_without_value(&mut self, action: Action) -> Result<()> {
-        let time_ms = self.meta.additions.passed_ms;
+        let time_ms = self.meta.passed_ms;
         let mut incoming = Incoming { extents: Vec::new(), time_ms, gateway: ServerId(0) };
         self.apply_action(action, &mut incoming, &mut Vec::new()).map(drop)
     }

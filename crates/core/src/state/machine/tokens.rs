@@ -21,7 +21,7 @@ const FORGOTTEN_PER_ISSUE: usize = 16;
 impl Machine {
     /// Gives a token the next serial number. `signing_key` is used only if the cluster has none.
     pub(super) fn issue_token(&mut self, token: &TokenRecord, signing_key: &Secret) -> Answer<()> {
-        let passed_ms = self.meta.additions.passed_ms;
+        let passed_ms = self.meta.passed_ms;
         let now_ms = if self.is_batch_timed { passed_ms } else { token.created_ms };
         self.forget_tokens_expired_before(now_ms)?;
         let tokens = &mut self.meta.tokens;
@@ -126,7 +126,7 @@ impl Machine {
     pub(super) fn remove_token(&mut self, serial: TokenSerial) -> Result<()> {
         if let Some(token) = self.buffer.get::<TokenRecord>(&rows::token(serial))? {
             self.buffer.remove(rows::token(serial));
-            if self.meta.additions.write_ids.start > 0 {
+            if self.meta.write_ids.start > 0 {
                 self.buffer.remove(rows::forgotten_writes(serial));
             }
             if let Some(expires_ms) = token.terms.expires_ms {

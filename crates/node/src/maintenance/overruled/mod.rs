@@ -36,7 +36,7 @@ pub(crate) async fn run(server: Arc<Server>, voter: Arc<Voter>) -> Result<(), St
     let context = &server.context;
     context.env.spawn(files::count(server.clone()));
     let me = context.identity.me;
-    let overruled_at = move |meta: &ClusterMeta| meta.additions.losses.overruled.get(&me).copied();
+    let overruled_at = move |meta: &ClusterMeta| meta.losses.overruled.get(&me).copied();
     let recalled = on_disk(context, |context| notes::recall::<Vec<Bytes>>(context, TAIL)).await;
     let mut tail = recalled.ok().flatten().unwrap_or_default();
     loop {

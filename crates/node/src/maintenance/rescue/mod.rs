@@ -87,7 +87,7 @@ impl Circumstances {
         let sets = meta.sets.iter().filter(|&(&id, _)| !meta.catalog.is(id, Phase::Removed));
         let members =
             sets.map(|(&id, set)| (id, set.members.iter().map(|it| it.incarnation).collect()));
-        Circumstances { fallbacks: meta.additions.losses.fallbacks, members: members.collect() }
+        Circumstances { fallbacks: meta.losses.fallbacks, members: members.collect() }
     }
 }
 
@@ -103,7 +103,7 @@ impl Searched {
     /// the index, so it says nothing of the value that a write which has since been undone had replaced.
     pub(super) fn rules_out(&self, packs: &[PackId], meta: &ClusterMeta) -> bool {
         // Earlier builds could give up the kept packs while writes were still in doubt.
-        meta.additions.losses.recovered_at == 0
+        meta.losses.recovered_at == 0
             || self.circumstances == Circumstances::of(meta)
                 && packs.iter().all(|pack| self.missing.packs.contains(pack))
     }
@@ -168,7 +168,7 @@ impl Rescue {
         let (mut circumstances, mut absent_since) = Default::default();
         let mut wait = MIN_WAIT;
         loop {
-            self.voter.wait(|meta| (meta.additions.losses.recovered_at > 0).then_some(())).await;
+            self.voter.wait(|meta| (meta.losses.recovered_at > 0).then_some(())).await;
             let started = env.now();
             let outcome = if self.voter.is_leader() {
                 self.pass(&mut circumstances, &mut absent_since).await
@@ -214,7 +214,7 @@ impl Rescue {
             let circumstances = circumstances.clone();
             *progress.searched.lock() = Arc::new(Searched { missing, circumstances });
         }
-        let is_decided = self.voter.state().meta.additions.losses.replays == 0;
+        let is_decided = self.voter.state().meta.losses.replays == 0;
         if is_decided && circumstances.fallbacks == 0 && !progress.is_over() {
             tracing::info!(event = "kept_searched", "the kept packs hold no value that is lost");
             set_over(true);
@@ -353,7 +353,7 @@ mod tests {
 
     fn meta(recovered_at: u64, fallbacks: u64) -> ClusterMeta {
         let mut meta = ClusterMeta::genesis(Shape::new(3).unwrap());
-        let losses = Arc::make_mut(&mut meta.additions.losses);
+        let losses = Arc::make_mut(&mut meta.losses);
         (losses.recovered_at, losses.fallbacks) = (recovered_at, fallbacks);
         meta
     }
