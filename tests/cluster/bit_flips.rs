@@ -93,8 +93,12 @@ async fn a_bit_that_flips_during_a_merge_costs_no_value_and_the_merge_is_repeate
 async fn a_copy_is_refused_or_stored_intact_whichever_copy_of_its_bytes_has_a_flipped_bit() {
     let (cluster, memory) = faulty_cluster(&UNCACHED).await;
     let value = FaultyMemory::marked_value(20 * KIB + 1);
-    for nth in 1.. {
-        let (source, key) = (format!("source-{nth}"), format!("copy-{nth}"));
+    // The order of the copies depends on where each source lies. So they are gone through again
+    // until a flip has struck between the source's check and the copy's checksum.
+    let mut nth = 0;
+    for attempt in 0..1000 {
+        nth += 1;
+        let (source, key) = (format!("source-{attempt}"), format!("copy-{attempt}"));
         cluster.client().put(BUCKET, &source, value.clone()).await.unwrap();
         let copy = Request::new("PUT", &format!("http://{}/{BUCKET}/{key}", cluster.endpoint(0)))
             .header(&format!("x-amz-copy-source: /{BUCKET}/{source}"));
@@ -107,10 +111,13 @@ async fn a_copy_is_refused_or_stored_intact_whichever_copy_of_its_bytes_has_a_fl
             None => assert!(!is_copied && status / 100 != 4, "{status} {body}"),
         }
         if !has_flipped && is_copied {
-            break;
+            if cluster.log(0).contains("a value that was being copied") {
+                return;
+            }
+            nth = 0;
         }
     }
-    assert!(cluster.log(0).contains("a value that was being copied"));
+    panic!("no flip was caught by the copy's own check");
 }
 
 #[tokio::test]
