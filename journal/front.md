@@ -55,3 +55,7 @@ We expected a challenge to be all that GStreamer's `souphttpclientsink` needs. W
 So a server or a front keeps the challenged body for the next request on that connection, unless it came through a proxy; an empty put that finds none is refused.
 The sink also sends each further buffer as a PUT with `Content-Range`. Refusing those would leave the first 4 KB stored as if they were the object. So each becomes a conditional put of the value so far, which costs the square of its size (`s3/src/soup_sink.rs`).
 At the end of its stream it does not wait for its requests, and in five runs of six from a file it had sent no authorised byte. No server can mend that.
+
+We took the servers' order of arrival for sound, until `the_last_of_a_burst_of_playlists_is_the_one_that_stays` failed through the front. A connection that is accepted before its bytes come gets its place when the runtime reports them,
+and the accept loop can take the encoder's next connection before that. Servers had the same gap. Each accept now asks the kernel about the last 16 connections that were still silent (`s3/src/newcomers.rs`).
+On starved cores that test had failed in 2 runs of 12, and then failed in none of 44.

@@ -64,7 +64,7 @@ impl Arrivals {
     pub(crate) fn accept(self: &Arc<Self>) -> Arc<Arrival> {
         let state = Mutex::new(State { is_unnoticed: true, ..State::default() });
         let arrival = Arc::new(Arrival { all: self.clone(), state, task: AtomicWaker::new() });
-        arrival.renumber();
+        arrival.renumber(&mut arrival.state.lock());
         arrival
     }
 
@@ -100,6 +100,15 @@ impl Arrival {
             }
             polled
         })
+    }
+
+    /// Notes that the socket has its first bytes, whether or not the runtime knows.
+    pub fn note_unnoticed(&self) {
+        let mut state = self.state.lock();
+        if state.unread.is_none() {
+            self.renumber(&mut state);
+        }
+        state.is_unnoticed = true;
     }
 
     /// Notes that a read of the socket will now find whatever bytes it has.
@@ -150,8 +159,7 @@ impl Arrival {
         self.set_unread(&mut state, Some(number));
     }
 
-    fn renumber(&self) {
-        let mut state = self.state.lock();
+    fn renumber(&self, state: &mut State) {
         let mut numbers = self.all.numbers.lock();
         numbers.last += 1;
         state.number = numbers.last;
@@ -180,7 +188,12 @@ impl Arrival {
 
 impl Wake for Arrival {
     fn wake(self: Arc<Self>) {
-        self.renumber();
+        let mut state = self.state.lock();
+        // Such bytes have their number already.
+        if !state.is_unnoticed {
+            self.renumber(&mut state);
+        }
+        drop(state);
         self.task.wake();
     }
 }

@@ -43,6 +43,7 @@ mod limits;
 mod log;
 mod monitor;
 mod multipart;
+mod newcomers;
 mod object;
 mod options;
 mod proxies;
