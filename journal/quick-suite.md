@@ -54,6 +54,8 @@ Servers alone do not tell the load: two tests of three servers took 0 and 113 pr
 ## What failed
 
 - **Six slots for each core.** On 8 cores, the 40 tests of 25 servers then ran one at a time. Projected to 32 cores, the queue took over ten minutes.
+- **Weights equal to a test's average load.** The long tests are also the busy ones, and all start first. On 32 cores, of which other work took a third, 250 of their threads were runnable at once,
+  and the browser's player stalled. A test now gets twice its average, which lengthens the queue from 316 to 460 s by projection. Tests that judge promptness go last. Neither change has been measured.
 - **The newest nextest,** 0.9.155, needed a crate that the registry did not have. The script pins 0.9.148.
 - **nextest's own stress mode** repeats a test in turn, so 50 runs of half a minute take 25 minutes. `scripts/test stress` runs copies side by side.
 

@@ -94,12 +94,13 @@ def profile(report: Path, which: str, servers: Mapping[Test, int]) -> str:
     for test in {**servers, **costs}:
         # A test without the harness is given a core.
         known = servers.get(test, weights.SLOTS_PER_CORE), costs.get(test)
+        slots = weights.slots(*known) if test in servers else weights.SLOTS_PER_CORE
         lines += [
             "[[profile.weighed.overrides]]",
             # Without the binary, since nextest refuses the name of one that no longer exists.
             f'filter = "test(={test.name})"',
-            f"threads-required = {weights.slots(*known)}",
-            f"priority = {weights.priority(*known)}",
+            f"threads-required = {slots}",
+            f"priority = {weights.priority(test, *known)}",
         ]
     return "\n".join(lines)
 

@@ -58,7 +58,7 @@ class Weights(unittest.TestCase):
             self.assertEqual(weights.slots(25, None), 25)
             self.assertEqual(weights.slots(25, weights.Cost(wall_s=100, cpu_s=1)), 25)
             two_cores = weights.Cost(wall_s=10, cpu_s=20)
-            self.assertEqual(weights.slots(3, two_cores), 2 * weights.SLOTS_PER_CORE)
+            self.assertEqual(weights.slots(3, two_cores), 4 * weights.SLOTS_PER_CORE)
             self.assertEqual(weights.slots(101, None), 100)
 
 

@@ -20,6 +20,15 @@ SLOTS = SLOTS_PER_CORE * CORES
 LEAST_SLOTS = 3
 USUAL_SERVERS = 25
 HIGHEST_PRIORITY = 100
+# Load comes in bursts, so a test is given this many times its average.
+HEADROOM = 2
+# These judge how soon the servers answer. They go last, when the busy tests have ended.
+PROMPT = (
+    "examples::",
+    "recovery::faulty_minorities::",
+    "recovery::stuck_leaders::",
+    "slow_clients::stalled_",
+)
 # A test that takes less time than this, and less processor time, is not recorded.
 COSTLY_S = 5
 
@@ -31,12 +40,14 @@ class Cost:
 
 
 def slots(servers: int, cost: Cost | None) -> int:
-    busy = math.ceil(SLOTS_PER_CORE * cost.cpu_s / cost.wall_s) if cost else 0
+    busy = math.ceil(HEADROOM * SLOTS_PER_CORE * cost.cpu_s / cost.wall_s) if cost else 0
     return min(max(LEAST_SLOTS, servers, busy), SLOTS)
 
 
-def priority(servers: int, cost: Cost | None) -> int:
+def priority(test: Test, servers: int, cost: Cost | None) -> int:
     """Long tests go first. So do the widest, for which the queue would otherwise have to drain."""
+    if test.name.startswith(PROMPT):
+        return -1
     if servers > USUAL_SERVERS:
         return HIGHEST_PRIORITY
     return min(round((cost.wall_s if cost else COSTLY_S + servers) / 2), HIGHEST_PRIORITY)
