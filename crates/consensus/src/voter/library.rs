@@ -370,6 +370,11 @@ impl RaftNode {
         }
     }
 
+    /// The last entry that a leader knows a majority to have on disk.
+    pub(super) fn durable(&self) -> u64 {
+        self.membership().majority_reach(|id| self.replica(id).map_or(0, |it| it.matched))
+    }
+
     fn received_by(&self, replica: RaftId) -> u64 {
         let own = (replica == self.id()).then(|| self.last_index());
         own.or(self.received.get(&replica).copied()).unwrap_or(0)

@@ -17,8 +17,8 @@
 //! **Invariant: a read index covers every entry that a quorum may have acknowledged.** The later self
 //! may have committed such an entry, and answered its writer, without beginning a round. So each echo
 //! says how much its follower has acknowledged, and the reads wait until that is settled. The later
-//! self's own disk may have had anything, so reads could wait for ever if this one's is full. A leader
-//! that is short of room therefore counts its own disk only as far as a confirmed round has *claimed*.
+//! self's own disk may have had anything, so reads could wait for ever if this one's is stuck. A leader
+//! may therefore choose to count its own disk only as far as a confirmed round has *claimed*.
 //!
 //! The leader numbers its rounds, and *marks* each with a hash of its entries, its time and the mark
 //! before. Every append and heartbeat carries the latest [`Stamp`]. In its answers, a follower

@@ -13,6 +13,7 @@ use raft::eraftpb::{Entry, Message, MessageType};
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::membership::{RaftId, Step, server_of};
 use shardwright_core::model::meta::ClusterMeta;
+use shardwright_core::model::quorum::Quorum;
 use shardwright_core::model::record::Record;
 use shardwright_core::policy::room::Room;
 use shardwright_core::recovery::tail::LogEnd;
@@ -213,7 +214,8 @@ impl Leading {
         }
         staged.entries.extend(self.step.take_if(|_| may_stage).map(membership_entry));
         let entries: Vec<_> = staged.entries.iter().map(|entry| entry.data.clone()).collect();
-        let durable = shared.disk_budget.is_low_on_disk().then(|| raft.persisted());
+        let durable =
+            claim(raft, shared, !entries.is_empty() || ticked && raft.durable() > commit.index);
         confirmation.prepare_claim(durable, raft.last_index() + self.staging.entries());
         if (may_read || !entries.is_empty())
             && let Some(followers) = confirmation.begin(raft, now, &entries)
@@ -354,6 +356,18 @@ impl Leading {
             tracing::info!(?step, "changing Raft's membership");
             self.step = Some(step);
         }
+    }
+}
+
+/// How much of its own disk the leader claims in its next round, unless it counts all of it at once.
+///
+/// The followers of a wide quorum are a majority by themselves, so its leader need claim more only when
+/// that `is_timely`. Any other would pay a round for every write, and does so only if it is short of room.
+fn claim(raft: &RaftNode, shared: &Shared, is_timely: bool) -> Option<u64> {
+    let is_needed = raft.quorum() != Quorum::Wide || shared.context.identity.shape.faults() == 0;
+    match is_needed {
+        true => shared.disk_budget.is_low_on_disk().then(|| raft.persisted()),
+        false => Some(if is_timely { raft.persisted() } else { 0 }),
     }
 }
 

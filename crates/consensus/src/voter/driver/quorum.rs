@@ -40,8 +40,7 @@ impl Driver {
     /// they have in memory. A slow disk then holds up no commit for more than a tick.
     pub(super) fn ask_for_receipts(&mut self) {
         let raft = &mut self.raft;
-        let durable =
-            raft.membership().majority_reach(|id| raft.replica(id).map_or(0, |it| it.matched));
+        let durable = raft.durable();
         if durable > raft.committed() {
             let lacking = Vec::from_iter(raft.replicas().filter(|it| it.received < durable));
             lacking.into_iter().for_each(|follower| raft.send_heartbeat(follower.id));
