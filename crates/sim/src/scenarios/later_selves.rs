@@ -109,8 +109,9 @@ fn go_back_together<F: Future<Output = ()> + Send + 'static>(
         tape.retain(|(_, link, frame)| {
             hears(&cluster, link.to) && !stalls.contains(link) && !is_echo(frame)
         });
-        // The peers may send fewer pings this time, and must not hear the echo of one before it is sent.
-        tape.iter_mut().for_each(|(at, ..)| *at += lasts.min(cluster.settings.ping_interval()));
+        // The peers' pings may be later or fewer this time, and none may be echoed before it is sent.
+        let slack = lasts.clamp(Duration::from_millis(20), cluster.settings.ping_interval());
+        tape.iter_mut().for_each(|(at, ..)| *at += slack);
         let processes = Vec::from_iter(ids.iter().map(|&id| cluster.process(id).expect("it runs")));
         for (&id, &(pid, _)) in ids.iter().zip(&processes) {
             cluster.server(id).may_rejoin = true;
