@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+import features
 import readback
 from client import Client
 from disk_drills import SMALL_VOLUMES
@@ -129,6 +130,53 @@ def recover_from_one_voter(drill):
     return partial(_recover, drill, mirror, doubtful, overwritten)
 
 
+@plan(nodes=3, sets=2, options=("--dedicated-voters",))
+def replay_after_a_recovery(drill):
+    """The survivor has a write that never committed, and its bytes are whole. The lost history gave its position away, and withdrew rights."""
+
+    def recover():
+        reader, rights = drill.reader("before"), []
+        bucket, body = reader.meta["bucket"], value("replayed", 1_400_000)
+        with Recorder(drill.target, drill.cluster.directory, bucket, "aside") as recorder:
+            grants = [reader.insist(features.grant, recorder, kind, rights) for kind in ("key", "token", "opening")]
+            for right in rights:
+                drill.call(drill.everyone, "PUT", f"/{bucket}/{right.prefix}value", body=b"guarded")
+
+            def try_rights(when, *documented):
+                for server, right in itertools.product(drill.everyone, rights):
+                    answer = drill.call([server], "GET", f"/{bucket}/{right.prefix}value", credential=right.credential)
+                    drill.saw(f"rights {when}", [server, len(right.credential)], answer.status, *documented)
+
+            survivor = _log_without_committing(drill, f"/{bucket}/replayed", body)
+            lost = [s for s in drill.voters if s != survivor]
+            # Without its holders, the lost history cannot free the write's bytes.
+            drill.do("kill", drill.sets[1])
+            drill.do("restart", lost)
+            lacked = [int(drill.call(lost, "DELETE", f"/{bucket}/absent").headers["x-shardwright-position"]) for _ in range(3)]
+            reader = drill.reader("before", lost)
+            drill.felt("rights withdrawn", sum(succeeded(reader.insist(features.revoke, recorder, granted)) for granted in grants))
+        words = "cluster", "recover", "--dir", drill.cluster.directory, "--yes"
+        drill.saw("recoveries beside voters that serve", lost, drill.command(*words, "--from", survivor, "--fenced").returncode, 1)
+        drill.do("kill", lost)
+        for server in lost:
+            drill.cluster.wipe(server)
+        drill.felt("recoveries", drill.command(*words).returncode == 0)
+        drill.do("restart", drill.everyone)
+        drill.harms.update(dict.fromkeys(drill.sets[1], "a recovery"))
+        with drill.supervising():
+            wait_for(lambda: all(map(drill.target.healthy, drill.target.endpoints)), CATCH_UP_S)
+            answer = drill.call(drill.everyone, "GET", f"/{bucket}/replayed")
+            got = [digest(answer.body), int(answer.headers.get("x-shardwright-position", 0)) > max(lacked)]
+            drill.saw("replays at new positions", answer.status, got, [digest(body), True])
+            _note_the_gap(drill, bucket, lacked)
+            try_rights("after a recovery", 401, 403)
+            drill.felt("confirmations", drill.ask("key", "confirm", "--all").returncode == 0)
+            time.sleep(5)
+            try_rights("once confirmed", 200)
+
+    return recover
+
+
 def _is_stored(drill, body):
     for server in drill.sets[1]:
         for path in Path(drill.cluster.nodes[server]["data_dir"], "shares").rglob("*.segment"):
@@ -172,9 +220,13 @@ def _note_the_gap(drill, bucket, lacked):
     lines = [json.loads(line) for line in lines]
     gaps = [(before, line) for before, line in zip(lines, lines[1:]) if line["position"] != before["position"] + 1]
     drill.saw("gaps in the log", "after a recovery", [[line["op"], line.get("lost_from", 0) - before["position"]] for before, line in gaps], [["recover", 1]])
-    doubted = [line.get("doubtful_from", line["lost_from"]) for line in lines if line["op"] == "recover"]
+    doubted = [line["lost_from"] for line in lines if line["op"] == "recover"]
     drill.saw("positions from which readers must read again", lacked, [position <= min(lacked) for position in doubted], [True])
     drill.saw("positions given twice", lacked, [line for line in lines if line["position"] in lacked], [])
+    for replay in (line for line in lines if "was" in line):
+        answer = drill.call(drill.everyone, "GET", f"{LOG}/{replay['was']}")
+        got = [answer.status, answer.status == 410 and json.loads(answer.body).get("position")]
+        drill.saw("old positions of replays", replay, got, [410, replay["position"]])
     for server, position in itertools.product(drill.everyone, lacked):
         answers = drill.call([server], "GET", LOG, query={"from": position + 1}), drill.call([server], "GET", f"{LOG}/{position}")
         drill.saw("readers of lost lines", [server, position], [answer.status for answer in answers], [410, 410])

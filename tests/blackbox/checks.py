@@ -6,10 +6,12 @@ import aimed_checks
 import bulk_checks
 import drill_checks
 import drive_checks
+import encoder_checks
 import feature_checks
 import linearize
 import live_checks
 import restart_checks
+import restore_checks
 import upkeep_checks
 from finding import Finding
 from history import UNORDERED, refused
@@ -235,7 +237,7 @@ CHECKS = [
     durable, unaltered, survives, linearizable, conditions, one_order, refusals, at_most_once, no_false_404,
     needs_majority, disk, recovers, *feature_checks.CHECKS, *bulk_checks.CHECKS, *aimed_checks.CHECKS,
     *restart_checks.CHECKS, *upkeep_checks.CHECKS, *live_checks.CHECKS, *drive_checks.CHECKS,
-    *drill_checks.CHECKS,
+    *drill_checks.CHECKS, *encoder_checks.CHECKS, *restore_checks.CHECKS,
 ]  # fmt: skip
 NEED_NO_LOG = (survives, needs_majority, recovers, restart_checks.comes_back, restart_checks.hidden_logs, drill_checks.advice)
 

@@ -12,7 +12,7 @@ RACED_KEY = "resumed/raced"
 BY_ETAG = ["if-match", "if-none-match", "if-range"]
 BY_DATE = ["if-modified-since", "if-unmodified-since"]
 OVERWRITE_S = 2.5
-"""Dates count whole seconds, so only versions that lie further apart must differ by date."""
+"""Dates count whole seconds, so only a version that lies further from the one before it must match its own date."""
 
 
 def get_if(endpoint, recorder, seen, condition, byte_range):
@@ -66,4 +66,19 @@ class Revalidator(Role):
             self.ask(seen, BY_DATE + BY_ETAG)
 
 
-ROLES = [Alternator, Resumer, Resumer, *[Revalidator] * 4]
+class Rewriter(Role):
+    """Writes a key twice, mostly within one second and sometimes with a delete between, and asks with the first date."""
+
+    def step(self):
+        key = f"resumed/twice-{self.random.randrange(50)}"
+        self.call(self.recorder.put, key, SIZES[0])
+        if succeeded(seen := self.call(self.recorder.head, key)):
+            if self.random.random() < 0.3:
+                self.call(self.recorder.delete, key)
+            self.call(self.recorder.put, key, SIZES[-1])
+            self.call(self.recorder.head, key)
+            self.ask(seen, BY_DATE)
+        time.sleep(0.1)
+
+
+ROLES = [Alternator, Resumer, Resumer, *[Revalidator] * 4, Rewriter]

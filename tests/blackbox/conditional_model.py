@@ -1,5 +1,7 @@
 """What a read with a condition must get from one version of its key."""
 
+import bisect
+
 from conditional import BY_DATE
 from recorder import succeeded
 from values import digest, written_by
@@ -16,15 +18,26 @@ def fits(history, read, version):
 
 def is_dated_apart(history, read, version):
     """Whether, by the true time, `version` was written clearly later than the one that the read had seen."""
-    old, new = history.authors.get(read["seen"]), history.authors.get(version)
+    return _are_apart(history, read["seen"], version)
+
+
+def _are_apart(history, earlier, later):
+    old, new = history.authors.get(earlier), history.authors.get(later)
     return bool(old and new) and succeeded(old) and new["begin"] > old["end"] + APART_NS
 
 
 def _changed(history, read, version):
     """What the condition may find."""
-    if version == read["seen"]:
-        return [False]
-    return [True, False] if read["condition"] in BY_DATE and not is_dated_apart(history, read, version) else [True]
+    if version != read["seen"]:
+        return [True]
+    return [True, False] if read["condition"] in BY_DATE and _may_share_its_second(history, read["key"], version) else [False]
+
+
+def _may_share_its_second(history, key, version):
+    """The later of two writes in one second counts as modified after its own date."""
+    changes = history.changes[key]
+    index = bisect.bisect_left(changes, version)
+    return index > 0 and not _are_apart(history, changes[index - 1], version)
 
 
 def _answers(read, version, write, changed):

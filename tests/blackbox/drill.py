@@ -8,7 +8,7 @@ import random
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from typing import Callable, NamedTuple
+from typing import Callable, NamedTuple, TypeVar
 
 import readback
 from client import Client
@@ -27,12 +27,14 @@ class Plan(NamedTuple):
     tuning: dict = {}
     options: tuple = ()
     has_own_disks: bool = False
+    has_light_load: bool = True
 
 
 PLANS = {}
+Stage = TypeVar("Stage")
 
 
-def plan(**layout):
+def plan(**layout: object) -> Callable[[Stage], Stage]:
     def register(stage):
         PLANS[stage.__name__] = Plan(stage, **layout)
         return stage
@@ -48,6 +50,8 @@ def wait_for(condition, seconds):
 
 
 class Drill(Faults):
+    cleanups: contextlib.ExitStack
+
     def felt(self, what, count):
         """A drill whose fault struck nothing proves nothing."""
         note(self.directory, "felt", what=what, count=int(count))

@@ -10,12 +10,15 @@ def _notes(history, kind):
 
 
 def read_conditions(history, finding):
-    finding.needs(*BY_ETAG, *BY_DATE, "by date after an overwrite")
+    finding.needs(*BY_ETAG, *BY_DATE, "by date after an overwrite", "by a date that two versions share")
+    dates = {r["position"]: r["modified"] for r in history.requests if r.get("modified") and "position" in r}
     unplaced = linearize.unplaced(history)
     for read in (r for r in history.requests if r["op"] == "get_if" and linearize.observes(r)):
         finding.expect(read["condition"], id(read) not in unplaced, unplaced.get(id(read)), read)
         if read["condition"] in BY_DATE:
             finding.evidence["by date after an overwrite"] += conditional_model.is_dated_apart(history, read, read.get("position"))
+            is_shared = read.get("position") != read["seen"] and dates.get(read.get("position"), "") == dates.get(read["seen"])
+            finding.evidence["by a date that two versions share"] += is_shared
 
 
 def advice(history, finding):

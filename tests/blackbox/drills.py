@@ -13,8 +13,12 @@ from pathlib import Path
 import backup_drills  # noqa: F401. Importing these enters their drills in `PLANS`.
 import balancer_drills  # noqa: F401
 import disk_drills  # noqa: F401
+import front_drills  # noqa: F401
+import identity_drills  # noqa: F401
+import quorum_drills  # noqa: F401
 import readback
 import request_drills  # noqa: F401
+import restore_drills  # noqa: F401
 import sandbox
 import security_drills  # noqa: F401
 import server_drills  # noqa: F401
@@ -43,7 +47,7 @@ def stage(name, options):
         workload.begin_record(cluster.target, record)
         drill = Drill(cluster, record, options.seed)
         drill.cleanups = cleanups
-        with workload.Running(cluster.target, record, workload.Load(options.seed, 1, 2, 0.5, 2), fill_s=0, light=True):
+        with workload.Running(cluster.target, record, workload.Load(options.seed, 1, 2, 0.5, 2), fill_s=0, light=plan.has_light_load):
             time.sleep(1)
             afterwards = plan.stage(drill)
             drill.heal()

@@ -110,7 +110,7 @@ class Recorder:
         self.values_named += 1
         return f"{self.name}-{self.values_named}"
 
-    def put(self, endpoint, key, size, if_match=None, if_absent=False, wrong_md5=False, facts=None, headers=()):
+    def put(self, endpoint, key, size, if_match=None, if_absent=False, wrong_md5=False, facts=None, headers=(), verb="PUT"):
         name = self.new_value()
         body = value(name, size)
         line = {"op": "put", "key": key, "value": name, "size": size, "digest": digest(body), **(facts or {})}
@@ -121,7 +121,9 @@ class Recorder:
             line["if_absent"], headers["if-none-match"] = True, "*"
         if wrong_md5:
             line["wrong_md5"], headers["content-md5"] = True, base64.b64encode(bytes(16)).decode()
-        return self.send(line, endpoint, "PUT", f"/{self.bucket}/{key}", headers=headers, body=body)
+        if verb != "PUT":
+            line["verb"] = verb
+        return self.send(line, endpoint, verb, f"/{self.bucket}/{key}", headers=headers, body=body)
 
     def delete(self, endpoint, key):
         return self.send({"op": "delete", "key": key}, endpoint, "DELETE", f"/{self.bucket}/{key}")

@@ -8,9 +8,11 @@ import bulk_checks
 import checks
 import drill_checks
 import drive_checks
+import encoder_checks
 import feature_checks
 import live_checks
 import restart_checks
+import restore_checks
 import upkeep_checks
 from client import authorization
 from finding import NOT_EXERCISED, PASSED, VIOLATED
@@ -19,7 +21,7 @@ from values import digest, value
 
 SIZE = 100
 EXPIRY = {"prefix": "brief/", "seconds": 4}
-PARTS = (feature_checks, bulk_checks, aimed_checks, restart_checks, upkeep_checks, live_checks, drive_checks, drill_checks)
+PARTS = (feature_checks, bulk_checks, aimed_checks, restart_checks, upkeep_checks, live_checks, drive_checks, drill_checks, encoder_checks, restore_checks)
 FEATURES = [check.__name__ for part in PARTS for check in part.CHECKS]
 
 

@@ -22,6 +22,7 @@ class DrillStory(Story):
         self.ask("not resumed", "if-unmodified-since", 412, asked=[5, 9])
         self.ask("other tag", "if-match", 412, asked=[SIZE, SIZE + 9])
         self.ask("whole again", "if-range", 200, "new", [5, 9])
+        self.write_twice_in_a_second()
         self.copy = {"a": self["a2"]["digest"], "d": self["doubtful"]["digest"], "r": self["new"]["digest"]}
         self.note("mirrored", complete=self["old"]["position"], copy={**self.copy, "r": self["old"]["digest"]})
         self.note("mirrored", at_rest=True, status=0, copy=self.copy)
@@ -43,6 +44,15 @@ class DrillStory(Story):
         if returned:
             self.answer(name, status, returned)
 
+    def write_twice_in_a_second(self):
+        for name in ("first", "second"):
+            self.write(name, "put", key="t")
+            self.read(f"date of {name}", "head", name, modified="noon")
+        for name in ("first", "second"):
+            self.add(f"since {name}", "get_if", key="t", condition="if-modified-since", seen=self[name]["position"], asked=None)
+            self.answer(f"since {name}", 200, "second")
+        self.write("neither", "delete", key="t")
+
     def answer(self, name, status, write):
         first, last = self[name]["asked"] if status == 206 else (0, SIZE)
         self[name].update(status=status, position=self[write]["position"], body_digest=digest(value(write, SIZE)[first : last + 1]))
@@ -56,6 +66,7 @@ class DrillStory(Story):
 
 DOCTORINGS = {
     "not_modified_after_an_overwrite": ("read_conditions", lambda s: s["stale"].update(status=304)),
+    "not_modified_after_an_overwrite_in_one_second": ("read_conditions", lambda s: s["since first"].update(status=304)),
     "modified_without_a_write": ("read_conditions", lambda s: s.answer("fresh", 200, "old")),
     "two_versions_joined_by_date": ("read_conditions", lambda s: s.answer("not resumed", 206, "new")),
     "two_versions_joined_by_if_range": ("read_conditions", lambda s: s.answer("whole again", 206, "new")),

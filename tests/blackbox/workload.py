@@ -105,6 +105,9 @@ class Worker:
                 self.gossip.positions.append(line["position"])
         return line
 
+    def put(self, key, size, **options):
+        return self.call(self.recorder.put, key, size, verb="POST" if self.random.random() < 0.25 else "PUT", **options)
+
     def small_size(self):
         return self.random.randint(MIN_BYTES, 4096)
 
@@ -118,7 +121,7 @@ class Worker:
         key = f"{'keep' if keep else 'live'}/{self.name}/{self.segments:06}"
         size = min(MAX_BYTES, max(64 << 10, int(self.random.lognormvariate(12.7, 0.9))))
         self.gossip.recent_keys.append(key)  # Early, so that some readers come before it exists.
-        written = self.call(self.recorder.put, key, size)
+        written = self.put(key, size)
         self.call(self.recorder.get, key)
         if not keep:
             self.window.append(key)
@@ -132,24 +135,24 @@ class Worker:
     def write_small(self):
         key = f"small/{self.random.randrange(SMALL_KEYS):03}"
         self.gossip.recent_keys.append(key)
-        self.call(self.recorder.put, key, self.small_size())
+        self.put(key, self.small_size())
 
     def overwrite_hot(self):
-        self.call(self.recorder.put, self.random.choice(HOT_KEYS), self.small_size())
+        self.put(self.random.choice(HOT_KEYS), self.small_size())
 
     def compare_and_swap(self):
         key = self.random.choice([*HOT_KEYS, f"calm/{self.random.randrange(40)}"] + [f"calm/{self.name}"] * 3)
         etag = self.call(self.recorder.head, key).get("etag")
-        self.call(self.recorder.put, key, self.small_size(), if_match=etag, if_absent=not etag)
+        self.put(key, self.small_size(), if_match=etag, if_absent=not etag)
 
     def create_if_absent(self):
-        self.call(self.recorder.put, f"lock/{self.random.randrange(4)}", self.small_size(), if_absent=True)
+        self.put(f"lock/{self.random.randrange(4)}", self.small_size(), if_absent=True)
 
     def delete_contended(self):
         self.call(self.recorder.delete, self.random.choice([*HOT_KEYS[:2], *(f"lock/{n}" for n in range(4))]))
 
     def write_damaged(self):
-        self.call(self.recorder.put, self.random.choice(HOT_KEYS), self.small_size(), wrong_md5=True)
+        self.put(self.random.choice(HOT_KEYS), self.small_size(), wrong_md5=True)
 
     def append(self):
         """Retries through other servers when in doubt, and sometimes when not."""

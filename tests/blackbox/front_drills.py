@@ -1,0 +1,81 @@
+"""A drill of encoders that publish through `shardwright front`. Each sends a write once, and half of them never read an answer."""
+
+import contextlib
+import itertools
+import socket
+import threading
+import time
+from functools import partial
+from typing import Any
+
+import background
+import features
+from client import Answer, Client
+from cluster import exit_status
+from drill import READ_S, Drill, plan, wait_for
+from encoder_checks import FRONTED
+
+FRONT = "127.0.0.1:8080"
+ENCODERS = 6
+PATIENCE_S = 90
+WINDOW_SEGMENTS = 5
+
+
+class HangingUp(Client):
+    """Closes each connection after the last byte that it sends, as ffmpeg does."""
+
+    withheld_bytes = 0
+
+    def request(self, endpoint: str, method: str, path: str, *_: Any, **request: Any) -> Answer:
+        body, (host, port) = request.get("body", b""), endpoint.split(":")
+        headers = {**self.sign(endpoint, method, path, "", request.get("headers"), body), "content-length": len(body)}
+        head = "".join([f"{method} {path} HTTP/1.1\r\n", *(f"{name}: {text}\r\n" for name, text in headers.items()), "\r\n"])
+        with contextlib.suppress(OSError), socket.create_connection((host, int(port)), self.timeout_s) as connection:
+            connection.sendall(head.encode() + body[: len(body) - self.withheld_bytes])
+        return Answer(None, {}, b"", True, "HungUp")
+
+
+def _encode(drill: Drill, token: features.Right, number: int, stop: threading.Event) -> None:
+    hangs_up, verb, directory = number % 2, "PUT" if number % 3 else "POST", f"{token.prefix}{number}"
+    with drill.reader(FRONTED).open() as recorder:
+        recorder.client = (HangingUp if hangs_up else Client)("", "", PATIENCE_S)
+        recorder.client.keys = token.credential
+        for n in itertools.takewhile(lambda _: not stop.wait(0.3), itertools.count()):
+            # If a repeat took effect twice, or lost its first answer, this condition would fail.
+            segment = recorder.put(FRONT, f"{directory}/{n}.m4s", 150_000 if n % 20 else 5_000_000, if_absent=n % 2, verb=verb)
+            recorder.put(FRONT, f"{directory}/stream.mpd", 500, facts={"follows": segment["digest"]}, verb=verb)
+            if n >= WINDOW_SEGMENTS:
+                recorder.delete(FRONT, f"{directory}/{n - WINDOW_SEGMENTS}.m4s")
+            if not hangs_up:
+                recorder.get(FRONT, segment["key"])
+            elif n % 10 == 0:
+                recorder.client.withheld_bytes = 1
+                recorder.put(FRONT, f"{directory}/cut-{n}.m4s", 150_000, facts={"cut_short": True}, verb=verb)
+                recorder.client.withheld_bytes = 0
+
+
+@plan(nodes=3)
+def encode_through_a_front(drill: Drill) -> None:
+    """Each server is frozen and killed, then a majority, then all. The front is told to stop while it holds writes that nobody can take."""
+    reader = drill.reader("granted")
+    tokens: list[features.Right] = []
+    with reader.open() as recorder:
+        reader.insist(features.grant, recorder, "token", tokens)
+    front = drill.cluster.spawn("front", "front", "--listen", FRONT, "--cluster", drill.cluster.directory)
+    drill.felt("fronts that served", wait_for(lambda: drill.target.healthy(FRONT), READ_S))
+    stop = threading.Event()
+    with background.running([partial(_encode, drill, tokens[-1], number, stop) for number in range(ENCODERS)], stop):
+        for server, actions in itertools.product(drill.voters[:5], [("pause", "resume"), ("kill", "restart")]):
+            for action in actions:
+                time.sleep(drill.random.uniform(1, 3))
+                drill.do(action, [server])
+        for strike in (drill.pause_leader, drill.lose_majority, drill.kill_all):
+            strike()
+        drill.heal()
+    drill.do("kill", drill.everyone)
+    stop = threading.Event()
+    with background.running([partial(_encode, drill, tokens[-1], ENCODERS + 1, stop)], stop):
+        time.sleep(2)
+    front.terminate()
+    drill.do("restart", drill.everyone)
+    drill.saw("fronts told to stop", "with writes in the spool", exit_status(front, time.monotonic() + PATIENCE_S), 0)
