@@ -82,7 +82,7 @@ def _time_refusals(drill, kind, servers, questions):
         client, began = Client(drill.target.access_key, drill.target.secret_key, 3 * REFUSAL_S), time.monotonic()
         answer = client.request(drill.endpoint(server), method, path, query, body=bytes(300_000 * (method == "PUT" and path.count("/") > 1)))
         took_s = time.monotonic() - began
-        drill.saw(kind, [server, method, path, query, round(took_s, 1)], [answer.status, took_s < REFUSAL_S], [503, True])
+        drill.saw(kind, [server, method, path, query, round(took_s, 1), answer.error], [answer.status, took_s < REFUSAL_S], [503, True])
 
     with ThreadPoolExecutor(len(servers) * len(questions)) as pool:
         for asked in [pool.submit(ask, server, *question) for server in servers for question in questions]:
