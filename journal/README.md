@@ -154,6 +154,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A fork went unnoticed after 512 elections](bug-old-fork-goes-unnoticed.md)
 - [One date matched two values](bug-date-matches-two-values.md)
 - [A reused bucket name crossed customers](bug-bucket-name-crosses-customers.md)
+- [A restored key got the next bucket of its name](bug-restored-key-gets-next-bucket.md)
 - [A resumed leader put other entries in the places of committed ones](bug-resumed-leader-rewrites-its-term.md)
 - [A resumed leader that was killed at once kept entries that it should not have made](bug-resumed-leader-killed-at-once.md)
 - [A follower that went back for a moment helped to elect a leader without an acknowledged write](bug-briefly-resumed-follower.md)

@@ -65,6 +65,17 @@ impl Keyring {
         }
     }
 
+    /// The keys as a backup has them. It does not say who deleted a bucket, so the right to make one again is
+    /// left out: it would be taken for a right to the next bucket of that name, whoever makes it.
+    pub fn keys_for_backup(&self, exists: impl Fn(&str) -> bool) -> Vec<Arc<Credential>> {
+        let mut keys = Vec::from_iter(self.credentials.values().cloned());
+        for key in &mut keys {
+            let former = self.former.get(&key.id).into_iter().flat_map(|former| former.keys());
+            former.filter(|bucket| !exists(bucket)).for_each(|bucket| withdraw(key, bucket));
+        }
+        keys
+    }
+
     /// Notes that the key `by` has created a bucket.
     pub fn begin_bucket(&mut self, bucket: &str, by: Option<&str>) {
         for (id, key) in &mut self.credentials {

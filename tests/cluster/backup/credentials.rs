@@ -140,6 +140,37 @@ async fn a_restore_gives_no_credential_a_later_bucket_of_its_buckets_name() {
 }
 
 #[tokio::test]
+async fn a_restored_key_has_the_bucket_that_it_made_again_but_not_the_next_of_one_that_it_deleted()
+{
+    let (source, store, new) =
+        (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
+    let buckets = Some(["remade".into(), "left".into()].into());
+    let wanted = NewCredential::new(
+        CredentialKind::Key,
+        Grant { right: Right::Admin, buckets, prefix: None },
+    );
+    let key = source.client().create_credential(&wanted).await.unwrap();
+    let status = async |cluster: &Cluster, method, path| {
+        let request = Request::new(method, &format!("http://{}/{path}", cluster.endpoint(0)));
+        request.signed(&Config::new(&key.id, &key.secret.0)).send().await.0
+    };
+    for bucket in ["remade", "left"] {
+        assert_eq!(status(&source, "PUT", bucket).await, 200);
+        assert_eq!(status(&source, "DELETE", bucket).await, 204);
+    }
+    assert_eq!(status(&source, "PUT", "remade").await, 200);
+    ok(&source, &store, "run").await;
+    ok(&new, &store, "restore").await;
+
+    new.client().create_bucket("left").await.unwrap();
+    for bucket in ["remade", "left"] {
+        new.client().put(bucket, "key", "private").await.unwrap();
+    }
+    assert_eq!(status(&new, "GET", "remade/key").await, 200);
+    assert_eq!(status(&new, "GET", "left/key").await, 403);
+}
+
+#[tokio::test]
 async fn a_restore_ends_no_suspension_and_leaves_nothing_to_confirm_that_was_withdrawn() {
     let (mut source, store, new) =
         (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);

@@ -222,7 +222,7 @@ impl State {
         access.token_keys = keyring.token_keys(self.meta.tokens.last_serial);
         access.last_token = self.meta.tokens.last_serial;
         access.revoked_tokens = keyring.revoked_tokens.clone();
-        access.keys = keyring.credentials.values().cloned().collect();
+        access.keys = keyring.keys_for_backup(|it| self.meta.catalog.buckets.contains_key(it));
         access.suspended = keyring.suspended.clone();
         Ok(BackupAnswer::Access(if with_secrets { access } else { access.without_secrets() }, None))
     }
