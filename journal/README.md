@@ -207,6 +207,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A label that was left beneath a mount point vouched for a late disk](bug-stale-label.md)
 - [One miscoded share gave wrong bytes, and a copy made them permanent](bug-miscoded-share.md)
 - [One flipped bit in memory destroyed or altered a value](bug-bit-flip-in-memory.md)
+- [Nothing could be moved while a server was down](bug-no-move-with-a-server-down.md)
 - [The search around miscoded shares could accept wrong bytes](bug-search-matches-by-chance.md)
 
 **Backups and disaster recovery**

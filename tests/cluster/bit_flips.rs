@@ -1,11 +1,12 @@
 //! One bit flips in one server's memory. No value is lost or altered.
 
+use anyhow::ensure;
 use bytes::Bytes;
 use shardwright_client::Status;
 
 use crate::harness::memory::FaultyMemory;
 use crate::harness::monitoring::total;
-use crate::harness::{BUCKET, Cluster, KIB, Request, UNCACHED};
+use crate::harness::{BUCKET, Cluster, KIB, Request, UNCACHED, eventually};
 
 /// It is odd, so the coder copies the last fragment in order to pad it.
 const VALUE_BYTES: usize = 300 * KIB + 1;
@@ -87,6 +88,23 @@ async fn a_bit_that_flips_during_a_merge_costs_no_value_and_the_merge_is_repeate
     }
     assert_eq!(memory_errors(&cluster, &cluster.all()).await, 1);
     assert!(total(&cluster, &cluster.all(), "verified_moves_total").await > 0);
+}
+
+#[tokio::test]
+async fn a_merge_is_verified_while_servers_are_down_and_no_memory_is_blamed() {
+    let mut cluster = Cluster::tuned(5, &[("merge_after_ms", 0)]).await;
+    // They are not neighbours, so one of them would hold a plain fragment of any pack.
+    cluster.kill(&[0, 2]);
+    let (up, mut keys) = ([1, 3, 4], 0..);
+    eventually("a verdict on a merge", async || {
+        let key = keys.next().unwrap().to_string();
+        cluster.at(1).put(BUCKET, &key, FaultyMemory::marked_value(20 * KIB + 1)).await?;
+        let verified = total(&cluster, &up, "verified_moves_total").await;
+        ensure!(verified + memory_errors(&cluster, &up).await > 0);
+        Ok(())
+    })
+    .await;
+    assert_eq!(memory_errors(&cluster, &up).await, 0);
 }
 
 #[tokio::test]

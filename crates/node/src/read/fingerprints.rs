@@ -115,13 +115,9 @@ impl Reader {
         let (context, expected) = (self.context.clone(), whole.checksum);
         let compare = move || {
             let fragments = bytes.chunks(context.code.layer_len(bytes.len(), 0));
-            prints[0].extend(
-                context
-                    .identity
-                    .shape
-                    .rows()
-                    .zip(fragments.chain(repeat(&[][..])).map(Fingerprint::of)),
-            );
+            let shape = context.identity.shape;
+            let plain = fragments.chain(repeat(&[][..])).take(shape.threshold());
+            prints[0].extend(shape.rows().zip(plain.map(Fingerprint::of)));
             match checksum(&bytes) == expected {
                 true => context.code.compare(bytes.len(), &prints),
                 false => Consistency::Contradictory,
