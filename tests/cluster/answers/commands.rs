@@ -81,6 +81,9 @@ async fn an_expiry_rule_that_would_not_do_what_it_says_is_refused() {
         ("expire", "=2s", "prefix is missing"),
         ("expire", "live/clips/=7d", "live/* expires after 3600 s"),
         ("expire", "1d clips/=7d", "/* expires after 86400 s"),
+        ("expire", "2s", "cuts short the rule that"),
+        ("keep", "/live/", "follows BUCKET/"),
+        ("keep", "*", "no wildcards"),
         ("keep", "live/clips/", "live/* expires after 3600 s"),
         ("keep", "live", "live/* expires after 3600 s"),
     ] {

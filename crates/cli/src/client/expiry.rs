@@ -34,8 +34,9 @@ impl Expire {
             }
             self.rules.iter().for_each(|rule| lifecycle.remove(&rule.prefix));
             self.rules.iter().for_each(|rule| lifecycle.add(rule));
-            self.rules.iter().try_for_each(|Expiry { prefix, after_s }| {
-                check_lasts(lifecycle, &self.bucket, prefix, (*after_s).into())
+            self.rules.iter().try_for_each(|rule| {
+                check_lasts(lifecycle, &self.bucket, &rule.prefix, rule.after_s.into())?;
+                check_shortens_none(lifecycle, &self.bucket, rule)
             })
         };
         Ok(describe_all(&self.bucket, &client.edit_lifecycle(&self.bucket, edit).await?))
@@ -50,6 +51,10 @@ impl Keep {
                 *lifecycle = Lifecycle::default();
                 return Ok(());
             };
+            // A mistaken rule can be removed by its own prefix.
+            if lifecycle.deadlines().all(|(other, _)| other != prefix) {
+                check_prefix(prefix).map_err(|why| Error::Invalid(why.into()))?;
+            }
             lifecycle.remove(prefix);
             let overlaps = |other: &str| prefix.starts_with(other) || other.starts_with(prefix);
             match lifecycle.deadlines().find(|(other, _)| overlaps(other)) {
@@ -68,6 +73,18 @@ fn check_lasts(lifecycle: &Lifecycle, bucket: &str, prefix: &str, wanted_s: u64)
     wider
         .find(|(_, deadline)| is_earlier(deadline))
         .map_or(Ok(()), |rule| Err(overruled(bucket, prefix, rule)))
+}
+
+fn check_shortens_none(lifecycle: &Lifecycle, bucket: &str, new: &Expiry) -> Result<()> {
+    let is_later =
+        |deadline: &Deadline| matches!(*deadline, Deadline::Age(s) if s > new.after_s.into());
+    let mut narrower = lifecycle.deadlines().filter(|(other, _)| other.starts_with(&new.prefix));
+    let Some(rule) = narrower.find(|(_, deadline)| is_later(deadline)) else { return Ok(()) };
+    Err(Error::Invalid(format!(
+        "if {}, that cuts short the rule that {}; nothing was changed, so shorten or remove that rule",
+        describe(bucket, (&new.prefix, &Deadline::Age(new.after_s.into()))),
+        describe(bucket, rule)
+    )))
 }
 
 fn overruled(bucket: &str, prefix: &str, rule: (&str, &Deadline)) -> Error {
@@ -91,16 +108,19 @@ fn describe(bucket: &str, (prefix, deadline): (&str, &Deadline)) -> String {
     }
 }
 
-fn parse_expiry(text: &str) -> Result<Expiry, &'static str> {
-    let (prefix, age) = text.rsplit_once('=').unwrap_or(("", text));
+fn check_prefix(prefix: &str) -> Result<(), &'static str> {
     if prefix.contains(['*', '?']) {
-        return Err(
-            "a prefix has no wildcards: give what the keys start with, as in live/seg-=90s",
-        );
+        return Err("a prefix has no wildcards: give what the keys start with, as in live/seg-");
     }
     if prefix.starts_with('/') || prefix.starts_with("s3://") {
-        return Err("a prefix is what follows BUCKET/, as in live/seg-=90s");
+        return Err("a prefix is what follows BUCKET/, as in live/seg-");
     }
+    Ok(())
+}
+
+fn parse_expiry(text: &str) -> Result<Expiry, &'static str> {
+    let (prefix, age) = text.rsplit_once('=').unwrap_or(("", text));
+    check_prefix(prefix)?;
     // As in `$unset=90s`, which would otherwise empty the bucket.
     if text.starts_with('=') && prefix.is_empty() {
         return Err("the prefix is missing; for all keys, give only the age");
