@@ -33,6 +33,10 @@ Each record's own mark does as well: `ClusterMeta::format` rises with the first 
 `tests/fixtures/version-10/steps` has 392 entries that commit `16c6663` applied in its own tests, each with the rows before and after. The test applies each to the rows before, and compares. Our first two
 selections lacked `Release` and the table of fallbacks; a second test, which lists what the steps must cover, showed that.
 
+We also rehearsed it with real servers: two sets of three, and one of five. `16c6663` wrote volumes on drives, uploads, a token, expiry rules and a trim, and was killed under load with F voters behind.
+Every acknowledged value was right after the upgrade, with F servers dead, after those were wiped and F others killed, after a drain, and in a restored backup. So it was after `cluster recover` of old directories,
+by either program. Only the servers' logs showed [a bug](bug-no-move-with-a-server-down.md), which was not the upgrade's.
+
 ## What could not go
 
 `SetAddress`, `Announce` and batches without a leader's time are written by no release since format 10, but may lie unapplied in an older log, and must then do what they did. They go when formats 7 to 9 do.
