@@ -124,8 +124,8 @@ pub(crate) async fn check_set(context: &Context, check: &LinkCheck) -> Silent {
 /// each set that it would ask first.
 pub(crate) async fn check_own(context: &Context, check: &LinkCheck) -> Silent {
     let (identity, shape) = (context.identity, context.identity.shape);
-    let foreign: BTreeSet<_> =
-        check.servers.iter().filter(|it| identity.is_foreign(**it)).collect();
+    let is_foreign = |it: &&ServerId| identity.is_foreign(**it) && it.set(shape).exists_in(shape);
+    let foreign: BTreeSet<_> = check.servers.iter().filter(is_foreign).collect();
     let mut tried = Vec::new();
     for set in foreign.iter().map(|server| server.set(shape)).dedup() {
         let is_whole = check.links == Links::All || set == SetId::FIRST;
