@@ -92,3 +92,15 @@ async fn an_expiry_rule_that_would_not_do_what_it_says_is_refused() {
     }
     assert_eq!(prefixes_with_rules(cluster).await, ["live/"]);
 }
+
+#[tokio::test]
+async fn an_age_is_refused_where_it_overlaps_a_rule_with_a_date() {
+    let cluster = &Cluster::new(1).await;
+    let dated = "<LifecycleConfiguration><Rule><Status>Enabled</Status><Prefix>a/</Prefix>\
+        <Expiration><Date>2099-01-01T00:00:00Z</Date></Expiration></Rule></LifecycleConfiguration>";
+    ask(cluster, "PUT ?lifecycle", &[], dated).await.expect(200);
+    for rule in ["a/b/=1d", "1d"] {
+        let said = fails(&mut command(cluster, &format!("bucket expire {BUCKET} {rule}"))).await;
+        assert!(said.contains("a/* expires at 2099"), "{said}");
+    }
+}

@@ -41,6 +41,8 @@ async fn empty_and_plain_objects_can_be_downloaded_by_range_and_by_part() {
         assert_eq!(refusal.texts("ActualObjectSize"), [size]);
         assert_eq!(refusal.texts("RangeRequested"), ["bytes=3-9"]);
     }
+    let endless = ask(cluster, "GET /abc", &["range: bytes=1-99999999999999999999"], "").await;
+    assert_eq!(endless.expect(206).body(), "bc");
     for method in ["GET", "HEAD"] {
         let line = format!("{method} /abc?partNumber=1");
         let part = ask(cluster, &line, &["x-amz-checksum-mode: ENABLED"], "").await.expect(206);

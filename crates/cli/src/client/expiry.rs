@@ -68,7 +68,8 @@ impl Keep {
 
 /// The earliest rule counts, and not the one with the longest prefix, as a user might think.
 fn check_lasts(lifecycle: &Lifecycle, bucket: &str, prefix: &str, wanted_s: u64) -> Result<()> {
-    let is_earlier = |deadline: &Deadline| matches!(*deadline, Deadline::Age(s) if s < wanted_s);
+    // A date cuts any age short, for what is written just before it.
+    let is_earlier = |deadline: &Deadline| !matches!(*deadline, Deadline::Age(s) if s >= wanted_s);
     let mut wider = lifecycle.deadlines().filter(|(other, _)| prefix.starts_with(other));
     wider
         .find(|(_, deadline)| is_earlier(deadline))
@@ -77,7 +78,7 @@ fn check_lasts(lifecycle: &Lifecycle, bucket: &str, prefix: &str, wanted_s: u64)
 
 fn check_shortens_none(lifecycle: &Lifecycle, bucket: &str, new: &Expiry) -> Result<()> {
     let is_later =
-        |deadline: &Deadline| matches!(*deadline, Deadline::Age(s) if s > new.after_s.into());
+        |deadline: &Deadline| !matches!(*deadline, Deadline::Age(s) if s <= new.after_s.into());
     let mut narrower = lifecycle.deadlines().filter(|(other, _)| other.starts_with(&new.prefix));
     let Some(rule) = narrower.find(|(_, deadline)| is_later(deadline)) else { return Ok(()) };
     Err(Error::Invalid(format!(

@@ -178,12 +178,16 @@ pub fn parse_tag(tag: &str) -> Option<Etag> {
 }
 
 fn parse_span(range: &str) -> Option<Span> {
+    let number = |text: &str| match text.parse::<u64>() {
+        Err(_) if !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit()) => Some(u64::MAX),
+        parsed => parsed.ok(),
+    };
     match range.strip_prefix("bytes=")?.split_once('-')? {
-        ("", length) => Some(Span::Suffix { length: length.parse().ok()? }),
-        (first, "") => Some(Span::From { first: first.parse().ok()?, last: None }),
+        ("", length) => Some(Span::Suffix { length: number(length)? }),
+        (first, "") => Some(Span::From { first: number(first)?, last: None }),
         (first, last) => {
-            let first = first.parse().ok()?;
-            let last = last.parse().ok()?;
+            let first = number(first)?;
+            let last = number(last)?;
             (first <= last).then_some(Span::From { first, last: Some(last) })
         }
     }
