@@ -76,6 +76,29 @@ fn an_expiry_is_a_delete_with_a_position_and_happens_once() {
 }
 
 #[test]
+fn an_expiry_in_the_tail_of_a_recovery_is_replayed() {
+    let (mut story, expiry) = overdue();
+    story.machine.doubt_further_entries();
+    story.apply(Record::Expire(expiry));
+    let position = story.recover() + 1;
+    assert_eq!((story.settle(&[]), story.holds("live/a")), (1, false));
+    let old = story.state.value(&Name::Position(Position(4))).unwrap();
+    assert_eq!(old, Err(Refusal::Renumbered { position }));
+}
+
+#[test]
+fn the_expiry_of_an_older_value_never_deletes_a_write_that_waits_for_its_replay() {
+    let (mut story, expiry) = overdue();
+    story.machine.doubt_further_entries();
+    story.write_at(MINUTE_MS, [put("live/a")]);
+    story.recover();
+    story.machine.doubt_further_entries();
+    story.apply(Record::Expire(expiry));
+    story.recover();
+    assert_eq!((story.settle(&[]), story.holds("live/a")), (2, true));
+}
+
+#[test]
 fn large_objects_expire_a_few_to_a_record() {
     let mut story = Story::new();
     let mut search = story.rule(rule("")).unwrap();

@@ -43,7 +43,7 @@ impl Story {
         self.state.meta.catalog.recoveries.last().unwrap().position
     }
 
-    fn recover(&mut self) -> Position {
+    pub fn recover(&mut self) -> Position {
         self.recover_with(Access::of_founder("operator"))
     }
 
@@ -89,7 +89,7 @@ impl Story {
     }
 
     /// Decides every replay, and returns how many values and parts are left.
-    fn settle(&mut self, gone: &[PackId]) -> u64 {
+    pub fn settle(&mut self, gone: &[PackId]) -> u64 {
         self.decide(gone, Finding::Gone, true);
         assert_eq!((self.state.meta.losses.replays, self.state.replays().unwrap()), (0, vec![]));
         self.trimmed()
@@ -152,6 +152,39 @@ fn a_doubtful_move_leaves_its_value_where_it_was() {
     story.recover();
     assert_eq!((story.settle(&[]), story.object()), (1, before));
     assert!(story.state.meta.losses.keeps(copy));
+}
+
+#[test]
+fn a_doubtful_completion_stands_if_only_a_later_move_of_its_part_is_gone() {
+    let mut story = Story::new();
+    let upload = story.upload([1, 2]);
+    let before = story.state.part_values(upload, &[1, 2]).unwrap();
+    story.write_in_tail(complete(upload, &[1, 2]));
+    let (name, from) = story.extents().remove(0);
+    let mut batch = story.batch(1, [put("")]);
+    batch.writes[0].action = Action::Move { name, pack: from.pack, offset: from.offset };
+    story.outcome(&batch);
+    assert_ne!(story.state.part_values(upload, &[1, 2]).unwrap(), before);
+    let (copy, layout) = (story.newest_pack(), story.object().unwrap().layout);
+    story.recover();
+    assert_eq!((story.settle(&[copy]), story.object().unwrap().layout), (2, layout));
+    assert_eq!(story.state.part_values(upload, &[1, 2]).unwrap(), before);
+}
+
+#[test]
+fn a_set_that_the_tail_added_stays_with_its_values() {
+    let mut story = Story::new();
+    let set = SetId(1);
+    story.machine.doubt_further_entries();
+    story.apply(Record::AddSet(set));
+    story.apply(Record::OpenSession { set, server: ServerId(0), nonce: 9, seen: 0 });
+    (story.set, story.session) = (set, SessionId(story.state.meta.applied));
+    story.write_in_tail(put("k"));
+    let extents = story.object().unwrap().extents;
+    story.recover();
+    story.settle(&[]);
+    assert_eq!(story.live_packs(), [extents[0].pack]);
+    assert_eq!(story.object().unwrap().extents, extents);
 }
 
 #[test]

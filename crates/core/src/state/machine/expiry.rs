@@ -44,11 +44,14 @@ impl Machine {
         let mut ops = Vec::new();
         for (key, number) in keys {
             let key = Key { bucket: bucket.clone(), key };
+            let replays = self.replays_of(&Name::Key(key.clone()))?;
             match target {
                 ExpiryTarget::Object => {
                     let row = rows::object(&key);
                     let Some(Value { info, .. }) = self.buffer.get(&row)? else { continue };
-                    if info.position == Position(number) && is_over(&key, info.modified_ms) {
+                    let is_replaced = info.position != Position(number)
+                        || replays.iter().any(|it| it.changes_object());
+                    if !is_replaced && is_over(&key, info.modified_ms) {
                         self.free_object(&bucket, &row, &Condition::Always)?
                             .expect("there is no condition");
                         // A rule with a date can delete an object whose own second has not passed.
@@ -64,7 +67,6 @@ impl Machine {
                 ExpiryTarget::Upload => {
                     let row = rows::upload(&key, number);
                     let Some(pending) = self.buffer.get::<Pending>(&row)? else { continue };
-                    let replays = self.replays_of(&Name::Key(key.clone()))?;
                     let may_be_complete =
                         replays.iter().any(|it| it.step() == Some((number, None)));
                     if is_over(&key, pending.begun_ms) && !may_be_complete {

@@ -207,6 +207,9 @@ impl Machine {
     }
 
     pub(super) fn replays_of(&self, name: &Name) -> Result<Vec<Replay>> {
+        if self.meta.losses.replays == 0 {
+            return Ok(Vec::new());
+        }
         Ok(self.buffer.get(&replays::row(&rows::value(name)))?.unwrap_or_default())
     }
 
