@@ -266,6 +266,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A recovery destroyed an intact value, by applying a write that never committed](bug-recovery-applies-dead-entry.md)
 - [A recovery can give a position to a second write](bug-recovery-reuses-positions.md)
 - [A recovery brought back revoked keys and tokens, and opened closed buckets](bug-recovery-revives-keys.md)
+- [A recovery brought back a removed lifecycle rule, which deleted objects](bug-recovery-revives-lifecycle-rules.md)
 - [An expiry could delete a write that waited for its replay](bug-expiry-deletes-undecided-write.md)
 - [A recovery went ahead beside an old majority that was still serving](bug-recovery-beside-old-majority.md)
 - [A recovery lost values that were moved while its source was away](bug-recovery-loses-moved-values.md)

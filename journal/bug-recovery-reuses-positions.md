@@ -50,3 +50,8 @@ The code that applied writes in doubt is gone. That which settles them stays, in
 `a_recovery_replays_an_uncommitted_write_at_a_position_that_no_other_has_had` uses real servers, and `crates/core/tests/state/replays.rs` has a case for each kind of write. `a_recovery_that_the_previous_release_began_is_finished` starts from directories of format 10.
 The simulator did run recoveries, but let the survivor rest for 2 s first, so it never had a tail. `a_recovery_gives_no_position_twice_loses_nothing_that_it_has_and_revives_no_access` kills it under load, and
 `each_flaw_of_a_recovery_is_caught` plants four flaws.
+
+By hand, sets of three and five were killed under eight writers of conditional puts and appends, and recovered from the leader, three times in a row. Six of the nine recoveries began with only F+1 voters, and served after 6 to 13 s.
+All 1,107 acknowledged writes were read back, 29 of them at a new position, which a repeat of an append was given too. No position was acknowledged twice.
+
+**Left as it is.** Nothing cancels an undecided append, not even a trim. Until its absent servers return or are replaced, it holds up the tail's later appends and `give-up`, but no new append.

@@ -19,7 +19,7 @@ Tokens that are issued afterwards get a new signing key, since one that was forg
 a revoked key's successor in `cluster.json`, and `key revoke` now notes there if it has revoked the file's own key. The recovery issues a new key if it finds that note, if a running server of another set refuses the key, if the survivor does not know the file's key as an admin's, or with `--new-key`.
 A revoked key that shows none of these signs, and was left in the file, stays in force: the command names it before it changes anything.
 
-**Left as it was.** A lifecycle rule that the lost history had removed is in force again. Suspending the rules would stop the expiry that keeps a live cluster from filling.
+**Left as it was.** The steps for a diverged history run no recovery, so they suspend nothing. They tell the operator to repeat the other side's revocations, which that side's disks still show.
 
 **Cost.** A lookup in an empty set for each request.
 

@@ -43,6 +43,9 @@ pub struct Status {
     /// Whether the servers keep the shares of the writes that `cluster recover` has lost.
     #[serde(default)]
     pub keeps_lost_writes: bool,
+    /// Whether any lifecycle rules wait for `key confirm`.
+    #[serde(default)]
+    pub pauses_expiry: bool,
     /// The disk space of the running voter whose index will fill first. If no index is growing,
     /// this is the voter with the least space.
     #[serde(default)]

@@ -93,7 +93,7 @@ pub struct Manifest {
     pub(crate) lines: Vec<Piece>,
     pub(crate) trimmed_before: Position,
     pub(crate) buckets: BTreeMap<String, Arc<BucketConfig>>,
-    /// The buckets whose public access was suspended.
+    /// The buckets whose public access or lifecycle rules were suspended.
     pub(crate) suspended: BTreeSet<String>,
     /// The credentials and revocations, without any secret.
     pub(crate) access: Piece,

@@ -1,7 +1,9 @@
 //! `cluster recover` cannot know which keys, tokens and public buckets the lost history had withdrawn.
 
 use anyhow::ensure;
-use shardwright_client::{ClusterFile, Config, CredentialKind, Grant, NewCredential, Right};
+use shardwright_client::{
+    ClusterFile, Config, CredentialKind, Expiry, Grant, NewCredential, Right,
+};
 
 use super::disaster::recover;
 use crate::harness::{BUCKET, Cluster, Request, eventually, fails, shardwright, succeeds};
@@ -110,7 +112,7 @@ async fn no_key_token_or_public_bucket_works_after_a_recovery_until_it_is_confir
     assert_eq!(with_token(cluster, &token(cluster).await).await, 200);
     let suspended = run(cluster, "key confirm").await;
     assert!(
-        suspended.matches("suspended").count() == 4 && suspended.contains("public bucket test"),
+        suspended.matches("suspended").count() == 4 && suspended.contains("bucket test:"),
         "{suspended}"
     );
 
@@ -128,12 +130,47 @@ async fn no_key_token_or_public_bucket_works_after_a_recovery_until_it_is_confir
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lifecycle_rule_that_the_lost_history_removed_deletes_nothing() {
+    let mut cluster = Cluster::new(3).await;
+    let (client, rules) = (cluster.client(), [Expiry { prefix: String::new(), after_s: 1 }]);
+    client.set_expiries(BUCKET, &rules).await.unwrap();
+    for bucket in ["renewed", "confirmed"] {
+        client.create_bucket(bucket).await.unwrap();
+        client.set_expiries(bucket, &rules).await.unwrap();
+    }
+    leave_behind(&mut cluster).await;
+    client.set_expiries(BUCKET, &[]).await.unwrap();
+    recover_from_the_first(&mut cluster, "--yes").await;
+    let holds = async |bucket| client.head(bucket, "k").await.unwrap().is_some();
+    let expire_one = async |bucket| {
+        client.put(bucket, "k", "").await.unwrap();
+        eventually("an object to expire", async || {
+            ensure!(!holds(bucket).await);
+            Ok(())
+        })
+        .await
+    };
+
+    client.put(BUCKET, "k", "").await.unwrap();
+    client.set_expiries("renewed", &[Expiry { prefix: "k".into(), after_s: 2 }]).await.unwrap();
+    expire_one("renewed").await;
+    assert!(holds(BUCKET).await, "a rule that had been removed has deleted an object");
+    assert!(run(&cluster, "status --wait-up").await.contains("lifecycle rules are paused"));
+
+    client.set_expiries(BUCKET, &[]).await.unwrap();
+    run(&cluster, "key confirm --all").await;
+    expire_one("confirmed").await;
+    assert!(holds(BUCKET).await, "the confirmation has brought the rule back");
+    assert!(!cluster.settled().await.pauses_expiry);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_bucket_that_is_closed_again_after_a_recovery_is_not_opened_by_a_confirmation() {
     let mut cluster = with_object().await;
     set_acl(&cluster, "public-read").await;
     cluster.settled().await;
     recover_from_the_first(&mut cluster, "--yes").await;
-    assert!(run(&cluster, "key confirm").await.contains("public bucket test"));
+    assert!(run(&cluster, "key confirm").await.contains("bucket test:"));
     set_acl(&cluster, "private").await;
     run(&cluster, "key confirm --all").await;
     assert_eq!(status(&cluster, "GET", "/k", |it| it).await, 403);

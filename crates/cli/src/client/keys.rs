@@ -43,12 +43,12 @@ pub enum Action<New: Args> {
         #[arg(long)]
         json: bool,
     },
-    /// After `cluster recover`: put suspended keys, tokens and public buckets back in force. With no
+    /// After `cluster recover`: put suspended keys, tokens and buckets back in force. With no
     /// arguments, list them. Revoke first whatever was revoked shortly before the recovery.
     Confirm {
         /// The ids of keys and tokens.
         ids: Vec<String>,
-        /// Open this bucket to the public again, as it was. May be repeated.
+        /// Put this bucket's public access and lifecycle rules back in force. May be repeated.
         #[arg(long)]
         bucket: Vec<String>,
         /// All keys, tokens and buckets that are still suspended.
@@ -250,8 +250,8 @@ impl<New: Args + Into<NewCredential>> Action<New> {
 
 async fn list_suspended(client: &Client) -> Result<()> {
     let credentials = client.credentials().await?;
-    let buckets =
-        client.suspended_buckets().await?.into_iter().map(|name| format!("public bucket {name}"));
+    let describe = |name| format!("bucket {name}: its public access or lifecycle rules");
+    let buckets = client.suspended_buckets().await?.into_iter().map(describe);
     let lines: Vec<_> =
         credentials.iter().filter(|it| it.suspended).map(line).chain(buckets).collect();
     if lines.is_empty() {

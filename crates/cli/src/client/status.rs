@@ -392,6 +392,10 @@ impl fmt::Display for Overview<'_> {
         writeln!(f, "leader    {leader}")?;
         writeln!(f, "position  {}", self.status.position)?;
         writeln!(f, "disk      {}", self.disk())?;
+        if self.status.pauses_expiry {
+            let advice = "see `shardwright key confirm`";
+            writeln!(f, "          lifecycle rules are paused since a recovery; {advice}")?;
+        }
         if self.status.keeps_lost_writes {
             let advice = "`shardwright cluster give-up` frees them";
             writeln!(

@@ -6,7 +6,7 @@
 //! needs no rows, and nor does a rule whose keys fit in a single run.
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{BucketConfig, LifecycleRule, Lifetime};
+use shardwright_api::{LifecycleRule, Lifetime};
 
 use crate::model::catalog::Catalog;
 use crate::model::index::{IndexError, Result, Row, View};
@@ -35,11 +35,14 @@ pub struct ExpiryRule {
 impl ExpiryRule {
     /// All the rules that are in force.
     pub fn all(catalog: &Catalog) -> impl Iterator<Item = ExpiryRule> {
-        catalog.configs.iter().flat_map(|(bucket, config)| ExpiryRule::of(bucket, config))
+        catalog.configs.keys().flat_map(|bucket| ExpiryRule::of(bucket, catalog))
     }
 
-    fn of(bucket: &str, config: &BucketConfig) -> impl Iterator<Item = ExpiryRule> {
-        config.lifecycle.iter().filter(|rule| rule.is_enabled).flat_map(move |rule| {
+    fn of(bucket: &str, catalog: &Catalog) -> impl Iterator<Item = ExpiryRule> {
+        let is_paused = catalog.keyring.suspended.pauses_expiry(bucket);
+        let config = catalog.configs.get(bucket).filter(|_| !is_paused);
+        let rules = config.into_iter().flat_map(|config| &config.lifecycle);
+        rules.filter(|rule| rule.is_enabled).flat_map(move |rule| {
             [ExpiryTarget::Object, ExpiryTarget::Upload].into_iter().filter_map(move |target| {
                 let lifetime = target.lifetime(rule)?;
                 Some(ExpiryRule {
@@ -53,8 +56,7 @@ impl ExpiryRule {
     }
 
     pub(crate) fn is_in_force(&self, catalog: &Catalog) -> bool {
-        let config = catalog.configs.get(&self.bucket);
-        config.is_some_and(|config| ExpiryRule::of(&self.bucket, config).any(|rule| rule == *self))
+        ExpiryRule::of(&self.bucket, catalog).any(|rule| rule == *self)
     }
 }
 

@@ -1,8 +1,8 @@
 //! Buckets' configuration, and what may and may not expire.
 
 use shardwright_api::{
-    BucketSetting, Change, Command, LifecycleRule, Lifetime, LogRequest, Name, Op, Policy,
-    Position, Refusal, Step,
+    BackupChange, BucketSetting, Change, Command, LifecycleRule, Lifetime, LogRequest, Name, Op,
+    Policy, Position, Refusal, Step,
 };
 use shardwright_core::maintenance::expiry::Search;
 use shardwright_core::model::record::{Expiry, Record};
@@ -96,6 +96,24 @@ fn the_expiry_of_an_older_value_never_deletes_a_write_that_waits_for_its_replay(
     story.apply(Record::Expire(expiry));
     story.recover();
     assert_eq!((story.settle(&[]), story.holds("live/a")), (2, true));
+}
+
+#[test]
+fn rules_stay_paused_through_a_restore_and_a_second_recovery_until_they_are_set_again() {
+    let (mut story, _) = overdue();
+    let config = story.state.meta.catalog.configs["b"].clone();
+    let restore = BackupChange::Configure {
+        bucket: "b".into(),
+        config: (*config).clone(),
+        is_suspended: false,
+    };
+    story.recover();
+    story.recover();
+    change(&mut story, Change::Backup { change: restore.into(), founder: "operator".into() })
+        .unwrap();
+    assert_eq!(ExpiryRule::all(&story.state.meta.catalog).count(), 0);
+    assert_eq!(story.state.meta.catalog.configs["b"], config);
+    assert!(story.rule(rule("live/")).is_some());
 }
 
 #[test]

@@ -130,6 +130,8 @@ impl Machine {
                 matches!(setting, BucketSetting::Public(true) | BucketSetting::Policy(Some(_)));
             let differs = self.meta.catalog.configured(bucket, setting.clone(), None)?.is_some();
             let must_wait = opens && differs && is_suspended;
+            let must_pause =
+                matches!(setting, BucketSetting::Rules { .. }) && differs && is_suspended;
             if self.meta.catalog.keyring.suspended.is_replaced_by(bucket, &setting) {
                 self.keyring().suspended.replace(bucket, &setting);
                 has_changed = true;
@@ -139,6 +141,9 @@ impl Machine {
                     self.keyring().suspended.buckets.entry(bucket.into()).or_default().push(setting)
                 }
                 false => _ = self.configure(bucket.into(), setting, None)?,
+            }
+            if must_pause {
+                self.pause_expiry(bucket);
             }
             has_changed |= differs;
         }

@@ -24,6 +24,7 @@ impl Machine {
                 _ = self.configure(bucket.clone(), closes, None);
                 self.keyring().suspended.buckets.entry(bucket.clone()).or_default().push(opens);
             }
+            self.pause_expiry(&bucket);
         }
         let last_token = self.meta.tokens.last_serial;
         let keyring = self.keyring();
@@ -38,6 +39,17 @@ impl Machine {
             keyring.earlier_token_keys.push((last_token, key));
         }
         keyring.suspended.tokens.insert(0..last_token + 1);
+    }
+
+    /// Keeps a bucket's lifecycle rules from deleting anything, until they are confirmed or set again.
+    pub(super) fn pause_expiry(&mut self, bucket: &str) {
+        let catalog = &self.meta.catalog;
+        if let Some(config) = catalog.configs.get(bucket).filter(|it| !it.lifecycle.is_empty())
+            && !catalog.keyring.suspended.pauses_expiry(bucket)
+        {
+            let rules = BucketSetting::Lifecycle(config.lifecycle.clone());
+            self.keyring().suspended.buckets.entry(bucket.into()).or_default().push(rules);
+        }
     }
 
     /// Ends suspensions, and returns whether there were any. If one cannot be ended, none is.

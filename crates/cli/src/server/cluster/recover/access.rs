@@ -62,8 +62,8 @@ fn new_key() -> Arc<Credential> {
 
 pub fn show(access: &Access) {
     say!(
-        "Any key or token may have been revoked since then, and any public bucket closed. So all are\n\
-         suspended until `shardwright key confirm`."
+        "Any key or token may have been revoked since then, any public bucket closed, and any lifecycle\n\
+         rule removed. So all are suspended, and nothing expires, until `shardwright key confirm`."
     );
     match &access.admin {
         Admin::Kept(id) => say!(
