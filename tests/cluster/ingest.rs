@@ -48,3 +48,19 @@ async fn only_encoders_are_challenged_for_a_password() {
         assert_eq!(request.send().await.0, status, "{method} with {header}");
     }
 }
+
+#[tokio::test]
+async fn an_sdks_post_that_lacks_an_argument_does_not_replace_the_object() {
+    let up = Up::new(1, "").await;
+    up.client().put(BUCKET, "key", "value").await.unwrap();
+    for (query, header) in [
+        ("?x-id=CompleteMultipartUpload", "Content-Type: application/xml"),
+        ("", "amz-sdk-invocation-id: 4711"),
+    ] {
+        let post = up.request("POST", 0, &format!("/{BUCKET}/key{query}"));
+        let post = post.chunked("<CompleteMultipartUpload/>").signed(&up.founding_key());
+        let (status, answer) = post.header(header).send().await;
+        assert!(status == 400 && answer.contains("uploadId"), "{status}: {answer}");
+    }
+    assert_eq!(up.client().get(BUCKET, "key").await.unwrap().unwrap().bytes, "value");
+}

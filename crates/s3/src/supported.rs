@@ -93,8 +93,8 @@ impl Operation {
         let Parts { method, headers, .. } = request.head;
         let query = &request.query;
         let (operation, parameters) = route(method, parse_path(request.path)?, query)?;
-        if method == Method::POST && matches!(operation, Operation::Put(_)) && is_form(headers) {
-            return Err(s3_error!(NotImplemented, "uploads from forms are not supported"));
+        if method == Method::POST && matches!(operation, Operation::Put(_)) {
+            check_posted_value(request)?;
         }
         if agent::has_dropped_body(request.head) {
             return Err(s3_error!(
@@ -181,6 +181,23 @@ impl Operation {
             _ => !FEATURE_HEADERS.iter().any(|prefix| header.starts_with(prefix)),
         }
     }
+}
+
+/// Refuses a POST that is not meant as a put. No SDK posts a value, but one may leave out the `uploadId`
+/// of a completion, whose list of parts would then replace the object.
+fn check_posted_value(Request { head, query, .. }: &Request) -> S3Result<()> {
+    if is_form(&head.headers) {
+        return Err(s3_error!(NotImplemented, "uploads from forms are not supported"));
+    }
+    if head.headers.contains_key("amz-sdk-invocation-id")
+        || query.as_sent().any(|(name, _)| name == "x-id")
+    {
+        return Err(s3_error!(
+            InvalidRequest,
+            "an SDK's POST needs a subresource, such as uploadId"
+        ));
+    }
+    Ok(())
 }
 
 /// A form wraps its file in other fields, which must not be stored as the value.
