@@ -12,12 +12,12 @@ use std::time::Duration;
 use http::request::Parts;
 use http::{Method, StatusCode, Version};
 use shardwright_s3::proxying::{
-    Arrivals, CloseSignal, Host, Latest, Link, ObjectWrite, Silence, WRITE_ID_HEADER,
+    Arrivals, CloseSignal, Host, Latest, Link, ObjectWrite, Silence, WRITE_ID_HEADER, may_drop_body,
 };
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::unconstrained;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::challenged::Challenged;
 use crate::gateway::{Awaited, Gateway, ready};
@@ -35,6 +35,9 @@ const MAX_DISCARDED_BYTES: usize = 32 << 20;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// After a stop, an encoder that keeps its connection busy may begin further writes for this long.
 const STOP_GRACE: Duration = Duration::from_secs(5);
+/// GStreamer's `souphttpclientsink` silently drops the rest of its stream once it has heard nothing for
+/// a second. So it gets an interim answer this often.
+const REASSURANCE_PERIOD: Duration = Duration::from_millis(200);
 
 pub struct Conversations(pub Arc<Gateway>);
 
@@ -92,6 +95,7 @@ struct Owed {
     is_spooled: bool,
     is_last: bool,
     awaits_continue: bool,
+    is_impatient: bool,
     /// The body, which is of no more use once the answer has been sent.
     tape: Tape,
     /// It is dropped then.
@@ -188,6 +192,8 @@ impl Conversation<'_> {
         let is_pipelined = unanswered.fetch_add(1, Ordering::Relaxed) > 0;
         silence.note_request(&parts.headers, is_spooled, is_pipelined);
         let method = parts.method.clone();
+        let is_impatient =
+            is_spooled && version == Version::HTTP_11 && may_drop_body(&parts.headers);
         self.prepare(&mut parts);
         let (recorder, reply) = if let Some(write) = write {
             gateway.spool(parts, write, turn, predecessors)
@@ -201,8 +207,17 @@ impl Conversation<'_> {
         };
         let (_sent, sent) = oneshot::channel();
         let tape = recorder.tape().clone();
-        let owed =
-            Owed { reply, method, version, is_spooled, is_last, awaits_continue, tape, _sent };
+        let owed = Owed {
+            reply,
+            method,
+            version,
+            is_spooled,
+            is_last,
+            awaits_continue,
+            is_impatient,
+            tape,
+            _sent,
+        };
         (recorder, owed, sent)
     }
 
@@ -214,19 +229,33 @@ impl Conversation<'_> {
         head.headers.append("x-forwarded-for", address.try_into().expect("an address is ASCII"));
     }
 
+    async fn send_interim(
+        &self,
+        output: &mut (impl AsyncWrite + Unpin),
+        status: &str,
+    ) -> io::Result<()> {
+        self.link.set_latest(Latest::Unanswered);
+        output.write_all(format!("HTTP/1.1 {status}\r\n\r\n").as_bytes()).await?;
+        output.flush().await
+    }
+
     async fn answer(
         &self,
         output: &mut (impl AsyncWrite + Unpin),
         mut all_owed: mpsc::Receiver<Owed>,
     ) -> io::Result<()> {
         let Conversation { gateway, link, silence, unanswered } = self;
-        while let Some(owed) = all_owed.recv().await {
+        while let Some(mut owed) = all_owed.recv().await {
             if owed.awaits_continue {
-                link.set_latest(Latest::Unanswered);
-                output.write_all(b"HTTP/1.1 100 Continue\r\n\r\n").await?;
-                output.flush().await?;
+                self.send_interim(output, "100 Continue").await?;
             }
-            let reply = owed.reply.await;
+            let period = if owed.is_impatient { REASSURANCE_PERIOD } else { Duration::MAX };
+            let reply = loop {
+                match timeout(period, &mut owed.reply).await {
+                    Ok(reply) => break reply,
+                    Err(_) => self.send_interim(output, "102 Processing").await?,
+                }
+            };
             let is_followed = unanswered.fetch_sub(1, Ordering::Relaxed) > 1;
             if silence.is_kept() {
                 continue;
@@ -280,6 +309,7 @@ fn refusal(error: &io::Error) -> Owed {
         is_spooled: false,
         is_last: true,
         awaits_continue: false,
+        is_impatient: false,
         tape: Recorder::new(None).tape().clone(),
         _sent: oneshot::channel().0,
     }

@@ -3,12 +3,13 @@
 use anyhow::ensure;
 use rustix::process::Signal;
 use shardwright_api::Refusal;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
 
 use super::Origin;
 use crate::harness::front::Front;
-use crate::harness::{BUCKET, KIB, MIB, Request, Site, Value, eventually, shardwright};
+use crate::harness::{BUCKET, KIB, MIB, PATIENCE, Request, Site, Value, eventually, shardwright};
 
 #[tokio::test]
 async fn segments_are_stored_once_though_the_leader_is_frozen_and_then_wakes() {
@@ -203,4 +204,26 @@ async fn a_write_whose_id_is_too_old_gets_a_new_one_unless_it_may_have_taken_eff
     let answer = tokio::spawn(delete().send());
     assert_eq!(next_id(503, "there is no leader").await, next_id(503, &too_late).await);
     assert_eq!(answer.await.unwrap().0, 503);
+}
+
+#[tokio::test]
+async fn gstreamers_impatient_sink_gets_interim_answers_until_its_write_is_stored() {
+    let mut origin = Origin::new("").await;
+    origin.cluster.pause(&[0, 1, 2]);
+    let put = String::from_utf8(origin.put("1.ts", b"frames")).unwrap();
+    let put =
+        put.replace("Lavf/59.27.100", "GStreamer souphttpclientsink\r\nConnection: Keep-Alive");
+    let mut lines = BufReader::new(origin.send(put.as_bytes()).await).lines();
+    let mut line = async || timeout(PATIENCE, lines.next_line()).await.unwrap().unwrap().unwrap();
+    const INTERIM: [&str; 2] = ["HTTP/1.1 102 Processing", ""];
+    for expected in INTERIM.repeat(2) {
+        assert_eq!(line().await, expected);
+    }
+    origin.cluster.resume(&[0, 1, 2]);
+    let mut answer = line().await;
+    while INTERIM.contains(&&*answer) {
+        answer = line().await;
+    }
+    assert_eq!(answer, "HTTP/1.1 200 OK");
+    assert_eq!(origin.stored("1.ts").await.unwrap(), "frames");
 }
