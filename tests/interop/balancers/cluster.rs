@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use rustix::process::Signal;
@@ -118,16 +118,24 @@ async fn a_server_that_wakes_from_a_pause_undoes_no_later_write(program: Program
             ["PUT", "DELETE"][number % 2],
             &balancer.url(&format!("/{BUCKET}/live/{number}")),
         );
-        let began = Instant::now();
         let (status, answer) =
             request.header(&token).chunked(["first", ""][number % 2]).send().await;
         assert_eq!(status / 100, 2, "{answer}");
         client.put(BUCKET, &format!("live/{number}"), "second").await.unwrap();
-        began.elapsed()
     };
-    let waits = futures::future::join_all((0..60).map(write_twice)).await;
-    assert!(waits.iter().any(|wait| wait.as_millis() >= 500), "no write went to the paused server");
+    futures::future::join_all((0..60).map(write_twice)).await;
     up.signal(&[paused], Signal::CONT);
+    eventually("a write that went to the paused server", async || {
+        let metrics = up.request("GET", paused, "/shardwright/metrics");
+        let (_, metrics) = metrics.signed(&up.founding_key()).send().await;
+        let counts = |operation| {
+            let name = format!("shardwright_requests_total{{operation=\"{operation}\"");
+            metrics.lines().any(|line| line.starts_with(&name) && !line.ends_with(" 0"))
+        };
+        ensure!(counts("put") || counts("delete"));
+        Ok(())
+    })
+    .await;
 
     // Nothing shows when a copy has been ignored, but it is ahead of these writes at that server.
     let woken = client_of(paused).unwrap();

@@ -98,7 +98,7 @@ impl Record {
 struct Stage {
     balancer: Balancer,
     record: Arc<Mutex<Record>>,
-    _site: Site,
+    site: Site,
 }
 
 impl Stage {
@@ -127,7 +127,7 @@ impl Stage {
         let file = json!({ "access_key": "", "secret_key": "", "nodes": nodes });
         std::fs::write(site.path("cluster.json"), file.to_string()).unwrap();
         let balancer = Balancer::start(program, &site, SERVERS, options).await;
-        Stage { balancer, record, _site: site }
+        Stage { balancer, record, site }
     }
 
     fn request(&self, method: &str, path: &str) -> Request {
@@ -267,6 +267,32 @@ async fn a_segment_of_16_mib_is_sent_twice(program: Program) {
     assert_eq!(post.chunked(vec![b'x'; 16 * MIB]).send().await.0, 200);
     let ids = stage.record.lock().unwrap().write_ids_of("/b/fatal/large");
     assert!(ids.len() >= 2 && ids.iter().all(|id| *id == ids[0]), "{ids:?}");
+}
+
+#[tokio::test]
+async fn haproxy_repeats_a_request_although_all_servers_have_since_failed_their_checks() {
+    let stage = Stage::new(Program::Haproxy, &[]).await;
+    let requests = [("PUT", "/b/fatal/1.ts"), ("GET", "/b/fatal/2.ts"), ("GET", "/b/fatal/3")];
+    let have_had = async |attempts: usize| {
+        for (_, path) in requests {
+            ensure!(stage.servers_of(path).len() >= attempts, "{path}");
+        }
+        Ok(())
+    };
+    stage.record.lock().unwrap().are_failures_held_back = true;
+    for (method, path) in requests {
+        tokio::spawn(stage.request(method, path).header(TOKEN).send());
+    }
+    eventually("the first attempts", async || have_had(1).await).await;
+    stage.record.lock().unwrap().unhealthy.extend(0..SERVERS);
+    eventually("all checks to fail", async || {
+        let log = std::fs::read_to_string(stage.site.path("balancer.log"))?;
+        ensure!(log.contains("'encoders' has no server"));
+        Ok(())
+    })
+    .await;
+    stage.record.lock().unwrap().are_failures_held_back = false;
+    eventually("the second attempts", async || have_had(2).await).await;
 }
 
 /// No balancer can do this.
