@@ -41,6 +41,19 @@ The holder of a presigned URL could date ids far ahead and so shut its key out. 
 
 **Ids and long uploads.** Chunks are passed on at once, so the id is made when an upload begins, and may be older than all that the servers remember when it ends. If no other attempt can have taken effect, the front then sends it again under a new id.
 
+## With the new quorums
+
+For 8 s, ffmpeg sent HLS and DASH with `-http_persistent`, and HLS with segments of 16.9 MB, beside `curlhttpsink` with 16 MiB and POSTs of 500 kB. Everything shared three cores of a loaded machine, on tmpfs, at `1eea4980`.
+All 83 objects of each of the 20 runs were stored whole. This is the longest time until a segment could be read, in seconds, in two runs each:
+
+| servers | leader frozen | follower frozen | leader killed | follower killed | a second set drained |
+|---|---|---|---|---|---|
+| 3 | 1.62, **2.54** | 1.24, 1.90 | 0.34, 0.40 | 0.46, 0.70 | 0.23, 0.50 |
+| 5 | 1.04, 1.18 | 0.88, 0.96 | 0.48, 0.97 | 0.42, 0.55 | 0.19, 1.65 |
+
+A spool of 40 MiB held four ffmpegs back while all servers froze for 18 s, said so, and lost nothing.
+Two `souphttpclientsink`s that write one key with buffers of one size leave the first buffer of one and the rest of the other. Each piece can come on a new connection, and names no stream, so only the size can be checked.
+
 ## The balancers
 
 - **HAProxy's buffer is now 16 MiB.** It copies a whole buffer for each request that it may repeat. 500 GETs of 100 kB took 4.9 ms of its processor each, and 0.9 ms with 2 MiB; with 50 waiting reads it had 680 MB, and 124 MB. A burst of 200 writes that all had to be repeated took 5.1 s and 1.3 GB, against 0.8 s and 144 MB. `--largest-segment` trades that back.

@@ -112,40 +112,38 @@ async fn a_server_that_wakes_from_a_pause_undoes_no_later_write(program: Program
     let leader = usize::from(client_of(0).unwrap().status().await.unwrap().leader.unwrap());
     let (client, paused) = (client_of(leader).unwrap(), (leader + 1) % 3);
 
-    up.signal(&[paused], Signal::STOP);
-    let write_twice = async |number: usize| {
-        let request = Request::new(
-            ["PUT", "DELETE"][number % 2],
-            &balancer.url(&format!("/{BUCKET}/live/{number}")),
-        );
-        let (status, answer) =
-            request.header(&token).chunked(["first", ""][number % 2]).send().await;
-        assert_eq!(status / 100, 2, "{answer}");
-        client.put(BUCKET, &format!("live/{number}"), "second").await.unwrap();
-    };
-    futures::future::join_all((0..60).map(write_twice)).await;
-    up.signal(&[paused], Signal::CONT);
+    // A slow balancer may notice the pause before it has passed any write on. Every round is checked.
     eventually("a write that went to the paused server", async || {
+        up.signal(&[paused], Signal::STOP);
+        let write_twice = async |number: usize| {
+            let request = Request::new(
+                ["PUT", "DELETE"][number % 2],
+                &balancer.url(&format!("/{BUCKET}/live/{number}")),
+            );
+            let (status, answer) =
+                request.header(&token).chunked(["first", ""][number % 2]).send().await;
+            assert_eq!(status / 100, 2, "{answer}");
+            client.put(BUCKET, &format!("live/{number}"), "second").await.unwrap();
+        };
+        futures::future::join_all((0..60).map(write_twice)).await;
+        up.signal(&[paused], Signal::CONT);
+
+        // Nothing shows when a copy has been ignored, but it is ahead of these writes at that server.
+        let woken = client_of(paused).unwrap();
+        for _ in 0..20 {
+            eventually("a write", async || Ok(woken.put(BUCKET, "other", "value").await?)).await;
+        }
+        for key in (0..60).map(|number| format!("live/{number}")) {
+            let value = client.get(BUCKET, &key).await.unwrap().map(|object| object.bytes);
+            assert_eq!(value.as_deref(), Some(&b"second"[..]), "key {key}");
+        }
         let metrics = up.request("GET", paused, "/shardwright/metrics");
         let (_, metrics) = metrics.signed(&up.founding_key()).send().await;
-        let counts = |operation| {
-            let name = format!("shardwright_requests_total{{operation=\"{operation}\"");
-            metrics.lines().any(|line| line.starts_with(&name) && !line.ends_with(" 0"))
-        };
-        ensure!(counts("put") || counts("delete"));
+        let deletes = r#"shardwright_requests_total{operation="delete""#;
+        ensure!(metrics.lines().any(|line| line.starts_with(deletes) && !line.ends_with(" 0")));
         Ok(())
     })
     .await;
-
-    // Nothing shows when a copy has been ignored, but it is ahead of these writes at that server.
-    let woken = client_of(paused).unwrap();
-    for _ in 0..20 {
-        eventually("a write", async || Ok(woken.put(BUCKET, "other", "value").await?)).await;
-    }
-    for key in (0..60).map(|number| format!("live/{number}")) {
-        let value = client.get(BUCKET, &key).await.unwrap().map(|object| object.bytes);
-        assert_eq!(value.as_deref(), Some(&b"second"[..]), "key {key}");
-    }
 }
 
 /// Like ffmpeg at the end of a stream, this sends each version without waiting for the last one's answer.
