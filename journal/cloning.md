@@ -13,3 +13,7 @@ The command refuses ports and directories of the original. It copies the data on
 **What is left.** Access keys and tokens are in the data, so they work in both. A copy that is made by hand, with its certificates, is still a second machine with the same id. The rules for remembered addresses stay for that.
 
 **Tests.** `a_clone_has_the_values_and_cannot_join_the_original`, `a_clone_of_cluster_up_runs_beside_the_original` and `a_clone_is_never_given_the_directories_of_the_original`.
+
+## Tried by hand
+
+On a killed set of three, a clone had every acknowledged write, and none that the original took beside it. Two voters served after `move-data` with the third dead. Both commands refused a running original and a target that held files.

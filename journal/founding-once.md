@@ -1,6 +1,6 @@
 # Founding a cluster only once
 
-**What holds now.** `format` refuses a voter that has been formatted before, and any voter a week after `cluster init`.
+**What holds now.** `format` refuses a voter that has been formatted before, and, without `--late`, any voter a week after `cluster init`.
 
 ## The problem
 
@@ -19,8 +19,9 @@ since they are in the very state of a cluster that is being founded. That is tru
 
 A stub is evidence that is added, so deploying the files again does not undo it. There are two: the package can write beside the configuration, and the container beside the data directory. A starting voter leaves them too, for clusters that an earlier release founded.
 
-The last day covers a machine that has lost both. It comes from the date of the cluster's CA, so it needs no new key or file, and holds for existing clusters. There is no option to overrule it: a cluster that has never run loses nothing by a new
-`cluster init`, and a voter that is delivered late joins with an empty directory.
+The last day covers a machine that has lost both. It comes from the date of the cluster's CA, so it needs no new key or file, and holds for existing clusters. At first nothing could overrule it, since a cluster that has never run loses nothing by a new
+`cluster init`. But that changes keys that may have been handed out, and does not help if the clock of `cluster init` is a week behind. Hence `--late`, which overrules no stub. To drop the date would have
+reopened the bug for machines that are installed afresh. A wrong clock can now only ask for the option, or leave the stubs as the only guard.
 
 ## What is left
 

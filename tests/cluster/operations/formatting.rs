@@ -66,6 +66,13 @@ async fn a_machine_that_is_installed_afresh_cannot_be_formatted_after_a_week() {
     assert!(files::under(cluster.data_dir(0)).is_empty());
     clocks.set(0, 6 * 24 * 3600);
     succeeds(&mut format).await;
+
+    // An operator can overrule the date, but not a stub.
+    cluster.wipe(&[0]);
+    clocks.set(0, 8 * 24 * 3600);
+    assert!(fails(format.arg("--late")).await.contains("formatted before"));
+    cluster.stubs().into_iter().for_each(files::remove);
+    succeeds(&mut format).await;
 }
 
 #[tokio::test]

@@ -34,6 +34,9 @@ pub struct Args {
     /// Go on even if the data directory is on btrfs. For experiments.
     #[arg(long)]
     allow_unsupported_file_system: bool,
+    /// Go on even if `cluster init` was over a week ago. Only for a cluster that has never run.
+    #[arg(long, conflicts_with = "abandon_history")]
+    late: bool,
     #[command(flatten)]
     mounts: MountCheck,
 }
@@ -53,7 +56,7 @@ pub fn run(args: Args) -> Result<()> {
         }
         crate::server::tuning::check_retired(&config.tuning)?;
         config.drives.iter().try_for_each(|path| args.mounts.check(&config, path))?;
-        format(&args.config, &config)?;
+        format(&args.config, &config, args.late)?;
     }
     println!("Formatted {} for server {}. Start it with:", config.data_dir.display(), config.id);
     println!("  shardwright node --config {}", args.config.display());
@@ -61,7 +64,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// Makes a server a founding member of its cluster.
-pub(super) fn format(file: &Path, config: &Config) -> Result<()> {
+pub(super) fn format(file: &Path, config: &Config, late: bool) -> Result<()> {
     let dir = DataDir::lock(config)?;
     // A new history uses the same pack ids again. It would drop an old one's shares as orphans, or
     // serve them in place of its own.
@@ -75,7 +78,7 @@ pub(super) fn format(file: &Path, config: &Config) -> Result<()> {
         );
     }
     if dir.is_empty()? && config.generation == Generation(0) {
-        ticket::check(file, config)
+        ticket::check(file, config, late)
             .with_context(|| format!("cannot format {}", config.data_dir.display()))?;
     }
     // The drives come first, since a data directory can be formatted only once.

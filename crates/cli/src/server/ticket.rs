@@ -6,7 +6,8 @@
 //! - A ticket is good for one use, which leaves a *stub*: an empty file beside the configuration, and
 //!   one beside its data directory. Either place may be read-only, or be lost with the data.
 //! - A ticket lapses a week after `cluster init`, which the cluster's authority dates. That covers a
-//!   machine that is installed afresh, and has no stub.
+//!   machine that is installed afresh, and has no stub. It rests on two clocks, so an operator can
+//!   overrule it.
 
 use std::path::{Path, PathBuf};
 
@@ -21,8 +22,9 @@ const LIFETIME: Duration = Duration::days(7);
 const ADVICE: &str = "Mount this server's disk, or start it on the empty directory, and it rejoins. \
                       For a new, empty cluster, run `shardwright cluster init` again";
 
-/// Fails if the server's ticket has been used, or has lapsed. Only voters need one.
-pub(super) fn check(file: &Path, config: &Config) -> Result<()> {
+/// Fails if the server's ticket has been used, or has lapsed and is not `late` on purpose. Only voters
+/// need one.
+pub(super) fn check(file: &Path, config: &Config, late: bool) -> Result<()> {
     if !config.identity()?.is_voter() {
         return Ok(());
     }
@@ -35,9 +37,9 @@ pub(super) fn check(file: &Path, config: &Config) -> Result<()> {
     }
     let authority = read_text(&config.tls.ca).ok().and_then(|pem| Expiry::of_pem(&pem));
     match authority.map(Expiry::start_of_authority) {
-        Some(made) if OffsetDateTime::now_utc() > made + LIFETIME => bail!(
+        Some(made) if !late && OffsetDateTime::now_utc() > made + LIFETIME => bail!(
             "a cluster is founded within {} days of `cluster init`, and this one's files are from \
-             {}. {ADVICE}",
+             {}. {ADVICE}. If this cluster has never run, check the clocks, and give --late",
             LIFETIME.whole_days(),
             made.date()
         ),

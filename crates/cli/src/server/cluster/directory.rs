@@ -185,7 +185,7 @@ impl Directory {
     pub fn format(&self, configs: &[Config]) -> Result<()> {
         in_parallel(server_bar("Formatting", configs.len()), configs, |config| {
             let file = self.config_path(config.id);
-            data_dir::format(&file, &Config::load(&file)?)
+            data_dir::format(&file, &Config::load(&file)?, false)
         })
     }
 
