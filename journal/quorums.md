@@ -67,3 +67,16 @@ The rules for [breaks in contact](bug-resumed-server-trusted.md) stay, since the
 
 The 10 s for a voter that pings during an inquiry stay too. `core/src/recovery/timers.rs` adds that, twelve failovers and a naming up to 19.44 s, and the build fails if the sum passes 20.
 That is one schedule, and no bound on all: it has no room for a last naming that must wait the full 5 s.
+
+## On real servers
+
+Sets of 1, 3 and 5 took writes throughout, on a busy machine, and every acknowledged one was read back. These are the longest waits until each sound server had taken a write and served it.
+
+| fault, on F servers | wait |
+|---|---|
+| frozen or killed, and then F others, up to 1 s after those are back | 5.7 s |
+| dead or frozen, while one or all of the rest restart, or all are upgraded from `16c6663` | 6.7 s |
+| wiped and rejoining, or full disks, or slow or hung syncs that move between servers | 1.0 s |
+| hung syncs, while the rest restart | 11.5 s |
+
+Slow disks on *all* servers [did not hold](bug-slow-disks-elect-nobody.md).

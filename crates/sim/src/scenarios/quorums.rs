@@ -8,6 +8,7 @@ use shardwright_node::Settings;
 
 use super::lasting::{end_disk_stalls, run_on_sizes};
 use super::old_disks::{key, last_answer};
+use super::until;
 use crate::check;
 use crate::client::Client;
 use crate::cluster::{Cluster, End};
@@ -83,4 +84,36 @@ fn a_short_freeze_of_the_survivors_is_a_short_outage_however_many_are_dead() {
             }
         });
     }
+}
+
+/// A vote takes two syncs, which here outlast the election timeout.
+#[test]
+fn quorums_change_in_time_though_every_disk_is_slow() {
+    for delay in [400, 800].map(Duration::from_millis) {
+        run_on_sizes(&SIZES[..2], Settings::default(), move |cluster: Arc<Cluster>| async move {
+            end_disk_stalls(&cluster);
+            check::recovers(&cluster).await;
+            cluster.ids().for_each(|id| cluster.server(id).timing.lock().disk_delay = delay);
+            let (servers, faults) = (cluster.shape.servers(), usize::from(cluster.shape.faults()));
+            for first in [1, 0] {
+                until(&cluster, || cluster.leader().is_some()).await;
+                let leader = cluster.leader().expect("a leader");
+                let victims =
+                    Vec::from_iter((first..first + faults).map(|it| (leader + it) % servers));
+                let gateway = (leader + servers - 1) % servers;
+                for (is_frozen, what) in [(true, "frozen"), (false, "back")] {
+                    set_frozen(&cluster, &victims, is_frozen);
+                    for _ in 0..3 {
+                        assert_writes_in_time(&cluster, gateway, what).await;
+                    }
+                }
+            }
+        });
+    }
+}
+
+async fn assert_writes_in_time(cluster: &Arc<Cluster>, gateway: usize, what: &str) {
+    let began = cluster.world.now();
+    check::writes_within(cluster, &[gateway], check::MAJORITY_LIMIT).await;
+    println!("{what}, of {}: {:?}", cluster.shape.servers(), cluster.world.now() - began);
 }

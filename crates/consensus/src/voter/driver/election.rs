@@ -13,7 +13,7 @@ use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::membership::server_of;
 use shardwright_core::policy::health::Work;
 use shardwright_core::recovery::Stage;
-use shardwright_core::recovery::timers::TURN;
+use shardwright_core::recovery::timers::{SILENCE_LIMIT, TURN};
 use shardwright_core::voting::raft::{RaftView, Replica, Replication};
 use shardwright_runtime::context::Context;
 
@@ -27,6 +27,10 @@ const TURN_TICKS: usize = (TURN.as_millis() / TICK.as_millis()) as usize;
 /// After granting a pre-vote, a voter does not stand for this long. It is what the candidate needs:
 /// two round trips and two syncs.
 const HOLD_BACK_TICKS: usize = 15;
+/// The candidate syncs its vote and then a voter does, each perhaps behind another write.
+const SYNCS_PER_VOTE: usize = 4;
+/// The longest that a voter allows for those. A disk that needs more is faulty.
+const LONGEST_VOTE_TICKS: usize = (SILENCE_LIMIT.as_millis() / TICK.as_millis()) as usize;
 /// A leader that has resigned leaves the next election to the others for this many timeouts. Its
 /// log is the longest, so it would otherwise be likely to win.
 const RESIGNED_TIMEOUTS: usize = 3;
@@ -47,20 +51,55 @@ pub(super) struct Election {
     hold_back: usize,
     /// Ticks that must still pass before this server hands over again.
     hand_over_delay: usize,
+    /// How long a vote takes, if all disks are as slow as this one. It is 0 on a quick disk.
+    slow_vote_ticks: usize,
+    /// The ticks that are left of that, in which this server does not stand either.
+    allowance: usize,
+    /// The last term in which that was allowed for, and whether it was for a pre-vote.
+    allowed_for: (u64, bool),
 }
 
 impl Election {
     pub(super) fn new(context: Arc<Context>) -> Election {
-        Election { context, hold_back: 0, hand_over_delay: 0 }
+        Election {
+            context,
+            hold_back: 0,
+            hand_over_delay: 0,
+            slow_vote_ticks: 0,
+            allowance: 0,
+            allowed_for: (0, false),
+        }
+    }
+
+    /// Notes how long this voter's syncs take at present.
+    pub(super) fn expect_syncs_of(&mut self, ticks: usize) {
+        let is_slow = 2 * ticks > HOLD_BACK_TICKS;
+        self.slow_vote_ticks =
+            if is_slow { LONGEST_VOTE_TICKS.min(SYNCS_PER_VOTE * ticks) } else { 0 };
+        self.allowance = self.allowance.min(self.slow_vote_ticks);
+    }
+
+    /// Leaves an election time for its syncs. If every disk is slow, each candidate would otherwise be
+    /// overtaken by the next. That is done once for a term and once for its pre-votes, so a candidate
+    /// that cannot win holds nobody back for ever.
+    fn allow_for_syncs(&mut self, term: u64, is_pre_vote: bool) {
+        if (term, is_pre_vote) > self.allowed_for {
+            self.allowed_for = (term, is_pre_vote);
+            self.allowance = self.slow_vote_ticks;
+        }
     }
 
     /// Ticks Raft, with our timeout in place of the one that it drew from ambient randomness.
     pub(super) fn tick(&mut self, raft: &mut RaftNode, may_stand: bool) {
         self.hold_back = self.hold_back.saturating_sub(1);
         self.hand_over_delay = self.hand_over_delay.saturating_sub(1);
+        self.allow_for_syncs(raft.term(), false);
+        let has_leader = raft.leader().is_some() && !raft.is_election_overdue();
+        self.allowance = if has_leader { 0 } else { self.allowance.saturating_sub(1) };
+        let holds_back = self.hold_back > 0 || self.allowance > 0;
         let due = !raft.is_leader() && raft.election_elapsed() + 1 >= raft.election_timeout();
 
-        let wait = if due && may_stand && is_able(raft) && self.hold_back == 0 {
+        let wait = if due && may_stand && is_able(raft) && !holds_back {
             // Servers that disagree about who is alive could otherwise collide time after time. It is
             // less than a turn, or those that agree would.
             let jitter = usize::from(!self.context.env.random().is_multiple_of(2));
@@ -150,6 +189,7 @@ impl Election {
             // It is less than a timeout, or a candidate that cannot hear this voter could hold it
             // back for ever.
             self.hold_back = self.hold_back.max(HOLD_BACK_TICKS.min(raft.election_timeout() / 2));
+            self.allow_for_syncs(raft.term(), true);
         }
     }
 

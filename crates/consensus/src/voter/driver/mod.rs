@@ -243,6 +243,8 @@ impl Driver {
             Event::Lost(peer) => self.election.lost(&mut self.raft, peer),
             Event::Persisted(jobs) => {
                 self.backpressure.note_write();
+                self.persistence.note_write();
+                self.election.expect_syncs_of(self.persistence.sync_ticks());
                 for _ in 0..jobs {
                     let done = self.persistence.unpersisted.finish_oldest();
                     self.persisted(done);

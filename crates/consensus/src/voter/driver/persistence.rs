@@ -20,15 +20,29 @@ pub(super) struct Persistence {
     /// The last commit index given to the writer, and the ticks since then.
     saved_commit: u64,
     idle_ticks: u64,
+    /// The ticks that the present write has taken so far, and those that the two before it took.
+    write_ticks: [usize; 3],
 }
 
 impl Persistence {
     pub(super) fn new(writes: mpsc::UnboundedSender<Job>, saved_commit: u64) -> Persistence {
-        Persistence { unpersisted: Unpersisted::new(writes), saved_commit, idle_ticks: 0 }
+        let unpersisted = Unpersisted::new(writes);
+        Persistence { unpersisted, saved_commit, idle_ticks: 0, write_ticks: [0; 3] }
     }
 
     pub(super) fn tick(&mut self) {
         self.idle_ticks += 1;
+        self.write_ticks[0] += usize::from(!self.unpersisted.is_empty());
+    }
+
+    /// Notes that the writer has finished a write.
+    pub(super) fn note_write(&mut self) {
+        self.write_ticks = [0, self.write_ticks[0], self.write_ticks[1]];
+    }
+
+    /// How long a write takes at present. One stall does not count.
+    pub(super) fn sync_ticks(&self) -> usize {
+        self.write_ticks[1].min(self.write_ticks[2])
     }
 
     /// Puts a `Ready`'s entries in the log in memory, and makes the job that will put them on disk.

@@ -1,0 +1,14 @@
+# If every disk was slow, nobody was elected
+
+**How it showed.** On real sets of 3 and 5, every sync took 200 to 600 ms. When F followers froze, or came back, up to nine terms went by without a leader, and once there was none for over 25 s.
+
+**The cause.** A candidate syncs its vote, and then a voter does. The next candidate stood after 600 ms regardless, and overtook it. That was always so: `16c6663` stalled for over 45 s with syncs of 800 ms.
+But it took a leader's failure, and since [quorums are named](quorums.md) a follower's is enough.
+
+**The fix.** A voter whose last two syncs each took over 140 ms does not stand for four times that, or 5 s at most, after a term begins or it first grants a pre-vote in one. Quicker disks see no change.
+A timeout that doubles with each failed term was rejected by reading: twelve leaders that freeze as they win look the same, and would overrun the 20 s.
+
+**What is left.** A voter that has just started has not timed two syncs, and may waste a term or two. With 800 ms for every disk operation, a write in the simulator still waits up to 16 s.
+On real servers, a write and a read after the freeze take up to 8 s with syncs of 400 ms, and 13 s with 800 ms. The read is 2 s of the former, where `16c6663` took under 0.1 s. That has not been traced.
+
+**The test.** `quorums_change_in_time_though_every_disk_is_slow`, in which all ten seeds failed before.
