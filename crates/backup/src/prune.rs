@@ -9,6 +9,7 @@
 //!    that lands late strikes nothing.
 
 use std::collections::BTreeSet;
+use std::iter::repeat;
 use std::num::NonZero;
 
 use anyhow::{Context, Result};
@@ -16,7 +17,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use shardwright_api::Digest;
 
 use crate::catalog::Catalog;
-use crate::format::{DATA, FLOORS, HEADS, HeadName, Manifest, PAGES, RECEIPTS, Record};
+use crate::format::{DATA, FLOORS, HEADS, HeadName, Manifest, PAGES, RECEIPTS, Record, padded};
 use crate::progress::{Amount, Progress};
 use crate::store::{Damage, OBJECTS_IN_FLIGHT, Store, json, sound};
 
@@ -49,7 +50,7 @@ pub async fn prune(
     let floor = catalog.heads().rfind(|name| name.number < oldest.number + u64::from(is_last));
     progress.begin("reading the index", Amount::default());
     if let Some(floor) = floor.filter(|&floor| catalog.heads().next() != Some(floor)) {
-        write_floor(store, &mut catalog, floor).await.context(UNSOUND)?;
+        write_floor(store, &mut catalog, floor, progress).await.context(UNSOUND)?;
     }
 
     let mut catalog = Catalog::read(store).await?;
@@ -77,13 +78,30 @@ pub async fn prune(
     Ok(Pruned { oldest, ends_branch: tip.is_some(), deleted })
 }
 
-async fn write_floor(store: &Store, catalog: &mut Catalog, floor: HeadName) -> Result<()> {
+async fn write_floor(
+    store: &Store,
+    catalog: &mut Catalog,
+    floor: HeadName,
+    progress: &Progress,
+) -> Result<()> {
     // The older heads may be the only sound ones.
     let needed = needed(store, catalog, floor).await?;
     let present = BTreeSet::from_iter(store.list(DATA, None).await?.into_iter().map(|it| it.key));
     if let Some(name) = needed.difference(&present).find(|name| name.starts_with(DATA)) {
         return Err(Damage::Missing(name.clone()).into());
     }
+    // Damage to an object that is no newer than the oldest head would spoil that head too. So each
+    // object is read by one prune at most.
+    let oldest = catalog.heads().next().expect("a backup has a head");
+    let [first, end] = [oldest, floor].map(|head| format!("{DATA}{}", padded(head.number + 1)));
+    let check = async |name: &String| {
+        let bytes = store.fetch(name, None).await?;
+        progress.advance(1, 0);
+        anyhow::Ok(Store::check_whole(name, &bytes)?)
+    };
+    let newer = needed.range(first..end);
+    progress.begin("verifying", newer.clone().map(|_| 0).sum());
+    stream::iter(newer).map(check).buffer_unordered(OBJECTS_IN_FLIGHT).try_collect::<()>().await?;
     let old = Manifest::clone(&*catalog.manifest(floor).await?);
     let records = Vec::from_iter(catalog.values(floor).await?.into_values().map(Record::Value));
     // With the next number, the pages are safe from another prune that has the same floor.
@@ -97,18 +115,29 @@ async fn write_floor(store: &Store, catalog: &mut Catalog, floor: HeadName) -> R
 async fn needed(store: &Store, catalog: &mut Catalog, floor: HeadName) -> Result<BTreeSet<String>> {
     let (mut seen, mut manifests) = (BTreeSet::new(), Vec::new());
     let names = catalog.names.keys().rev().copied().filter(|name| name.number >= floor.number);
-    for name in Vec::from_iter(names) {
+    // A hidden head may have come after its objects were deleted. Those are taken last, so that what
+    // they share with the others must still be sound.
+    let is_hidden = |name: HeadName| name.number == floor.number && name != floor;
+    let mut names = Vec::from_iter(names);
+    names.sort_by_key(|&name| is_hidden(name));
+    for name in names {
         match sound(catalog.chain(name, &mut seen).await)? {
-            Err(_) if name.number == floor.number && name != floor => {}
-            chain => manifests.extend(chain?),
+            Err(_) if is_hidden(name) => {}
+            chain => manifests.extend(chain?.into_iter().map(|it| (it, is_hidden(name)))),
         }
     }
     let objects = seen.iter().flat_map(|&it| [catalog.object_of(it), format!("{RECEIPTS}{it}")]);
     let mut needed = BTreeSet::from_iter(objects);
-    let pieces = manifests.iter().flat_map(|it| it.attachments().chain(&it.pages));
+    let pieces = manifests.iter().flat_map(|(it, _)| it.attachments().chain(&it.pages));
     needed.extend(pieces.map(|piece| piece.object.to_string()));
-    let pages = manifests.iter().flat_map(|manifest| &manifest.pages);
-    let pages = stream::iter(pages).map(|page| store.read_json::<Vec<Record>>(&page.object));
+    let pages =
+        manifests.iter().flat_map(|(it, is_hidden)| it.pages.iter().zip(repeat(*is_hidden)));
+    let pages = stream::iter(pages).map(async |(page, is_hidden)| {
+        match sound(store.read_json::<Vec<Record>>(&page.object).await)? {
+            Err(_) if is_hidden => Ok(Vec::new()),
+            page => anyhow::Ok(page?),
+        }
+    });
     let mut pages = pages.buffer_unordered(OBJECTS_IN_FLIGHT);
     while let Some(page) = pages.try_next().await? {
         for record in page {

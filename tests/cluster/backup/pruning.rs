@@ -6,7 +6,8 @@ use rustix::process::Signal;
 
 use super::{command_through, heads, objects, ok, refused, start};
 use crate::harness::backup::{PLACE, assert_same_objects, empty_cluster};
-use crate::harness::{BUCKET, Cluster, MIB, Value};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, Values};
+use crate::lost_values::{listed_as_gone, lose_shares};
 use crate::mirror::proxy::{Withheld, withholding};
 use crate::mirror::{assert_holds, go_back, keep_disk, put};
 
@@ -62,12 +63,21 @@ async fn a_prune_gives_up_neither_another_branch_nor_the_only_sound_head_unasked
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_run_that_is_overtaken_and_pruned_leaves_no_broken_head() {
+    overtake("run").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_full_run_that_is_overtaken_and_pruned_fails_no_later_prune() {
+    overtake("run --full").await;
+}
+
+async fn overtake(run: &str) {
     let (source, store, new) =
         (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
     ok(&source, &store, "run").await;
     put(&source, "key", "old").await;
     let (proxy, mut withheld) = withholding(&store, format!("PUT /{PLACE}/heads"), identity).await;
-    let mut slow = start(&source, command_through(&source, (&proxy, &store), "run"));
+    let mut slow = start(&source, command_through(&source, (&proxy, &store), run));
     let Withheld { request, answer } = withheld.recv().await.unwrap();
     slow.pause();
     put(&source, "key", "new").await;
@@ -75,10 +85,74 @@ async fn a_run_that_is_overtaken_and_pruned_leaves_no_broken_head() {
     ok(&source, &store, "prune --keep 1").await;
 
     _ = answer.send(request.send(store.endpoint(0)).await);
+    let is_full = run.ends_with("--full");
+    if is_full {
+        ok(&source, &store, "prune --keep 1").await;
+    }
     slow.signal(Signal::CONT);
     assert!(slow.exit().await.success());
-    assert!(ok(&source, &store, "verify").await.contains("1 heads are sound"));
+    let sound = format!("{} heads are sound", 1 + usize::from(is_full));
+    assert!(ok(&source, &store, "verify").await.contains(&sound));
     ok(&source, &store, "prune --keep 1").await;
     ok(&new, &store, "restore").await;
     assert_holds(&new, "key=new").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_full_run_and_a_prune_keep_the_only_copy_of_a_value_that_the_cluster_has_lost() {
+    let (mut source, store) = (Cluster::uncached(3).await, Cluster::new(1).await);
+    let values = Values::write(&source.client(), [KIB; 3]).await;
+    ok(&source, &store, "run").await;
+    source.client().put(BUCKET, "spoilt", Value::fresh(KIB).bytes()).await.unwrap();
+    ok(&source, &store, "run").await;
+    for name in objects(&store, "data/0000000002").await {
+        store.client().put(PLACE, &name, Value::fresh(KIB).bytes()).await.unwrap();
+    }
+    source.settled().await;
+    lose_shares(&mut source, &[0, 1]);
+    source.reopen(0).await;
+    listed_as_gone(&source).await;
+
+    assert!(refused(&source, &store, "run --full").await.contains(&format!("{BUCKET}/spoilt")));
+    ok(&source, &store, "prune --keep 1").await;
+    let report = ok(&source, &store, "restore --allow-missing").await;
+    assert!(report.contains("wrote 3 values"), "{report}");
+    values.check(&source.client()).await;
+}
+
+#[tokio::test]
+async fn a_prune_does_not_give_up_a_sound_copy_for_one_that_is_altered() {
+    let (source, store) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "key", "value").await;
+    ok(&source, &store, "run").await;
+    ok(&source, &store, "run --full").await;
+    for name in objects(&store, "data/0000000002").await {
+        if store.client().get(PLACE, &name).await.unwrap().unwrap().bytes == "value" {
+            store.client().put(PLACE, &name, "vAlue").await.unwrap();
+        }
+    }
+    assert!(refused(&source, &store, "prune --keep 1").await.contains("damaged"));
+    ok(&source, &store, "verify --head 1").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_run_whose_branch_is_dropped_meanwhile_ends_with_a_sound_head() {
+    let (source, other, store) =
+        (Cluster::new(1).await, Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "first", "value").await;
+    ok(&source, &store, "run").await;
+    ok(&other, &store, "run").await;
+    put(&source, "second", "value").await;
+    let (proxy, mut withheld) = withholding(&store, format!("PUT /{PLACE}/heads"), identity).await;
+    let mut slow = start(&source, command_through(&source, (&proxy, &store), "run"));
+    let Withheld { request, answer } = withheld.recv().await.unwrap();
+    slow.pause();
+    ok(&source, &store, "prune --keep 1 --drop-branches").await;
+
+    _ = answer.send(request.send(store.endpoint(0)).await);
+    slow.signal(Signal::CONT);
+    assert!(slow.exit().await.success());
+    let (newest, ..) = heads(&store).await.pop().unwrap();
+    ok(&other, &store, &format!("restore --head {newest}")).await;
+    assert_holds(&other, "first=value second=value").await;
 }

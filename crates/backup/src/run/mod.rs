@@ -23,7 +23,7 @@ use shardwright_client::{Client, Error};
 use tokio::time::{MissedTickBehavior, interval};
 use tracing::warn;
 
-use self::copy::{Copied, Copier};
+use self::copy::{Copied, Copier, salvage};
 use crate::catalog::Catalog;
 use crate::format::{
     DATA, Entry, FORMAT, HEADS, HeadName, Manifest, PAGES, Piece, RECEIPTS, Record, Slot, padded,
@@ -41,7 +41,7 @@ const POINTS_PER_OBJECT: usize = 1 << 16;
 pub struct RunOptions {
     /// It encrypts the secrets of keys and tokens. Without it they are left out.
     pub passphrase: Option<Secret>,
-    /// Copy every value for the next head, and rely on nothing that the backup has.
+    /// Copy every value for the next head, if the cluster can read it.
     pub is_full: bool,
     /// How many values are read at once.
     pub parallel: usize,
@@ -130,9 +130,14 @@ impl Runner {
             let made = made?;
             // A run that others have overtaken may have been pruned before it ended.
             self.catalog.refresh().await?;
-            if self.catalog.floor().is_none_or(|it| it == made.name || it.number < made.name.number)
-            {
-                self.options.is_full = false;
+            let floor = self.catalog.floor().filter(|&floor| floor != made.name);
+            if floor.is_some_and(|floor| floor.number >= made.name.number) {
+                continue;
+            }
+            // Or the branch that it has built on may have been dropped.
+            self.options.is_full =
+                floor.zip(parent).is_some_and(|(floor, it)| floor.number > it.name.number);
+            if !self.options.is_full {
                 return Ok(made);
             }
         }
@@ -208,9 +213,15 @@ impl Runner {
             let (points, lines) =
                 self.write_history(number, own.map(|it| it.point), snapshot.point).await?;
             let basis = parent.map(|it| it.name).or(self.catalog.newest());
-            let known = self.known(number, basis.filter(|_| since.is_none())).await?;
-            let Written { pages, copied, lacking } =
-                self.write_values(held, number, versions, known).await?;
+            let is_full = self.options.is_full;
+            let known = self.known(number, basis.filter(|_| since.is_none() && !is_full)).await?;
+            let mut written = self.write_values(held, number, versions, known).await?;
+            if is_full && !written.lacking.is_empty() {
+                let known = self.known(number, basis).await?;
+                let records = salvage(&self.store, known, &mut written.lacking).await?;
+                written.pages.extend(self.store.add_pages(number, &records).await?);
+            }
+            let Written { pages, copied, lacking } = written;
             let (access, secrets) =
                 self.write_access(number, own.filter(|_| since.is_some())).await?;
             held.confirm().await?;
@@ -273,7 +284,7 @@ impl Runner {
     ) -> Result<HashMap<Digest, Entry>> {
         let mut entries = Vec::new();
         let mut folder = format!("{DATA}{}", padded(number));
-        if let Some(basis) = basis.filter(|_| !self.options.is_full) {
+        if let Some(basis) = basis {
             folder = DATA.into();
             match sound(self.catalog.values(basis).await)? {
                 Ok(values) => entries.extend(values.into_values()),
