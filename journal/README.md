@@ -213,6 +213,10 @@ Every write now takes one more round trip, in which the leader confirms its lead
 
 **Backups and disaster recovery**
 
+- [A restore took an expiry on old disks for a later write](bug-restore-takes-expiry-for-a-write.md)
+- [A prune could delete the only sound copy of a value](bug-prune-deletes-the-only-copy.md)
+- [A restore passed over appends in silence](bug-restore-passes-over-appends.md)
+- [A restore could delete the backup that it read](bug-restore-deletes-the-backup.md)
 - [The mirror did not know which stores it joined](bug-mirror-other-stores.md)
 - [The mirror copied a bucket onto itself through a proxy that hid the cluster's name](bug-mirror-onto-itself-in-disguise.md)
 - [The mirror copied a bucket onto itself through a proxy that had a key of its own](bug-mirror-onto-itself-with-another-key.md)

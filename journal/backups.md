@@ -66,6 +66,15 @@ The skip first raised the position inside a batch. That broke the assertion that
 
 Reading the secrets is an audited change, and at first it entered the running hash too. So every run changed the cluster, and an idle one got a new head each time.
 
+## A second look
+
+It found losses in [expiry](bug-restore-takes-expiry-for-a-write.md), [pruning](bug-prune-deletes-the-only-copy.md), [appends](bug-restore-passes-over-appends.md) and [a restore into the store](bug-restore-deletes-the-backup.md).
+
+Two loops of runs and two of prunes raced in moto for 50 s, under writes with odd keys, and 58 of 298 commands were killed. The backup verified, and a restore that was killed three times ended equal to the source.
+But 15 prunes failed for a missing page. A test gave the same error with a hidden full head whose pages had been pruned, which is now passed over.
+
+One race was only reasoned about. A slow prune may write its floor after a later prune has deleted that floor's pages. That matters if a head also builds on a hidden one, so it takes two runs and two prunes at once.
+
 ## What the mirror lost
 
 Its restore, its ledger and trail, its computing of ETags, and the second pin after an unanswered one. So it no longer notices a state directory that has gone back with the source's disks, nor a pin that reaches resumed voters late.

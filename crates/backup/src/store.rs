@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use shardwright_api::{Digest, Span};
+use shardwright_api::{Digest, Key, Span};
 use shardwright_client::{Client, ListOptions, Listed};
 
 use crate::format::{PAGES, Piece, Record, padded};
@@ -53,6 +53,11 @@ impl Store {
 
     pub(crate) fn place(&self) -> String {
         format!("{}/{}", self.bucket, self.prefix)
+    }
+
+    /// Whether an object of the store's is in this place.
+    pub(crate) fn covers(&self, Key { bucket, key }: &Key) -> bool {
+        **bucket == *self.bucket && key.starts_with(&*self.prefix)
     }
 
     pub(crate) async fn create_bucket(&self) -> Result<()> {

@@ -14,7 +14,7 @@ use crate::mirror::{assert_holds, go_back, keep_disk, put, recover, with_dedicat
 use crate::recovery::doubtful_writes::{log_without_committing, recover_from};
 
 /// A cluster whose keys are `old` in the first head, and on a copy of its disk.
-async fn backed_up(keys: &str) -> (Cluster, Cluster) {
+pub async fn backed_up(keys: &str) -> (Cluster, Cluster) {
     let (mut source, store) = (Cluster::new(1).await, Cluster::new(1).await);
     put(&source, keys, "old").await;
     ok(&source, &store, "run").await;
@@ -27,7 +27,7 @@ async fn delete(cluster: &Cluster, key: &str) {
 }
 
 /// Panics unless a restore names just these keys as conflicts, and changes nothing.
-async fn assert_conflicts(cluster: &Cluster, store: &Cluster, options: &str, keys: &str) {
+pub async fn assert_conflicts(cluster: &Cluster, store: &Cluster, options: &str, keys: &str) {
     let end = cluster.client().log_end().await.unwrap();
     let complaint = refused(cluster, store, &format!("restore {options}")).await;
     let start = format!("conflict: {BUCKET}/");

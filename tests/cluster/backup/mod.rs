@@ -1,6 +1,8 @@
 //! `shardwright backup`, with another cluster as its store.
 
+mod appended;
 mod credentials;
+mod expiry;
 mod faults;
 mod histories;
 mod pruning;
@@ -220,4 +222,16 @@ async fn a_mistaken_command_changes_nothing_and_says_why() {
     assert!(refused(&new, &store, "restore --head 9").await.contains("no head 9"));
     fails(&mut command(&source, &store, "prune --keep 0")).await;
     assert_eq!((heads(&store).await.len(), new.client().log_end().await.unwrap()), (1, 0));
+}
+
+#[tokio::test]
+async fn a_restore_into_the_store_itself_does_not_delete_the_backup() {
+    let (source, store) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "key", "value").await;
+    ok(&source, &store, "run").await;
+    let complaint = refused(&store, &store, "restore --overwrite --delete-extra").await;
+    assert!(complaint.contains("the backup itself"), "{complaint}");
+    ok(&store, &store, "restore --keep").await;
+    assert_holds(&store, "key=value").await;
+    ok(&store, &store, "verify").await;
 }

@@ -31,6 +31,8 @@ pub struct Relation {
     pub replays: BTreeMap<Position, Position>,
     /// The digests that those had, if the head's history has the same lines.
     shared_replays: BTreeMap<Position, LineDigest>,
+    /// The positions of those lines in the head's history.
+    replayed: BTreeSet<Position>,
     /// The last head whose restore was finished.
     pub restored: Option<Point>,
     /// Whether its writes may be those of a restore of another head.
@@ -84,6 +86,7 @@ impl Relation {
             }
         }
         relation.shared_replays.retain(|_, digest| !unknown.contains(digest));
+        relation.replayed = relation.shared_replays.keys().map(|at| relation.replays[at]).collect();
         // Another cluster never had the head's keys, unless they were restored into it.
         let is_stranger = held.cluster.id != head.cluster.id && ancestry.restored.is_none();
         relation.knows_deletes |= has_skipped || is_stranger;
@@ -116,6 +119,11 @@ impl Relation {
     /// Whether the head's history has the cluster's write at this position, perhaps under another.
     pub fn is_known(&self, position: Position) -> bool {
         self.is_shared(position) || self.shared_replays.contains_key(&position)
+    }
+
+    /// Whether the cluster has had the head's write at this position, perhaps under another.
+    pub fn has_had(&self, position: Position) -> bool {
+        self.is_shared(position) || self.replayed.contains(&position)
     }
 
     /// Whether the cluster's write at this position was made after all of the head's.

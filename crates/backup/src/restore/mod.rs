@@ -126,6 +126,12 @@ pub async fn restore(
         let relation = Relation::find((client, held), (store, &mut catalog), name).await?;
         let cluster = restore.survey(held, relation, &values).await?;
         let plan = plan::plan(&restore.head, values, &cluster, options);
+        if plan.deletes.iter().any(|(key, _)| store.covers(key)) {
+            ensure!(
+                store.client.identity().await? != Some(held.cluster),
+                "nothing was changed, since this cluster holds the backup itself, which would be deleted"
+            );
+        }
         held.confirm().await?;
         if !plan.conflicts.is_empty() {
             return Ok(Restored { conflicts: plan.conflicts, kept: plan.kept, ..<_>::default() });

@@ -3,6 +3,7 @@
 //! What the cluster has not touched since the fork becomes as it is in the head. What it has touched, and
 //! differs from the head, is a *conflict*. The one exception is a cluster that has been recovered, which
 //! keeps its own write if the head has none since the fork, or if it was made after the recovery.
+//! An expiry is no such write, since old disks have old dates and old rules.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -110,20 +111,30 @@ impl Planner<'_> {
         let key = entry.version.key.as_ref().expect("it is an object");
         let held = values.get(&slot);
         let own_write = held.map(|held| held.position).or(relation.deletes.get(key).copied());
+        let ends = [&self.head.buckets, &snapshot.buckets]
+            .map(|buckets| Some(buckets.get(&key.bucket)?.expiry(&key.key, 0)?.0));
+        let [end, own_end] = ends.map(|end| end.unwrap_or(u64::MAX));
+        // The head's write has put off an expiry, and the cluster does not know it.
+        let is_renewed = ends != [None; 2] && !relation.has_had(entry.version.position);
+        let is_stale = |position| is_renewed && relation.is_known(position);
+        let is_whole = |position| !lost.contains(&position) && !is_stale(position);
+        let may_have_expired = held.is_none() && (is_renewed || own_end < end);
         let standing = match own_write {
-            Some(position) if same.contains(&slot) && !lost.contains(&position) => return,
+            Some(position) if same.contains(&slot) && is_whole(position) => return,
             Some(position) if same.contains(&slot) || relation.is_known(position) => {
                 Standing::Behind
             }
             None if relation.knows_deletes && !relation.deleted_buckets.contains(&key.bucket) => {
                 Standing::Behind
             }
+            _ if may_have_expired => Standing::Unknown,
             _ if relation.is_shared(entry.version.position) => self.own_change(),
             Some(position) if relation.is_newer(position) => Standing::Ahead,
             _ => Standing::Unknown,
         };
         let what = || match (held, own_write) {
             (Some(_), _) => format!("{slot} has another value in the cluster"),
+            _ if may_have_expired => format!("{slot} was deleted in the cluster, or expired early"),
             (None, Some(_)) => format!("{slot} was deleted in the cluster"),
             (None, None) => format!("{slot} may have been deleted in the cluster"),
         };
@@ -169,20 +180,34 @@ impl Planner<'_> {
                 && (open.contains(&position)
                     || relation.restored.is_some_and(|head| position <= head.position))
         };
-        let mut missing = Vec::new();
+        // A finished restore of this head may have renumbered some, and gone without others.
+        let mut renumbered = BTreeMap::<_, usize>::new();
+        for (slot, own) in values.iter().filter(|_| relation.restored == Some(self.head.point)) {
+            let is_old =
+                relation.is_shared(own.position) || relation.replays.contains_key(&own.position);
+            if own.key.is_none() && !is_old && !same.contains(slot) {
+                *renumbered.entry(&*own.etag).or_default() += 1;
+            }
+        }
+        let (mut missing, mut trimmed) = (Vec::new(), 0);
         for entry in appends {
             let Version { position, ref etag, .. } = entry.version;
             if same.contains(&Slot::Append(position)) {
                 self.plan
                     .writes
                     .extend(lost.contains(&position).then_some((entry, Condition::Always)));
-            } else if !relation.is_shared(position)
-                && !was_trimmed(position)
-                && relation.restored != Some(self.head.point)
-                && replayed.get(&position) != Some(&etag)
-            {
-                missing.push(entry);
+            } else if replayed.get(&position) != Some(&etag) {
+                match renumbered.get_mut(&**etag) {
+                    _ if relation.is_shared(position) => trimmed += 1,
+                    Some(count @ 1..) => *count -= 1,
+                    _ if was_trimmed(position) => trimmed += 1,
+                    _ => missing.push(entry),
+                }
             }
+        }
+        if trimmed > 0 {
+            let remedy = "only a restore into a new cluster brings them back";
+            self.plan.kept.push(format!("{trimmed} appends were trimmed in the cluster: {remedy}"));
         }
         let unused = snapshot.point.position + 1..self.head.point.position + 1;
         let fit = |range: &std::ops::Range<_>| {

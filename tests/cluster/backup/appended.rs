@@ -1,0 +1,35 @@
+//! Appended values that a restore cannot put where they were.
+
+use super::{objects, ok, refused};
+use crate::harness::Cluster;
+use crate::harness::backup::{PLACE, appends, empty_cluster};
+
+#[tokio::test]
+async fn a_mended_backup_gives_the_appends_that_a_finished_restore_went_without() {
+    let (source, store, new) =
+        (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
+    for _ in 0..2 {
+        source.client().append("event").await.unwrap();
+        ok(&source, &store, "run").await;
+    }
+    for name in objects(&store, "data/0000000002").await {
+        store.client().delete(PLACE, &name).await.unwrap();
+    }
+    ok(&new, &store, "restore --allow-missing").await;
+    ok(&source, &store, "run --full").await;
+
+    assert!(refused(&new, &store, "restore").await.contains("1 appends would get other positions"));
+    ok(&new, &store, "restore --keep").await;
+    assert!(ok(&new, &store, "restore").await.contains("wrote 0 values"));
+    assert_eq!(Vec::from_iter(appends(&new.client(), 1).await.into_values()), ["event"; 2]);
+}
+
+#[tokio::test]
+async fn a_restore_says_that_it_cannot_undo_a_trim() {
+    let (source, store) = (Cluster::new(1).await, Cluster::new(1).await);
+    source.client().append("event").await.unwrap();
+    ok(&source, &store, "run").await;
+    source.client().trim(u64::MAX).await.unwrap();
+    let report = ok(&source, &store, "restore --overwrite").await;
+    assert!(report.contains("kept: 1 appends were trimmed"), "{report}");
+}
