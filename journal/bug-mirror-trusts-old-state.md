@@ -1,6 +1,7 @@
 # The mirror destroyed lost writes if its state had gone back too
 
-**Superseded.** [Backups](backups.md#what-the-mirror-lost) have replaced the mechanism that this is about.
+**Open again.** The fix below was removed when [backups](backups.md#what-the-mirror-lost) took over the job of keeping lost writes.
+`a_mirror_whose_state_has_gone_back_with_the_disks_destroys_no_lost_write` is expected to fail.
 
 **How it showed.** In review, and then in tests. The mirror's state directory was put back from the same backup as the cluster's disks. The mirror replaced the only copies of lost writes with the older values
 that the log had next, or deleted them in a gap, and exited with 0. The restore passed over a lost write of a value that its key had had before.

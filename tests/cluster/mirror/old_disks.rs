@@ -4,14 +4,16 @@
 use std::fs;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use rustix::process::Signal;
 use shardwright_client::{Client, History, Mark};
 
 use super::proxy::{Withheld, withholding};
 use super::{assert_copied, assert_holds, command, go_back, keep_disk, put, restart, value};
 use crate::harness::mirror::{caught_up, start};
-use crate::harness::{BUCKET, Cluster, Shim, eventually, fails, succeeds};
+use crate::harness::{
+    BUCKET, Cluster, Shim, eventually, expect_failure, fails, files, run, succeeds,
+};
 
 const PIN: &str = "POST /shardwright/history";
 
@@ -255,4 +257,27 @@ async fn the_mark_in_an_earlier_releases_state_is_taken_up() {
     write_and_trim(&source).await;
     succeeds(&mut command(&source, &copy, "--once")).await;
     assert_copied(&source, &copy).await;
+}
+
+#[tokio::test]
+async fn a_mirror_whose_state_has_gone_back_with_the_disks_destroys_no_lost_write() {
+    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "key", "first").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    put(&source, "key", "older").await;
+    let (state, old_state) = (source.site.path("mirror"), source.site.path("old-state"));
+    files::copy(&state, &old_state);
+    keep_disk(&mut source).await;
+    put(&source, "key", "lost").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    go_back(&mut source).await;
+    fs::remove_dir_all(&state).unwrap();
+    fs::rename(old_state, state).unwrap();
+
+    let (status, ..) = run(&mut command(&source, &copy, "--once")).await;
+    let verdict = match value(&copy, "key").await.unwrap() {
+        held if held == "lost" => Ok(()),
+        held => Err(anyhow!("the copy has {held:?}, after {status}")),
+    };
+    expect_failure("mirror-trusts-old-state", "the copy has \"older\"", verdict);
 }
