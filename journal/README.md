@@ -217,6 +217,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A prune could delete the only sound copy of a value](bug-prune-deletes-the-only-copy.md)
 - [A restore passed over appends in silence](bug-restore-passes-over-appends.md)
 - [A restore could delete the backup that it read](bug-restore-deletes-the-backup.md)
+- [A restore gave a bucket's old objects to the key of its next owner](bug-backup-mixes-tenures.md)
 - [The mirror did not know which stores it joined](bug-mirror-other-stores.md)
 - [The mirror copied a bucket onto itself through a proxy that hid the cluster's name](bug-mirror-onto-itself-in-disguise.md)
 - [The mirror copied a bucket onto itself through a proxy that had a key of its own](bug-mirror-onto-itself-with-another-key.md)

@@ -3,6 +3,7 @@
 //! Sealed secrets are a salt, and then JSON under AES-256-GCM. The key comes from the passphrase and the
 //! salt by PBKDF2. Each salt is used once, so the nonce can be zero.
 
+use std::collections::BTreeSet;
 use std::num::NonZero;
 
 use anyhow::{Context, Result, bail};
@@ -32,6 +33,17 @@ pub async fn read(client: &Client, with_secrets: bool) -> Result<Access> {
             None => return Ok(Access { tokens, revoked_keys, ..page }),
         }
     }
+}
+
+/// The same, without the credentials that are later than those `issued`. One of them may be for a new
+/// bucket that has the name of one in the snapshot.
+pub async fn reread(client: &Client, with_secrets: bool, issued: &Access) -> Result<Access> {
+    let mut access = read(client, with_secrets).await?;
+    let keys = BTreeSet::from_iter(issued.keys.iter().map(|key| key.identity()));
+    access.keys.retain(|key| keys.contains(&key.identity()));
+    access.tokens.retain(|&(serial, _)| serial <= issued.last_token);
+    access.last_token = issued.last_token;
+    Ok(access)
 }
 
 /// Encrypts the access keys, and the keys that sign tokens.

@@ -5,9 +5,11 @@ use shardwright_client::{
     SingleClient,
 };
 
-use super::{command, objects, ok, signed};
+use super::faults::READ;
+use super::{command, objects, ok, signed, start};
 use crate::harness::backup::{PLACE, empty_cluster};
 use crate::harness::{BUCKET, Cluster, Request, eventually, fails, succeeds};
+use crate::mirror::proxy::{Withheld, withholding};
 use crate::mirror::{go_back, keep_disk, put, recover};
 
 /// A key and a token that may read.
@@ -233,4 +235,30 @@ async fn only_an_admin_of_the_whole_cluster_may_use_the_routes_of_backups() {
             assert_eq!(Request::new(method, &url).signed(&key).send().await.0, 403, "{route}");
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn credentials_for_a_bucket_that_is_made_again_during_a_run_do_not_open_the_old_one() {
+    let (source, store, new) =
+        (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
+    put(&source, "key", "private").await;
+    let (proxy, mut withheld) = withholding(&source, READ.into(), |it| it).await;
+    let mut run = start(&source, command(&source, &store, &format!("run --endpoints {proxy}")));
+    let Withheld { request, answer } = withheld.recv().await.unwrap();
+    run.pause();
+    source.client().delete(BUCKET, "key").await.unwrap();
+    source.client().delete_bucket(BUCKET).await.unwrap();
+    source.client().create_bucket(BUCKET).await.unwrap();
+    let later = issue(&source).await;
+    _ = answer.send(request.send(source.endpoint(0)).await);
+    run.signal(rustix::process::Signal::CONT);
+    assert!(run.exit().await.success());
+    ok(&new, &store, "restore").await;
+    assert_eq!(statuses(&new, &later).await, [403; 2]);
+
+    ok(&source, &store, "run").await;
+    let newer = empty_cluster().await;
+    ok(&newer, &store, "restore").await;
+    put(&newer, "key", "value").await;
+    assert_eq!(statuses(&newer, &later).await, [200; 2]);
 }

@@ -14,7 +14,7 @@ use crate::lost_values::{listed_as_gone, lose_shares};
 use crate::mirror::proxy::{Withheld, disguised, serve, withholding};
 use crate::mirror::{assert_holds, go_back, keep_disk, put, put_in_one_part, value};
 
-const READ: &str = "GET /shardwright/backup/value";
+pub const READ: &str = "GET /shardwright/backup/value";
 
 async fn await_live_bytes(cluster: &mut Cluster, bytes: u64) {
     cluster.until(0, "the kept values to be freed", |status| status.live_bytes == bytes).await;

@@ -18,7 +18,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use shardwright_api::{Ancestry, Digest, Point, Position, Secret, Version};
+use shardwright_api::{Access, Ancestry, Digest, Point, Position, Secret, Version};
 use shardwright_client::{Client, Error};
 use tokio::time::{MissedTickBehavior, interval};
 use tracing::warn;
@@ -205,6 +205,7 @@ impl Runner {
                      If it has lost writes, the earlier branches still have them"
                 );
             }
+            let issued = access::read(&self.source, false).await?;
             let mut versions = held.versions(since, &self.progress).await?;
             for version in lacking {
                 versions.entry(Slot::of(version)).or_insert_with(|| Some(version.clone()));
@@ -223,7 +224,7 @@ impl Runner {
             }
             let Written { pages, copied, lacking } = written;
             let (access, secrets) =
-                self.write_access(number, own.filter(|_| since.is_some())).await?;
+                self.write_access(number, own.filter(|_| since.is_some()), &issued).await?;
             held.confirm().await?;
             let manifest = Manifest {
                 format: FORMAT,
@@ -377,8 +378,9 @@ impl Runner {
         &mut self,
         number: u64,
         last: Option<&Arc<Manifest>>,
+        issued: &Access,
     ) -> Result<(Piece, Option<Piece>)> {
-        let mut access = access::read(&self.source, false).await?;
+        let mut access = access::reread(&self.source, false, issued).await?;
         let passphrase = self.options.passphrase.as_ref();
         if passphrase.is_none()
             && (!access.keys.is_empty() || !access.token_keys.is_empty())
@@ -393,7 +395,7 @@ impl Runner {
             return Ok((last.access.clone(), last.secrets.clone()));
         }
         if let Some(passphrase) = passphrase {
-            access = access::read(&self.source, true).await?;
+            access = access::reread(&self.source, true, issued).await?;
             self.sealed =
                 Some(self.store.add(DATA, number, access::seal(&access, passphrase)).await?);
         }
