@@ -203,6 +203,7 @@ impl LocalShares for Stores {
         let all = self.all.read();
         let mut packs: Vec<_> =
             all.iter().flat_map(|store| store.shares().packs_from(first, limit)).collect();
+        packs.extend(all.iter().flat_map(|it| it.shares().packs_set_aside_from(first, limit)));
         packs.sort();
         packs.dedup();
         packs.truncate(limit);

@@ -11,8 +11,10 @@ use shardwright_node::Settings;
 use super::lasting::play_all;
 use super::old_disks::write;
 use super::until;
-use crate::check;
+use crate::check::{self, open_shares};
 use crate::cluster::{Cluster, End};
+use crate::history::Value;
+use crate::trace::counted;
 
 async fn saves_the_write(cluster: Arc<Cluster>) {
     check::recovers(&cluster).await;
@@ -68,6 +70,48 @@ fn an_overruled_voter_saves_the_acknowledged_write_that_an_old_disk_has_lost() {
     play_all(1, &[(3, 10), (5, 5)], Settings::default(), saves_the_write);
     let in_another_set = Settings { first_set_holds_values: false, ..Settings::default() };
     play_all(2, &[(3, 5)], in_another_set, saves_the_write);
+}
+
+/// A share that is set aside keeps its whole file on the disk.
+#[test]
+fn a_kept_share_that_has_rotted_is_freed_when_the_overruled_voter_returns() {
+    let settings =
+        Settings { pack_bytes: 3000, scrub_bytes_per_s: 32 << 20, ..Settings::default() };
+    play_all(1, &[(3, 5)], settings, |cluster| async move {
+        check::recovers(&cluster).await;
+        let shares = || open_shares(cluster.disk(0).copy(), 0);
+        let earlier = shares().packs();
+        let node = cluster.process(1).expect("it runs").1;
+        let mut upload = node.upload(Default::default(), Some(5000)).await.unwrap();
+        upload.push(Value { seed: 1, size: 4000 }.bytes()).await.unwrap();
+        let unfinished = || shares().packs().into_iter().find(|pack| !earlier.contains(pack));
+        until(&cluster, || unfinished().is_some()).await;
+        let share = shares().read(unfinished().unwrap(), 0, 0..usize::MAX).unwrap().bytes;
+        let locate = || {
+            let disk = cluster.disk(0);
+            disk.files().into_iter().find_map(|(path, _)| {
+                let at = disk.contents(&path)?.windows(64).position(|it| it == &share[..64])?;
+                Some((path, at as u64))
+            })
+        };
+        cluster.sleep(Duration::from_millis(200)).await;
+        cluster.ids().for_each(|id| cluster.stop(id, End::PowerCut));
+        drop((upload, node));
+        (0..2).for_each(|id| cluster.start(id));
+        write(&cluster, 0, "meanwhile").await;
+        cluster.sleep(Duration::from_secs(20)).await;
+
+        let (path, at) = locate().expect("the share is kept");
+        cluster.server(0).rotten = true;
+        cluster.disk(0).flip_bit(&path, at + 64, 0);
+        until(&cluster, || counted("server: a share is damaged, and will be repaired") > 0).await;
+        cluster.sleep(Duration::from_secs(5)).await;
+        assert!(locate().is_some(), "the share was not kept");
+        cluster.start(2);
+        cluster.sleep(Duration::from_secs(30)).await;
+        assert_eq!(locate(), None, "the share was not freed");
+        check::recovers(&cluster).await;
+    });
 }
 
 #[cfg(feature = "flaws")]

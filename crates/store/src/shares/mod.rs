@@ -310,10 +310,14 @@ impl ShareStore {
 
     /// The packs of which any layer is quarantined, sorted. No I/O.
     pub fn packs_set_aside(&self) -> Vec<PackId> {
-        let index = self.index.lock();
-        let mut packs: Vec<_> = index.quarantine.entries_after(None).map(|it| it.pack).collect();
-        packs.dedup();
-        packs
+        self.packs_set_aside_from(PackId::FIRST, usize::MAX)
+    }
+
+    /// The first `limit` such packs, from the id `first` on. No I/O.
+    pub fn packs_set_aside_from(&self, first: PackId, limit: usize) -> Vec<PackId> {
+        let (index, mut last) = (self.index.lock(), None);
+        let packs = index.quarantine.entries_from(first).map(|entry| entry.pack);
+        packs.filter(|&pack| last.replace(pack) != Some(pack)).take(limit).collect()
     }
 
     /// Drops a pack's layers above `level`, or all of them for `None`, including quarantined ones.

@@ -83,8 +83,12 @@ impl Quarantine {
     }
 
     pub fn entries_of(&self, pack: PackId) -> impl Iterator<Item = LayerEntry> {
+        self.entries_from(pack).take_while(move |it| it.pack == pack)
+    }
+
+    pub fn entries_from(&self, pack: PackId) -> impl Iterator<Item = LayerEntry> {
         let first = (pack, 0, Reverse((SegmentId(u32::MAX), u32::MAX)));
-        self.entries.range(first..).map(|(_, &entry)| entry).take_while(move |it| it.pack == pack)
+        self.entries.range(first..).map(|(_, &entry)| entry)
     }
 
     /// Releases the quarantined copies of `good`, which are consecutive entries of one pack that
