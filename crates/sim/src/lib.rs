@@ -141,7 +141,17 @@ where
     let failure = failure.filter(|failure| !options.garble || garble::is_crash(failure));
     let (fingerprint, elapsed) = (world.fingerprint(), world.now());
     cluster.tear_down();
-    Report { seed, failure, fingerprint, elapsed, counts: trace::finish() }
+    let counts = trace::finish();
+    let failure = failure.or_else(|| false_alarm(options, &counts));
+    Report { seed, failure, fingerprint, elapsed, counts }
+}
+
+/// A check that refuses right bytes may only delay some work, which no other check would notice.
+fn false_alarm(options: Options, counts: &Counts) -> Option<String> {
+    let has = |start| counts.keys().any(|what| what.starts_with(start));
+    let has_cause = options.flip_bits || options.garble || has("fault: miscoded share");
+    (has("server: bytes have changed in this server's memory") && !has_cause)
+        .then(|| "false alarm: a server reports faulty memory, and no bit has flipped".into())
 }
 
 #[cfg(feature = "flaws")]
