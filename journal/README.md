@@ -422,6 +422,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A wiped voter copied a checkpoint from before it had rejoined](bug-snapshot-predates-rejoin.md)
 - [A restarted voter that was too full to catch up freed nothing on its drives](bug-full-voter-keeps-dead-volumes.md)
 - [One byte written each second kept dead space for ever](bug-trickle-keeps-dead-space.md)
+- [A kept share that was set aside was never freed](bug-kept-share-set-aside.md)
 - [`settled` was said while the index was still being flushed and compacted](bug-settled-before-the-index.md)
 - [A cluster said `settled` a moment before its archive was removed](bug-settled-before-the-archive-was-removed.md)
 - [A full server was `recovering` for ever after a restart](bug-full-server-never-up.md)

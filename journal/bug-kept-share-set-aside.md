@@ -8,6 +8,6 @@ The server had been killed while it wrote an uncommitted share to that file, and
 The planner forgets a share that it must keep, and searches the disk again when it may free it. That search listed only the shares that can be read. One that was in quarantine stayed until the next start, and pinned its whole file.
 Now the search lists those too. `cluster give-up` uses the same search.
 
-We first took the surplus for the kept share itself. The store's calls, traced in a debugger, showed which layers it was. The seed belongs to an earlier build, and was not replayed with the fix.
+We first took the surplus for the kept share itself. The store's calls, traced in a debugger, showed which layers it was. A second seed that failed in this way settled once the fix was switched on, late in its run.
 
 The test is `a_kept_share_that_has_rotted_is_freed_when_the_overruled_voter_returns`.

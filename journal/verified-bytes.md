@@ -75,3 +75,11 @@ The compactor makes the reports. It already finds a pack's values and reads each
 The cross-check reads each share from its disk once more for every two rounds of the scrub. Letting the scrub keep fingerprints would save that, but each holder scrubs in the order of its own files, and would have to store them.
 At first it read a pack whose plain fragment was missing, as a move's verifier does. On slow links that more than doubled the bytes sent during a repair, so now it only compares the shares that are there.
 For an old pack it also reads each live value, since the pack's checksum does not vouch for them. It cannot find a value that an earlier build altered before its checksum was taken: only its ETag shows that.
+
+## A second look
+
+On three and five real servers, a bit was flipped in each `memcpy` in turn of a PUT, a part, a copy and a copied range, with and without caches. Small values were also swept with F servers dead. Other flips struck cached values at rest, a merge's coder, and drains with one server and with a bare majority.
+One case altered what was stored: a PUT of 200 bytes with no digest, in two copies that precede its first checksum. A ranged GET from the cache was also wrong once for a flip after its check. Both are the stated limits.
+
+The verifier [refused right moves while a plain fragment's holder was down](bug-no-move-with-a-server-down.md), and no seed noticed, since they went through later. A report of faulty memory without a cause now fails a run. That failed 11 of 19 seeds with the bug.
+A flip in the verifier or in a holder is still reported by the mover.
