@@ -6,13 +6,15 @@ use shardwright_client::{
 };
 
 use super::disaster::recover;
-use crate::harness::{BUCKET, Cluster, Request, eventually, fails, shardwright, succeeds};
+use crate::harness::{
+    BUCKET, Cluster, Request, eventually, expect_failure, fails, shardwright, succeeds,
+};
 
 async fn run(cluster: &Cluster, arguments: &str) -> String {
     succeeds(shardwright(arguments).arg("--cluster").arg(cluster.site.dir())).await
 }
 
-async fn admin_key(cluster: &Cluster) -> Config {
+pub(super) async fn admin_key(cluster: &Cluster) -> Config {
     let wanted = NewCredential::new(CredentialKind::Key, Grant::everywhere(Right::Admin));
     let made =
         eventually("a key", async || Ok(cluster.client().create_credential(&wanted).await?)).await;
@@ -231,4 +233,23 @@ async fn only_the_key_in_the_cluster_file_stays_in_force_unless_a_new_one_is_ask
     let mut last =
         shardwright(&format!("key revoke {} --cluster", key_in_file(&cluster).access_key));
     assert!(fails(last.arg(&path)).await.contains("the last admin key"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_that_was_revoked_elsewhere_does_not_come_back_through_the_cluster_file() {
+    let mut cluster = with_object().await;
+    let founder = cluster.credentials();
+    leave_behind(&mut cluster).await;
+    admin_key(&cluster).await;
+    cluster.client().revoke_credential(&founder.access_key).await.unwrap();
+
+    recover_from_the_first(&mut cluster, "--yes").await;
+    let verdict = is_refused(&cluster, &founder).await;
+    expect_failure("recovery-trusts-the-cluster-file", "a revoked key gets 200", verdict);
+}
+
+pub(super) async fn is_refused(cluster: &Cluster, revoked: &Config) -> anyhow::Result<()> {
+    let status = status(cluster, "GET", "", |it| it.signed(revoked)).await;
+    ensure!(status == 403, "a revoked key gets {status}");
+    Ok(())
 }

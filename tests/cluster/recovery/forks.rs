@@ -9,11 +9,13 @@ use std::time::Duration;
 use anyhow::anyhow;
 use shardwright_client::Status;
 
+use super::access::{admin_key, is_refused};
 use super::{DiskRollback, SIZES, two_sets_with_values_in_the_second, write_in_turn};
 use crate::faults::proxy::{Proxy, both_ways};
 use crate::harness::monitoring::watch;
 use crate::harness::{
-    BUCKET, Cluster, KIB, UNCACHED, Value, Values, eventually, fails, files, shardwright, succeeds,
+    BUCKET, Cluster, KIB, UNCACHED, Value, Values, eventually, expect_failure, fails, files,
+    shardwright, succeeds,
 };
 use crate::lost_disks::assert_all_refuse;
 
@@ -67,6 +69,11 @@ pub(super) fn has_diverged(status: &Status) -> bool {
 impl Fork {
     /// Writes the first history, rolls the disk back, and starts the second side.
     async fn prepare(plan: Plan) -> Fork {
+        Fork::prepare_after(plan, async |_| {}).await
+    }
+
+    /// The same, with more to do before the histories part.
+    async fn prepare_after(plan: Plan, set_up: impl AsyncFnOnce(&Cluster)) -> Fork {
         let mut cluster = Cluster::formatted_sets(plan.sets, 5).await;
         cluster.tune(&cluster.all(), &UNCACHED);
         if plan.writes.contains(&MANY) {
@@ -74,6 +81,7 @@ impl Fork {
         }
         let proxy = Proxy::new(&cluster).await;
         cluster.open().await;
+        set_up(&cluster).await;
         let mut first = Values::default();
         let earlier = Values::write(&cluster.client(), SIZES).await;
         cluster.settled().await;
@@ -389,4 +397,22 @@ forks! {
     a_fork_is_reported_though_both_logs_have_been_compacted:
         Plan { writes: [MANY, MANY], holders_are_dead: true, ..USUAL };
     a_fork_stops_a_second_set_too: Plan { sets: 2, ..USUAL };
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_that_the_abandoned_history_revoked_stays_revoked() {
+    let mut key = None;
+    let issue = async |cluster: &Cluster| key = Some(admin_key(cluster).await);
+    let mut fork = Fork::prepare_after(Plan { holders_are_dead: true, ..USUAL }, issue).await;
+    let key = key.unwrap();
+    write_in_turn(&fork.cluster, AWAY[0], &mut fork.second, 1).await;
+    fork.cluster.client_of(&AWAY).revoke_credential(&key.access_key).await.unwrap();
+    fork.meet();
+    fork.assert_reported().await;
+
+    fork.cluster.kill(&fork.cluster.all());
+    fork.keep(&HOLDERS, Some(AWAY[0])).await;
+    fork.cluster.settled().await;
+    let verdict = is_refused(&fork.cluster, &key).await;
+    expect_failure("abandoned-history-revives-keys", "a revoked key gets 200", verdict);
 }
