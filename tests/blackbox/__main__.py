@@ -125,6 +125,7 @@ def run(options):
                 injector.note_dedicated_voters()
             injector.read_all_from_a_bare_majority()
             injector.lose_too_many_disks()
+            injector.note_false_alarms()
         finally:
             cluster.stop()
     return report(options.record)

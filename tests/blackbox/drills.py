@@ -55,6 +55,7 @@ def stage(name, options):
         if afterwards:
             afterwards()
         drill.note_exits()
+        drill.note_false_alarms()
         note(record, "drilled")
 
 

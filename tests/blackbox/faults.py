@@ -324,6 +324,12 @@ class Faults(Operations, Aimed, Restarts, Upkeep, drives.Drives):
             note(self.directory, "exit", server=server, endpoint=self.endpoint(server), harm=self.harms.pop(server, None), **facts)
             self.cluster.kill([server])
 
+    def note_false_alarms(self):
+        """No fault here flips a bit in memory, so no server may blame its own."""
+        for log in sorted(self.cluster.logs.glob("node-*.log")):
+            count = log.read_text(errors="replace").count("bytes have changed in this server's memory")
+            note(self.directory, "outcome", what="alarms about sound memory", case=log.name, got=count, documented=[0])
+
     def note_signal(self, servers, number):
         """Whose clients may be cut off now, and whether some set then has more than F servers that are stopped or damaged."""
         if number != signal.SIGCONT:
