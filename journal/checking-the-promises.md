@@ -3,7 +3,7 @@
 Three checks in a row passed while data could be lost, because they lacked the right request or fault. So [the promises](../tests/blackbox/PROMISES.md) were listed afresh and frozen, and the black-box
 checker gained conditional reads and 27 [drills](../tests/blackbox/PROMISES.md#drills), by someone who wrote none of the server. Another 16 drills came later. This entry has what it found, with every server as its own process.
 All runs were on four to eight cores of a very busy machine, so the load was light. `678a4b7`, `ef2b930`, `286cfd6`, `a704e79`, `1255b2b`, `99182ef`, `074a208`, `4ab1a5b` and `7aac312` were release builds, and those between had assertions on.
-[The latest check](#the-check-of-7aac312) comes last.
+[The latest check](#the-check-of-1eea498) comes last.
 
 ## Random faults
 
@@ -477,3 +477,38 @@ A promise that a known issue breaks counts as broken. These runs broke only O12;
 | held | 105 | all others; D13 on that one run; P6, I1 and I4 in part, as above; P12 only for unknown versions |
 | **broken** | 27 | those of `4ab1a5b`; P5 now only for [extents with equal checksums](bug-recovery-confuses-equal-checksums.md) |
 | not checked | 1 | I3, for which the whole suite must run. Nor were I5's clients and most runbooks tried again. |
+
+## The check of `1eea498`
+
+The list gained 28 promises with format 11. The checker gained POSTs, two writes in one second, and seven drills: of backups, the front, replays, bare majorities, reused names, clones and a second founding.
+The stricter check of dates finds 110 wrong answers from `16c6663` in one short drill, and none here.
+
+Every seed was new. The runs shared ten cores at a load average of 70 to 1,000. No run lost data or gave a wrong answer. `1eea498` was a release build, and `fc7f117` had assertions on.
+
+| commit | checker | seed | servers | faults | requests | violations |
+|---|---|---|---|---|---|---|
+| `1eea498` | `run` | 12925 | 25, with drives and 12 down | 12 killed and then 12 others; 12 of 13 holders wiped; an old disk with cut links; a damaged cold start; leaders killed and paused; 13 down; 13 wiped | 93,619 | none |
+| `1eea498` | `run` | 12903 | 3, with no caches | the aimed faults and the whole deck | 365,567 | none |
+| `1eea498` | `run` | 12905 | 5 | the same | 416,874 | none |
+| `1eea498` | `run` | 12906 | 5, with 96 clients and no limit on bytes | leaders killed and paused; 2 killed and then 2 others; all killed; it settled at 1.69 times its 2.5 GB | 80,961 | none |
+| `1eea498` | the 50 drills | 12902 | 3 or 5 in a set | | 347,412 | A3 in `cut_the_power`, on stalled disks |
+| `fc7f117` | `run` | 12926 | 25, with 12 down | 12 killed and then 12 others; a paused leader; 13 wiped; it settled at 1.95 times its 2.4 GB | 40,265 | none |
+| `fc7f117` | 4 drills | 12907 | 5 | backups, the front, bare majorities, destroyed disks | 46,507 | none |
+
+Between its faults, seed 12906 stored about 80 to 170 MB/s, and answered up to 2,500 requests a second. That is what those busy cores held together with the clients, and says little of the build's own limit.
+Seed 12925 dealt fewer faults than seed 4102, and its 1.1 GB were too few to judge the disk.
+
+- **Servers blamed their sound memory,** over 360 times, and no check failed for it. It was seen in a log. [A move could not be verified with a server down](bug-no-move-with-a-server-down.md), which had just been fixed.
+  Now every run fails for such an alarm. `destroy_disks_once_up` then failed at `1eea498`, and passed at `fc7f117`.
+- **After two power cuts of four, no write was acknowledged for 40 s.** The load average was about 800, and the disks were loop devices. Before any fault, the median put had already met the client's timeout of 5 s, so those servers were not sound.
+  After the first cut there was a leader within 10 s. The same seed was run once more to test that explanation, at a load of 160: the median put took 30 ms, and writes resumed after 5.9 to 6.3 s. Nothing was lost in either run.
+- **One report is unexplained.** In a trial of `pause_majorities` on an earlier build, seven reads of one value of 2 MB ended after 8 s with no complete answer, instead of 503. They may have been downloads that were cut short; the drill now notes that.
+  Three more runs did not show it, nor did 48 other such values.
+
+A promise that a known issue breaks counts as broken, though these runs did not provoke it.
+
+| verdict | count | promises |
+|---|---|---|
+| held | 125 | all others, some [only in part](../tests/blackbox/PROMISES.md#how-the-black-box-checker-tests-them): O13 without an undecided replay, P14 without `--fenced`, U6 without branches, F5 without a full spool |
+| **broken** | 4 | B5 K2, for [long keys with four down](bug-long-keys-with-four-down.md); B6 A3, for [a large tail on slow links](bug-large-tail-slows-failover.md) |
+| not checked | 32 | D13 D14 D15 D16 D17 C10 C11 O7 A7 A10 S4 S10 S11 S12 S14 X5 X14 X15 X19 P6 P7 P11 P17 R5 U5 U7 E4 I1 I2 I3 I4 I5. The second recorder, the mixer and the checks by hand were not repeated. No drill resumes a voter in under 2 s, which is what D14 is about. |
