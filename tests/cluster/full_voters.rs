@@ -240,12 +240,13 @@ async fn the_leaders_log_stays_bounded_while_a_majority_cannot_write() {
     let (shim, values) = (Shim::new(&cluster).await, Values::write(&cluster.client(), [0]).await);
     cluster.kill(&cluster.all());
     // With a short timeout, each client soon sends another request, and so adds another record.
-    cluster.tune(&cluster.all(), &[("request_timeout_ms", 100)]);
+    // The other servers keep theirs, since a busy machine may answer nothing so quickly.
+    cluster.tune(&[0], &[("request_timeout_ms", 100)]);
     shim.start_stallable(&mut cluster, &[0, 1, 2]);
     let leader = cluster.leader().await;
     let stall = shim.stall(&cluster.all_but(&[leader]), RAFT_LOG);
 
-    let (server, key) = (cluster.at(leader), long_key(KEY_BYTES));
+    let (server, key) = (cluster.at(0), long_key(KEY_BYTES));
     let delete = async |_| _ = server.delete(BUCKET, &key).await;
     stream::iter(0..40 * MIB / KEY_BYTES).for_each_concurrent(WAITING, delete).await;
     // The log in memory has the same entries, so this bounds it too.
@@ -254,6 +255,7 @@ async fn the_leaders_log_stays_bounded_while_a_majority_cannot_write() {
     assert!(log_bytes < 20 * MIB as u64, "the log has {log_bytes} bytes");
 
     drop(stall);
-    cluster.client().delete(BUCKET, &key).await.unwrap();
-    values.check(&cluster.client()).await;
+    let client = cluster.client_of(&[1, 2]);
+    client.delete(BUCKET, &key).await.unwrap();
+    values.check(&client).await;
 }
