@@ -238,6 +238,7 @@ Any change to the servers changes what every seed does. So a test that needs a r
 | `IgnoreFullerLog` | 10 of 263 | `ForgetfulMajority` | 2 of 40 |
 
 `TrustOldEchoes` (1 of 251), `ForgetOpenBatches` (3 of 400; its test now has drives in every run) and `FollowPartOfTable` (4 of 400) are the rarest without a schedule. Each has 20,000 seeds to show in.
+After [the quorums changed](quorums.md), 900 processor seconds of seeds did not find `TrustOldEchoes`, so it now has a scenario.
 `LateRecords` was meant for the two flaws of retraction, and with one set of three it catches neither in 60 seeds.
 
 **The list of faults that 500 seeds must reach** had three that happened only two or three times, so that about one change in five would have missed one. The test now goes on to

@@ -1,18 +1,20 @@
-//! What ordinary failures cost, now that a bare majority must be named before it goes on.
+//! What ordinary failures cost, now that a bare majority must be named before it goes on, and what
+//! a deposed leader must not conclude from its quorum's old answers.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_api::{Command, Condition};
+use shardwright_api::{Command, Condition, Name};
 use shardwright_node::Settings;
 
 use super::lasting::{end_disk_stalls, run_on_sizes};
-use super::old_disks::{key, last_answer};
+use super::old_disks::{key, last_answer, write};
 use super::until;
 use crate::check;
 use crate::client::Client;
 use crate::cluster::{Cluster, End};
 use crate::history::{Answer, Request};
+use crate::network::both_ways;
 
 /// The longest that a live stream's write may take.
 const LIVE_LIMIT: Duration = Duration::from_secs(2);
@@ -116,4 +118,38 @@ async fn assert_writes_in_time(cluster: &Arc<Cluster>, gateway: usize, what: &st
     let began = cluster.world.now();
     check::writes_within(cluster, &[gateway], check::MAJORITY_LIMIT).await;
     println!("{what}, of {}: {:?}", cluster.shape.servers(), cluster.world.now() - began);
+}
+
+/// It is frozen just after a round of reads, and is asked again as it wakes, before it hears anybody.
+#[test]
+fn a_deposed_leader_confirms_no_read_with_old_answers() {
+    run_on_sizes(&SIZES[..2], Settings::default(), async |cluster: Arc<Cluster>| {
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        let leader = cluster.leader().expect("a cluster that has recovered has a leader");
+        let others = Vec::from_iter(cluster.ids().filter(|&id| id != leader));
+        let get = || Request::Get(Name::Key(key("key")), None);
+        let is_missed = || matches!(last_answer(&cluster), Answer::Refused(_));
+        Client::prompt(&cluster).retry(leader, get).await;
+        assert!(is_missed(), "the key has yet to be written");
+        // A flawed leader has answered before that round's echoes arrive.
+        cluster.sleep(Duration::from_millis(20)).await;
+
+        set_frozen(&cluster, &[leader], true);
+        cluster.network.stall(&both_ways(&[leader], &others));
+        write(&cluster, others[0], "key").await;
+        set_frozen(&cluster, &[leader], false);
+        Client::prompt(&cluster).ask(leader, get(), LIVE_LIMIT).await;
+        assert!(!is_missed(), "a stale read at server {leader}");
+        cluster.network.stall(&[]);
+        Client::prompt(&cluster).retry(leader, get).await;
+        assert!(!is_missed(), "the key is lost at server {leader}");
+    });
+}
+
+#[cfg(feature = "flaws")]
+#[test]
+fn confirming_reads_with_old_answers_is_caught() {
+    let scenario = a_deposed_leader_confirms_no_read_with_old_answers;
+    super::fails_with(crate::Flaw::TrustOldEchoes, "a stale read", scenario);
 }
