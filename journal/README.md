@@ -157,6 +157,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A restored key got the next bucket of its name](bug-restored-key-gets-next-bucket.md)
 - [A resumed leader put other entries in the places of committed ones](bug-resumed-leader-rewrites-its-term.md)
 - [A resumed leader that was killed at once kept entries that it should not have made](bug-resumed-leader-killed-at-once.md)
+- [A resumed leader committed an entry by finishing a write](bug-resumed-leader-finishes-a-write.md)
 - [A follower that went back for a moment helped to elect a leader without an acknowledged write](bug-briefly-resumed-follower.md)
 - [A voter that goes back for a moment could fork the history, or lose a write](bug-brief-resumption-forks.md)
 - [With one server down, a short freeze of the rest was a long outage](bug-short-freeze-is-a-long-outage.md)

@@ -49,8 +49,8 @@ While no server fails, a round on 25 still asks 14 followers, of which one is no
 - **The round before each append is still needed.** We had hoped to delete it. Without it, a resumed leader puts a second entry at one term and index on a minority. That commits nothing, but Raft takes the two for the same, and the next leader spreads either. The model finds this on three servers (`append_unconfirmed`).
 - **A stale read, with no second entry.** By reading: the later self commits an entry that was appended before the snapshot, and answers. The resumed self confirms a round, and serves its old commit index. No mark differs.
   Waiting for the whole log would stop reads when a majority's disks hang. So an echo says what its follower has, and a read waits only for entries that a quorum may have (`trust_own_commits`).
-- **That rule stopped reads on full disks,** in one seed of 40. F followers had an entry on disk, and the leader could not write it, though a later self might have. A leader now takes a round before it counts its own disk, if its quorum is wide and so rarely needs that, or if it is short of room.
-  With a named quorum, reads do still wait while the leader's disk and those of F others *hang*, which is beyond the bound.
+- **That rule stopped reads on full disks,** in one seed of 40. F followers had an entry on disk, and the leader could not write it, though a later self might have. A leader now takes a round before it counts its own disk.
+  Named quorums were spared that round at first, which [left a fork](bug-resumed-leader-finishes-a-write.md).
 - **A flapping voter blocked every naming.** It came back every 3.5 s, and its candidacy ended a wait that needed 5. Members of a quorum that is being named now ignore other candidates.
 - **A swap of incarnations stalled a set of three for good.** The outgoing half could not be wide, and a named quorum that included the swapped server waited for its dead incarnation. Either now stands for it, and each half still needs its majority.
 - **A superseded voter retired with no leader to admit it,** and so cost a second inquiry of 10 s. A leader whose disk hangs used to stay, and now cannot renew its term. A voter now retires only when a majority of others have a leader.

@@ -17,8 +17,9 @@
 //! **Invariant: a read index covers every entry that a quorum may have acknowledged.** The later self
 //! may have committed such an entry, and answered its writer, without beginning a round. So each echo
 //! says how much its follower has acknowledged, and the reads wait until that is settled. The later
-//! self's own disk may have had anything, so reads could wait for ever if this one's is stuck. A leader
-//! may therefore choose to count its own disk only as far as a confirmed round has *claimed*.
+//! self's own disk may have had anything, so reads could wait for ever if this one's is stuck. It may
+//! also have lacked what this one goes on to write. A leader therefore counts its own disk only as far
+//! as a confirmed round has *claimed*.
 //!
 //! The leader numbers its rounds, and *marks* each with a hash of its entries, its time and the mark
 //! before. Every append and heartbeat carries the latest [`Stamp`]. In its answers, a follower
@@ -211,7 +212,12 @@ impl<R> Confirmation<R> {
         self.unconfirmed.iter().map(|round| round.reads.len()).sum()
     }
 
-    /// Sets the claim of the next round. A leader that is short of room gives the last entry on its
+    /// Makes a new leader count nothing of its own disk until a round has claimed it.
+    pub fn claim_nothing(&mut self) {
+        [self.next_claim, self.latest_claim, self.claim] = [0; 3];
+    }
+
+    /// Sets the claim of the next round. A leader that has followers gives the last entry on its
     /// disk. `settled` is the last that it has appended or staged, which no claim may take back.
     pub fn prepare_claim(&mut self, durable: Option<u64>, settled: u64) {
         self.next_claim = durable.map_or(u64::MAX, |it| it.max(self.latest_claim.min(settled)));

@@ -1,5 +1,5 @@
 //! What ordinary failures cost, now that a bare majority must be named before it goes on, and what
-//! a deposed leader must not conclude from its quorum's old answers.
+//! a deposed or resumed leader must not conclude from its quorum's old answers.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -144,6 +144,45 @@ fn a_deposed_leader_confirms_no_read_with_old_answers() {
         cluster.network.stall(&[]);
         Client::prompt(&cluster).retry(leader, get).await;
         assert!(!is_missed(), "the key is lost at server {leader}");
+    });
+}
+
+/// A snapshot of the leader may catch an entry that its one follower has acknowledged, and that it has
+/// yet to write. A clone of its disk then goes on with the third voter, and neither has that entry.
+#[test]
+fn a_resumed_leader_of_a_bare_majority_commits_nothing_by_finishing_a_write() {
+    run_on_sizes(&[(3, 40)], Settings::default(), async |cluster: Arc<Cluster>| {
+        check::recovers(&cluster).await;
+        let left_out = (cluster.leader().expect("it has recovered") + 1) % 3;
+        cluster.stop(left_out, End::Kill);
+        write(&cluster, (left_out + 1) % 3, "first").await;
+        cluster.sleep(LIVE_LIMIT).await;
+        let leader = cluster.leader().expect("it has written");
+        let delete = Command::Delete { key: key("key"), condition: Condition::Always };
+        let moment = Duration::from_micros(cluster.world.with_rng(|rng| rng.below(4000)) as u64);
+        Client::prompt(&cluster).ask(leader, Request::Write(delete), moment).await;
+
+        let (pid, node) = cluster.server(leader).process.take().expect("it runs");
+        cluster.world.pause(pid);
+        let copy = cluster.disk(leader).copy();
+        let disk = std::mem::replace(&mut cluster.server(leader).disk, copy);
+        let links = both_ways(&[3 - leader - left_out], &[leader, left_out]);
+        cluster.network.cut(&links);
+        [leader, left_out].into_iter().for_each(|id| cluster.start(id));
+        write(&cluster, left_out, "second").await;
+        cluster.network.heal(&links);
+        check::recovers(&cluster).await;
+
+        cluster.stop(leader, End::PowerCut);
+        cluster.note_rollback(leader);
+        cluster.network.listen(leader, pid, node.clone());
+        {
+            let mut server = cluster.server(leader);
+            (server.disk, server.process, server.may_stop) = (disk, Some((pid, node)), true);
+        }
+        cluster.world.resume(pid);
+        cluster.sleep(LIVE_LIMIT).await;
+        check::recovers(&cluster).await;
     });
 }
 

@@ -186,6 +186,9 @@ impl Leading {
             self.rounds.clear();
             (self.step, self.staging) = Default::default();
             confirmation.abandon().into_iter().for_each(|read| read.reply(Reply::Refused));
+            if has_followers(shared) {
+                confirmation.claim_nothing();
+            }
         }
         if !is_leader {
             return self.drop_proposals();
@@ -359,16 +362,17 @@ impl Leading {
     }
 }
 
-/// How much of its own disk the leader claims in its next round, unless it counts all of it at once.
+/// How much of its own disk the leader claims in its next round. A lone voter counts all of it at once.
 ///
 /// The followers of a wide quorum are a majority by themselves, so its leader need claim more only when
-/// that `is_timely`. Any other would pay a round for every write, and does so only if it is short of room.
+/// that `is_timely`. The leader of a named one pays a round for every write.
 fn claim(raft: &RaftNode, shared: &Shared, is_timely: bool) -> Option<u64> {
-    let is_needed = raft.quorum() != Quorum::Wide || shared.context.identity.shape.faults() == 0;
-    match is_needed {
-        true => shared.disk_budget.is_low_on_disk().then(|| raft.persisted()),
-        false => Some(if is_timely { raft.persisted() } else { 0 }),
-    }
+    let is_needed = raft.quorum() != Quorum::Wide || is_timely;
+    has_followers(shared).then(|| if is_needed { raft.persisted() } else { 0 })
+}
+
+fn has_followers(shared: &Shared) -> bool {
+    shared.context.identity.shape.faults() > 0
 }
 
 /// Answers the reads that have been confirmed. A server that is owed the latest commit index gets
