@@ -15,3 +15,9 @@ Claims existed already, for wide quorums and for full disks. They now apply to n
 
 While only a bare majority runs, each commit takes one more round trip if the leader's sync is the later one, and under load it waits for the next round. That has not been measured on real servers.
 The alternative, to send an entry only once the leader has written it, would put two syncs in series.
+
+## A scenario that seemed to lose a write
+
+With the fix, one seed of `a_leader_that_goes_back_for_a_moment_unheard_by_half_of_its_followers_loses_nothing` found its deleted key again. That scenario plays a recording of the later self to the followers.
+In this seed the follower's log had the delete in the recorded run, and never got it in the replayed one. The recording has the leader append just as the 0.8 s of notice end, and a replay waits for no answer.
+Recordings now run 1% slow, and the scenario asserts that the holders have logged the delete.

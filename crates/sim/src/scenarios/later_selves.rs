@@ -111,7 +111,9 @@ fn go_back_together<F: Future<Output = ()> + Send + 'static>(
         });
         // The peers' pings may be later or fewer this time, and none may be echoed before it is sent.
         let slack = lasts.clamp(Duration::from_millis(20), cluster.settings.ping_interval());
-        tape.iter_mut().for_each(|(at, ..)| *at += slack);
+        // It also runs a little slow, so that a wait which one frame begins has ended before the next.
+        let began = cluster.world.now();
+        tape.iter_mut().for_each(|(at, ..)| *at += slack + (*at - began) / 100);
         let processes = Vec::from_iter(ids.iter().map(|&id| cluster.process(id).expect("it runs")));
         for (&id, &(pid, _)) in ids.iter().zip(&processes) {
             cluster.server(id).may_rejoin = true;
@@ -128,6 +130,14 @@ fn go_back_together<F: Future<Output = ()> + Send + 'static>(
     };
     (0..2).for_each(|_| run_on_sizes(sizes, Settings::default(), scenario));
     assert!(tapes.lock().is_empty(), "a seed has not played the same twice");
+}
+
+/// How often a server's Raft log names the key `first`.
+fn mentions(cluster: &Cluster, id: usize) -> usize {
+    let disk = cluster.disk(id);
+    let logs = disk.files().into_iter().filter(|(path, _)| path.starts_with("raft/"));
+    let count = |log: &[u8]| log.windows(5).filter(|it| it == b"first").count();
+    logs.filter_map(|(path, _)| Some(count(&disk.contents(&path)?))).sum()
 }
 
 fn others(cluster: &Cluster, id: usize) -> Vec<usize> {
@@ -270,6 +280,7 @@ fn a_leader_that_goes_back_for_a_moment_unheard_by_half_of_its_followers_loses_n
     let alone = |cluster: &Cluster| vec![leader(cluster)];
     go_back_together(&SIZES, alone, later, |cluster, ids| async move {
         let (unaware, holders) = halves(&cluster, ids[0]);
+        assert!(holders.iter().all(|&id| mentions(&cluster, id) >= 2), "the delete has not come");
         let links = both_ways(&ids, &holders);
         cluster.network.cut(&links);
         cluster.network.stall(&both_ways(&unaware, &holders));
