@@ -112,8 +112,17 @@ async fn a_server_that_wakes_from_a_pause_undoes_no_later_write(program: Program
     let leader = usize::from(client_of(0).unwrap().status().await.unwrap().leader.unwrap());
     let (client, paused) = (client_of(leader).unwrap(), (leader + 1) % 3);
 
+    let deletes_there = async || -> u64 {
+        let metrics = up.request("GET", paused, "/shardwright/metrics");
+        let (_, metrics) = metrics.signed(&up.founding_key()).send().await;
+        let name = r#"shardwright_requests_total{operation="delete""#;
+        let lines = metrics.lines().filter(|line| line.starts_with(name));
+        lines.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
+    };
+
     // A slow balancer may notice the pause before it has passed any write on. Every round is checked.
     eventually("a write that went to the paused server", async || {
+        let before = deletes_there().await;
         up.signal(&[paused], Signal::STOP);
         let write_twice = async |number: usize| {
             let request = Request::new(
@@ -133,14 +142,12 @@ async fn a_server_that_wakes_from_a_pause_undoes_no_later_write(program: Program
         for _ in 0..20 {
             eventually("a write", async || Ok(woken.put(BUCKET, "other", "value").await?)).await;
         }
+        let has_met_it = deletes_there().await > before;
         for key in (0..60).map(|number| format!("live/{number}")) {
             let value = client.get(BUCKET, &key).await.unwrap().map(|object| object.bytes);
             assert_eq!(value.as_deref(), Some(&b"second"[..]), "key {key}");
         }
-        let metrics = up.request("GET", paused, "/shardwright/metrics");
-        let (_, metrics) = metrics.signed(&up.founding_key()).send().await;
-        let deletes = r#"shardwright_requests_total{operation="delete""#;
-        ensure!(metrics.lines().any(|line| line.starts_with(deletes) && !line.ends_with(" 0")));
+        ensure!(has_met_it);
         Ok(())
     })
     .await;

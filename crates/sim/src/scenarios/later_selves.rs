@@ -280,7 +280,8 @@ fn a_leader_that_goes_back_for_a_moment_unheard_by_half_of_its_followers_loses_n
     let alone = |cluster: &Cluster| vec![leader(cluster)];
     go_back_together(&SIZES, alone, later, |cluster, ids| async move {
         let (unaware, holders) = halves(&cluster, ids[0]);
-        assert!(holders.iter().all(|&id| mentions(&cluster, id) >= 2), "the delete has not come");
+        let has_more = |&id: &usize| mentions(&cluster, id) > mentions(&cluster, unaware[0]);
+        assert!(holders.iter().all(has_more), "the delete has not come");
         let links = both_ways(&ids, &holders);
         cluster.network.cut(&links);
         cluster.network.stall(&both_ways(&unaware, &holders));
