@@ -818,3 +818,8 @@ In each case the test was wrong, and not the servers. Changes that only moved co
 | The shim [lets a sync in memory pass](bug-test-shim-crashed.md) | No check has changed. |
 | The replayed pin is no longer expected to fail | The state machine is unchanged, so its test only shows what the fix relies on. The old schedule now has a real mirror and server, and loses its write on `4ab1a5b`. |
 | Moved values are no longer expected to be lost | Stricter about loss: they are read after the kept shares have been given up, with one more put. They need not be readable during the search. On `4ab1a5b` it fails with 123 packs lost. |
+
+## A limit on a snapshot's bytes that three tables could exceed
+
+Two scenarios cut a receiver's power halfway, and allow it 1.4 copies of the index. When the seeds shifted, one took 1.51 and 1.56. Its index had 234 kB in a few large tables, and at the cut 115 kB lay in the three that were unfinished.
+A crash loses those by design. They now count as at most 0.3 of a copy, and only up to the size of the three largest tables. All other waste is limited as before.

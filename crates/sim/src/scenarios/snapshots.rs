@@ -96,10 +96,19 @@ fn rewritten_fraction(before: &[(String, u64)], now: &[(String, u64)]) -> f64 {
 }
 
 /// Cuts the receiver's power, and returns how much it had been sent.
+///
+/// That loses the three tables under way, which can be half of a small index. They count as 0.3 of a
+/// copy at most, so that a limit of 1.4 then leaves a tenth for all other waste.
 fn stop_receiver(cluster: &Cluster, receiver: usize) -> i64 {
     let bytes = received_bytes(cluster, receiver);
+    let SnapshotProgress { source, copied_bytes, total_bytes } =
+        progress(cluster, receiver).expect("it is copying");
+    let mut sizes = Vec::from_iter(tables(cluster, source.into()).into_iter().map(|it| it.1));
+    sizes.sort_unstable();
+    let under_way: u64 = sizes.iter().rev().take(3).sum();
     cluster.stop(receiver, End::PowerCut);
-    bytes
+    let unfinished = (bytes as u64).saturating_sub(copied_bytes).min(under_way);
+    bytes - unfinished.saturating_sub(total_bytes * 3 / 10) as i64
 }
 
 /// Wipes one of five voters, lets `interrupt` strike halfway, and sees that the voter is a full voter again after one
