@@ -162,6 +162,8 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A voter that goes back for a moment could fork the history, or lose a write](bug-brief-resumption-forks.md)
 - [With one server down, a short freeze of the rest was a long outage](bug-short-freeze-is-a-long-outage.md)
 - [If every disk was slow, nobody was elected](bug-slow-disks-elect-nobody.md)
+- [A leader counted on a dead incarnation, and stood again and again](bug-dead-incarnation-widens-quorum.md)
+- [A snapshot's source that only pinged held up a bare majority](bug-silent-source-stalls-majority.md)
 - [A deposed leader's late append looked like a fork](bug-late-append-looks-like-a-fork.md)
 - [Voters in a crash loop ended every election before its canvass did](bug-crash-loops-outrun-canvass.md)
 - [Two faulty voters kept a sound majority from electing a leader](bug-abstaining-blocks-elections.md)

@@ -91,7 +91,9 @@ impl Renewal {
 
         let of = |id| &self.followers[&id];
         let has_proved = |id| quorum.names(server_of(id)) || of(id).close_for > self.probation;
-        let is_ready = |id| of(id).keeps_up && has_proved(id);
+        // A name covers both incarnations in a swap, and the dead one is presumed to keep up at first.
+        let has_answered = |id| raft.replica(id).is_some_and(|it| it.received > 0);
+        let is_ready = |id| of(id).keeps_up && has_proved(id) && has_answered(id);
         // An election needs the leader's own disk, so a stuck one stands only if it must.
         if quorum != Quorum::Wide
             && of(raft.id()).keeps_up

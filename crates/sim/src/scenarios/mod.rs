@@ -3,6 +3,7 @@
 //! same situation.
 
 mod admission;
+mod bare_majorities;
 mod brief_leaders;
 mod cache_owners;
 mod catching_up;

@@ -28,6 +28,9 @@ const CHUNKS_OF_A_TABLE_AT_ONCE: usize = 2;
 /// A request is repeated after 1 s, then after 2 s, and so on.
 const FIRST_WAIT: Duration = Duration::from_secs(1);
 const ATTEMPTS: u32 = 4;
+/// An untried source gets fewer for its first answer. Leaving it wastes nothing, and a majority may be
+/// waiting for this voter.
+const OPENING_ATTEMPTS: u32 = 2;
 /// A source is slow if its lag is over this, and this many times that of another voter.
 const SLOW_LAG: Duration = Duration::from_millis(250);
 const SLOW_FACTOR: u32 = 10;
@@ -277,7 +280,11 @@ impl<'a> Pass<'a> {
         accept: impl Fn(Reply) -> Option<T>,
     ) -> Result<T, Failure> {
         let context = &self.shared.context;
-        for attempt in 1..=ATTEMPTS {
+        let is_opening = self.abandons_slow_source
+            && request == (SnapshotRequest::Tables { from: 0 })
+            && self.staged.held().is_none_or(|(source, _)| source != self.source);
+        let attempts = if is_opening { OPENING_ATTEMPTS } else { ATTEMPTS };
+        for attempt in 1..=attempts {
             if self.abandons_slow_source && is_slow(self.shared, self.source) {
                 return Err(Failure::Slow);
             }
