@@ -5,7 +5,7 @@ use shardwright_client::Expiry;
 
 use super::histories::{assert_conflicts, backed_up};
 use super::ok;
-use crate::harness::{BUCKET, Clocks, Cluster, eventually};
+use crate::harness::{BUCKET, Clocks, Cluster, eventually, shardwright, succeeds};
 use crate::mirror::{assert_holds, go_back, keep_disk, put, recover, value};
 
 /// A cluster that has gone back to when `renewed` and `spared` were to expire. Since then, the first had
@@ -27,6 +27,8 @@ async fn gone_back(renewed: &'static str) -> (Cluster, Cluster) {
 async fn an_expiry_on_old_disks_is_not_taken_for_a_later_write() {
     let (mut source, store) = gone_back("newest").await;
     recover(&mut source).await;
+    // The recovery has paused the rules.
+    succeeds(shardwright("key confirm --all --cluster").arg(source.site.dir())).await;
     let clocks = Clocks::new(&source.site).await;
     clocks.set(0, 800);
     source.kill(&[0]);
