@@ -823,3 +823,4 @@ In each case the test was wrong, and not the servers. Changes that only moved co
 
 Two scenarios cut a receiver's power halfway, and allow it 1.4 copies of the index. When the seeds shifted, one took 1.51 and 1.56. Its index had 234 kB in a few large tables, and at the cut 115 kB lay in the three that were unfinished.
 A crash loses those by design. They now count as at most 0.3 of a copy, and only up to the size of the three largest tables. All other waste is limited as before.
+A second reader agreed that the old limit was wrong, and found the new one looser in one case: if under a tenth of the index had been finished, a receiver that starts afresh can pass.

@@ -64,3 +64,19 @@ Servers alone do not tell the load: two tests of three servers took 0 and 113 pr
 It builds only the tests, and runs those that took under 5 s: 1,170 of 1,770, which need 480 processor seconds. The build is the larger part.
 A change to a test with real servers costs 120 s of processor time, and one to `core` about 2,700. So three minutes hold for any change only with some 20 cores or more, by projection.
 Incremental builds would help a small machine, but Rust 1.95 crashed on one of `cli`.
+
+## A full run
+
+From a fresh clone of `f9ea86b2`, on 32 cores, the 2,013 tests took **939 s**, which misses the 15 minutes. Two other builds used up to nine of the cores for part of that time.
+
+| job | from, s | to, s | processor seconds |
+|---|---|---|---|
+| installing nextest | 1 | 100 | 330 |
+| the release build | 1 | 225 | 2,055 |
+| building the tests | 1 | 315 | 4,090 |
+| lint | 1 | 778 | 830 |
+| tests in real time | 317 | 824 | 7,258 |
+| the simulator and the model checker | 317 | 857 | 4,877 |
+| the build with flaws, and its tests | 317 | 939 | 2,375 |
+
+That is 680 s of all 32 cores. The build with flaws ends last: it gets only idle cores, so its longest crates compile in turn when all else has finished. Starting it beside the other builds is the next thing to try.
