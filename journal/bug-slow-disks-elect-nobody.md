@@ -8,6 +8,9 @@ But it took a leader's failure, and since [quorums are named](quorums.md) a foll
 **The fix.** A voter whose last two syncs each took over 140 ms does not stand for four times that, or 5 s at most, after a term begins or it first grants a pre-vote in one. Quicker disks see no change.
 A timeout that doubles with each failed term was rejected by reading: twelve leaders that freeze as they win look the same, and would overrun the 20 s.
 
+**A second cause** (`SCENARIO=5:1`). Pre-votes and their grants queued behind unrelated writes of 800 ms, which undid the turns of 40 ms, so three survivors split the vote term after term.
+A voter whose syncs are slow now sends both at once, unless its present write has taken over twice as long as usual.
+
 **What is left.** A voter that has just started has not timed two syncs, and may waste a term or two. With 800 ms for every disk operation, a write in the simulator still waits up to 16 s.
 On real servers, a write and a read after the freeze take up to 8 s with syncs of 400 ms, and 13 s with 800 ms. The read is 2 s of the former, where `16c6663` took under 0.1 s. That has not been traced.
 

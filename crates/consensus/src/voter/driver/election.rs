@@ -79,6 +79,14 @@ impl Election {
         self.allowance = self.allowance.min(self.slow_vote_ticks);
     }
 
+    /// Whether a message should overtake this voter's slow writes. Pre-votes that waited for those
+    /// would leave out of turn, and split the vote. Asking for one, or granting it, promises nothing.
+    pub(super) fn is_urgent(&self, message: &Message) -> bool {
+        use MessageType::{MsgRequestPreVote, MsgRequestPreVoteResponse};
+        let is_pre_vote = matches!(message.msg_type, MsgRequestPreVote | MsgRequestPreVoteResponse);
+        self.slow_vote_ticks > 0 && is_pre_vote && !message.reject
+    }
+
     /// Leaves an election time for its syncs. If every disk is slow, each candidate would otherwise be
     /// overtaken by the next. That is done once for a term and once for its pre-votes, so a candidate
     /// that cannot win holds nobody back for ever.

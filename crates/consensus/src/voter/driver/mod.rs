@@ -571,8 +571,11 @@ impl Driver {
             self.send(ready.take_messages());
             let committed = ready.take_committed_entries();
             let number = ready.number();
-            let (prompt, messages) =
-                ready.take_persisted_messages().into_iter().partition(promises_nothing);
+            let may_hurry = !self.persistence.is_write_overdue();
+            let (prompt, messages) = ready
+                .take_persisted_messages()
+                .into_iter()
+                .partition(|it| promises_nothing(it) || may_hurry && self.election.is_urgent(it));
             self.send(prompt);
             let job = self.store(&mut ready, fetched.take());
             self.raft.note_queued(ready);

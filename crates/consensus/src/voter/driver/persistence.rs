@@ -45,6 +45,11 @@ impl Persistence {
         self.write_ticks[1].min(self.write_ticks[2])
     }
 
+    /// Whether the present write has taken far longer than those before it, so the disk may hang.
+    pub(super) fn is_write_overdue(&self) -> bool {
+        self.write_ticks[0] > 2 * self.sync_ticks()
+    }
+
     /// Puts a `Ready`'s entries in the log in memory, and makes the job that will put them on disk.
     /// If the `Ready` has a snapshot, the job waits until that is `installed`.
     pub(super) fn store(
