@@ -407,6 +407,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A drive that replaced one that hung was never used](bug-hung-drive-never-replaced.md)
 - [Retiring every drive filled the flash](bug-retiring-fills-flash.md)
 - [A sound majority never served, because a large tail took no detour](bug-large-tail-without-detour.md)
+- [HAProxy drops a read whose server freezes and then dies](bug-haproxy-drops-a-read.md) (open)
 - [With megabytes uncommitted on slow links, a failover can take over a minute](bug-large-tail-slows-failover.md) (open)
 - [A restart beside a hung disk, and then eleven paused leaders, took over 20 s](bug-paused-leaders-after-a-restart.md)
 - [A voter whose files were copied waits for dead voters, although the copy is current](bug-current-copy-of-a-log-waits.md)
