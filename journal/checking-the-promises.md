@@ -512,3 +512,8 @@ A promise that a known issue breaks counts as broken, though these runs did not 
 | held | 123 | all others, some [only in part](../tests/blackbox/PROMISES.md#how-the-black-box-checker-tests-them): O13 without an undecided replay, P14 without `--fenced`, U6 without branches, F5 without a full spool |
 | **broken** | 6 | B5 K2, for [long keys with four down](bug-long-keys-with-four-down.md); B6 A3, for [a large tail on slow links](bug-large-tail-slows-failover.md); R4, for [a mirror whose state goes back too](bug-mirror-trusts-old-state.md); X7, for the two [known issues](../README.md#known-issues) that bring back revoked keys |
 | not checked | 32 | D13 D14 D15 D16 D17 C10 C11 O7 A7 A10 S4 S10 S11 S12 S14 X5 X14 X15 X19 P6 P7 P11 P17 R5 U5 U7 E4 I1 I2 I3 I4 I5. The second recorder, the mixer and the checks by hand were not repeated. No drill resumes a voter in under 2 s, which is what D14 is about. |
+
+## The check of `e6070d5`
+
+Seeds 13101 (25 servers) and 13103 (3) were interrupted before their read-back. The checker exited with 1 on both partial records, which were deleted before anybody had read why. They must be run again.
+Two short runs with other seeds were completed, with kills and pauses only: 13225 on 25 servers with 12 down (53,099 requests), and 1323 on 3 (54,938). Neither had a violation.

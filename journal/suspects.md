@@ -209,4 +209,4 @@ None of these has a test. They were found by reading, unless a row says that it 
 | applying | DeleteBucket scans up to 200,000 rows of tokens, and the first record of format 11 up to two million lines of history, on the thread that applies. |
 | disks | A hot backup that lacks only the last 0.1 s goes unnoticed if no later batch was written. A crash just after an overruled voter truncates its log forgets that tail. |
 | tests | Seen: `stalled_downloads_keep_nobody_waiting_and_then_get_every_byte` gets `SlowDown` in 1 of 8 starved runs. The scenario of deletes that must be committed together got `LogFull` in 1 of 120 further seeds. |
-| the simulator | **Seen, and not yet traced:** at `e6070d50`, seeds 8001444, 8001454 and 8001600 of 4,000 took no write for 20 s, which breaks promise 4. None of the 4,000 lost data or gave a wrong answer. |
+| the simulator | **Seen, and not yet traced:** at `e6070d50`, seeds 8001444, 8001454 and 8001600 of 5,000 took no write for 20 s, which breaks promise 4. None of the 5,000 lost data or gave a wrong answer. |
