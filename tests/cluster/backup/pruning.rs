@@ -101,7 +101,11 @@ async fn overtake(run: &str) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_full_run_and_a_prune_keep_the_only_copy_of_a_value_that_the_cluster_has_lost() {
     let (mut source, store) = (Cluster::uncached(3).await, Cluster::new(1).await);
-    let values = Values::write(&source.client(), [KIB; 3]).await;
+    // One at a time: a value that shares a pack may lie wholly in the fragment that survives.
+    let mut values = Values::default();
+    for _ in 0..3 {
+        values.write_more(&source.client(), [KIB]).await;
+    }
     ok(&source, &store, "run").await;
     source.client().put(BUCKET, "spoilt", Value::fresh(KIB).bytes()).await.unwrap();
     ok(&source, &store, "run").await;
@@ -111,7 +115,7 @@ async fn a_full_run_and_a_prune_keep_the_only_copy_of_a_value_that_the_cluster_h
     source.settled().await;
     lose_shares(&mut source, &[0, 1]);
     source.reopen(0).await;
-    listed_as_gone(&source).await;
+    assert_eq!(listed_as_gone(&source).await.len(), 4);
 
     assert!(refused(&source, &store, "run --full").await.contains(&format!("{BUCKET}/spoilt")));
     ok(&source, &store, "prune --keep 1").await;
