@@ -346,7 +346,7 @@ class Cluster:
         """Starts `shardwright bench`, against all servers or those in `through`. See `finish_bench`."""
         endpoints = ",".join(self.nodes[id]["endpoint"] for id in through or self.ids)
         keys = {"AWS_ACCESS_KEY_ID": self.file["access_key"], "AWS_SECRET_ACCESS_KEY": self.file["secret_key"]}
-        command = [self.options.binary, "bench", "--endpoints", endpoints, *map(str, words), "--quiet"]
+        command = [getattr(self.options, "generator", self.options.binary), "bench", "--endpoints", endpoints, *map(str, words), "--quiet"]
         output = tempfile.TemporaryFile("w+")
         load = self.spawn(command, stdout=output, stderr=output, env={**os.environ, **keys, "AWS_REGION": "us-east-1"})
         load.output = output
