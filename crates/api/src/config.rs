@@ -3,6 +3,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::{Mode, Modes};
+
 const SECOND_MS: u64 = 1000;
 const DAY_MS: u64 = 86_400 * SECOND_MS;
 
@@ -24,6 +26,9 @@ pub struct BucketConfig {
     /// compare what they read back with what they wrote.
     #[serde(default)]
     pub varies_by_class: bool,
+    /// How the keys under some prefixes are read and written.
+    #[serde(default)]
+    pub modes: Modes,
 }
 
 /// A new value for one field of a [`BucketConfig`].
@@ -40,6 +45,12 @@ pub enum BucketSetting {
         lifecycle: Vec<LifecycleRule>,
         varies_by_class: bool,
         expected: Option<Vec<LifecycleRule>>,
+    },
+    Modes(Modes),
+    /// Changes one of the `modes`, and leaves the others.
+    Mode {
+        prefix: String,
+        mode: Mode,
     },
 }
 
@@ -126,21 +137,30 @@ impl BucketConfig {
             BucketSetting::Policy(policy) => self.policy = policy,
             BucketSetting::Public(is_public) => self.is_public = is_public,
             BucketSetting::Wait(wait_s) => self.wait_s = wait_s,
+            BucketSetting::Modes(modes) => self.modes = modes,
+            BucketSetting::Mode { prefix, mode } => self.modes.set(prefix, mode),
         }
     }
 
     /// The settings that turn any configuration into this one.
     pub fn into_settings(self) -> impl Iterator<Item = BucketSetting> {
-        use BucketSetting::{Cors, Policy, Public, Rules, Wait};
-        let BucketConfig { cors, lifecycle, policy, is_public, wait_s, varies_by_class } = self;
+        use BucketSetting::{Cors, Modes, Policy, Public, Rules, Wait};
+        let BucketConfig { cors, lifecycle, policy, is_public, wait_s, varies_by_class, modes } =
+            self;
         [
             Public(is_public),
             Wait(wait_s),
+            Modes(modes),
             Policy(policy),
             Cors(cors),
             Rules { lifecycle, varies_by_class, expected: None },
         ]
         .into_iter()
+    }
+
+    /// How many seconds a read of a key waits unasked.
+    pub fn wait_s_of(&self, key: &str) -> u32 {
+        self.modes.wait_s(key).unwrap_or(self.wait_s)
     }
 
     /// Whether anyone may read a key.

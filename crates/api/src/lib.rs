@@ -16,6 +16,7 @@ mod history;
 mod identity;
 mod location;
 mod loss;
+mod modes;
 mod multipart;
 mod position;
 mod read;
@@ -55,6 +56,7 @@ pub use history::{History, Mark};
 pub use identity::ClusterIdentity;
 pub use location::{DomainKind, Location, Tolerance};
 pub use loss::{Loss, LostPage, LostValue, ValueName};
+pub use modes::{Mode, Modes};
 pub use multipart::{
     Layout, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Pending, Step, UploadId,
     UploadListing, UploadsRequest, parse_upload_id, upload_id_text,

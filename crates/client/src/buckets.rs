@@ -1,10 +1,11 @@
-//! Opening a bucket for anonymous reading and having its reads wait.
+//! Opening a bucket for anonymous reading, having its reads wait, and the modes of its prefixes.
 
 use hyper::Method;
+use serde::Deserialize;
 use serde_json::json;
 
 use crate::request::{Effect, Request, Route};
-use crate::{Client, Result};
+use crate::{Client, Mode, Modes, Result};
 
 impl<R: Route> Client<R> {
     /// Lets anyone read the keys under these prefixes, and nothing else. That replaces the bucket's
@@ -38,6 +39,33 @@ impl<R: Route> Client<R> {
     /// off.
     pub async fn set_wait(&self, bucket: &str, seconds: u32) -> Result<()> {
         self.configure(Request::bucket(Method::PUT, bucket)?.param("wait", seconds)).await
+    }
+
+    /// What [`Client::set_wait`] has set.
+    pub async fn wait(&self, bucket: &str) -> Result<u32> {
+        #[derive(Deserialize)]
+        struct Wait {
+            seconds: u32,
+        }
+        let answer = self.route.exchange(&about(Method::GET, bucket, "wait")?).await?;
+        Ok(answer.json::<Wait>()?.seconds)
+    }
+
+    /// Changes one mode of exactly this prefix.
+    pub async fn set_mode(&self, bucket: &str, prefix: &str, mode: Mode) -> Result<()> {
+        let request = Request::bucket(Method::PUT, bucket)?.param("prefix", prefix);
+        self.configure(match mode {
+            Mode::Streamed(is_on) => request.param("stream", is_on),
+            Mode::Redundant(is_on) => request.param("redundant", is_on),
+            Mode::Wait(Some(seconds)) => request.param("wait", seconds),
+            Mode::Wait(None) => request.param("wait", "default"),
+        })
+        .await
+    }
+
+    /// The modes of a bucket's prefixes.
+    pub async fn modes(&self, bucket: &str) -> Result<Modes> {
+        self.route.exchange(&about(Method::GET, bucket, "modes")?).await?.json()
     }
 
     async fn configure(&self, request: Request) -> Result<()> {

@@ -53,9 +53,9 @@ use std::time::Duration;
 pub use shardwright_api::{
     BucketUsage, ClusterIdentity, Confirmation, CredentialKind, DomainKind, DriveState,
     DriveStatus, Grant, History, IndexSpace, IssuedCredential, Links, ListedCredential, Loss,
-    LostPage, LostValue, Mark, NewCredential, NodeState, NodeStatus, Phase, RequestStats, Right,
-    RoomFor, Secret, SetStatus, SnapshotProgress, Span, Status, Tolerance, Traffic, ValueName,
-    WriteClass,
+    LostPage, LostValue, Mark, Mode, Modes, NewCredential, NodeState, NodeStatus, Phase,
+    RequestStats, Right, RoomFor, Secret, SetStatus, SnapshotProgress, Span, Status, Tolerance,
+    Traffic, ValueName, WriteClass,
 };
 
 pub use cluster_file::{ClusterFile, ClusterNode};

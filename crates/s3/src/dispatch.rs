@@ -14,8 +14,8 @@ use shardwright_api::{Credential, Links, Service};
 use crate::auth::caller::Caller;
 use crate::auth::keys::{self, KeyOperation};
 use crate::body::payload::Payload;
-use crate::bucket::Buckets;
 use crate::bucket::config::Configs;
+use crate::bucket::{Buckets, modes};
 use crate::query::SIGNATURE_PARAMETERS;
 
 use crate::budget::documents::{self, ENTRY_BYTES, PAGE_BYTES, PAGE_ENTRIES, STATUS_BYTES};
@@ -28,7 +28,7 @@ use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
 use crate::supported::Operation;
-use crate::{backup, log, object, redact, waiting, xml};
+use crate::{backup, log, object, redact, xml};
 
 /// The largest XML body. It must hold a list of 10,000 parts and their checksums.
 const MAX_DOCUMENT_BYTES: u64 = 4 << 20;
@@ -152,9 +152,9 @@ impl Dispatcher {
 
             Operation::Xml => Box::pin(delegate(&self.buckets, request, caller, document)).await,
             Operation::Config => Box::pin(delegate(&self.configs, request, caller, document)).await,
-            Operation::GetWait(bucket) => Box::pin(waiting::get_setting(service, &bucket)).await,
-            Operation::PutWait(bucket) => {
-                Box::pin(waiting::put_setting(service, caller.author()?, bucket, query)).await
+            Operation::GetModes(bucket) => Box::pin(modes::get(service, &bucket, query)).await,
+            Operation::PutMode(bucket) => {
+                Box::pin(modes::put(service, caller.author()?, bucket, query)).await
             }
 
             Operation::Append => Box::pin(log::append(service, &head.headers, payload)).await,

@@ -47,7 +47,8 @@ const OBJECT_SUBRESOURCES: &[&str] = &[
     "uploads",
     "versionId",
 ];
-/// The same for a bucket, or for the list of buckets. `events` is MinIO's, and `wait` is ours.
+/// The same for a bucket, or for the list of buckets. `events` is MinIO's, and `modes`, `redundant`,
+/// `stream` and `wait` are ours.
 const BUCKET_SUBRESOURCES: &[&str] = &[
     "abac",
     "accelerate",
@@ -69,15 +70,18 @@ const BUCKET_SUBRESOURCES: &[&str] = &[
     "metadataJournalTable",
     "metadataTable",
     "metrics",
+    "modes",
     "notification",
     "object-lock",
     "ownershipControls",
     "policy",
     "policyStatus",
     "publicAccessBlock",
+    "redundant",
     "replication",
     "requestPayment",
     "session",
+    "stream",
     "tagging",
     "uploads",
     "versioning",

@@ -79,9 +79,9 @@ pub enum Operation {
     ListLost,
     Keys(KeyOperation),
     Change(Change),
-    /// Gets or sets how long a bucket's reads wait by default.
-    GetWait(String),
-    PutWait(String),
+    /// Gets or sets the settings of a bucket that S3 lacks.
+    GetModes(String),
+    PutMode(String),
     /// An operation on a bucket's configuration, in `bucket::config`.
     Config,
     /// Any other operation that `s3s` parses, in `bucket`.
@@ -275,8 +275,11 @@ fn bucket_route(method: &str, bucket: String, query: &Query) -> S3Result<Route> 
         "GET" | "PUT" | "DELETE" if has("lifecycle") => (Operation::Config, &["lifecycle"]),
         "GET" | "PUT" | "DELETE" if has("policy") => (Operation::Config, &["policy"]),
         "GET" | "PUT" if has("acl") => (Operation::Config, &["acl"]),
-        "GET" if has("wait") => (Operation::GetWait(bucket), &["wait"]),
-        "PUT" if has("wait") => (Operation::PutWait(bucket), &["wait"]),
+        "GET" if has("wait") => (Operation::GetModes(bucket), &["wait"]),
+        "GET" if has("modes") => (Operation::GetModes(bucket), &["modes"]),
+        "PUT" if has("wait") => (Operation::PutMode(bucket), &["wait"]),
+        "PUT" if has("stream") => (Operation::PutMode(bucket), &["stream"]),
+        "PUT" if has("redundant") => (Operation::PutMode(bucket), &["redundant"]),
         "PUT" | "HEAD" | "DELETE" => (Operation::Xml, &[]),
         "GET" if has("uploads") => (Operation::ListUploads(bucket), &["uploads"]),
         "GET" if has("location") => (Operation::Xml, &["location"]),

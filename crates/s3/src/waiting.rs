@@ -14,18 +14,14 @@ use hyper::header::{HeaderName, IF_NONE_MATCH};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, StatusCode};
 use s3s::{S3ErrorCode, S3Result, s3_error};
-use shardwright_api::{
-    Author, BucketConfig, BucketSetting, Change, Key, KeyWatch, Keyring, Name, Service,
-};
+use shardwright_api::{BucketConfig, Key, KeyWatch, Keyring, Name, Service};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::bucket::config;
 use crate::budget::pool::UNCOUNTED_BYTES;
 use crate::head;
-use crate::query::Query;
 use crate::reply::error::from_service;
-use crate::reply::{self, Finding, Reply};
+use crate::reply::{Finding, Reply};
 use crate::request::Request;
 use crate::supported::Operation;
 
@@ -40,7 +36,7 @@ pub fn is_asked_for(head: &Parts) -> bool {
 /// Whether a request is a read of an object that would wait if it missed.
 pub fn may_wait(service: &dyn Service, request: &Request, operation: &Operation) -> bool {
     matches!(operation, Operation::Read(Name::Key(_)) | Operation::ReadPart(_))
-        && wait_s(service, request.head, request.bucket) > 0
+        && wait_s(service, request.head, (request.bucket, request.key)) > 0
 }
 
 /// Whether a head takes too much memory for every connection to keep one like it.
@@ -51,8 +47,8 @@ pub fn has_long_head(head: &Parts) -> bool {
         > UNCOUNTED_BYTES
 }
 
-fn wait_s(service: &dyn Service, head: &Parts, bucket: &str) -> u32 {
-    preferred_s(&head.headers).or_else(|| Some(service.bucket(bucket)?.wait_s)).unwrap_or(0)
+fn wait_s(service: &dyn Service, head: &Parts, (bucket, key): (&str, &str)) -> u32 {
+    preferred_s(&head.headers).or_else(|| Some(service.bucket(bucket)?.wait_s_of(key))).unwrap_or(0)
 }
 
 /// The keyring, and this server's copy of the buckets' configuration, as new as the version that a
@@ -90,7 +86,7 @@ impl Wait {
     /// Begins to watch the key of a read that has missed. Returns `None` if the read is not to
     /// wait.
     pub fn begin(service: &dyn Service, head: &Parts, path: &str) -> S3Result<Option<Wait>> {
-        let seconds = wait_s(service, head, head::split(path).0);
+        let seconds = wait_s(service, head, head::split(path));
         if seconds == 0 {
             return Ok(None);
         }
@@ -136,28 +132,6 @@ fn preferred_s(headers: &HeaderMap) -> Option<u32> {
     let digits = value.trim().trim_matches('"');
     let is_number = !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit());
     is_number.then(|| digits.parse().unwrap_or(u32::MAX).min(BucketConfig::MAX_WAIT_S))
-}
-
-/// Answers `GET /BUCKET?wait`.
-pub async fn get_setting(service: &dyn Service, bucket: &str) -> S3Result<Reply> {
-    let wait_s = config::current(service, bucket).await?.wait_s;
-    Ok(reply::json(&serde_json::json!({ "seconds": wait_s })))
-}
-
-/// Answers `PUT /BUCKET?wait=SECONDS`.
-pub async fn put_setting(
-    service: &dyn Service,
-    author: Author,
-    bucket: String,
-    query: &Query<'_>,
-) -> S3Result<Reply> {
-    let most = BucketConfig::MAX_WAIT_S;
-    let Some(wait_s) = query.parsed("wait")?.filter(|&wait_s| wait_s <= most) else {
-        return Err(s3_error!(InvalidArgument, "a read can wait for {most} seconds at most"));
-    };
-    let change = Change::Configure { bucket, setting: BucketSetting::Wait(wait_s) };
-    service.change(author, change).await.map_err(from_service)?;
-    Ok(reply::empty(StatusCode::NO_CONTENT))
 }
 
 #[cfg(test)]

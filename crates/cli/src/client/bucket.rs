@@ -4,10 +4,11 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use clap::Subcommand;
-use shardwright_api::BucketConfig;
+use shardwright_client::Mode;
 
 use super::connect::{Connected, write_failed};
 use super::expiry::{Expire, Keep};
+use super::modes::{self, Ingest, Switch, Wait};
 
 pub type Bucket = Connected<Action>;
 
@@ -36,48 +37,41 @@ pub enum Action {
     /// Remove its lifecycle rules, or one of them.
     Keep(Keep),
     /// Make reads of a missing or unchanged object wait for a put, before they get 404 or 304.
-    Wait {
+    Wait(Wait),
+    /// Let the new keys under a prefix be read while their PUTs are still arriving.
+    Stream(Switch),
+    /// Let several encoders publish the same keys under a prefix.
+    Ingest(Ingest),
+    /// Show what `wait`, `stream` and `ingest` have set.
+    Modes {
         /// The bucket's name.
         bucket: String,
-        /// The longest wait, such as 5s. 0s turns waiting off.
-        #[arg(value_name = "TIME", value_parser = parse_wait)]
-        wait_s: u32,
     },
 }
 
 impl Bucket {
     pub async fn run(self) -> Result<()> {
         let client = self.connect.client()?;
-        let (outcome, done) = match self.action {
+        let done = match self.action {
             Action::Create { bucket } => {
-                (client.create_bucket(&bucket).await.map(drop), format!("created {bucket}"))
+                client.create_bucket(&bucket).await.map(|_| format!("created {bucket}"))
             }
             Action::Open { bucket, mut prefix } => {
                 prefix.extend(prefix.is_empty().then(String::new));
                 let names = Vec::from_iter(prefix.iter().map(|one| format!("{bucket}/{one}*")));
                 let done = format!("anyone may read {}", names.join(" and "));
-                (client.open_bucket(&bucket, &prefix).await, done)
+                client.open_bucket(&bucket, &prefix).await.map(|()| done)
             }
             Action::Close { bucket } => {
-                (client.close_bucket(&bucket).await, format!("{bucket} is private"))
+                client.close_bucket(&bucket).await.map(|()| format!("{bucket} is private"))
             }
-            Action::Expire(expire) => (Ok(()), expire.run(&client).await.map_err(write_failed)?),
-            Action::Keep(keep) => (Ok(()), keep.run(&client).await.map_err(write_failed)?),
-            Action::Wait { bucket, wait_s } => {
-                let done = match wait_s {
-                    0 => format!("reads of {bucket} wait only if they ask to"),
-                    _ => format!("reads of {bucket} wait for up to {wait_s} s"),
-                };
-                (client.set_wait(&bucket, wait_s).await, done)
-            }
+            Action::Expire(expire) => expire.run(&client).await,
+            Action::Keep(keep) => keep.run(&client).await,
+            Action::Wait(wait) => wait.run(&client).await,
+            Action::Stream(switch) => switch.run(&client, Mode::Streamed).await,
+            Action::Ingest(ingest) => ingest.switch.run(&client, Mode::Redundant).await,
+            Action::Modes { bucket } => Ok(modes::show(&client, &bucket).await?),
         };
-        outcome.map_err(write_failed)?;
-        Ok(writeln!(io::stdout(), "{done}")?)
+        Ok(writeln!(io::stdout(), "{}", done.map_err(write_failed)?)?)
     }
-}
-
-fn parse_wait(text: &str) -> Result<u32, String> {
-    let most = BucketConfig::MAX_WAIT_S;
-    let seconds = text.strip_suffix('s').unwrap_or(text).parse().ok();
-    seconds.filter(|&seconds| seconds <= most).ok_or(format!("a wait is from 0s to {most}s"))
 }

@@ -109,7 +109,7 @@ fn describe(bucket: &str, (prefix, deadline): (&str, &Deadline)) -> String {
     }
 }
 
-fn check_prefix(prefix: &str) -> Result<(), &'static str> {
+pub fn check_prefix(prefix: &str) -> Result<(), &'static str> {
     if prefix.contains(['*', '?']) {
         return Err("a prefix has no wildcards: give what the keys start with, as in live/seg-");
     }

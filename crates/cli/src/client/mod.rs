@@ -13,6 +13,7 @@ mod lost;
 pub mod machines;
 mod may_stop;
 mod mirror;
+mod modes;
 mod objects;
 mod status;
 mod streams;

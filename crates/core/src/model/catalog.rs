@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
-    Author, Bucket, BucketConfig, BucketSetting, Keyring, Phase, Position, Refusal,
+    Author, Bucket, BucketConfig, BucketSetting, Keyring, Modes, Phase, Position, Refusal,
 };
 
 use crate::model::damage::Damage;
@@ -213,7 +213,9 @@ impl Catalog {
 
 /// The bytes that a bucket's configuration adds to the catalog. The default one is not stored.
 fn config_bytes(bucket: &str, config: &BucketConfig) -> usize {
-    // `varies_by_class` is left out, so that the limits decide an entry of any format alike.
-    let bytes = || stored::unmarked(&(bucket, config)).len() - size_of::<bool>();
+    // What format 11 has added counts only beyond its defaults, so that the limits decide an entry of
+    // any format alike.
+    let added_bytes = stored::unmarked(&(false, Modes::default())).len();
+    let bytes = || stored::unmarked(&(bucket, config)).len() - added_bytes;
     if *config == BucketConfig::default() { 0 } else { bytes() }
 }

@@ -104,6 +104,8 @@ fn describe_setting(bucket: &str, setting: &BucketSetting) -> String {
             format!("set the ACL of {bucket} to {}", acl(*is_public))
         }
         BucketSetting::Wait(wait_s) => format!("have reads of {bucket} wait for up to {wait_s} s"),
+        BucketSetting::Mode { prefix, mode } => format!("set {prefix:?} in {bucket} to {mode:?}"),
+        BucketSetting::Modes(_) => format!("replace the modes of the prefixes of {bucket}"),
         BucketSetting::Policy(None) => format!("remove the policy of {bucket}"),
         BucketSetting::Policy(Some(policy)) => {
             let listing = if policy.listings.is_empty() { "" } else { "allow listing and " };

@@ -7,6 +7,7 @@ mod cors;
 mod deletes;
 mod lifecycle;
 pub mod listing;
+pub mod modes;
 pub mod object_acl;
 pub mod owner;
 pub mod policy;

@@ -185,7 +185,7 @@ frozen! {
         policy: Option<api::Policy>,
         is_public: bool,
         wait_s: u32,
-    } with { varies_by_class: false };
+    } with { varies_by_class: false, modes: api::Modes::default() };
 
     struct Bucket => BucketEntry { created_ms: u64 } with { created_at: Position(0) };
 

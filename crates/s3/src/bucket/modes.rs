@@ -1,0 +1,62 @@
+//! The settings of a bucket that S3 lacks: `?wait`, `?stream` and `?redundant` set them, and `?modes`
+//! shows those of its prefixes.
+
+use hyper::StatusCode;
+use s3s::{S3Result, s3_error};
+use shardwright_api::{Author, BucketConfig, BucketSetting, Change, Mode, Service};
+
+use crate::bucket::config;
+use crate::query::Query;
+use crate::reply::error::from_service;
+use crate::reply::{self, Reply};
+
+const MAX_PREFIX_BYTES: usize = 1024;
+
+/// Answers `GET /BUCKET?wait` and `GET /BUCKET?modes`.
+pub async fn get(service: &dyn Service, bucket: &str, query: &Query<'_>) -> S3Result<Reply> {
+    let config = config::current(service, bucket).await?;
+    Ok(match query.has("wait") {
+        true => reply::json(&serde_json::json!({ "seconds": config.wait_s })),
+        false => reply::json(&config.modes),
+    })
+}
+
+/// Answers a PUT with one of the three settings.
+pub async fn put(
+    service: &dyn Service,
+    author: Author,
+    bucket: String,
+    query: &Query<'_>,
+) -> S3Result<Reply> {
+    let setting = match (query.get("prefix"), mode(query)?) {
+        (None, Mode::Wait(wait_s)) => BucketSetting::Wait(wait_s.unwrap_or(0)),
+        (Some(prefix), mode) if prefix.len() <= MAX_PREFIX_BYTES => {
+            BucketSetting::Mode { prefix: prefix.into(), mode }
+        }
+        _ => {
+            return Err(s3_error!(
+                InvalidArgument,
+                "give a prefix of 0 to {MAX_PREFIX_BYTES} bytes"
+            ));
+        }
+    };
+    service.change(author, Change::Configure { bucket, setting }).await.map_err(from_service)?;
+    Ok(reply::empty(StatusCode::NO_CONTENT))
+}
+
+fn mode(query: &Query) -> S3Result<Mode> {
+    if let Some(is_on) = query.parsed("stream")? {
+        return Ok(Mode::Streamed(is_on));
+    }
+    if let Some(is_on) = query.parsed("redundant")? {
+        return Ok(Mode::Redundant(is_on));
+    }
+    if query.get("wait") == Some("default") {
+        return Ok(Mode::Wait(None));
+    }
+    let most = BucketConfig::MAX_WAIT_S;
+    match query.parsed("wait")?.filter(|&wait_s| wait_s <= most) {
+        None => Err(s3_error!(InvalidArgument, "a read can wait for {most} seconds at most")),
+        wait_s => Ok(Mode::Wait(wait_s)),
+    }
+}
