@@ -67,6 +67,7 @@ impl Packs {
                 },
                 extents: vec![self.pack(turn).extent(self.set, id(turn))],
                 layout: None,
+                contest: None,
                 gateway: self.set.server(self.code.shape(), Place(0)),
             };
             let key = Key { bucket: BUCKET.into(), key: turn.to_string() };

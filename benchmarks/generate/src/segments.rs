@@ -102,7 +102,7 @@ impl Segments {
         };
         let gateway =
             SetId::FIRST.server(self.shape, Place((stream % self.shape.servers() as u64) as u8));
-        let value = Value { info, extents, layout: None, gateway };
+        let value = Value { info, extents, layout: None, contest: None, gateway };
         (
             rows::object(&Key { bucket: self.bucket.clone(), key }).into(),
             rows::encode(&value).into(),

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Position;
+use crate::{Etag, Position};
 
 /// The result of a call to a server.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -132,4 +132,8 @@ pub enum Refusal {
         "a recovery has skipped that position, and the write that it kept from there is now at {position}"
     )]
     Renumbered { position: Position },
+    #[error("the key is under a redundant prefix, and keeps the value that an encoder has put")]
+    Duplicate { position: Position, etag: Etag },
+    #[error("the playlist is under a redundant prefix, and this one would take it back")]
+    GoesBack { position: Position, etag: Etag },
 }

@@ -10,6 +10,7 @@ mod backup;
 mod checksummed;
 mod command;
 mod config;
+mod content;
 mod error;
 pub mod fair;
 mod history;
@@ -50,6 +51,7 @@ pub use command::{
 pub use config::{
     BucketConfig, BucketSetting, CorsRule, LifecycleRule, Lifetime, Policy, PrefixPattern,
 };
+pub use content::{Content, Edge, Window, is_playlist};
 pub use error::{Error, Refusal, Result};
 pub use fair::Client;
 pub use history::{History, Mark};

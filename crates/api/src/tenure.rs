@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Author, Credential, Keyring, Position, TokenSerial};
+use crate::{Author, Content, Credential, Keyring, Position, TokenSerial};
 
 /// A key or a token that is limited to some buckets.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,13 +19,17 @@ use crate::{Author, Credential, Keyring, Position, TokenSerial};
 pub enum Grantee {
     Key(Author),
     Token(TokenSerial),
+    /// A token, and what its gateway has found in the value that it puts.
+    Encoder(TokenSerial, Box<Content>),
 }
 
 impl Keyring {
     /// Whether one who once had a right to a bucket of this name still has.
     pub fn still_grants(&self, grantee: &Grantee, bucket: &str) -> bool {
         match grantee {
-            Grantee::Token(serial) => !self.revoked_tokens.contains(*serial),
+            Grantee::Token(serial) | Grantee::Encoder(serial, _) => {
+                !self.revoked_tokens.contains(*serial)
+            }
             Grantee::Key(author) => self.still_grants_key(author, bucket),
         }
     }

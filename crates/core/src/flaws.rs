@@ -136,6 +136,10 @@ pub enum Flaw {
     DateByOwnClock,
     /// The leader expires objects by its own clock alone.
     ExpireByOwnClock,
+    /// A redundant encoder's playlist replaces one that is further ahead.
+    PublishLaggingPlaylist,
+    /// One redundant encoder's delete or end takes effect, although another is still publishing.
+    ObeyOneEncoder,
     /// A value that dies is freed although a backup's snapshot has it.
     FreeHeldValues,
 }
@@ -202,7 +206,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 60] = [
+    pub const ALL: [Flaw; 62] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -263,6 +267,8 @@ impl Flaw {
         Flaw::TakeRivalsOutcome,
         Flaw::DateByOwnClock,
         Flaw::ExpireByOwnClock,
+        Flaw::PublishLaggingPlaylist,
+        Flaw::ObeyOneEncoder,
     ];
 
     /// Whether this flaw is planted on the current thread.

@@ -3,6 +3,7 @@
 
 use s3s::{S3Result, s3_error};
 use sha2::{Digest, Sha256};
+pub use shardwright_api::is_playlist;
 use shardwright_api::{FIRST_KEY_SERIAL, Sent, Service, WriteId};
 
 use crate::auth::caller::Caller;
@@ -15,11 +16,6 @@ pub const HEADER: &str = "shardwright-write-id";
 /// How far the id of a signed write may be dated ahead. Ids are remembered for longer than this. So
 /// whoever holds a presigned URL cannot make its key's later writes look older than forgotten ones.
 const MAX_LEAD_MS: u64 = 5 * 60_000;
-
-/// Whether a key is an HLS playlist or a DASH manifest, whose versions must stay in order.
-pub fn is_playlist(key: &str) -> bool {
-    [".m3u8", ".mpd"].iter().any(|end| key.ends_with(end))
-}
 
 /// The id of a request, if it has one.
 pub fn of(request: &Request, caller: &Caller, service: &dyn Service) -> S3Result<Option<WriteId>> {

@@ -17,6 +17,7 @@
 pub mod backups;
 pub mod catalog;
 pub mod contents;
+pub mod contest;
 pub mod damage;
 pub mod effect;
 pub(crate) mod forgotten;

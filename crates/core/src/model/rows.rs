@@ -38,6 +38,7 @@ use serde::{Deserialize, Serialize};
 use shardwright_api::{Info, Key, Layout, Name, Position, TokenSerial, UploadId, WriteId};
 use shardwright_erasure::{Level, Shape};
 
+use crate::model::contest::Contest;
 use crate::model::ids::{PackId, Serial, ServerId, SetId};
 use crate::model::index::{IndexError, Result};
 use crate::model::seal::checksum;
@@ -73,6 +74,8 @@ pub struct Value {
     pub layout: Option<Box<Layout>>,
     /// The server that received it from the client, and serves it from memory while it is new.
     pub gateway: ServerId,
+    /// An object has this once a token has written to it under a redundant prefix.
+    pub contest: Option<Box<Contest>>,
 }
 
 /// What a bucket holds.

@@ -68,7 +68,7 @@ fn records_and_rows_are_encoded_as_they_always_were() {
     let index: Vec<u8> = rows.into_iter().flat_map(|(key, value)| [key, value].concat()).collect();
     assert_eq!(
         [(log.len(), checksum(&log)), (index.len(), checksum(&index))],
-        [(343, 3936919619), (799, 4116582399)]
+        [(343, 3936919619), (806, 1749213825)]
     );
 }
 
@@ -134,7 +134,7 @@ fn configuration_is_encoded_as_it_always_was() {
     let mut config = BucketConfig::default();
     settings.iter().for_each(|setting| config.set(setting.clone()));
     let bytes = postcard::to_extend(&(settings, config), Vec::new()).unwrap();
-    assert_eq!((bytes.len(), checksum(&bytes)), (114, 2513374154));
+    assert_eq!((bytes.len(), checksum(&bytes)), (117, 1869957500));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod backups;
 mod bounds;
 mod contents;
+mod contests;
 mod dates;
 mod formats;
 #[path = "../common/index.rs"]

@@ -60,7 +60,10 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         Refusal::TooManyBuckets => standard(S3ErrorCode::TooManyBuckets),
         Refusal::Revoked => standard(S3ErrorCode::InvalidAccessKeyId),
         Refusal::NoSuchUpload => standard(S3ErrorCode::NoSuchUpload),
-        Refusal::PartsChanged | Refusal::Overtaken => standard(S3ErrorCode::OperationAborted),
+        Refusal::PartsChanged
+        | Refusal::Overtaken
+        | Refusal::Duplicate { .. }
+        | Refusal::GoesBack { .. } => standard(S3ErrorCode::OperationAborted),
         Refusal::NoSuchSnapshot => custom(StatusCode::NOT_FOUND, "NoSuchSnapshot"),
         Refusal::Restoring | Refusal::TooLate | Refusal::InDoubt => {
             standard(S3ErrorCode::ServiceUnavailable)

@@ -271,6 +271,7 @@ mod tests {
             info,
             extents: Vec::new(),
             layout: None,
+            contest: None,
             gateway: Default::default(),
         });
         let mut meta = ClusterMeta::genesis(Shape::new(1).unwrap());

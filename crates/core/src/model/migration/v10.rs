@@ -34,7 +34,7 @@ frozen! {
         [old] extents: Vec<Extent>,
         layout: Option<Box<Layout>>,
         gateway: ServerId,
-    };
+    } with { contest: None };
 
     struct Info => api::Info {
         position: Position,

@@ -13,6 +13,7 @@
 mod administration;
 mod buckets;
 mod buffer;
+mod contests;
 mod damage;
 mod dates;
 mod disaster;

@@ -116,6 +116,7 @@ impl Machine {
             extents: held.map(|value| value.extents).unwrap_or_default(),
             time_ms: replay.time_ms.max(self.meta.passed_ms),
             gateway: replay.gateway,
+            bid: None,
         };
         match fate {
             Fate::Replayed => self.replay(&replay, &mut incoming)?,

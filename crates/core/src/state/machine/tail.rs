@@ -233,7 +233,8 @@ impl Machine {
 
     fn apply_without_value(&mut self, action: Action) -> Result<()> {
         let time_ms = self.meta.passed_ms;
-        let mut incoming = Incoming { extents: Vec::new(), time_ms, gateway: ServerId(0) };
+        let mut incoming =
+            Incoming { extents: Vec::new(), time_ms, gateway: ServerId(0), bid: None };
         self.apply_action(action, &mut incoming, &mut Vec::new()).map(drop)
     }
 

@@ -102,6 +102,10 @@ impl Machine {
             return Ok(Verdict::Refused(Refusal::PartsChanged));
         };
         let row = rows::object(&key);
+        let contest = match self.hold_contest((&key, &row), condition, incoming)? {
+            Ok(contest) => contest,
+            Err(refusal) => return Ok(Verdict::Refused(refusal)),
+        };
         let Date { ms: modified_ms, shares_second } =
             match self.free_object(&key.bucket, &row, condition)? {
                 Ok(replaced_ms) => self.date_object(&row, incoming.time_ms, replaced_ms)?,
@@ -121,6 +125,7 @@ impl Machine {
                 extents: Vec::new(),
                 layout: Some(Box::new(layout)),
                 gateway: incoming.gateway,
+                contest,
             },
         );
         self.buffer.remove(upload_row);

@@ -10,6 +10,7 @@ use super::Machine;
 use super::dates::Date;
 use super::tail::Note;
 use crate::flaws::Flaw;
+use crate::model::contest::{Bid, Contest};
 use crate::model::ids::{PackId, ServerId, SetId};
 use crate::model::index::{IndexError, Result};
 use crate::model::record::{Action, Batch};
@@ -35,6 +36,8 @@ pub(super) struct Incoming {
     pub(super) extents: Vec<Extent>,
     pub(super) time_ms: u64,
     pub(super) gateway: ServerId,
+    /// What it competes with, if it is a redundant encoder's.
+    pub(super) bid: Option<Bid>,
 }
 
 impl Machine {
@@ -56,7 +59,7 @@ impl Machine {
         let mut ops = Vec::new();
         for write in std::mem::take(&mut batch.writes) {
             let extents = write.slices.iter().map(|slice| batch.extent(slice)).collect();
-            let mut incoming = Incoming { extents, time_ms: batch.time_ms, gateway };
+            let mut incoming = Incoming { extents, time_ms: batch.time_ms, gateway, bid: None };
             results.push(match self.tail {
                 None => self.apply_beside_replays(write.action, &mut incoming, &mut ops)?,
                 Some(_) => self.rehearse(write.action, &mut incoming, &mut ops)?,
@@ -127,9 +130,9 @@ impl Machine {
             }
             Command::DeleteBucket { bucket } => self.delete_bucket(bucket, None),
             Command::Put { key, attributes, condition } => {
-                self.replace(key, &condition, Some((attributes, incoming)))
+                self.replace(key, &condition, Some(attributes), incoming)
             }
-            Command::Delete { key, condition } => self.replace(key, &condition, None),
+            Command::Delete { key, condition } => self.replace(key, &condition, None, incoming),
             Command::Append { attributes, idempotency_key } => {
                 self.append(attributes, idempotency_key, incoming)
             }
@@ -141,6 +144,7 @@ impl Machine {
             }
             Command::Multipart { key, step } => self.step(key, *step, incoming),
             Command::Limited { by, command } => {
+                incoming.bid = self.bid_of(&by, &command);
                 let keyring = &self.meta.catalog.keyring;
                 match command.bucket().is_some_and(|bucket| keyring.still_grants(&by, bucket)) {
                     true => self.apply_command(*command, incoming),
@@ -157,20 +161,25 @@ impl Machine {
         &mut self,
         key: Key,
         condition: &Condition,
-        new: Option<(Attributes, &mut Incoming)>,
+        new: Option<Attributes>,
+        incoming: &mut Incoming,
     ) -> Result<Verdict> {
         if !self.meta.catalog.buckets.contains_key(&key.bucket) {
             return Ok(Verdict::Refused(Refusal::NoSuchBucket));
         }
         let row = rows::object(&key);
+        let contest = match self.hold_contest((&key, &row), condition, incoming)? {
+            Ok(contest) => contest,
+            Err(refusal) => return Ok(Verdict::Refused(refusal)),
+        };
         let replaced_ms = match self.free_object(&key.bucket, &row, condition)? {
             Ok(replaced_ms) => replaced_ms,
             Err(refusal) => return Ok(Verdict::Refused(refusal)),
         };
         Ok(Verdict::New(match new {
-            Some((attributes, incoming)) => {
+            Some(attributes) => {
                 let date = self.date_object(&row, incoming.time_ms, replaced_ms)?;
-                let (size, etag) = self.store_dated(row, attributes, date, incoming);
+                let (size, etag) = self.store_dated(row, attributes, date, contest, incoming);
                 self.count_added(&key.bucket, size);
                 Op::Put { key, size, etag }
             }
@@ -284,7 +293,7 @@ impl Machine {
         attributes: Attributes,
         incoming: &mut Incoming,
     ) -> (u64, Etag) {
-        self.store_dated(row, attributes, Date::first(incoming.time_ms), incoming)
+        self.store_dated(row, attributes, Date::first(incoming.time_ms), None, incoming)
     }
 
     fn store_dated(
@@ -292,6 +301,7 @@ impl Machine {
         row: Vec<u8>,
         attributes: Attributes,
         Date { ms: modified_ms, shares_second }: Date,
+        contest: Option<Box<Contest>>,
         incoming: &mut Incoming,
     ) -> (u64, Etag) {
         let extents = std::mem::take(&mut incoming.extents);
@@ -299,7 +309,7 @@ impl Machine {
             (extents.iter().map(|extent| u64::from(extent.len)).sum(), attributes.etag);
         let position = self.meta.position + 1;
         let info = Info { position, size, modified_ms, shares_second, attributes };
-        let value = Value { info, extents, layout: None, gateway: incoming.gateway };
+        let value = Value { info, extents, layout: None, gateway: incoming.gateway, contest };
         self.absorb_value(&value);
         self.buffer.put(row, &value);
         (size, etag)

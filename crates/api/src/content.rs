@@ -1,0 +1,43 @@
+//! What a gateway has found in an encoder's value. The voters never see its bytes, so they choose
+//! between redundant encoders by this. It is a stored format: add variants at the end.
+
+use serde::{Deserialize, Serialize};
+
+/// Whether a key is an HLS playlist or a DASH manifest, whose versions must stay in order.
+pub fn is_playlist(key: &str) -> bool {
+    [".m3u8", ".mpd"].iter().any(|end| key.ends_with(end))
+}
+
+/// A summary of a value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    /// It is in no format that the gateway knows.
+    #[default]
+    Unknown,
+    /// A segment with this many frames.
+    Frames(u32),
+    /// A media playlist or a manifest.
+    Playlist(Window),
+}
+
+/// The part of a stream that a playlist or a manifest lists.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Window {
+    /// HLS's number for its first segment. It is 0 in DASH.
+    pub first: u64,
+    /// Where it ends.
+    pub edge: Edge,
+    /// The longest that a segment lasts, or 0 if it does not say.
+    pub target_ms: u32,
+    /// Whether it says that the stream is over.
+    pub has_ended: bool,
+}
+
+/// How far a stream has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Edge {
+    /// HLS's number for the first segment that is not complete. It is 0 in DASH.
+    pub segment: u64,
+    /// How many parts that segment has so far. In DASH, the milliseconds at which the timeline ends.
+    pub within: u64,
+}

@@ -1,0 +1,162 @@
+//! Choosing between redundant encoders. Each token is one *input*, and each key has its own contest,
+//! which is kept in its row. So a decision needs only that row, and is made at the write's position.
+//!
+//! - **A segment** belongs to the first input that commits it. An encoder that is stopped flushes a
+//!   stub of its last segment, which ends sooner and so always comes first. Only a stub is replaced.
+//! - **A playlist** belongs to whichever input is furthest ahead, so none waits for a dead one's time
+//!   to run out. Neither its start nor its edge ever goes back, and it ends only with the last input.
+//! - **A delete** withdraws its input from the contest. The key goes when the last one has withdrawn.
+//!
+//! The time only says which inputs have fallen silent. No clock can make a playlist go back.
+
+use serde::{Deserialize, Serialize};
+use shardwright_api::{Condition, Content, TokenSerial, Window, is_playlist};
+
+use crate::flaws::Flaw;
+
+/// A key remembers this many inputs, and forgets the one that has been silent for longest.
+const MOST_INPUTS: usize = 8;
+/// Two whole segments may differ by this many frames, since audio's do not divide a segment evenly.
+const FRAMES_OF_ROUNDING: u32 = 1;
+/// What is assumed of a playlist that states no target duration.
+const DEFAULT_TARGET_MS: u64 = 10_000;
+/// Players never come back from an end, so before one an input gets this much longer to be heard.
+const GRACE_MS: u64 = 2000;
+/// An input has also gone once the others have published this many segments since its last write.
+const MISSED_SEGMENTS: u64 = 3;
+
+/// One input's write.
+#[derive(Clone, Copy, Debug)]
+pub struct Bid {
+    /// Its token.
+    pub input: TokenSerial,
+    /// What it puts. It is `None` for a delete.
+    pub content: Option<Content>,
+}
+
+/// What a key remembers of the inputs that have written it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contest {
+    /// Whose value the key holds. It is `None` if that was not an input's.
+    winner: Option<TokenSerial>,
+    content: Content,
+    /// Those that have put the key and not deleted it, in the order of their last puts.
+    inputs: Vec<Input>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Input {
+    token: TokenSerial,
+    /// When it last put the key. It is `None` unless that was a playlist which had not ended.
+    heard: Option<Heard>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Heard {
+    at_ms: u64,
+    /// The segment at the edge of the stream then, which may be ahead of this input's.
+    segment: u64,
+}
+
+/// What becomes of a [`Bid`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ruling {
+    /// It takes effect.
+    Wins,
+    /// The key keeps its value.
+    Loses,
+    /// It is a playlist that would win, but that would take the key's start or edge back. Its gateway
+    /// can make one that does not.
+    NeedsMerging,
+}
+
+impl Contest {
+    /// The contest of a key that had no value before this put.
+    pub fn opened_by(input: TokenSerial, content: Content, now_ms: u64) -> Contest {
+        let mut contest = Contest { winner: Some(input), content, inputs: Vec::new() };
+        contest.enter(input, content, now_ms);
+        contest
+    }
+
+    /// Decides a write to a key that has a value, and remembers it. Its condition holds.
+    pub fn decide(&mut self, bid: Bid, key: &str, condition: &Condition, now_ms: u64) -> Ruling {
+        self.inputs.retain(|it| it.token != bid.input);
+        let Some(content) = bid.content else {
+            return Ruling::wins_if(self.inputs.is_empty() || Flaw::ObeyOneEncoder.is_planted());
+        };
+        // An input that names its own value means to replace it. Some send a segment in many such puts.
+        let amends = matches!(condition, Condition::Matches(_)) && self.winner == Some(bid.input);
+        let ruling = match is_playlist(key) {
+            true => self.judge_playlist(bid.input, window_of(content), now_ms),
+            false => Ruling::wins_if(amends || is_stub_of(self.content, content)),
+        };
+        if ruling == Ruling::Wins {
+            (self.winner, self.content) = (Some(bid.input), content);
+        }
+        self.enter(bid.input, content, now_ms);
+        ruling
+    }
+
+    fn enter(&mut self, token: TokenSerial, content: Content, at_ms: u64) {
+        let is_live = matches!(content, Content::Playlist(window) if !window.has_ended);
+        let segment = window_of(self.content).edge.max(window_of(content).edge).segment;
+        self.inputs.push(Input { token, heard: is_live.then_some(Heard { at_ms, segment }) });
+        self.inputs.drain(..self.inputs.len().saturating_sub(MOST_INPUTS));
+    }
+
+    /// `self.inputs` has only the rivals of `input`.
+    fn judge_playlist(&self, input: TokenSerial, new: Window, now_ms: u64) -> Ruling {
+        let held = window_of(self.content);
+        let target_ms = match held.target_ms {
+            0 => DEFAULT_TARGET_MS,
+            target_ms => target_ms.into(),
+        };
+        let is_live = |rival: &Input, grace_ms: u64| {
+            rival.heard.is_some_and(|heard| {
+                now_ms.saturating_sub(heard.at_ms) <= target_ms * 3 / 2 + grace_ms
+                    && held.edge.segment.saturating_sub(heard.segment) < MISSED_SEGMENTS
+            })
+        };
+        let is_defended =
+            self.inputs.iter().any(|it| Some(it.token) == self.winner && is_live(it, 0));
+        let is_wanted = if new.has_ended {
+            let is_last = !self.inputs.iter().any(|rival| is_live(rival, GRACE_MS));
+            let is_own = self.winner == Some(input);
+            let is_news =
+                !held.has_ended || new.edge > held.edge || is_own && new.edge == held.edge;
+            is_news && (is_last || Flaw::ObeyOneEncoder.is_planted())
+        } else if new.edge > held.edge {
+            // An encoder that has just started lists few segments. For a lead of a moment it must not
+            // take the others away from viewers.
+            let is_shorter = length(new) < length(held);
+            !(is_defended && is_shorter && new.edge.segment - held.edge.segment <= 1)
+        } else {
+            new.edge == held.edge && !held.has_ended && !is_defended
+                || Flaw::PublishLaggingPlaylist.is_planted()
+        };
+        let goes_back = new.first < held.first || new.edge < held.edge;
+        match is_wanted && goes_back && !Flaw::PublishLaggingPlaylist.is_planted() {
+            true => Ruling::NeedsMerging,
+            false => Ruling::wins_if(is_wanted),
+        }
+    }
+}
+
+impl Ruling {
+    fn wins_if(wins: bool) -> Ruling {
+        if wins { Ruling::Wins } else { Ruling::Loses }
+    }
+}
+
+fn is_stub_of(held: Content, new: Content) -> bool {
+    matches!((held, new), (Content::Frames(held), Content::Frames(new)) if new.saturating_sub(held) > FRAMES_OF_ROUNDING)
+}
+
+/// What lists no segments is behind every playlist that does.
+fn window_of(content: Content) -> Window {
+    if let Content::Playlist(window) = content { window } else { Window::default() }
+}
+
+fn length(window: Window) -> u64 {
+    window.edge.segment.saturating_sub(window.first)
+}

@@ -1,0 +1,151 @@
+//! Two encoders, A and B, that write the same keys under a redundant prefix.
+
+use std::ops::Range;
+
+use shardwright_api::{
+    BucketSetting, Command, Condition, Content, Edge, Etag, Grantee, Mode, Refusal, Time, Window,
+};
+use shardwright_core::model::contest::Ruling::{self, Loses, NeedsMerging, Wins};
+
+use crate::repeats::once;
+use crate::story::{Story, delete, put, put_if};
+
+const NOW_MS: u64 = 1 << 40;
+const A: u64 = 1;
+const B: u64 = 2;
+
+fn redundant() -> Story {
+    let mut story = Story::new();
+    let setting = BucketSetting::Mode { prefix: "live/".into(), mode: Mode::Redundant(true) };
+    story.configure("b", setting).unwrap();
+    story
+}
+
+fn from(input: u64, content: Content, command: Command) -> Command {
+    command.by(Some(Grantee::Encoder(input, content.into())))
+}
+
+fn live(segments: Range<u64>) -> Window {
+    let edge = Edge { segment: segments.end, within: 0 };
+    Window { first: segments.start, edge, target_ms: 2000, has_ended: false }
+}
+
+fn ended(segments: Range<u64>) -> Window {
+    Window { has_ended: true, ..live(segments) }
+}
+
+impl Story {
+    fn ruling(&mut self, at_s: u64, command: Command) -> Ruling {
+        match self.write_dated(Time::exactly(NOW_MS + at_s * 1000), command) {
+            Ok(_) => Wins,
+            Err(Refusal::Duplicate { .. }) => Loses,
+            Err(Refusal::GoesBack { .. }) => NeedsMerging,
+            Err(refusal) => panic!("{refusal}"),
+        }
+    }
+}
+
+/// Each step has its second, its input, its playlist and what must become of that.
+fn publish(steps: &[(u64, u64, Window, Ruling)]) {
+    let mut story = redundant();
+    for step @ &(at_s, input, window, ruling) in steps {
+        let command = from(input, Content::Playlist(window), put("live/a.m3u8"));
+        assert_eq!(story.ruling(at_s, command), ruling, "{step:?}");
+    }
+}
+
+#[test]
+fn the_first_segment_wins_and_its_duplicates_take_no_position_and_no_space() {
+    let mut story = redundant();
+    let segment = |input, tag| {
+        from(
+            input,
+            Content::Unknown,
+            once(put_if("live/1", tag, Condition::Always), input, tag.into()),
+        )
+    };
+    let results = story.write([segment(A, 1), segment(B, 2), segment(A, 3), segment(B, 2)]);
+    let position = results[0].unwrap();
+    assert_eq!(results[1..], [Err(Refusal::Duplicate { position, etag: Etag::of([1; 16]) }); 3]);
+    assert_eq!(story.write([segment(A, 1)]), [Ok(position)], "a copy is no duplicate");
+    assert_eq!((story.state.meta.position, story.extents().len()), (position, 1));
+}
+
+#[test]
+fn keys_and_other_prefixes_hold_no_contest() {
+    let mut story = redundant();
+    let by = |input, command| from(input, Content::Unknown, command);
+    let elsewhere = [by(A, put("k")), by(B, put("k")), by(A, delete("k"))];
+    let signed = [by(A, put("live/1")), put("live/1"), delete("live/1")];
+    assert!(story.write([elsewhere, signed].concat()).iter().all(Result::is_ok));
+}
+
+#[test]
+fn only_a_stub_is_replaced() {
+    let mut story = redundant();
+    for (input, frames, ruling) in [(A, 18, Wins), (B, 50, Wins), (A, 18, Loses), (A, 51, Loses)] {
+        assert_eq!(story.ruling(0, from(input, Content::Frames(frames), put("live/1"))), ruling);
+    }
+}
+
+#[test]
+fn a_condition_is_checked_first_and_lets_only_the_winner_amend() {
+    let mut story = redundant();
+    let write = |input, condition| from(input, Content::Unknown, put_if("live/1", 1, condition));
+    assert_eq!(story.ruling(0, write(A, Condition::Absent)), Wins);
+    assert_eq!(story.write([write(B, Condition::Absent)]), [Err(Refusal::ConditionFailed)]);
+    let matches = Condition::Matches(vec![Etag::of([1; 16])]);
+    assert_eq!(story.ruling(0, write(B, matches.clone())), Loses);
+    assert_eq!(story.ruling(0, write(A, matches)), Wins);
+}
+
+#[test]
+fn a_key_goes_when_all_who_put_it_have_deleted_it() {
+    let mut story = redundant();
+    let (put, delete) = (put("live/1"), delete("live/1"));
+    for (input, command, ruling) in [
+        (A, &put, Wins),
+        (B, &delete, Loses),
+        (B, &put, Loses),
+        (A, &delete, Loses),
+        (A, &delete, Loses),
+        (B, &delete, Wins),
+    ] {
+        assert_eq!(story.ruling(0, command.clone().by(Some(Grantee::Token(input)))), ruling);
+    }
+    assert_eq!(story.live_packs(), []);
+}
+
+#[test]
+fn the_playlist_that_is_furthest_ahead_wins_at_once() {
+    publish(&[
+        (0, A, live(2..7), Wins),
+        (0, B, live(1..6), Loses),
+        (1, B, live(2..7), Loses),
+        (1, A, live(2..7), Wins),
+        (2, B, live(3..8), Wins),
+        (2, B, live(2..7), Loses),
+        (99, A, live(2..7), Loses),
+        (99, A, Window::default(), Loses),
+        (99, A, live(0..9), NeedsMerging),
+        (99, A, live(3..9), Wins),
+    ]);
+}
+
+#[test]
+fn a_restarted_encoder_shortens_the_window_only_if_the_other_is_late() {
+    let restarted = [(0, A, live(0..7), Wins), (1, B, live(7..8), Loses), (1, A, live(1..8), Wins)];
+    publish(&[&restarted[..], &[(3, B, live(7..9), Loses), (3, B, live(7..10), Wins)]].concat());
+    publish(&[&restarted[..], &[(5, B, live(7..9), Wins)]].concat());
+}
+
+#[test]
+fn a_stream_ends_with_its_last_encoder() {
+    let both = [(0, A, live(0..5), Wins), (0, B, live(0..4), Loses), (1, A, ended(0..6), Loses)];
+    let then = |steps: &[_]| publish(&[&both[..], steps].concat());
+    then(&[(4, B, live(0..6), Wins), (5, B, ended(0..7), Wins), (5, B, live(0..7), Loses)]);
+    then(&[(1, B, ended(0..4), NeedsMerging), (1, B, ended(0..5), Wins), (9, A, live(8..9), Wins)]);
+    // B has died.
+    then(&[(6, A, ended(0..6), Wins)]);
+    then(&[(1, A, live(0..8), Wins), (1, A, ended(0..8), Wins)]);
+}
