@@ -23,13 +23,18 @@ That is in the replicated state, since the shares may lie in any set, and must o
 
 The first version forgot guest sessions, which close by another path. The scenario passed anyway, since its runs with two sets all ended in a halt. Only the planted flaw, which went unnoticed, showed that.
 
+## The note comes first
+
+At first another task saved the removed entries, while the log's writer went ahead, so a crash between the two forgot them. Now the writer saves the note itself before it truncates, which costs two syncs when a batch is replaced.
+It could not wait for that task, which may be waiting for Raft. A snapshot reaches the index before either, so a start that finds the index ahead of the log keeps the log's tail too.
+
 ## Cost, and what is left
 
 Nothing, until a restart overrules a voter. Then the shares that were in flight at the crash stay until it returns or is replaced. A plain power cut can raise the report too, since it cannot be told apart.
 
-The write is still missing from the cluster until an operator repeats it, and its position has gone to another. A voter that crashes between the removal of its entries and the saving of its note, a few milliseconds, forgets them.
-Voters that have no room even for a delete write no record.
+The write is still missing from the cluster until an operator repeats it, and its position has gone to another.
+Voters that have no room even for a delete write no record, and one that has none for the note keeps the entries only in memory.
 
 ## Tests
 
-`a_write_that_only_an_overruled_voter_has_logged_is_saved_and_reported`, and in the simulator `an_overruled_voter_saves_the_acknowledged_write_that_an_old_disk_has_lost` and `freeing_the_shares_of_an_overruled_voter_is_caught`.
+`a_write_that_only_an_overruled_voter_has_logged_is_saved_and_reported`, and in the simulator `an_overruled_voter_that_crashes_as_its_log_is_truncated_still_saves_the_write`, `truncating_a_log_whose_tail_is_not_saved_is_caught`, `an_overruled_voter_saves_the_acknowledged_write_that_an_old_disk_has_lost` and `freeing_the_shares_of_an_overruled_voter_is_caught`.

@@ -105,6 +105,8 @@ pub enum Flaw {
     LeaveSharesUnstamped,
     /// Holders free the shares of the batches that only an overruled voter's log may have.
     ForgetOverruled,
+    /// A voter's log loses its replaced entries while they are only in memory.
+    TruncateUnsaved,
     /// A server that is resumed from a snapshot with its memory carries on, and is believed.
     TrustResumedRun,
     /// A leader appends entries at once, without asking whether a majority still follows it.
@@ -206,7 +208,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 62] = [
+    pub const ALL: [Flaw; 63] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -251,6 +253,7 @@ impl Flaw {
         Flaw::TrustCopiedLog,
         Flaw::LeaveSharesUnstamped,
         Flaw::ForgetOverruled,
+        Flaw::TruncateUnsaved,
         Flaw::TrustResumedRun,
         Flaw::AppendUnconfirmed,
         Flaw::TrustUnmarkedEchoes,

@@ -21,6 +21,7 @@ mod handover;
 mod library;
 mod log;
 mod reads;
+mod replaced;
 mod shared;
 mod snapshot;
 mod storage;
@@ -62,6 +63,7 @@ pub use self::disk_budget::DiskBudget;
 use self::driver::Driver;
 use self::event::{Event, Proposal};
 use self::reads::Reads;
+pub use self::replaced::Replaced;
 use self::shared::Shared;
 use self::snapshot::source::SnapshotSource;
 pub use self::storage::{VoterStorage, check_fit};
@@ -279,12 +281,9 @@ impl Voter {
         }
     }
 
-    /// Waits until Raft has removed entries that were not known to be committed, and returns their data.
-    pub async fn replaced_entries(&self) -> Vec<Bytes> {
-        self.shared.replaced.wait(|entries| (!entries.is_empty()).then_some(())).await;
-        let mut taken = Vec::new();
-        self.shared.replaced.update(|entries| taken.append(entries));
-        taken
+    /// The batches that Raft has removed from this voter's log.
+    pub fn replaced(&self) -> &Replaced {
+        &self.shared.replaced
     }
 
     /// Whether a restart would take the Raft log for a copy, and so need more than a majority.

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use raft::eraftpb::Message;
 use shardwright_api::SnapshotProgress;
@@ -20,6 +19,7 @@ use tokio::sync::mpsc;
 use super::change_log::ChangeLog;
 use super::disk_budget::DiskBudget;
 use super::event::Event;
+use super::replaced::Replaced;
 use super::storage::VoterStorage;
 
 /// Beyond this many events in the driver's queue, messages are dropped, as if the network had lost
@@ -64,8 +64,8 @@ pub(super) struct Shared {
     pub(super) awaited: Watch<Vec<ServerId>>,
     /// From the driver: this voter knows of no leader that has committed an entry in its own term.
     pub(super) is_electing: AtomicBool,
-    /// From the driver: the entries that Raft has removed from the log, until somebody takes them.
-    pub(super) replaced: Watch<Vec<Bytes>>,
+    /// From the driver: the entries that Raft has removed from the log.
+    pub(super) replaced: Arc<Replaced>,
     /// This voter belongs to a quorum that is being named.
     pub(super) is_being_named: AtomicBool,
     /// From the driver: a leader's latest offer of a snapshot, until one has been copied.
@@ -111,7 +111,7 @@ impl Shared {
             leadership: Watch::new(Leadership::default()),
             awaited: Watch::new(Vec::new()),
             is_electing: AtomicBool::new(true),
-            replaced: Watch::new(Vec::new()),
+            replaced: storage.replaced.clone(),
             is_being_named: AtomicBool::new(false),
             offered: Watch::new(None),
             copying: Watch::new(None),

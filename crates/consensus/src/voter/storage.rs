@@ -15,6 +15,7 @@ use shardwright_store::archive::{self, ArchiveFile};
 use shardwright_store::{Base, LogWrite, RaftLog, Recovered, births};
 
 use super::disk_budget::limits_for;
+use super::replaced::Replaced;
 
 /// A voter's part of the data directory.
 pub struct VoterStorage {
@@ -23,6 +24,7 @@ pub struct VoterStorage {
     pub(super) archived: Vec<ArchiveFile>,
     /// The writes that will make `log` on disk match `recovered`. They go out with the next write.
     pub(super) owed: Vec<LogWrite>,
+    pub(super) replaced: Arc<Replaced>,
     pub(super) index: Arc<dyn Index>,
     pub(super) machine: Machine,
     pub(super) state: State,
@@ -50,6 +52,7 @@ impl VoterStorage {
             None => Some(recovered.base.term),
         };
         let hard_state = &mut recovered.hard_state;
+        let (committed, replaced) = (hard_state.commit, Replaced::load(context));
         hard_state.commit = hard_state.commit.max(applied.index);
         let mut owed = Vec::new();
         if logged_term != Some(applied.term) {
@@ -59,10 +62,23 @@ impl VoterStorage {
                 (hard_state.term, hard_state.vote) = (applied.term, 0);
             }
             owed = vec![LogWrite::Reset(applied), LogWrite::HardState(*hard_state)];
+            let tail = recovered.entries.iter().filter(|entry| entry.index > committed);
+            replaced.add(tail.map(|entry| &entry.data));
             (recovered.base, recovered.entries) = (applied, Vec::new());
         }
         let archived = archive::open(&*context.disk, context.identity.owner(), recovered.base)?;
-        Ok(VoterStorage { log, recovered, archived, owed, index, machine, state, limits, is_copy })
+        Ok(VoterStorage {
+            log,
+            recovered,
+            archived,
+            owed,
+            replaced,
+            index,
+            machine,
+            state,
+            limits,
+            is_copy,
+        })
     }
 
     /// The incarnation whose votes and entries are in the Raft log.

@@ -70,6 +70,7 @@ async fn write(
             }
             writes.extend(job.writes);
         }
+        shared.replaced.make_durable(&shared.context).await?;
         let writes = Arc::new(std::mem::take(&mut writes));
         let mut wait = None;
         let dead = loop {

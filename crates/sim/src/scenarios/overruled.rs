@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use shardwright_api::Service;
 use shardwright_node::Settings;
 
@@ -16,7 +17,19 @@ use crate::cluster::{Cluster, End};
 use crate::history::Value;
 use crate::trace::counted;
 
+fn has_logged(cluster: &Cluster, id: usize, key: &[u8]) -> bool {
+    let disk = cluster.disk(id);
+    let segments = disk.files().into_iter().filter(|(path, _)| path.starts_with("raft/"));
+    let mut contents = segments.filter_map(|(path, _)| disk.contents(&path));
+    contents.any(|bytes| bytes.windows(key.len()).any(|it| it == key))
+}
+
 async fn saves_the_write(cluster: Arc<Cluster>) {
+    saves_the_write_despite(cluster, None).await;
+}
+
+/// With a `crash`, each late voter ends in that way as soon as its log has the other history.
+async fn saves_the_write_despite(cluster: Arc<Cluster>, crash: Option<End>) {
     check::recovers(&cluster).await;
     let old = cluster.leader().expect("a leader");
     let mut late = Vec::from_iter(cluster.members(0).filter(|&id| id != old));
@@ -48,6 +61,16 @@ async fn saves_the_write(cluster: Arc<Cluster>) {
         let problem = cluster.process(old).expect("it runs").1.status().problem;
         problem.is_some_and(|problem| problem.contains("diverged"))
     };
+    let interrupt = async |&id: &usize| {
+        let Some(end) = crash else { return };
+        until(&cluster, || has_halted() || has_logged(&cluster, id, b"meanwhile")).await;
+        cluster.stop(id, end);
+        let is_kept = |(path, _): &(String, _)| path == "raft-replaced" || path.ends_with(".value");
+        let files = cluster.disk(id).files();
+        assert!(has_halted() || files.iter().any(is_kept), "the write is forgotten");
+        cluster.start(id);
+    };
+    join_all(late.iter().map(interrupt)).await;
     until(&cluster, || has_halted() || late.iter().all(is_reported)).await;
     if has_halted() {
         return;
@@ -70,6 +93,19 @@ fn an_overruled_voter_saves_the_acknowledged_write_that_an_old_disk_has_lost() {
     play_all(1, &[(3, 10), (5, 5)], Settings::default(), saves_the_write);
     let in_another_set = Settings { first_set_holds_values: false, ..Settings::default() };
     play_all(2, &[(3, 5)], in_another_set, saves_the_write);
+}
+
+#[test]
+fn an_overruled_voter_that_crashes_as_its_log_is_truncated_still_saves_the_write() {
+    let scenario = |cluster| saves_the_write_despite(cluster, Some(End::Kill));
+    play_all(1, &[(3, 10)], Settings::default(), scenario);
+}
+
+#[cfg(feature = "flaws")]
+#[test]
+fn truncating_a_log_whose_tail_is_not_saved_is_caught() {
+    let scenario = an_overruled_voter_that_crashes_as_its_log_is_truncated_still_saves_the_write;
+    super::fails_with(crate::Flaw::TruncateUnsaved, "the write is forgotten", scenario);
 }
 
 /// A share that is set aside keeps its whole file on the disk.

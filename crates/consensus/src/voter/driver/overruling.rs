@@ -71,10 +71,6 @@ impl Driver {
             Some(first) => first.index - 1,
             None => return,
         };
-        let replaced = self.raft.log().after(kept).map(|entry| entry.data.clone());
-        let replaced: Vec<_> = replaced.collect();
-        if !replaced.is_empty() {
-            self.shared.replaced.update(|all| all.extend(replaced));
-        }
+        self.shared.replaced.add(self.raft.log().after(kept).map(|entry| &entry.data));
     }
 }

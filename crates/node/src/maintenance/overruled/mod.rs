@@ -7,7 +7,7 @@
 //!
 //! 1. The restart's leader names the voters that it has not heard in the log. From then on all holders
 //!    keep the shares of the batches that were under way (`core/src/state/machine/overruled.rs`).
-//! 2. Every voter saves the clients' batches that Raft removes from its log.
+//! 2. Every voter saves the batches that Raft replaces, before its log loses them.
 //! 3. If it finds itself named, it reads the values of those that this history has not applied, and
 //!    keeps them as [`files`], which `status` reports.
 //! 4. It says so in the log, and the holders free the shares.
@@ -21,14 +21,10 @@ use bytes::Bytes;
 use shardwright_consensus::voter::Voter;
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::{Batch, Record};
-use shardwright_runtime::context::on_disk;
-use shardwright_runtime::notes;
 use shardwright_runtime::stop::Stop;
 
 use crate::server::Server;
 
-/// The note that holds the replaced entries, until it is known whether they matter.
-const TAIL: &str = "raft-replaced";
 /// The record that names this voter may follow the entry that has replaced its own by this long.
 const RECORD_DELAY: Duration = Duration::from_secs(10);
 
@@ -37,8 +33,7 @@ pub(crate) async fn run(server: Arc<Server>, voter: Arc<Voter>) -> Result<(), St
     context.env.spawn(files::count(server.clone()));
     let me = context.identity.me;
     let overruled_at = move |meta: &ClusterMeta| meta.losses.overruled.get(&me).copied();
-    let recalled = on_disk(context, |context| notes::recall::<Vec<Bytes>>(context, TAIL)).await;
-    let mut tail = recalled.ok().flatten().unwrap_or_default();
+    let mut tail = Vec::new();
     loop {
         let is_not_named = async {
             voter.current().await;
@@ -47,12 +42,8 @@ pub(crate) async fn run(server: Arc<Server>, voter: Arc<Voter>) -> Result<(), St
         };
         let named_at = tokio::select! {
             biased;
-            mut replaced = voter.replaced_entries() => {
-                replaced.retain(|entry| clients_batch(entry).is_some() && !tail.contains(entry));
-                if !replaced.is_empty() {
-                    tail.extend(replaced);
-                    notes::save_note(context, TAIL, tail.clone()).await?;
-                }
+            replaced = voter.replaced().more_than(tail.len()) => {
+                tail = replaced;
                 continue;
             }
             at = voter.wait(overruled_at) => Some(at),
@@ -63,8 +54,8 @@ pub(crate) async fn run(server: Arc<Server>, voter: Arc<Voter>) -> Result<(), St
                 files::save(&server, &voter, &batch).await;
             }
         }
-        if !std::mem::take(&mut tail).is_empty() {
-            _ = on_disk(context, |context| context.disk.remove(TAIL)).await;
+        if let count @ 1.. = std::mem::take(&mut tail).len() {
+            voter.replaced().forget(context, count).await?;
         }
         if let Some(at) = named_at {
             let is_done = |meta: &ClusterMeta| (overruled_at(meta) != named_at).then_some(());
