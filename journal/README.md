@@ -146,6 +146,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [Values were called `gone` because a deployed configuration lacked their drive](bug-drive-missing-from-configuration.md)
 - [Full flash was reported as a full index](bug-full-flash-called-full-index.md)
 - [A brief absence beside a full minority was called a full cluster](bug-brief-absence-called-full.md)
+- [A lone read was shed behind the read-ahead of stalled downloads](bug-lone-read-shed.md)
 - [Voters that were still loading were overruled by one old disk](bug-loading-voters-overruled.md)
 - [A log that was restored by copying files overruled a voter that started late](bug-copied-log-overrules-late-voters.md)
 - [A Raft log that was copied back into its own files was not recognised](bug-log-copied-into-its-files.md)

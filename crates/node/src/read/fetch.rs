@@ -57,6 +57,8 @@ pub(crate) struct Reader {
     pub(super) searches: Searches,
     pub(super) owner_hits: HitRate,
     pub(super) limiter: Arc<Limiter>,
+    /// Held by the one new read that waits on where it would be shed.
+    pub(super) patient_read: tokio::sync::Mutex<()>,
     pub(crate) read_ahead: Arc<ReadAhead>,
     /// The memory for downloads' lists of chunks.
     pub(super) lists: Budget,
@@ -92,6 +94,7 @@ impl Reader {
             searches: Searches::new(&context.env),
             owner_hits: HitRate::default(),
             limiter: Limiter::new(&context, context.settings.read_memory_bytes),
+            patient_read: Default::default(),
             read_ahead: ReadAhead::new(&context),
             lists: Budget::new(context.env.clone(), context.settings.read_memory_bytes / 4),
             leases: Leases::default(),

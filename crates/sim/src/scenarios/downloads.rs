@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
 use futures::future::{Either, select};
 use futures::stream::BoxStream;
+use futures::{FutureExt, TryStreamExt};
 use shardwright_api::{
     Attributes, Command, Condition, Key, Layout, Name, Position, Service, Step,
     UNCOUNTED_PIECE_BYTES,
@@ -102,6 +102,35 @@ fn paused_downloads_hold_no_admission_permit() {
         for mut body in paused.drain(..10).chain([open(&node).await]) {
             while body.try_next().await.expect("the download goes on").is_some() {}
         }
+    });
+}
+
+#[test]
+fn a_lone_read_is_not_refused_for_what_is_read_ahead_for_stalled_clients() {
+    const FILM: Value = Value { seed: 1, size: 8 * PACK_BYTES };
+    let uncached = Settings { cache_bytes: 0, recent_bytes: 0, ..Settings::default() };
+    let settings =
+        Settings { pack_bytes: PACK_BYTES, read_memory_bytes: 8 * PACK_BYTES, ..uncached };
+    run(3, settings, |cluster| async move {
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        put(&cluster, FILM).await;
+        let (node, mut stalled) = (cluster.process(0).expect("it runs").1, Vec::new());
+        for _ in 0..16 {
+            let mut body = open(&node).await;
+            receive(&mut body, &mut Vec::new(), PACK_BYTES as usize).await;
+            stalled.push(body);
+        }
+        cluster.network.stall(&[1, 2].map(|from| Link { from, to: 0, lane: Lane::Read }));
+        // Each begins to read ahead, and is never polled again.
+        assert!(stalled.iter_mut().all(|body| body.try_next().now_or_never().is_none()));
+        cluster.sleep(Duration::from_millis(10)).await;
+        let resume = async {
+            cluster.sleep(Duration::from_secs(2)).await;
+            cluster.network.stall(&[]);
+        };
+        let (body, ()) = futures::join!(open(&node), resume);
+        assert_eq!(body.try_collect::<Vec<_>>().await.unwrap().concat(), FILM.bytes());
     });
 }
 
