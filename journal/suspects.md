@@ -190,6 +190,18 @@ These were run on real servers. They found bugs in [`cluster recover`](bug-recov
 | Slow uploads into another set fail when its servers are restarted, paused or wiped. | None did. |
 | The second look at the disks, the numbers on drives, a drain's wait or the check in `cluster recover` breaks something ordinary. | Only [under a flood](bug-flood-blocks-may-stop.md). The runbooks for drives worked, also after an upgrade, as did `may-stop` and drains under load with servers down. `touch`, `chmod`, `cp -al` and `tar` on running servers failed no request, and `cluster recover` found nothing to do after any of six kills of all voters. |
 
+## Flipped bits and old disks, in format 11
+
+| suspect | verdict |
+|---|---|
+| A bit that flips in a small PUT before its first checksum is stored, if the client sent no digest. | It is, and [in any design](verified-bytes.md#what-no-check-can-cover): the server then has just what a client that sent those bytes would have given it. |
+| A ranged hit in the cache is served wrong if the flip follows its check. | The same: some check is the last. Nothing stored changes. |
+| Old values of several extents gain hashes without a check against their ETag. | They do, and [that changes no answer](verified-bytes.md#choosing-among-candidates). By reading. |
+| A flip in a move's verifier is blamed on the mover. | It was. [A second opinion](verified-bytes.md#a-second-look) now decides. |
+| A hot backup that lacks only the last 0.1 s goes unnoticed if no later batch was written. | Only if more than F voters are restored from it, which is beyond the promises. [Those disks are the same as after a crash before the commit](history-stamps.md#what-is-left). By reading. |
+| A crash just after an overruled voter truncates its log forgets that tail. | [A bug](overruled-voters.md#the-note-comes-first), fixed. |
+| Stalled downloads get a lone reader `SlowDown` on a starved machine. | [A bug](bug-lone-read-shed.md), fixed. |
+
 ## Left open with format 11
 
 None of these has a test. They were found by reading, unless a row says that it was seen.
@@ -201,12 +213,9 @@ None of these has a test. They were found by reading, unless a row says that it 
 | | A slow prune's late floor could break a head, given two runs and two prunes at once. |
 | | A new passphrase does not re-encrypt the secrets of an idle cluster. An interrupted restore of over a million renumbered appends could repeat some. |
 | recovery | Nothing cancels an undecided append, which holds up `give-up` and the tail's later appends. |
-| bytes | Seen: a bit that flips in a small PUT before its first checksum is stored, if the client sent no digest. A ranged hit in the cache can be served wrong if the flip follows its check. |
-| | Old values of several extents gain hashes without a check against their ETag. A flip in a move's verifier is blamed on the mover. |
 | encoders | Seen: with the leader of three frozen, a write through `front` waited 1.6 to 1.8 s in five runs, and 2.5 s in one, on a busy machine. nginx took up to 21 s. |
 | | Seen: two `souphttpclientsink`s on one key splice their streams. A token might probe a value through `Content-Range` and write ids. |
 | voting | Three sources of a snapshot that only ping could still add up to over 20 s. |
 | applying | DeleteBucket scans up to 200,000 rows of tokens, and the first record of format 11 up to two million lines of history, on the thread that applies. |
-| disks | A hot backup that lacks only the last 0.1 s goes unnoticed if no later batch was written. A crash just after an overruled voter truncates its log forgets that tail. |
-| tests | Seen: `stalled_downloads_keep_nobody_waiting_and_then_get_every_byte` gets `SlowDown` in 1 of 8 starved runs. The scenario of deletes that must be committed together got `LogFull` in 1 of 120 further seeds. |
+| tests | Seen: the scenario of deletes that must be committed together got `LogFull` in 1 of 120 further seeds. |
 | the simulator | **Seen, and not yet traced:** at `e6070d50`, seeds 8001444, 8001454 and 8001600 of 5,000 took no write for 20 s, which breaks promise 4. None of the 5,000 lost data or gave a wrong answer. |

@@ -64,6 +64,7 @@ Hashes in the table of contents would not help old packs. So a candidate for a p
 A vote tries one choice, and a set of five has only ten. So for those, where the index cannot tell, the checksum still counts.
 
 An old value of one extent is compared with its ETag when it is moved and gains its hash. One of several extents is not, since that would read the whole value for each.
+Its hash is of the bytes that pass its CRC, which every GET returns already, and bytes that a search has chosen are judged by the ETag. So a check would report old damage, as a backup does, and could mend it only if a wrong share had kept the CRC, at odds of one in 2^32.
 
 ## Reporting damage
 
@@ -82,4 +83,11 @@ On three and five real servers, a bit was flipped in each `memcpy` in turn of a 
 One case altered what was stored: a PUT of 200 bytes with no digest, in two copies that precede its first checksum. A ranged GET from the cache was also wrong once for a flip after its check. Both are the stated limits.
 
 The verifier [refused right moves while a plain fragment's holder was down](bug-no-move-with-a-server-down.md), and no seed noticed, since they went through later. A report of faulty memory without a cause now fails a run. That failed 11 of 19 seeds with the bug.
-A flip in the verifier or in a holder is still reported by the mover.
+
+The mover used to report every refusal as a fault of its own memory, which could get a sound machine replaced. It now asks a second verifier, or the same one again if there is no other, and blames itself only if that agrees.
+Otherwise it logs `move_disputed`. Either way the move is abandoned, and a sound move costs nothing more. The test is `a_flip_in_a_move_is_caught_and_blamed_on_the_mover_only_if_it_was_there`.
+
+## What no check can cover
+
+A request's bytes lie in memory before any code can sum them, if only in the kernel's buffers or as the output of TLS. If one flips there, and the client sent no digest, the server is in the very state that a PUT of the flipped bytes leaves, and it must store those.
+Likewise a response lies in memory after its last check. Moving either check narrows its window, at a pass over every byte, and cannot close it. Only the client can: by a digest with its PUT, and by comparing a whole value with its ETag or checksum.

@@ -18,6 +18,8 @@ pub enum Site {
     Coder,
     /// A move's pack, whose server then also fails to notice.
     Mover,
+    /// The checksum with which a move's verifier compares the shares.
+    Verifier,
     /// A value in the cache.
     Cache,
 }

@@ -7,7 +7,9 @@
 use std::iter::repeat;
 use std::sync::Arc;
 
+use bytes::{Buf, Bytes};
 use futures::future::join_all;
+use shardwright_core::bit_flips::Site;
 use shardwright_core::model::ids::{PackId, ServerId};
 use shardwright_core::model::record::NewPack;
 use shardwright_core::model::rows::Extent;
@@ -39,6 +41,7 @@ impl Reader {
     pub(crate) fn verify_move(self: &Arc<Self>, id: PackId, pack: NewPack, responder: Responder) {
         let (reader, identity) = (self.clone(), self.context.identity);
         let NewPack { len, checksum, cover, .. } = pack;
+        let checksum = Site::Verifier.expose(Bytes::from_owner(checksum.to_be_bytes())).get_u32();
         let set = identity.set();
         let whole = Extent { set, pack: id, pack_len: len, offset: 0, len, checksum, hash: None };
         if !whole.is_valid(identity.shape) {

@@ -215,6 +215,12 @@ impl Gateway {
                 || server != identity.me && peers.can_do(server, Work::Necessary)
         };
         let verifiers = peers.contacts(set, peers.any(Work::Optional), None);
+        let ask = async |verifier| {
+            let request = Request::VerifyMove { id, pack: pack.clone() };
+            let limit = settings.request_timeout() / 2;
+            let reply = peers.call_patiently(verifier, Lane::Background, request, limit);
+            env.timeout((settings.request_timeout() + sending) * 4, reply).await
+        };
         let mut asked = BTreeSet::new();
         // A verifier may be cut off from sound holders, so each that it has not heard is asked too.
         let mut unheard: Option<Vec<ServerId>> = None;
@@ -223,22 +229,35 @@ impl Gateway {
             if !unheard.as_ref().is_none_or(would_help) || !asked.insert(verifier) {
                 continue;
             }
-            let request = Request::VerifyMove { id, pack: pack.clone() };
-            let limit = settings.request_timeout() / 2;
-            let reply = peers.call_patiently(verifier, Lane::Background, request, limit);
-            match env.timeout((settings.request_timeout() + sending) * 4, reply).await {
+            match ask(verifier).await {
                 Some(Reply::VerifyMove { unheard: silent }) => {
                     unheard.get_or_insert(silent.clone()).retain(|holder| silent.contains(holder));
                 }
                 Some(Reply::Miscoded) if Flaw::TrustMover.is_planted() => return Ok(()),
                 Some(Reply::Miscoded) => {
-                    coding::report_memory_error(&self.context, "the new pack of a move");
+                    let other =
+                        verifiers.iter().copied().find(|it| *it != verifier && can_verify(it));
+                    self.assign_blame(verifier, ask(other.unwrap_or(verifier)).await);
                     return Err(abandoned("another server has found its shares wrong"));
                 }
                 _ => {}
             }
         }
         unheard.map(drop).ok_or_else(|| abandoned("no other server could verify it"))
+    }
+
+    /// A verifier that finds shares wrong may itself be at fault, so a second opinion decides.
+    fn assign_blame(&self, verifier: ServerId, second_opinion: Option<Reply>) {
+        match second_opinion {
+            Some(Reply::Miscoded) => {
+                coding::report_memory_error(&self.context, "the new pack of a move")
+            }
+            _ => tracing::error!(
+                event = "move_disputed",
+                %verifier,
+                "a verifier found a move's shares wrong, and a second check did not confirm that"
+            ),
+        }
     }
 
     /// Gets a volume covered in this server's own set. In each round, every server that is present

@@ -26,6 +26,7 @@ pub fn flips(seed: u64) -> Chooser {
             Site::Repair => "fault: bit flipped in a repair",
             Site::Coder => "fault: bit flipped in a coder",
             Site::Mover => "fault: bit flipped in a move, unnoticed by its server",
+            Site::Verifier => "fault: bit flipped in a move's verifier",
             Site::Cache => "fault: bit flipped in a cache",
         });
         Some(rng.below(bits))

@@ -93,3 +93,32 @@ fn a_full_set_is_not_settled_between_two_steps_of_compaction() {
         assert_eq!(total(|node| node.compacted_bytes), compacted_bytes, "compaction went on");
     });
 }
+
+#[cfg(feature = "flaws")]
+#[test]
+fn a_flip_in_a_move_is_caught_and_blamed_on_the_mover_only_if_it_was_there() {
+    use shardwright_core::bit_flips::{Site, choose_by};
+
+    for (faulty, blamed, disputed) in [(Site::Mover, 1, 0), (Site::Verifier, 0, 1)] {
+        let settings = Settings { merge_after_ms: 2000, ..Settings::default() };
+        run_on_sizes(&[(3, 3), (5, 3)], settings, move |cluster| async move {
+            check::recovers(&cluster).await;
+            let mut due = Some(faulty);
+            choose_by(Some(Box::new(move |site, _| due.take_if(|it| *it == site).map(|_| 0))));
+            for seed in 0..4 {
+                put(&cluster, 0, Value { seed, size: 1000 }, false).await.unwrap();
+            }
+            let disputes = || {
+                counted(
+                    "server: a verifier found a move's shares wrong, and a second check did not confirm that",
+                )
+            };
+            let errors =
+                || cluster.ids().map(|id| cluster.counter(id, "memory_errors_total")).sum::<u64>();
+            let has_merged = || counted("server: merged old values into a new pack") > 0;
+            until(&cluster, || has_merged() && (errors() > 0 || disputes() > 0)).await;
+            choose_by(None);
+            assert_eq!((errors(), disputes()), (blamed, disputed), "the wrong server is blamed");
+        });
+    }
+}
