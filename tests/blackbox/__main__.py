@@ -10,17 +10,28 @@ import tempfile
 import time
 from pathlib import Path
 
+import checks
 import drills
 import faults
 import fan_out
 import readback
 import upkeep
+import video
 import workload
 from cluster import Cluster
 from recorder import Target, note
 from report import report
 
 WINDOW_NOTES = [f"{kind}-{edge}" for kind in ("no-majority", "minority-down", "set-down") for edge in ("begin", "end")]
+DATA_FAULTS = [
+    "fan_out_then_lose_the_holders", "kill_leader", "pause_leader", "kill_half_then_the_other", "lose_majority",
+    "kill_all_and_damage",
+]  # fmt: skip
+DATA_CHECKS = [
+    "durable", "unaltered", "survives", "linearizable", "conditions", "one_order", "refusals", "at_most_once", "no_false_404",
+    "needs_majority", "recovers", "uploads", "copies", "batches", "follows", "large_segments", "usage", "posts",
+]  # fmt: skip
+"""What `quick` and `peak` must exercise. Any check may find a violation."""
 
 
 def target_of(options):
@@ -58,6 +69,7 @@ def record(options):
 def finish(options):
     """The final phase alone: wait for the cluster to settle, then read the log and every live value."""
     readback.finish(target_of(options), options.record, options.settle_seconds, options.read_seconds)
+    note(options.record, "finished")
 
 
 def probe(options):
@@ -92,8 +104,8 @@ def mark(options):
 
 
 def check(options):
-    """Give a verdict per promise. Exits with 1 on a violation, or 2 if a promise was not exercised."""
-    return report(options.record)
+    """Give a verdict per promise. Exits with 1 on a violation, 2 if a promise was not exercised, or 3 if the record is incomplete."""
+    return report(options.record, may_be_interrupted=True)
 
 
 def run(options):
@@ -103,15 +115,16 @@ def run(options):
         raise SystemExit(f"{options.record} already exists")
     with tempfile.TemporaryDirectory(prefix="shardwright-blackbox-", dir=options.data) as data:
         logs = Path(f"{options.record}-logs")
-        settings = {**upkeep.TUNING, **(drills.UNCACHED if options.uncached else {}), **dict(s.split("=") for s in options.tune)}
+        settings = {**options.tuning, **(drills.UNCACHED if options.uncached else {}), **dict(s.split("=") for s in options.tune)}
         tuning = [f"{key}={setting}" for key, setting in settings.items()]
         directory = Path(data).resolve() / "cluster"
         cluster = Cluster(options.binary, directory, logs, options.sets, options.nodes, options.port, tuning, options.drives)
         try:
             cluster.start(*["--dedicated-voters"] * options.dedicated_voters)
+            video_rate = video.highest_rate(cluster) if options.video is None else options.video
             workload.begin_record(cluster.target, options.record)
             load = workload.Running(cluster.target, options.record, load_of(options))
-            with load, upkeep.watching(cluster, options.record):
+            with load, upkeep.watching(cluster, options.record), video.playing(cluster, options.record, video_rate):
                 injector = faults.Faults(cluster, options.record, options.seed)
                 if options.away and options.with_surplus:
                     injector.keep_holders_away(options.away, options.away_after)
@@ -119,6 +132,8 @@ def run(options):
                     injector.keep_away(options.away, options.away_after, options.seconds)
                 else:
                     injector.inject(options.seconds, options.faults, options.whole_deck, options.openings)
+                    if options.rot_last:
+                        injector.corrupt()
                     injector.heal()
             readback.finish(cluster.target, options.record, options.settle_seconds, options.read_seconds)
             if options.dedicated_voters:
@@ -126,9 +141,23 @@ def run(options):
             injector.read_all_from_a_bare_majority()
             injector.lose_too_many_disks()
             injector.note_false_alarms()
+            note(options.record, "finished")
+        except BaseException:
+            print(f"the run broke off, so {options.record} is incomplete", file=sys.stderr)
+            raise
         finally:
             cluster.stop()
-    return report(options.record)
+    return report(options.record, options.required + ["video"] * bool(video_rate))
+
+
+def quick(options):
+    """A `run` of about three minutes, for after a change to the data plane: five servers, its faults once each, beside live video."""
+    return run(options)
+
+
+def peak(options):
+    """The faults of `quick` on 25 untuned servers, beside live video at the highest rate that they hold."""
+    return run(options)
 
 
 def drill(options):
@@ -139,8 +168,8 @@ def drill(options):
 def parser():
     top = argparse.ArgumentParser(prog="python3 tests/blackbox", description=__doc__)
     commands = top.add_subparsers(required=True)
-    sub = {}
-    for command in (run, drill, record, finish, probe, spread, reread, ask, mark, check):
+    sub, runs = {}, (run, quick, peak)
+    for command in (*runs, drill, record, finish, probe, spread, reread, ask, mark, check):
         sub[command] = commands.add_parser(command.__name__, help=command.__doc__, description=command.__doc__)
         sub[command].add_argument("record", type=Path, help="the record's directory")
         sub[command].set_defaults(command=command)
@@ -148,41 +177,52 @@ def parser():
         where = sub[command].add_mutually_exclusive_group(required=True)
         where.add_argument("--cluster", help="a cluster.json")
         where.add_argument("--endpoints", help="HOST:PORT,... with the keys in the AWS_* variables")
-    for command in (run, record):
+    for command in (*runs, record):
         sub[command].add_argument("--seconds", type=float, default=120, help="of load")
         sub[command].add_argument("--seed", type=int, default=1)
         sub[command].add_argument("--processes", type=int, default=4)
         sub[command].add_argument("--threads", type=int, default=16, help="per process")
         sub[command].add_argument("--mb-per-s", type=float, default=50, help="the most segment bytes to offer")
         sub[command].add_argument("--live-mb", type=float, default=2100, help="segment bytes that are never deleted")
-    for command in (run, record, finish):
+    for command in (*runs, record, finish):
         sub[command].add_argument("--settle-seconds", type=float, default=90, help="allowed for settling")
         sub[command].add_argument("--read-seconds", type=float, default=120, help="after which refusals are final")
     sub[record].add_argument("--no-finish", action="store_true", help="leave the final phase to `finish`")
     sub[probe].add_argument("--everything", action="store_true", help="every live value; only once the load has ended")
     sub[spread].add_argument("--seconds", type=float, default=15, help="let the next fault fall within them")
     sub[mark].add_argument("what", choices=WINDOW_NOTES)
-    for command in (run, drill):
+    for command in (*runs, drill):
         sub[command].add_argument("--binary", default=Path(__file__).resolve().parents[2] / "target/release/shardwright")
         sub[command].add_argument("--data", help="where to put the servers' directories, which are removed afterwards")
     sub[drill].add_argument("--drills", nargs="+", choices=drills.NAMES, default=drills.NAMES, metavar="NAME")
     sub[drill].add_argument("--jobs", type=int, default=2, help="drills at once; each needs about a core")
     sub[drill].add_argument("--nodes", type=int, help="in each set, instead of each drill's own 3 or 5")
     sub[drill].add_argument("--seed", type=int, default=1)
-    sub[run].add_argument("--sets", type=int, default=1, help="each fault strikes all of them at once")
-    sub[run].add_argument("--nodes", type=int, default=25, help="in each set")
-    sub[run].add_argument("--drives", type=int, default=0, help="for each server; their faults need at least 2")
-    sub[run].add_argument("--port", type=int, default=21000, help="the first of some hundreds; the tests use 12000 to 18499")
-    sub[run].add_argument("--faults", nargs="+", choices=faults.NAMES, default=faults.NAMES)
-    sub[run].add_argument("--whole-deck", action="store_true", help="when the time is up, deal the rest of the deck")
-    sub[run].add_argument("--openings", type=int, default=1, help="how often to deal the faults that precede the deck")
-    sub[run].add_argument("--uncached", action="store_true", help="so that only the disks can answer a read")
-    sub[run].add_argument("--tune", action="append", default=[], metavar="KEY=VALUE", help="overrides the checker's own")
-    sub[run].add_argument("--dedicated-voters", action="store_true", help="with several sets, the first holds no values")
-    sub[run].add_argument("--away", type=int, default=0, help="instead of the faults, keep this many of each set down")
-    sub[run].add_argument("--away-after", type=float, default=0, help="seconds of load before they go")
-    sub[run].add_argument("--with-surplus", action="store_true", help="they go after 15 s with F others down")
+    for command in runs:
+        add_run_options(sub[command])
+    sub[run].set_defaults(tuning=upkeep.TUNING, required=checks.USUAL, rot_last=False)
+    # Rot counts as a failure for the rest of a run, so any earlier it would leave the other faults fewer victims.
+    once = {"faults": DATA_FAULTS, "seconds": 0, "whole_deck": True, "rot_last": True, "required": DATA_CHECKS, "processes": 2}
+    sub[quick].set_defaults(**once, tuning=upkeep.TUNING, nodes=5, video=20)
+    sub[peak].set_defaults(**once, tuning={}, video=None)
     return top
+
+
+def add_run_options(command):
+    command.add_argument("--sets", type=int, default=1, help="each fault strikes all of them at once")
+    command.add_argument("--nodes", type=int, default=25, help="in each set")
+    command.add_argument("--drives", type=int, default=0, help="for each server; their faults need at least 2")
+    command.add_argument("--port", type=int, default=21000, help="the first of some hundreds; the tests use 12000 to 18499")
+    command.add_argument("--faults", nargs="+", choices=faults.NAMES, default=faults.NAMES)
+    command.add_argument("--whole-deck", action="store_true", help="when the time is up, deal the rest of the deck")
+    command.add_argument("--openings", type=int, default=1, help="how often to deal the faults that precede the deck")
+    command.add_argument("--uncached", action="store_true", help="so that only the disks can answer a read")
+    command.add_argument("--tune", action="append", default=[], metavar="KEY=VALUE", help="overrides the checker's own")
+    command.add_argument("--dedicated-voters", action="store_true", help="with several sets, the first holds no values")
+    command.add_argument("--away", type=int, default=0, help="instead of the faults, keep this many of each set down")
+    command.add_argument("--away-after", type=float, default=0, help="seconds of load before they go")
+    command.add_argument("--with-surplus", action="store_true", help="they go after 15 s with F others down")
+    command.add_argument("--video", type=float, default=0, metavar="MB/S", help="of `shardwright bench live`, beside the recorded load")
 
 
 if __name__ == "__main__":

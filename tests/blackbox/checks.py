@@ -13,8 +13,10 @@ import live_checks
 import restart_checks
 import restore_checks
 import upkeep_checks
+import video_checks
 from finding import Finding
 from history import UNORDERED, refused
+from readback import live_entries
 from recorder import succeeded, undecided
 from restarts import SERVICE_S
 from values import digest, written_by
@@ -77,7 +79,10 @@ def survives(history, finding):
             if read["begin"] > beginnings.setdefault(read["phase"], read["begin"]) + SERVICE_S * 10**9:
                 finding.expect("late attempts of probes", not _is_unavailable(read), f"refused after {SERVICE_S} s", read)
             last_attempts[read["phase"], read["op"], read.get("key") or read.get("at") or read.get("from")] = read
+    cut_short = max(beginnings, key=beginnings.get, default=None) if history.interrupted else None
     for read in last_attempts.values():
+        if read["phase"] == cut_short and undecided(read):
+            continue  # It might have been tried again.
         if read["op"] == "put":
             finding.expect("writes through a set without a majority", succeeded(read), "never taken", read)
         else:
@@ -176,7 +181,7 @@ def at_most_once(history, finding):
         reason = f"in the log {counts[value_digest]} times, answered with {sorted(answers)}"
         finding.expect(kind, counts[value_digest] <= 1 and len(answers) <= 1, reason, attempts[-1])
         finding.evidence["in doubt and took effect"] += doubtful and counts[value_digest] > 0
-    for position, entry in history.log.items():
+    for position, entry in history.own_log.items():
         asked = position in history.authors and _describes(history, position, history.authors[position])
         if not history.is_expiry(position):
             finding.expect("entries traced to a request", asked, "no request accounts for this entry", entry)
@@ -208,6 +213,7 @@ def needs_majority(history, finding):
 def disk(history, finding):
     finding.needs("measurements within the promise's terms")
     sizes = [history.log[position].get("size", 0) for position in history.live()]
+    sizes += [entry["size"] for entry in live_entries(history.video)]
     live_bytes, large_bytes = sum(sizes), sum(size for size in sizes if size >= 64_000)
     for note in [note for note in history.notes if note["note"] == "disk"][-1:]:
         ratio = round(note["disk_bytes"] / max(1, live_bytes), 3)
@@ -237,14 +243,17 @@ CHECKS = [
     durable, unaltered, survives, linearizable, conditions, one_order, refusals, at_most_once, no_false_404,
     needs_majority, disk, recovers, *feature_checks.CHECKS, *bulk_checks.CHECKS, *aimed_checks.CHECKS,
     *restart_checks.CHECKS, *upkeep_checks.CHECKS, *live_checks.CHECKS, *drive_checks.CHECKS,
-    *drill_checks.CHECKS, *encoder_checks.CHECKS, *restore_checks.CHECKS,
+    *drill_checks.CHECKS, *encoder_checks.CHECKS, *restore_checks.CHECKS, *video_checks.CHECKS,
 ]  # fmt: skip
+USUAL = [promise.__name__ for promise in CHECKS if promise not in video_checks.CHECKS]
 NEED_NO_LOG = (survives, needs_majority, recovers, restart_checks.comes_back, restart_checks.hidden_logs, drill_checks.advice)
 
 
 def check(history):
     findings = {promise.__name__: Finding() for promise in CHECKS}
-    for promise in CHECKS if history.complete else NEED_NO_LOG:
+    is_unread = history.interrupted and not any(note["note"] == "read-back" for note in history.notes)
+    for promise in CHECKS if history.complete and not is_unread else NEED_NO_LOG:
         promise(history, findings[promise.__name__])
-    findings["durable"].expect("final logs", history.complete, "the log could not be read back to its end", {})
+    if not is_unread:
+        findings["durable"].expect("final logs", history.complete, "the log could not be read back to its end", {})
     return findings

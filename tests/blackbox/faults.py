@@ -50,7 +50,7 @@ class Faults(Operations, Aimed, Restarts, Upkeep, drives.Drives):
 
     def inject(self, seconds, names, whole_deck, openings):
         """Deals the faults like a deck, so that each comes once before any comes twice."""
-        deck, names = [], [name for name in names if name != "lose_a_set" or len(self.sets) > 1]
+        names = [name for name in names if name != "lose_a_set" or len(self.sets) > 1]
         names = [name for name in names if name not in drives.NAMES or self.cluster.drives]
         time.sleep(3)
         self.try_monitoring()
@@ -59,6 +59,7 @@ class Faults(Operations, Aimed, Restarts, Upkeep, drives.Drives):
             getattr(self, name)()
         names = [name for name in names if name not in OPENING]
         seconds += time.monotonic() - self.began
+        deck = self.random.sample(names, len(names))
         while names and (time.monotonic() < self.began + seconds or (whole_deck and deck)):
             deck = deck or self.random.sample(names, len(names))
             print(deck[-1], flush=True)

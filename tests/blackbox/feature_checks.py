@@ -77,7 +77,7 @@ def expiry(history, finding):
     elections = [(old["position"], new["position"]) for old, new in zip(led, led[1:]) if old["term"] < new["term"]]
     if led:
         finding.needs("expiries by a later leader")
-    for position, entry in history.log.items():
+    for position, entry in history.own_log.items():
         key = entry.get("key") or ""
         before = history.version(key, position - 1)
         if history.is_expiry(position):

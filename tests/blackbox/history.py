@@ -5,7 +5,7 @@ import collections
 import json
 from pathlib import Path
 
-from recorder import read_meta, succeeded
+from recorder import is_video, read_meta, succeeded
 
 WRITES = ("put", "delete", "append")
 UPLOAD_STEPS = ("begin_upload", "part", "abort")
@@ -13,12 +13,14 @@ UNORDERED = (*UPLOAD_STEPS, "grant", "revoke", "delete_objects")
 """Requests with no place of their own in the log."""
 
 
-def load(directory):
-    def lines(pattern):
-        paths = Path(directory).glob(pattern)
-        return [json.loads(line) for path in paths for line in path.read_text().splitlines()]
+def load(directory, may_be_interrupted=False):
+    def lines(pattern, may_be_torn=False):
+        texts = (path.read_text() for path in Path(directory).glob(pattern))
+        return [json.loads(line) for text in texts for line in text.splitlines(True) if line.endswith("\n") or not may_be_torn]
 
-    return History(read_meta(directory), lines("requests-*.jsonl"), lines("notes.jsonl"))
+    notes = lines("notes.jsonl")
+    interrupted = may_be_interrupted and not any(note["note"] in ("finished", "drilled") for note in notes)
+    return History(read_meta(directory), lines("requests-*.jsonl", interrupted), notes, interrupted)
 
 
 def refused(request):
@@ -32,7 +34,8 @@ def _begin(request):
 
 
 class History:
-    def __init__(self, meta, requests, notes):
+    def __init__(self, meta, requests, notes, interrupted=False):
+        self.interrupted = interrupted
         self.first, self.bucket, self.notes = meta["first"], meta["bucket"], notes
         self.expiry = meta.get("expiry")
         self.log_reads = sorted((r for r in requests if r["op"] == "log" and succeeded(r)), key=_begin)
@@ -83,8 +86,10 @@ class History:
         self.last = max(self.log, default=self.first - 1)
         reached_end = any(len(read["entries"]) < read["limit"] for read in final)
         self.complete = reached_end and self.first in self.log
+        self.video = list(filter(is_video, self.log.values()))
+        self.own_log = {position: entry for position, entry in self.log.items() if not is_video(entry)}
         self.changes = collections.defaultdict(list)
-        for position, entry in self.log.items():
+        for position, entry in self.own_log.items():
             if entry.get("key"):
                 self.changes[entry["key"]].append(position)
         self.keys = sorted(self.changes)
@@ -104,7 +109,7 @@ class History:
         for write in self.writes:
             if write["op"] == "delete" and not succeeded(write) and not refused(write):
                 doubtful_deletes[write["key"]].append(write)
-        for position, entry in self.log.items():
+        for position, entry in self.own_log.items():
             if entry["op"] != "delete":
                 attempts = [r for r in self.attempts.get(self.digests.get(position), []) if not refused(r)]
                 if attempts:

@@ -104,7 +104,7 @@ def usage(history, finding):
     """A server may be behind, so under load any state of the log will do. At rest only the last will."""
     finding.needs("under load", "at rest")
     sizes, total, last_held = {}, 0, {(0, 0): history.first}
-    for position, entry in history.log.items():
+    for position, entry in history.own_log.items():
         if key := entry.get("key"):
             total -= sizes.pop(key, 0)
             if entry["op"] == "put":

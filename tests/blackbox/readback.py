@@ -10,7 +10,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from recorder import Recorder, note, read_meta, succeeded, undecided
+from recorder import Recorder, is_video, note, read_meta, succeeded, undecided
 from workload import HOT_KEYS
 
 PATIENCE_S = 20
@@ -41,7 +41,7 @@ class Reader:
                 page = self.insist(recorder.read_log, first + len(entries), PAGE, endpoint=endpoint)
                 entries += page.get("entries", [])
                 if len(page.get("entries", [])) < PAGE:
-                    return entries
+                    return [entry for entry in entries if not is_video(entry)]
 
     def listing(self):
         with self.open() as recorder:
@@ -135,6 +135,7 @@ def finish(target, directory, settle_s, read_s):
     reader.listing()
     for endpoint in random.sample(reader.endpoints, min(LOG_SERVERS, len(reader.endpoints))):
         reader.log(reader.meta["first"], endpoint)
+    note(directory, "read-back")
 
 
 def note_usage(target, directory, endpoint, at_rest=False):

@@ -17,6 +17,8 @@ from client import Client
 from values import digest, value
 
 LOG = "/shardwright/log"
+VIDEO_BUCKET = "background-video"
+"""The only bucket whose lines in the log need no request in the record."""
 
 
 class Target(NamedTuple):
@@ -96,7 +98,7 @@ class Recorder:
         self.client = Client(target.access_key, target.secret_key, timeout_s)
         self.bucket, self.phase = bucket, phase
         self.name = uuid.uuid4().hex[:10]
-        self.file = open(Path(directory) / f"requests-{self.name}.jsonl", "x")
+        self.file = open(Path(directory) / f"requests-{self.name}.jsonl", "x", buffering=1)
         self.values_named = 0
 
     def __enter__(self):
@@ -198,6 +200,10 @@ def header_facts(method, headers):
         facts["modified"] = headers.get("last-modified")
         facts["got_size"] = int(headers["content-length"])
     return facts
+
+
+def is_video(entry):
+    return entry.get("bucket") == VIDEO_BUCKET
 
 
 def succeeded(line):

@@ -10,11 +10,12 @@ from finding import NOT_EXERCISED, VIOLATED
 
 SHOWN = 3
 KEPT = 200
+INCOMPLETE = 3
 
 
-def report(directory):
-    """Returns the exit status: 1 if a promise was violated, 2 if one was not exercised, else 0."""
-    record = history.load(directory)
+def report(directory, required=checks.USUAL, may_be_interrupted=False):
+    """Returns the exit status: 1 for a violation, 3 for an interrupted record, 2 if a required check was not exercised, else 0."""
+    record = history.load(directory, may_be_interrupted)
     findings = checks.check(record)
     answers = collections.Counter(f"{r['status'] or 'none'} {r.get('error', '')}".strip() for r in record.requests)
     print(f"{len(record.requests)} requests, {len(record.log)} log entries; answers: {_counts(answers)}\n")
@@ -31,9 +32,15 @@ def report(directory):
             "violation_count": len(finding.violations),
             "violations": finding.violations[:KEPT],
         }
-    (Path(directory) / "report.json").write_text(json.dumps({"answers": answers, "promises": full}, indent=1))
-    verdicts = {finding.verdict for finding in findings.values()}
-    return 1 if VIOLATED in verdicts else 2 if NOT_EXERCISED in verdicts else 0
+    (Path(directory) / "report.json").write_text(json.dumps({"interrupted": record.interrupted, "answers": answers, "promises": full}, indent=1))
+    violated = [name for name, finding in findings.items() if finding.verdict == VIOLATED]
+    idle = [name for name in required if findings[name].verdict == NOT_EXERCISED]
+    print(f"\nviolated: {', '.join(violated) or 'none'}")
+    if record.interrupted:
+        print("THE RECORD IS INCOMPLETE: its run did not reach its end, so it cannot pass. Run it again.")
+    elif idle:
+        print(f"required, but not exercised: {', '.join(idle)}")
+    return 1 if violated else INCOMPLETE if record.interrupted else 2 if idle else 0
 
 
 def _counts(counter):

@@ -14,6 +14,7 @@ import live_checks
 import restart_checks
 import restore_checks
 import upkeep_checks
+import video_checks
 from client import authorization
 from finding import NOT_EXERCISED, PASSED, VIOLATED
 from history import History
@@ -21,7 +22,7 @@ from values import digest, value
 
 SIZE = 100
 EXPIRY = {"prefix": "brief/", "seconds": 4}
-PARTS = (feature_checks, bulk_checks, aimed_checks, restart_checks, upkeep_checks, live_checks, drive_checks, drill_checks, encoder_checks, restore_checks)
+PARTS = (feature_checks, bulk_checks, aimed_checks, restart_checks, upkeep_checks, live_checks, drive_checks, drill_checks, encoder_checks, restore_checks, video_checks)
 FEATURES = [check.__name__ for part in PARTS for check in part.CHECKS]
 
 

@@ -155,7 +155,7 @@ class FeatureChecks(unittest.TestCase):
             del verdicts[promise]
         for promise in ("merging", "snapshots", "archive", "lagging", "comes_back", "lost_shares", "hidden_logs"):
             del verdicts[promise]
-        for promise in ("large_segments", "waiting_reads", "tokens", "usage", "drives", "posts", "front", "backups"):
+        for promise in ("large_segments", "waiting_reads", "tokens", "usage", "drives", "posts", "front", "backups", "video"):
             del verdicts[promise]
         for promise in ("read_conditions", "advice", "mirror", "recovery", "lost_values", "as_documented", "drills"):
             del verdicts[promise]
