@@ -75,7 +75,7 @@ def slow_uploads(history, finding):
             finding.expect("in doubt", all_or_nothing, f"the log holds {stored} under its key", write)
         for read in reads[key]:
             first, last = read.get("range", (0, write["size"]))
-            right = read["got_digest"] == digest(written_by(write)[first : last + 1])
+            right = read["got_digest"] == digest(written_by(write, first, last))
             finding.expect("ranges" if "range" in read else "read back", right, "other bytes were sent", read)
     finding.evidence["crowds of over half the memory"] = sum(size > WRITE_MEMORY_BYTES / 2 for size in crowds.values())
 

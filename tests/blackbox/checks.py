@@ -63,7 +63,7 @@ def unaltered(history, finding):
         if read["op"] == "head":
             kind, wanted = "heads", (200, None, write["size"])
         elif "range" in read:
-            part = written_by(write)[read["range"][0] : read["range"][1] + 1]
+            part = written_by(write, *read["range"])
             kind, wanted = "ranges", (206, digest(part), len(part))
         same = (read["status"], read.get("got_digest"), read["got_size"]) == wanted
         same_etag = read["op"] == "value_at" or read.get("etag") == write["digest"]

@@ -53,4 +53,4 @@ def _answers(read, version, write, changed):
     if (read["status"], read.get("position")) != (206 if asked else 200, version):
         return False
     first, last = asked or (0, write["size"])
-    return read["body_digest"] == digest(written_by(write)[first : last + 1])
+    return read["body_digest"] == digest(written_by(write, first, last))

@@ -26,7 +26,7 @@ def large_segments(history, finding):
 def _expect_one_value(history, finding, read):
     write = history.authors.get(read.get("position"), {})
     first, last = read.get("range", (0, write.get("size", 0)))
-    wanted = written_by(write)[first : last + 1] if "digest" in write else None
+    wanted = written_by(write, first, last) if "digest" in write else None
     right = wanted is not None and digest(wanted) == read["got_digest"]
     finding.expect("ranges" if "range" in read else "whole", right, "these are not the bytes of that position", read)
     finding.evidence["ranges longer than a pack"] += "range" in read and read["got_size"] > PACK_BYTES

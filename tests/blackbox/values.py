@@ -7,6 +7,7 @@ range of it should have held without the record storing a byte.
 import functools
 import hashlib
 import random
+import sys
 
 MIN_BYTES = 32
 MAX_BYTES = 4 << 20
@@ -18,12 +19,16 @@ def _noise():
     return random.Random(0).randbytes(MAX_BYTES + PART_BYTES)
 
 
-def value(name, size):
+def _pieces(name, size):
     if size > PART_BYTES:
-        return value(name, PART_BYTES) + value(f"{name}+", max(MIN_BYTES, size - PART_BYTES))[: size - PART_BYTES]
+        return _pieces(name, PART_BYTES) + _pieces(f"{name}+", size - PART_BYTES)
     head = hashlib.sha256(name.encode()).digest()
     start = int.from_bytes(head[:4], "big") % MAX_BYTES
-    return head + _noise()[start : start + size - len(head)]
+    return [head[:size], memoryview(_noise())[start : start + max(0, size - len(head))]]
+
+
+def value(name, size):
+    return b"".join(_pieces(name, size))
 
 
 def digest(data):
@@ -31,9 +36,14 @@ def digest(data):
     return hashlib.md5(data, usedforsecurity=False).hexdigest()
 
 
-def written_by(write):
-    """The bytes of a recorded write. An object made of parts is their values, joined."""
-    return b"".join(value(name, size) for name, size in write.get("parts") or [(write["value"], write["size"])])
+def written_by(write, first=0, last=sys.maxsize):
+    """The bytes of a recorded write, or a range of them. An object made of parts is their values, joined."""
+    wanted, offset = [], 0
+    for part in write.get("parts") or [(write["value"], write["size"])]:
+        for piece in _pieces(*part):
+            wanted.append(piece[max(0, first - offset) : max(0, last + 1 - offset)])
+            offset += len(piece)
+    return b"".join(wanted)
 
 
 def multipart_etag(part_digests):
