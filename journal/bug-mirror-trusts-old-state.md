@@ -1,7 +1,7 @@
 # The mirror destroyed lost writes if its state had gone back too
 
-**Open again.** The fix below was removed when [backups](backups.md#what-the-mirror-lost) took over the job of keeping lost writes.
-`a_mirror_whose_state_has_gone_back_with_the_disks_destroys_no_lost_write` is expected to fail.
+**What holds now.** The copy itself has a mark of the source's history, which covers every change to it. So the mirror stops whatever has become of its state. See [the second fix](#the-second-fix).
+The first was removed when [backups](backups.md#what-the-mirror-lost) took over the job of keeping lost writes, and the bug was open again for a while.
 
 **How it showed.** In review, and then in tests. The mirror's state directory was put back from the same backup as the cluster's disks. The mirror replaced the only copies of lost writes with the older values
 that the log had next, or deleted them in a gap, and exited with 0. The restore passed over a lost write of a value that its key had had before.
@@ -23,3 +23,21 @@ An object that somebody else has put into the copy now stops the mirror, if it w
 
 **Test.** `16c6663:a_mirror_whose_state_has_gone_back_with_the_disks_destroys_no_lost_write_in_a_gap`, `16c6663:an_old_state_makes_neither_the_restore_nor_the_mirror_give_up_a_repeated_value`
 and `16c6663:an_object_is_excluded_only_if_it_is_later_than_every_write_that_may_have_made_it`.
+
+## The second fix
+
+Only the destination has not gone back, so the evidence must be there. [`witness.rs`](../crates/mirror/src/witness.rs) puts it there before each change.
+
+| where the mark could be | verdict |
+|---|---|
+| In an object of the copy. | Every listing would show it, and `rclone check` would fail. |
+| In each object's headers. | The copy's headers would differ, each write would need a read first, and a delete would leave nothing. |
+| In a bucket of its own. | The key may not be allowed one, and Amazon's names are global. |
+| **In the name of an unfinished upload.** | Chosen. It covers repeated values and deletes, which the notes did not. |
+
+Our own guide asks for a rule that aborts old uploads. Stopping whenever the mark is gone would stop every weekly mirror. So the state keeps the store's own date for its last mark, and the copy must have no younger object.
+That misses a lost delete, and a write within the same second as that mark. (Comparing whole dates stopped a sound mirror: objects have milliseconds, and uploads do not.) A destination that refuses uploads has no mark, nor has a copy that only earlier releases have written to.
+
+**Cost.** Three small requests for each bucket and each batch of changes, of which a write waits for two, made together. Throughput has not been measured.
+
+**Tests.** `a_mirror_whose_state_has_gone_back_with_the_disks_destroys_no_lost_write`, `an_old_state_hides_no_repeated_value_in_another_kind_of_store_even_in_a_gap` and `an_aborted_mark_stops_the_mirror_only_if_its_state_is_old`.

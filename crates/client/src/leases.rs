@@ -5,11 +5,12 @@
 //! a multipart upload to a reserved key, and has no time limit but the bucket's lifecycle rules.
 
 use hyper::Method;
+use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use shardwright_api::LEASE_KEY;
 
 use crate::request::{Effect, Request, Route};
-use crate::{Client, Result};
+use crate::{Client, Result, Upload};
 
 /// A lease for writes to one bucket.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -29,6 +30,17 @@ struct UploadsXml {
 struct UploadXml {
     key: String,
     upload_id: String,
+    #[serde(default)]
+    initiated: String,
+}
+
+/// An upload that has been neither completed nor aborted.
+#[derive(Clone, Debug)]
+pub struct Unfinished {
+    /// The upload.
+    pub upload: Upload,
+    /// When it was begun, written as dates are in a listing.
+    pub initiated: String,
 }
 
 impl<R: Route> Client<R> {
@@ -52,10 +64,24 @@ impl<R: Route> Client<R> {
 
     /// Up to 1,000 of a bucket's leases.
     pub async fn leases(&self, bucket: &str) -> Result<Vec<Lease>> {
+        let uploads = self.unfinished(bucket, LEASE_KEY).await?.into_iter().map(|it| it.upload);
+        Ok(uploads.filter(|it| it.key == LEASE_KEY).map(|it| Lease { id: it.upload_id }).collect())
+    }
+
+    /// Up to 1,000 of a bucket's unfinished uploads, whose keys start with `prefix`.
+    pub async fn unfinished(&self, bucket: &str, prefix: &str) -> Result<Vec<Unfinished>> {
         let request = Request::bucket(Method::GET, bucket)?.param("uploads", "");
-        let request = request.param("prefix", LEASE_KEY).param("encoding-type", "url");
+        let request = request.param("prefix", prefix).param("encoding-type", "url");
         let listed: UploadsXml = self.route.exchange(&request).await?.xml()?;
-        let leases = listed.upload.into_iter().filter(|upload| upload.key == LEASE_KEY);
-        Ok(leases.map(|upload| Lease { id: upload.upload_id }).collect())
+        let describe = |UploadXml { key, upload_id, initiated }| {
+            let key = percent_decode_str(&key.replace('+', " ")).decode_utf8_lossy().into_owned();
+            Unfinished { upload: Upload { bucket: bucket.into(), key, upload_id }, initiated }
+        };
+        Ok(listed
+            .upload
+            .into_iter()
+            .map(describe)
+            .filter(|it| it.upload.key.starts_with(prefix))
+            .collect())
     }
 }

@@ -64,7 +64,7 @@ pub use endpoint::Endpoint;
 pub use error::{Error, Refusal, Result};
 pub use failover::{Failover, Retries};
 pub use forward::Forwarded;
-pub use leases::Lease;
+pub use leases::{Lease, Unfinished};
 pub use lifecycle::{Deadline, Expiry, Lifecycle};
 pub use listing::{ListOptions, Listed, Listing};
 pub use log::{Lines, LogLine, LogOp, LogQuery};

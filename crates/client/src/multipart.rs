@@ -25,9 +25,10 @@ const PARTS_IN_FLIGHT: usize = 4;
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "PascalCase")]
 pub struct Upload {
-    bucket: String,
-    key: String,
-    upload_id: String,
+    pub(crate) bucket: String,
+    /// The key that it is for.
+    pub key: String,
+    pub(crate) upload_id: String,
 }
 
 /// A part that has been stored.

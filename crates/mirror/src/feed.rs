@@ -8,11 +8,11 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use shardwright_client::{Client, Error, LogLine, LogQuery, Position, Refusal};
+use shardwright_client::{Error, LogLine, LogQuery, Position, Refusal};
 use tokio::time::sleep;
 use tracing::{info, warn};
 
-use crate::destination::Destination;
+use crate::copier::Copier;
 use crate::history::lacks_write;
 use crate::listing::{self, Page, Pair};
 use crate::schedule::{Approach, Key, MAX_FAILING_KEYS};
@@ -34,8 +34,7 @@ const MAX_LISTED_KEYS: usize = 1000;
 pub struct Feed<'a> {
     mirror: &'a Mirror,
     stores: &'a Stores,
-    source: Client,
-    destination: Destination,
+    copier: Copier,
     /// What will hold once every key that has been scheduled is done.
     progress: Progress,
     /// True until the end of the log is first reached. The previous run may have copied these lines
@@ -71,8 +70,7 @@ impl<'a> Feed<'a> {
         Ok(Feed {
             mirror,
             stores,
-            source: stores.source.client()?,
-            destination: Destination::new(&stores.destination, &mirror.shared.leases)?,
+            copier: mirror.copier(stores)?,
             progress,
             is_replaying: true,
             crash_settles_at: mirror.state.late_writes_until(),
@@ -153,7 +151,7 @@ impl<'a> Feed<'a> {
         let mut from = followed.max(1);
         let mut lines = loop {
             let query = LogQuery { from, limit: Some(PAGE_LINES), appends_only: false };
-            match self.source.read_log(query).await {
+            match self.copier.source.read_log(query).await {
                 Err(Error::Refused(Refusal { oldest: Some(oldest), .. })) if oldest > from => {
                     if oldest > followed + 1 {
                         info!(
@@ -217,7 +215,7 @@ impl<'a> Feed<'a> {
 
     /// Starts a listing, which stands in for all of the log's lines so far.
     async fn begin_listing(&mut self) -> Result<()> {
-        let end = self.source.log_end().await.context("asking for the source's position")?;
+        let end = self.copier.source.log_end().await.context("asking for the source's position")?;
         self.confirm().await?;
         self.mirror.state.known.lock().has_more_unanswered |=
             self.progress.followed < self.crash_reach;
@@ -236,7 +234,9 @@ impl<'a> Feed<'a> {
     /// Schedules the next page of the listing.
     async fn list(&mut self, cursor: &Cursor) -> Result<()> {
         if cursor.bucket.is_empty() {
-            for bucket in self.source.buckets().await.context("listing the source's buckets")? {
+            for bucket in
+                self.copier.source.buckets().await.context("listing the source's buckets")?
+            {
                 self.adopt(&bucket).await?;
             }
             self.save_buckets().await?;
@@ -255,10 +255,18 @@ impl<'a> Feed<'a> {
             self.save_buckets().await?;
             let (Cursor { bucket, after }, options) = (cursor, &self.mirror.options);
             let name = options.copy_of(bucket).expect("only those are adopted");
-            self.destination.settle(name, None).await.context("calling off unanswered writes")?;
-            let source =
-                Page::read(&self.source, bucket, after).await.context("listing the source")?;
-            let copy = self.destination.ask(|| Page::read(&self.destination.client, name, after));
+            self.copier
+                .destination
+                .settle(name, None)
+                .await
+                .context("calling off unanswered writes")?;
+            let source = Page::read(&self.copier.source, bucket, after)
+                .await
+                .context("listing the source")?;
+            let copy = self
+                .copier
+                .destination
+                .ask(|| Page::read(&self.copier.destination.client, name, after));
             let comparison = listing::compare(&source, &copy.await.context("listing the copy")?);
             let is_first = self.mirror.schedule.lock().done().complete.is_none();
             let spares = is_first && !was_empty && !options.overwrite;
@@ -290,7 +298,7 @@ impl<'a> Feed<'a> {
     /// refuses, the other buckets go on.
     async fn prepare(&mut self, bucket: &str) -> Result<()> {
         let Mirror { options, state, schedule, .. } = self.mirror;
-        let destination = &self.destination;
+        let destination = &self.copier.destination;
         let Some(name) = options.copy_of(bucket) else { return Ok(()) };
         let found = async {
             destination.prepare(name).await?;
@@ -316,6 +324,7 @@ impl<'a> Feed<'a> {
             }
             Bucket { keeps_extra, was_empty }
         });
+        self.copier.confirm(name, None).await?;
         self.refused.0.remove(bucket);
         self.prepared.insert(bucket.into());
         self.has_unsaved_buckets = true;
@@ -335,7 +344,8 @@ impl<'a> Feed<'a> {
     /// Fails if a named bucket does not exist. Otherwise a mistyped name would give a complete copy
     /// of nothing.
     async fn check_buckets_exist(&self) -> Result<()> {
-        let existing = self.source.buckets().await.context("listing the source's buckets")?;
+        let existing =
+            self.copier.source.buckets().await.context("listing the source's buckets")?;
         match self.mirror.options.buckets.keys().find(|bucket| !existing.contains(bucket)) {
             Some(bucket) => {
                 Err(anyhow!(Error::Invalid(format!("the source has no bucket {bucket}"))))
@@ -346,7 +356,7 @@ impl<'a> Feed<'a> {
 
     /// Comes between reading from the source, and making progress on the strength of that.
     async fn confirm(&self) -> Result<()> {
-        self.mirror.shared.guard.confirm(&self.source).await
+        self.mirror.shared.guard.confirm(&self.copier.source).await
     }
 
     fn schedule(&self, keys: Vec<(Key, Approach)>, again_at: Option<Instant>) {

@@ -32,6 +32,8 @@ pub struct Guard {
     /// There is one once a run has begun. The lock is held until the file is synced, even if the future
     /// that took it is dropped.
     stored: Arc<Mutex<Option<Stored>>>,
+    /// The last mark that this run has stored.
+    confirmed: Arc<parking_lot::Mutex<Option<Mark>>>,
 }
 
 #[derive(Clone, Copy)]
@@ -43,7 +45,11 @@ struct Stored {
 
 impl Guard {
     pub fn new(dir: PathBuf) -> Guard {
-        Guard { dir, asked: AtomicU64::new(0), stored: Arc::default() }
+        Guard { dir, asked: AtomicU64::new(0), stored: Arc::default(), confirmed: Arc::default() }
+    }
+
+    pub fn confirmed(&self) -> Option<Mark> {
+        *self.confirmed.lock()
     }
 
     /// The last mark of earlier runs. There is none if they were of a version that took none.
@@ -80,11 +86,12 @@ impl Guard {
         // Each of these callers had its answer from the source before this question is put.
         let covers = self.asked.load(Ordering::SeqCst);
         let mark = Some(history::confirm(source, stored.mark).await?);
-        let dir = self.dir.clone();
+        let (dir, confirmed) = (self.dir.clone(), self.confirmed.clone());
         let written = tokio::task::spawn_blocking(move || {
             if mark != stored.mark {
                 store(&dir, mark)?;
             }
+            *confirmed.lock() = mark;
             *turn = Some(Stored { mark, covers });
             io::Result::Ok(())
         });

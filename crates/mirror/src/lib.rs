@@ -9,7 +9,7 @@
 //! the source at P or at some later position. So the copy has every write up to P, or a later write
 //! to the same key. It is not a snapshot: different keys may be ahead of P by different amounts.
 //!
-//! 1. `stores` makes sure that these are the stores of earlier runs, `history` and `guard` that
+//! 1. `stores` makes sure that these are the stores of earlier runs, `history`, `guard` and `witness` that
 //!    neither has gone back, and `sample` that the copy lasts.
 //! 2. `feed` reads the log, and `listing` compares both stores when the log does not reach back far enough.
 //! 3. `schedule` says which key is next and how far all are done, and `workers` takes keys from it.
@@ -30,6 +30,7 @@ mod schedule;
 mod state;
 mod stores;
 mod unanswered;
+mod witness;
 mod workers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,6 +40,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
+use futures::future::join;
 use parking_lot::Mutex;
 use shardwright_client::{Config, Error, Position};
 use tokio::sync::Notify;
@@ -50,6 +52,7 @@ use crate::feed::Feed;
 use crate::schedule::{Key, Schedule};
 use crate::state::{Progress, Run, StateFile};
 use crate::stores::{Doubt, Stores};
+use crate::witness::Witness;
 use crate::workers::Workers;
 
 /// A write without a lease that got no answer is assumed to take effect within this time of being
@@ -57,6 +60,8 @@ use crate::workers::Workers;
 pub const LATE_WRITE_WINDOW: Duration = Duration::from_secs(30);
 const SAVE_INTERVAL: Duration = Duration::from_millis(250);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
+/// A lifecycle rule can abort an upload that is a day old.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);
 /// How many keys with unanswered writes are compared again in that time.
 const RECHECKED_KEYS: usize = 16;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -255,12 +260,19 @@ impl Mirror {
             error = workers.dispatch() => error,
             error = self.keep_saving() => error,
             error = self.keep_sampling(&sampler) => error,
+            never = self.keep_renewing(&sampler) => never,
             stopped = stop => stopped,
         };
         let is_drained = workers.stop(STOP_TIMEOUT).await;
+        let renew = async {
+            if !outcome.as_ref().is_err_and(|error| error.is::<Doubt>() || is_other_cluster(error))
+            {
+                let _ = sampler.renew_marks().await;
+            }
+        };
+        let _ = timeout(STOP_TIMEOUT, join(renew, sampler.destination.tidy_up())).await;
         let _ = timeout(MARK_TIMEOUT, sample::check_history(self, &sampler)).await;
         let saved = self.save(is_drained).await;
-        let _ = timeout(STOP_TIMEOUT, sampler.destination.tidy_up()).await;
         match outcome {
             Ok(()) => saved,
             Err(error) => Err(stores.explain(error).await),
@@ -302,6 +314,9 @@ impl Mirror {
             } else {
                 stores.check_beginning(options, &known, &Vec::from_iter(known.copies())).await?;
             }
+            Witness::new(stores.source_cluster(), false)
+                .check(&self.copier(&stores)?, &known)
+                .await?;
             anyhow::Ok(mark)
         };
         let checked = check.await;
@@ -317,6 +332,9 @@ impl Mirror {
             Ok(mark) => (!has_same_buckets || progress.followed.is_none(), mark),
         };
         self.shared.guard.begin(mark).await?;
+        let witness =
+            Witness::new(stores.source_cluster(), was_in_doubt || progress.followed.is_none());
+        self.shared.witness.get_or_init(|| witness);
         if is_afresh {
             *self.schedule.lock() = Schedule::new(Progress::default());
             *self.state.known.lock() = known.afresh(&options.buckets, was_in_doubt);
@@ -385,6 +403,13 @@ impl Mirror {
         }
     }
 
+    async fn keep_renewing(&self, copier: &Copier) -> ! {
+        loop {
+            sleep(RENEWAL_INTERVAL).await;
+            copier.renew_marks().await.unwrap_or_else(|error| self.warn(&error));
+        }
+    }
+
     /// It returns only with an error.
     async fn keep_saving(&self) -> Result<()> {
         loop {
@@ -398,6 +423,10 @@ impl Mirror {
             let schedule = self.schedule.lock();
             (schedule.done().clone(), schedule.pending())
         };
+        if let Some(witness) = self.shared.witness.get() {
+            let dates = witness.dates.lock().clone();
+            self.state.known.lock().marked.extend(dates);
+        }
         let (totals, has_leases) = (*self.totals.lock(), self.shared.leases.are_offered());
         self.state.save(Run { progress, pending_keys, totals, is_drained, has_leases }).await
     }

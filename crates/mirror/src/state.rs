@@ -14,6 +14,7 @@ use shardwright_client::{ClusterIdentity, LogLine, Mark, Position};
 
 use crate::schedule::Key;
 use crate::unanswered::Unanswered;
+use crate::witness::Dates;
 use crate::{LATE_WRITE_WINDOW, Totals};
 
 const NAME: &str = "progress.json";
@@ -103,6 +104,9 @@ pub struct Known {
     /// How far the destination's history had got when it was last [asked](crate::history).
     #[serde(default)]
     pub destination_mark: Option<Mark>,
+    /// When each copy last got a [mark](crate::witness).
+    #[serde(default)]
+    pub marked: Dates,
     /// The last line that was read, whether or not its key has been copied.
     #[serde(default)]
     pub furthest_line: Option<LogLine>,

@@ -4,16 +4,16 @@
 use std::fs;
 use std::time::Duration;
 
-use anyhow::{anyhow, ensure};
+use anyhow::ensure;
 use rustix::process::Signal;
 use shardwright_client::{Client, History, Mark};
 
-use super::proxy::{Withheld, withholding};
-use super::{assert_copied, assert_holds, command, go_back, keep_disk, put, restart, value};
-use crate::harness::mirror::{caught_up, start};
-use crate::harness::{
-    BUCKET, Cluster, Shim, eventually, expect_failure, fails, files, run, succeeds,
+use super::proxy::{Withheld, disguised, withholding};
+use super::{
+    assert_copied, assert_holds, command, command_through, go_back, keep_disk, put, restart, value,
 };
+use crate::harness::mirror::{caught_up, start};
+use crate::harness::{BUCKET, Cluster, Shim, eventually, fails, files, succeeds};
 
 const PIN: &str = "POST /shardwright/history";
 
@@ -274,10 +274,75 @@ async fn a_mirror_whose_state_has_gone_back_with_the_disks_destroys_no_lost_writ
     fs::remove_dir_all(&state).unwrap();
     fs::rename(old_state, state).unwrap();
 
-    let (status, ..) = run(&mut command(&source, &copy, "--once")).await;
-    let verdict = match value(&copy, "key").await.unwrap() {
-        held if held == "lost" => Ok(()),
-        held => Err(anyhow!("the copy has {held:?}, after {status}")),
+    let complaint = fails(&mut command(&source, &copy, "--once")).await;
+    assert!(complaint.contains("does not have the history"), "{complaint}");
+    assert_holds(&copy, "key=lost").await;
+}
+
+/// Copies the source's disk and the mirror's state, with a write of `key` that is yet to be copied.
+async fn keep_both(source: &mut Cluster) {
+    put(source, "key", "older").await;
+    files::copy(&source.site.path("mirror"), &source.site.path("old-state"));
+    keep_disk(source).await;
+}
+
+async fn take_both_back(source: &mut Cluster) {
+    go_back(source).await;
+    fs::remove_dir_all(source.site.path("mirror")).unwrap();
+    fs::rename(source.site.path("old-state"), source.site.path("mirror")).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_old_state_hides_no_repeated_value_in_another_kind_of_store_even_in_a_gap() {
+    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    let (store, _) = withholding(&copy, "nothing".into(), disguised).await;
+    let mut once = command_through(&source, (&store, &copy), "--once");
+    put(&source, "key", "repeated").await;
+    succeeds(&mut once).await;
+    keep_both(&mut source).await;
+    put(&source, "key", "repeated").await;
+    succeeds(&mut once).await;
+    take_both_back(&mut source).await;
+    write_and_trim(&source).await;
+
+    for _ in 0..2 {
+        assert!(fails(&mut once).await.contains("does not have the history"));
+        assert_holds(&copy, "key=repeated later").await;
+    }
+    let afresh = "--once --start-over --overwrite";
+    succeeds(&mut command_through(&source, (&store, &copy), afresh)).await;
+    succeeds(&mut once).await;
+    assert_copied(&source, &copy).await;
+}
+
+#[tokio::test]
+async fn an_aborted_mark_stops_the_mirror_only_if_its_state_is_old() {
+    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    let copy_and_abort = async |source: &Cluster, value| {
+        put(source, "key", value).await;
+        succeeds(&mut command(source, &copy, "--once")).await;
+        let marks = copy.client().unfinished(BUCKET, ".shardwright-mark").await.unwrap();
+        assert!(!marks.is_empty());
+        for mark in marks {
+            copy.client().abort_upload(&mark.upload).await.unwrap();
+        }
     };
-    expect_failure("mirror-trusts-old-state", "the copy has \"older\"", verdict);
+    copy_and_abort(&source, "first").await;
+    copy_and_abort(&source, "second").await;
+    keep_both(&mut source).await;
+    let date = async || {
+        let (client, key) = (copy.client(), "clock");
+        client.begin_upload(BUCKET, key, None).await.unwrap();
+        client.unfinished(BUCKET, key).await.unwrap().into_iter().map(|it| it.initiated).max()
+    };
+    let kept_at = date().await;
+    eventually("the store's next second", async || {
+        ensure!(date().await > kept_at);
+        Ok(())
+    })
+    .await;
+    copy_and_abort(&source, "lost").await;
+    take_both_back(&mut source).await;
+    assert!(fails(&mut command(&source, &copy, "--once")).await.contains("has been aborted"));
+    assert_holds(&copy, "key=lost").await;
 }

@@ -7,14 +7,14 @@ mod parts;
 
 use std::collections::HashSet;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::{Bytes, BytesMut};
 use md5::{Digest, Md5};
 use parking_lot::Mutex;
-use shardwright_client::{Client, Download, Info, Metadata, Payload, Position};
+use shardwright_client::{Client, Download, Info, Mark, Metadata, Payload, Position};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 
@@ -22,6 +22,7 @@ use crate::Store;
 use crate::destination::{Destination, Leases};
 use crate::guard::Guard;
 use crate::schedule::{Approach, Key, Task};
+use crate::witness::Witness;
 
 /// How many parts and large objects are in transit at once, whatever the number of workers.
 const LARGE_TRANSFERS: usize = 16;
@@ -51,6 +52,8 @@ pub struct Differs;
 pub struct Shared {
     pub leases: Arc<Leases>,
     pub guard: Guard,
+    /// There is one once a run has recognised the stores.
+    pub witness: OnceLock<Witness>,
     /// Keys whose samples have had the same bytes, each with its ETags in the source and in the copy.
     pub same_bytes: Mutex<HashSet<(Key, String, String)>>,
     large_transfers: Semaphore,
@@ -63,6 +66,7 @@ impl Shared {
         Arc::new(Shared {
             leases: Arc::default(),
             guard: Guard::new(spool_dir.clone()),
+            witness: OnceLock::new(),
             same_bytes: Mutex::default(),
             large_transfers,
             spool_dir,
@@ -118,8 +122,27 @@ impl Copier {
         if let Some(bytes) = self.copy(key, copy_bucket).await? {
             return Ok(Copied::Object { bytes });
         }
-        self.shared.guard.confirm(&self.source).await?;
+        self.confirm(copy_bucket, None).await?;
         self.delete(key, copy_bucket).await
+    }
+
+    /// Comes between reading from the source, and changing a copy. The state directory and the copy then
+    /// have marks that cover the write at `position`, or else all that has been read.
+    pub async fn confirm(&self, copy_bucket: &str, position: Option<Position>) -> Result<()> {
+        self.shared.guard.confirm(&self.source).await?;
+        let Some((witness, mark)) = self.shared.witness.get().zip(self.confirmed()) else {
+            return Ok(());
+        };
+        witness.cover(self, copy_bucket, position.unwrap_or(mark.position)).await
+    }
+
+    pub fn confirmed(&self) -> Option<Mark> {
+        self.shared.guard.confirmed()
+    }
+
+    pub async fn renew_marks(&self) -> Result<()> {
+        let Some(witness) = self.shared.witness.get() else { return Ok(()) };
+        witness.renew(self).await
     }
 
     /// Whether both stores have the key, with the same bytes.
@@ -142,7 +165,7 @@ impl Copier {
             let download = self.source.download_part(&key.bucket, &key.key, None).await;
             let Some(download) = download.context(SOURCE)? else { return Ok(None) };
             let (info, metadata) = (download.info.clone(), download.metadata());
-            let confirm = || self.shared.guard.confirm(&self.source);
+            let confirm = || self.confirm(copy_bucket, info.position);
             if let Some((_, parts)) = info.etag.split_once('-') {
                 drop((download, turn));
                 confirm().await?;
