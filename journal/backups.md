@@ -45,7 +45,7 @@ Appending them again would renumber them, and takes a round trip each. A recover
 **Credentials** merge without any ancestry: the union of the keys, less the union of the revocations. For that a cluster with backups keeps a row for each revoked key. Encrypting the secrets with the
 cluster's own key was rejected, since that is lost with the cluster. The price is that an admin can now read all secrets, which the audit trail records.
 
-**A missing manifest** looks like a run that was killed, and a restore would silently take the head before. So an empty receipt follows each manifest. If both are lost, nothing shows it.
+**A missing manifest** looks like a run that was killed, and a restore would silently take the head before. So an empty receipt follows each manifest. If both are lost, [it can only warn](#five-suspects).
 
 **Pruning** takes no lock and reads no date. [`prune.rs`](../crates/backup/src/prune.rs) has the argument.
 
@@ -73,9 +73,19 @@ It found losses in [expiry](bug-restore-takes-expiry-for-a-write.md), [pruning](
 Two loops of runs and two of prunes raced in moto for 50 s, under writes with odd keys, and 58 of 298 commands were killed. The backup verified, and a restore that was killed three times ended equal to the source.
 But 15 prunes failed for a missing page. A test gave the same error with a hidden full head whose pages had been pruned, which is now passed over.
 
-One race was only reasoned about. A slow prune may write its floor after a later prune has deleted that floor's pages. That matters if a head also builds on a hidden one, so it takes two runs and two prunes at once.
+## Five suspects
+
+Each was found by reading, and then shown by a test.
+
+| what happened | fix | test |
+|---|---|---|
+| A slow prune wrote its floor after a later prune had deleted that floor's pages. A head that built on a hidden one could then not be restored. | A prune keeps the floors, and their pages, of every head that it needs. Ignoring a damaged floor would not do: the slow prune may have gone by it, and deleted the manifests behind it. | `a_slow_prunes_late_floor_breaks_no_head_that_builds_on_a_hidden_one` |
+| A resumed restore sent its renumbered appends again, and relied on idempotency keys, which are capped. Worse, it *lost* one if an equal value had landed on its old position. | The cluster records where the restore's writes begin, and the plan counts the appends from there. | `a_resumed_restore_sends_just_the_renumbered_appends_that_are_missing` |
+| With a new passphrase, a run on an idle cluster said that nothing had changed. | It first opens the last head's secrets. | `a_new_passphrase_encrypts_the_secrets_of_an_idle_cluster_again` |
+| Without the newest manifest and its receipt, a restore took the head before in silence. | It warns. It cannot refuse: the store then has exactly the objects that a run leaves if it is killed before its manifest, as the disaster itself may do. More receipts would only raise the number that must vanish. | `a_head_that_vanishes_with_its_receipt_is_not_passed_over_in_silence` |
+| Deletes freed nothing in a full cluster while a run lasted. | The leader ends the oldest snapshot that keeps values, once no set takes writes. A fixed cap, or ending it when room is only tight, could keep a busy cluster from ever getting its first head. | `deletes_make_room_in_a_full_cluster_although_a_run_needs_their_values` |
 
 ## What the mirror lost
 
-Its restore, its ledger and trail, its computing of ETags, and the second pin after an unanswered one. So it no longer notices a state directory that has gone back with the source's disks, nor a pin that reaches resumed voters late.
-Its copy then follows the source, which is right for a copy to serve from. Entries about those mechanisms stay in this journal, and name their tests as of `16c6663`.
+Its restore, its ledger and trail, its computing of ETags, and the second pin after an unanswered one. So it no longer notices a pin that reaches resumed voters late. A state directory that has gone back is [noticed in another way](bug-mirror-trusts-old-state.md#the-second-fix).
+After a late pin its copy follows the source, which is right for a copy to serve from. Entries about those mechanisms stay in this journal, and name their tests as of `16c6663`.

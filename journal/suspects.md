@@ -208,10 +208,7 @@ None of these has a test. They were found by reading, unless a row says that it 
 
 | area | suspect |
 |---|---|
-| backups | Values that are kept for a running backup have no cap, so deletes may free nothing on a nearly full cluster. The client holds all keys in memory. |
-| | If the newest manifest and its receipt both vanish, a restore takes the head before in silence. |
-| | A slow prune's late floor could break a head, given two runs and two prunes at once. |
-| | A new passphrase does not re-encrypt the secrets of an idle cluster. An interrupted restore of over a million renumbered appends could repeat some. |
+| backups | The client holds all keys in memory. [Five other suspects](backups.md#five-suspects) have been settled, with tests. |
 | recovery | Nothing cancels an undecided append, which holds up `give-up` and the tail's later appends. |
 | encoders | Seen: with the leader of three frozen, a write through `front` waited 1.6 to 1.8 s in five runs, and 2.5 s in one, on a busy machine. nginx took up to 21 s. |
 | | Seen: two `souphttpclientsink`s on one key splice their streams. A token might probe a value through `Content-Range` and write ids. |

@@ -153,7 +153,8 @@ pub struct Snapshot {
     pub configured_at: u64,
     /// The head whose restore has begun and is unfinished.
     pub restoring: Option<Point>,
-    /// The positions that unfinished restores have skipped.
+    /// The positions that unfinished restores have skipped. Their own writes begin at its end, even if it
+    /// is empty.
     pub skipped: Range<Position>,
     /// The position after the last that any restore has skipped.
     pub skipped_before: Position,

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use tracing::warn;
 
 use crate::format::{
-    Entry, FLOORS, FORMAT, HEADS, HeadName, Manifest, RECEIPTS, Record, Slot, padded,
+    DATA, Entry, FLOORS, FORMAT, HEADS, HeadName, Manifest, RECEIPTS, Record, Slot, padded,
 };
 use crate::store::{OBJECTS_IN_FLIGHT, Store, sound};
 
@@ -144,6 +145,19 @@ impl Catalog {
                 bail!("the backup has several branches, so name a head with --head:{lines}")
             }
         }
+    }
+
+    /// Warns if values were copied for a head after the newest. A run that was killed leaves just what is
+    /// left of a head whose manifest and receipt are both lost.
+    pub async fn warn_of_later_run(&self) -> Result<()> {
+        let next = self.newest().map_or(1, |head| head.number + 1);
+        if !self.store.list(DATA, Some(&format!("{DATA}{}", padded(next)))).await?.is_empty() {
+            warn!(
+                "head {next} was begun, but the backup does not have it. Its run has not finished, \
+                 or else the store has lost that head"
+            );
+        }
+        Ok(())
     }
 
     /// The object that has a head's manifest.

@@ -6,6 +6,7 @@
 //! | `receipts/` and the same | nothing: it is written after the manifest, so that the loss of that shows |
 //! | `floors/` and the same, then `-DIGEST` | the manifest of the oldest head that a prune has kept, with no parent |
 //! | `pages/NUMBER-RANDOM-DIGEST` | [`Record`]s |
+//! | `pages/NUMBER-floor-RANDOM-DIGEST` | those of a floor, whose own number is one less |
 //! | `data/NUMBER-RANDOM-DIGEST` | the bytes of several small values, or some of a large one; points; credentials |
 //!
 //! NUMBER is that of the head for which the object was written. A final DIGEST is that of its bytes.
@@ -68,6 +69,12 @@ impl fmt::Display for HeadName {
 /// A head's number as names begin with it, so that they sort by it.
 pub fn padded(number: u64) -> String {
     format!("{number:010}")
+}
+
+/// How the names begin of the pages of any floor for a head. With the next number, they are safe from
+/// another prune that has the same floor.
+pub fn floor_pages(head: HeadName) -> String {
+    format!("{PAGES}{}-floor", padded(head.number + 1))
 }
 
 /// One head.

@@ -7,6 +7,9 @@
 //! 3. Delete the other objects with numbers up to the floor's. A run that is under way writes higher
 //!    numbers, or else its head is hidden and it starts again. No name is ever used again, so a delete
 //!    that lands late strikes nothing.
+//!
+//! A slower prune may yet write a floor for any head that is needed, and readers then go by that. So such
+//! floors and their pages are kept too.
 
 use std::collections::BTreeSet;
 use std::iter::repeat;
@@ -17,7 +20,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use shardwright_api::Digest;
 
 use crate::catalog::Catalog;
-use crate::format::{DATA, FLOORS, HEADS, HeadName, Manifest, PAGES, RECEIPTS, Record, padded};
+use crate::format::{
+    DATA, FLOORS, HEADS, HeadName, Manifest, PAGES, RECEIPTS, Record, floor_pages, padded,
+};
 use crate::progress::{Amount, Progress};
 use crate::store::{Damage, OBJECTS_IN_FLIGHT, Store, json, sound};
 
@@ -64,8 +69,12 @@ pub async fn prune(
                 let number = name[folder.len()..].split_once('-').map(|(it, _)| it.parse::<u64>());
                 matches!(number, Some(Ok(number)) if number < end)
             };
+            let is_needed = |name: &str| {
+                let stems = name.match_indices('-').map(|(at, _)| &name[..at]);
+                stems.chain([name]).any(|it| needed.contains(it))
+            };
             let listed = store.list(folder, None).await?.into_iter();
-            unwanted.extend(listed.filter(|it| is_old(&it.key) && !needed.contains(&it.key)));
+            unwanted.extend(listed.filter(|it| is_old(&it.key) && !is_needed(&it.key)));
         }
     }
     let deleted = unwanted.iter().map(|listed| listed.size).sum();
@@ -104,14 +113,14 @@ async fn write_floor(
     stream::iter(newer).map(check).buffer_unordered(OBJECTS_IN_FLIGHT).try_collect::<()>().await?;
     let old = Manifest::clone(&*catalog.manifest(floor).await?);
     let records = Vec::from_iter(catalog.values(floor).await?.into_values().map(Record::Value));
-    // With the next number, the pages are safe from another prune that has the same floor.
-    let pages = store.add_pages(floor.number + 1, &records).await?;
+    let pages = store.add_pages_under(&floor_pages(floor), &records).await?;
     let bytes =
         json(&Manifest { nonce: rand::random(), parent: None, is_base: true, pages, ..old });
     store.put(&format!("{FLOORS}{floor}-{}", Digest::of(&bytes)), bytes).await
 }
 
-/// The names of all the objects that the heads need, from those with the floor's number on.
+/// The names of all the objects that the heads need, from those with the floor's number on. For
+/// their floors and the pages of those, it has how the names begin, up to a hyphen.
 async fn needed(store: &Store, catalog: &mut Catalog, floor: HeadName) -> Result<BTreeSet<String>> {
     let (mut seen, mut manifests) = (BTreeSet::new(), Vec::new());
     let names = catalog.names.keys().rev().copied().filter(|name| name.number >= floor.number);
@@ -126,7 +135,9 @@ async fn needed(store: &Store, catalog: &mut Catalog, floor: HeadName) -> Result
             chain => manifests.extend(chain?.into_iter().map(|it| (it, is_hidden(name)))),
         }
     }
-    let objects = seen.iter().flat_map(|&it| [catalog.object_of(it), format!("{RECEIPTS}{it}")]);
+    let objects = seen.iter().flat_map(|&it| {
+        [catalog.object_of(it), format!("{RECEIPTS}{it}"), format!("{FLOORS}{it}"), floor_pages(it)]
+    });
     let mut needed = BTreeSet::from_iter(objects);
     let pieces = manifests.iter().flat_map(|(it, _)| it.attachments().chain(&it.pages));
     needed.extend(pieces.map(|piece| piece.object.to_string()));

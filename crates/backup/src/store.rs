@@ -74,15 +74,27 @@ impl Store {
 
     /// Writes an object for the head with this number, under a new name.
     pub(crate) async fn add(&self, folder: &str, number: u64, bytes: Bytes) -> Result<Piece> {
+        self.add_under(&format!("{folder}{}", padded(number)), bytes).await
+    }
+
+    async fn add_under(&self, stem: &str, bytes: Bytes) -> Result<Piece> {
         let digest = Digest::of(&bytes);
-        let name = format!("{folder}{}-{:016x}-{digest}", padded(number), rand::random::<u64>());
+        let name = format!("{stem}-{:016x}-{digest}", rand::random::<u64>());
         let len = bytes.len() as u64;
         self.put(&name, bytes).await?;
         Ok(Piece { object: name.into(), offset: 0, len, digest })
     }
 
     pub(crate) async fn add_pages(&self, number: u64, records: &[Record]) -> Result<Vec<Piece>> {
-        let pages = records.chunks(PAGE_RECORDS).map(|page| self.add(PAGES, number, json(page)));
+        self.add_pages_under(&format!("{PAGES}{}", padded(number)), records).await
+    }
+
+    pub(crate) async fn add_pages_under(
+        &self,
+        stem: &str,
+        records: &[Record],
+    ) -> Result<Vec<Piece>> {
+        let pages = records.chunks(PAGE_RECORDS).map(|page| self.add_under(stem, json(page)));
         stream::iter(pages).buffered(OBJECTS_IN_FLIGHT).try_collect().await
     }
 

@@ -32,6 +32,7 @@ type Uses = BTreeSet<(Piece, Option<Slot>)>;
 /// Checks the head with this number or name, or else all heads.
 pub async fn verify(store: &Store, head: Option<&str>, progress: &Progress) -> Result<Verified> {
     let mut catalog = Catalog::read(store).await?;
+    catalog.warn_of_later_run().await?;
     let mut unread: BTreeSet<HeadName> = match head {
         Some(_) => [catalog.choose(head)?].into(),
         None => catalog.heads().collect(),

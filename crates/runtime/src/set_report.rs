@@ -9,6 +9,7 @@ use shardwright_api::{NodeState, NodeStatus, Tally};
 use shardwright_core::model::damage::DamageCount;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::policy::faults;
+use shardwright_core::policy::room::Purpose;
 use shardwright_core::recovery::Stage;
 
 use crate::context::Context;
@@ -46,5 +47,7 @@ pub fn gather(context: &Context) -> SetReport {
     let diskless = set.servers(context.identity.shape).filter(is_diskless).count();
     // Pings do not tell of these.
     let awaited_gateways = BTreeSet::new();
-    SetReport { nodes, settled_at, caps, diskless, damage, awaited_gateways, tally }
+    let health = context.peers.set_health();
+    let is_full = health.lack_room(Purpose::Write) && !health.will_merging_make_room();
+    SetReport { nodes, settled_at, caps, diskless, is_full, damage, awaited_gateways, tally }
 }

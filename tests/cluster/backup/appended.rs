@@ -1,8 +1,12 @@
 //! Appended values that a restore cannot put where they were.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use super::{objects, ok, refused};
 use crate::harness::Cluster;
 use crate::harness::backup::{PLACE, appends, empty_cluster};
+use crate::mirror::proxy::refusing;
+use crate::mirror::put;
 
 #[tokio::test]
 async fn a_mended_backup_gives_the_appends_that_a_finished_restore_went_without() {
@@ -32,4 +36,28 @@ async fn a_restore_says_that_it_cannot_undo_a_trim() {
     source.client().trim(u64::MAX).await.unwrap();
     let report = ok(&source, &store, "restore --overwrite").await;
     assert!(report.contains("kept: 1 appends were trimmed"), "{report}");
+}
+
+/// It must not rely on idempotency keys, of which the cluster remembers only so many.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_resumed_restore_sends_just_the_renumbered_appends_that_are_missing() {
+    let (source, store, new) =
+        (Cluster::new(1).await, Cluster::new(1).await, Cluster::new(1).await);
+    let events = ["tick", "tick", "tick", "tock", "tick"];
+    for event in events {
+        source.client().append(event).await.unwrap();
+    }
+    ok(&source, &store, "run").await;
+    put(&new, "own", "value").await;
+    let sent = AtomicUsize::new(0);
+    let is_third =
+        move |head: &str| head.contains("restore-") && sent.fetch_add(1, Ordering::Relaxed) >= 2;
+    let proxy = refusing(&new, 403, is_third).await;
+    let complaint = refused(&new, &store, &format!("restore --keep --endpoints {proxy}")).await;
+    assert!(complaint.contains("cannot restore the append"), "{complaint}");
+    let missing = events.len() - appends(&new.client(), 1).await.len();
+
+    let report = ok(&new, &store, "restore --keep").await;
+    assert_eq!(Vec::from_iter(appends(&new.client(), 1).await.into_values()), events);
+    assert!(report.contains(&format!("wrote {missing} values")), "{report}");
 }

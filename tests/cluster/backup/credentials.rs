@@ -262,3 +262,19 @@ async fn credentials_for_a_bucket_that_is_made_again_during_a_run_do_not_open_th
     put(&newer, "key", "value").await;
     assert_eq!(statuses(&newer, &later).await, [200; 2]);
 }
+
+#[tokio::test]
+async fn a_new_passphrase_encrypts_the_secrets_of_an_idle_cluster_again() {
+    let (source, store, new) =
+        (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
+    put(&source, "key", "value").await;
+    let issued = issue(&source).await;
+    ok(&source, &store, "run").await;
+    let with_new = async |cluster, arguments| {
+        succeeds(command(cluster, &store, arguments).env("BACKUP_PASSPHRASE", "new")).await
+    };
+    assert!(!with_new(&source, "run").await.contains("nothing has changed"));
+    assert!(with_new(&source, "run").await.contains("nothing has changed"));
+    with_new(&new, "restore").await;
+    assert_eq!(statuses(&new, &issued).await, [200; 2]);
+}

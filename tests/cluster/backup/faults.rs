@@ -4,6 +4,7 @@ use std::convert::identity;
 
 use anyhow::ensure;
 use rustix::process::Signal;
+use shardwright_api::BackupChange;
 use shardwright_client::LogQuery;
 
 use super::{command, command_through, heads, objects, ok, refused, start};
@@ -275,4 +276,47 @@ async fn a_restore_mends_lost_values_and_a_head_names_those_that_it_lacks() {
     source.client().delete(BUCKET, "unsaved").await.unwrap();
     ok(&source, &store, "run").await;
     assert_eq!((heads(&store).await.len(), tags(&source.client(), BUCKET).await.len()), (3, 4));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn deletes_make_room_in_a_full_cluster_although_a_run_needs_their_values() {
+    let mut source = Cluster::tuned(1, &[("capacity_bytes", 8 * MIB)]).await;
+    let (store, client) = (Cluster::new(1).await, source.client());
+    let write = async |key: &str| client.put(BUCKET, key, Value::fresh(MIB).bytes()).await;
+    for key in ["a", "b", "c"] {
+        write(key).await.unwrap();
+    }
+    let (proxy, mut withheld) = withholding(&store, format!("PUT /{PLACE}/data"), identity).await;
+    let mut run = start(&source, command_through(&source, (&proxy, &store), "run"));
+    let Withheld { request, answer } = withheld.recv().await.unwrap();
+    run.pause();
+    // This one is renewed, as that of a run which is merely slow would be.
+    let take = BackupChange::Take { id: 1, parent: None, after: Default::default() };
+    client.change_for_backup(&take).await.unwrap();
+    for number in 0.. {
+        if let Err(error) = write(&number.to_string()).await {
+            assert_eq!(error.status(), Some(507), "{error}");
+            break;
+        }
+    }
+    source.settled().await;
+    client.change_for_backup(&BackupChange::Renew(1)).await.expect("it keeps nothing yet");
+
+    for key in ["a", "b", "c"] {
+        client.delete(BUCKET, key).await.unwrap();
+    }
+    eventually("the snapshots to end", async || {
+        _ = write("more").await;
+        let renewed = client.change_for_backup(&BackupChange::Renew(1)).await;
+        ensure!(renewed.is_err_and(|error| error.has_code("NoSuchSnapshot")));
+        Ok(())
+    })
+    .await;
+    eventually("room", async || Ok(write("later").await?)).await;
+    _ = answer.send(request.send(store.endpoint(0)).await);
+    run.signal(Signal::CONT);
+    assert_eq!(run.exit().await.code(), Some(1));
+    assert!(objects(&store, "heads/").await.is_empty());
+    ok(&source, &store, "run").await;
+    ok(&source, &store, "verify").await;
 }

@@ -235,3 +235,25 @@ async fn a_restore_into_the_store_itself_does_not_delete_the_backup() {
     assert_holds(&store, "key=value").await;
     ok(&store, &store, "verify").await;
 }
+
+#[tokio::test]
+async fn a_head_that_vanishes_with_its_receipt_is_not_passed_over_in_silence() {
+    let (source, store, new) =
+        (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
+    for value in ["old", "new"] {
+        put(&source, "key", value).await;
+        ok(&source, &store, "run").await;
+    }
+    let warns = async |arguments| {
+        let (status, _, stderr) = run(&mut command(&new, &store, arguments)).await;
+        assert!(status.success(), "{stderr}");
+        stderr.contains("was begun")
+    };
+    assert!(!warns("verify").await);
+    for folder in ["heads/", "receipts/"] {
+        let newest = objects(&store, folder).await.pop().unwrap();
+        store.client().delete(PLACE, &newest).await.unwrap();
+    }
+    assert!(warns("verify").await && warns("restore").await);
+    assert_holds(&new, "key=old").await;
+}

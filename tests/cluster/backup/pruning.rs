@@ -6,7 +6,7 @@ use rustix::process::Signal;
 
 use super::{command_through, heads, objects, ok, refused, start};
 use crate::harness::backup::{PLACE, assert_same_objects, empty_cluster};
-use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, Values};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, Process, Value, Values};
 use crate::lost_values::{listed_as_gone, lose_shares};
 use crate::mirror::proxy::{Withheld, withholding};
 use crate::mirror::{assert_holds, go_back, keep_disk, put};
@@ -159,4 +159,44 @@ async fn a_run_whose_branch_is_dropped_meanwhile_ends_with_a_sound_head() {
     let (newest, ..) = heads(&store).await.pop().unwrap();
     ok(&other, &store, &format!("restore --head {newest}")).await;
     assert_holds(&other, "first=value second=value").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_slow_prunes_late_floor_breaks_no_head_that_builds_on_a_hidden_one() {
+    let (source, store, new) =
+        (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
+    let hold = async |arguments, folder| {
+        let (proxy, mut withheld) =
+            withholding(&store, format!("PUT /{PLACE}/{folder}"), identity).await;
+        let slow = start(&source, command_through(&source, (&proxy, &store), arguments));
+        let write = withheld.recv().await.unwrap();
+        slow.pause();
+        (slow, write)
+    };
+    let finish = async |(mut slow, Withheld { request, answer }): (Process, _)| {
+        _ = answer.send(request.send(store.endpoint(0)).await);
+        slow.signal(Signal::CONT);
+        assert!(slow.exit().await.success());
+    };
+    for key in ["a", "b"] {
+        put(&source, key, "value").await;
+        ok(&source, &store, "run").await;
+    }
+    let prune = hold("prune --keep 1", "floors").await;
+    put(&source, "c", "value").await;
+    let hidden = hold("run", "heads").await;
+    put(&source, "d", "value").await;
+    let rival = hold("run", "heads").await;
+    finish(hidden).await;
+    put(&source, "e", "value").await;
+    ok(&source, &store, "run").await;
+    finish(rival).await;
+    ok(&source, &store, "prune --keep 2").await;
+
+    finish(prune).await;
+    ok(&source, &store, "verify").await;
+    ok(&new, &store, "restore").await;
+    assert_same_objects(&source, &new).await;
+    ok(&source, &store, "prune --keep 1").await;
+    assert_eq!(objects(&store, "pages/").await.len(), 1);
 }

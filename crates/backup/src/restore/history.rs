@@ -67,6 +67,7 @@ impl Relation {
             .fork
             .map_or(snapshot.skipped_before.max(Position::FIRST), |it| it.position + 1);
         let has_skipped = snapshot.restoring == Some(head.point)
+            && !snapshot.skipped.is_empty()
             && snapshot.skipped.end == head.point.position + 1;
         if has_skipped {
             // An earlier attempt has found that no value before the skip is the cluster's own.

@@ -105,6 +105,7 @@ pub async fn restore(
         progress.begin("reading the index", Amount::default());
         let mut catalog = Catalog::read(store).await?;
         let name = catalog.choose(options.head.as_deref())?;
+        catalog.warn_of_later_run().await?;
         let values = catalog.values(name).await;
         let values = values.with_context(|| format!("cannot restore head {}", name.number))?;
         let head = catalog.manifest(name).await?;

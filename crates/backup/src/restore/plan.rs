@@ -180,19 +180,23 @@ impl Planner<'_> {
                 && (open.contains(&position)
                     || relation.restored.is_some_and(|head| position <= head.position))
         };
+        // What an interrupted attempt has appended may lie where the head has an equal value.
+        let is_resumed = snapshot.restoring == Some(self.head.point);
+        let is_renumbered = |position| is_resumed && position >= open.end;
         // A finished restore of this head may have renumbered some, and gone without others.
         let mut renumbered = BTreeMap::<_, usize>::new();
-        for (slot, own) in values.iter().filter(|_| relation.restored == Some(self.head.point)) {
+        let has_finished = relation.restored == Some(self.head.point);
+        for (slot, own) in values.iter().filter(|(_, own)| own.key.is_none()) {
             let is_old =
                 relation.is_shared(own.position) || relation.replays.contains_key(&own.position);
-            if own.key.is_none() && !is_old && !same.contains(slot) {
+            if is_renumbered(own.position) || has_finished && !is_old && !same.contains(slot) {
                 *renumbered.entry(&*own.etag).or_default() += 1;
             }
         }
         let (mut missing, mut trimmed) = (Vec::new(), 0);
         for entry in appends {
             let Version { position, ref etag, .. } = entry.version;
-            if same.contains(&Slot::Append(position)) {
+            if same.contains(&Slot::Append(position)) && !is_renumbered(position) {
                 self.plan
                     .writes
                     .extend(lost.contains(&position).then_some((entry, Condition::Always)));

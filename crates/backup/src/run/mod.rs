@@ -64,7 +64,7 @@ pub struct Runner {
     options: RunOptions,
     progress: Progress,
     catalog: Catalog,
-    /// The secrets that this process has last sealed, and so with its own passphrase.
+    /// The last secrets that are known to be sealed with this process's passphrase.
     sealed: Option<Piece>,
     has_warned_of_secrets: bool,
 }
@@ -113,7 +113,7 @@ impl Runner {
             let whole = last.filter(|last| last.manifest.lacking.is_empty());
             if let Some(Parent { name, manifest, .. }) = whole
                 && Some(manifest.point) == ancestry.point
-                && (manifest.secrets.is_some() || self.options.passphrase.is_none())
+                && self.has_own_secrets(manifest).await?
             {
                 return Ok(Made { name: *name, manifest: manifest.clone(), is_new: false });
             }
@@ -141,6 +141,19 @@ impl Runner {
                 return Ok(made);
             }
         }
+    }
+
+    /// Whether a head has the secrets under this run's passphrase, if that has one.
+    async fn has_own_secrets(&mut self, head: &Manifest) -> Result<bool> {
+        let Some(passphrase) = &self.options.passphrase else { return Ok(true) };
+        let Some(secrets) = &head.secrets else { return Ok(false) };
+        if self.sealed != head.secrets
+            && let Ok(sealed) = sound(self.store.read(secrets).await)?
+            && access::open(&sealed, passphrase).is_ok()
+        {
+            self.sealed.clone_from(&head.secrets);
+        }
+        Ok(self.sealed == head.secrets)
     }
 
     async fn find_parent(&mut self) -> Result<(Ancestry, Option<Parent>)> {

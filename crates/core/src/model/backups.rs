@@ -72,6 +72,11 @@ impl Backups {
         self.holds.iter().find(|hold| hold.id == id)
     }
 
+    /// Whether an unfinished restore has skipped this position, or a later one.
+    pub(crate) fn has_skipped_from(&self, position: Position) -> bool {
+        !self.skipped.is_empty() && position < self.skipped.end
+    }
+
     /// Whether records could have led to these counters.
     pub(crate) fn is_valid(&self) -> bool {
         let serial = self.point.map_or(0, |point| point.serial);

@@ -92,7 +92,7 @@ impl State {
         if from.max(Position::FIRST) < oldest {
             return Ok(Err(Refusal::Trimmed { oldest }));
         }
-        if from < self.meta.backups.skipped.end {
+        if self.meta.backups.has_skipped_from(from) {
             return Ok(Err(Refusal::Restoring));
         }
         let mut lines = Vec::new();

@@ -36,7 +36,8 @@ impl State {
             last_removed = last_removed.max(noted(bucket)?.unwrap_or(0));
         }
         // What a recovery lost, or a restore brought back, has no lines.
-        let has_gap = from < retained.skipped_before.max(self.meta.backups.skipped.end)
+        let has_gap = from < retained.skipped_before
+            || self.meta.backups.has_skipped_from(from)
             || self.meta.catalog.recovery_that_lost(end.max(from)).is_some()
             || self.meta.catalog.recoveries.iter().any(|it| (from..=end).contains(&it.position));
         if has_gap || from.0 <= last_removed || from >= end {

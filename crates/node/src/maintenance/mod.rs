@@ -8,6 +8,7 @@ pub(crate) mod addresses;
 pub(crate) mod compactor;
 pub(crate) mod cross_check;
 pub(crate) mod expiry;
+mod kept;
 pub(crate) mod miscoded;
 pub(crate) mod overruled;
 pub(crate) mod replays;

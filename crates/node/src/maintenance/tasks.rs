@@ -118,6 +118,7 @@ pub(crate) async fn trim(context: Arc<Context>, voter: Arc<Voter>) {
         for (id, renewed_at) in seen_for(&mut unrenewed, renewals, ABANDON_AFTER) {
             voter.propose_once(Record::Abandon(id, renewed_at));
         }
+        super::kept::make_room(&context, &voter).await;
         env.timeout(INTERVAL, trim_to(&voter, voter.disk_budget().limits().caps)).await;
     }
 }

@@ -249,6 +249,7 @@ fn silent_set(server: &Server, set: SetId) -> SetReport {
         settled_at: Vec::new(),
         caps: None,
         diskless: 0,
+        is_full: false,
         damage: Default::default(),
         awaited_gateways: BTreeSet::new(),
         tally: Box::default(),

@@ -59,6 +59,7 @@ impl Machine {
     }
 
     /// To readers of the log, skipped positions are as lines that have passed the cap on history.
+    /// Even if there are none, their range ends where the restore's own writes begin.
     fn begin_restore(
         &mut self,
         head: Point,
@@ -73,7 +74,10 @@ impl Machine {
             self.meta.retained.skipped_before = skipped.end;
             self.meta.backups.skipped = skipped;
         }
-        self.meta.backups.restoring = Some(head);
+        let (backups, next) = (&mut self.meta.backups, self.meta.position + 1);
+        if backups.restoring.replace(head) != Some(head) && backups.skipped.is_empty() {
+            backups.skipped = next..next;
+        }
         Ok(true)
     }
 

@@ -21,6 +21,8 @@ pub struct SetReport {
     pub caps: Option<Caps>,
     /// How many are asking to rejoin, because they have no usable disk.
     pub diskless: usize,
+    /// Whether it has no room for new values, and merging will not make any.
+    pub is_full: bool,
     /// The most damage that a live server knows of.
     pub damage: DamageCount,
     /// The gateways whose uploads keep the set from being removed, although it is drained.
