@@ -517,3 +517,27 @@ A promise that a known issue breaks counts as broken, though these runs did not 
 
 Seeds 13101 (25 servers) and 13103 (3) were interrupted before their read-back. The checker exited with 1 on both partial records, which were deleted before anybody had read why. They must be run again.
 Two short runs with other seeds were completed, with kills and pauses only: 13225 on 25 servers with 12 down (53,099 requests), and 1323 on 3 (54,938). Neither had a violation.
+
+## The check of `187fbd4`
+
+**Any interrupted record made the checker exit with 1,** for "the log could not be read back to its end". Copies of both seeds' records, taken in mid-run, gave that violation and no other.
+Whether the deleted ones had more cannot be known, since a seed fixes the choices and not the timing. A record now notes its end. Without that note, `check` says that it is incomplete, and exits with 3 unless it finds a real violation.
+
+All runs had their data on tmpfs, and shared 8 cores of a machine with a load of 50 to 120.
+
+| run | requests | result |
+|---|---|---|
+| seed 13101, 25 servers, `--openings 0` | 141,987 | No violation. It dealt only three faults in its time, and had 12 simply down only for the last reading. |
+| seed 13101, 25 servers, 12 down and then 12 others | 47,762 | No violation. |
+| seed 13103, 3 servers, with the aimed faults | 857,502 | No violation. |
+| `quick`, seeds 1 and 2 | 159,140 and 115,493 | No violation. |
+| `peak`, seed 13101, 25 servers, 45 MB/s of video | 49,938 | **`survives` was violated twice.** It was stopped in its third fault for lack of time, so nothing that needs the final log was judged. It must be run again. |
+
+**The violations of `peak`.** Thirteen servers had started cold, and served after 8 s. With the video and the recorded load, each stored 13 times, the cores were far overloaded, and servers kept missing each other's pings.
+About 23 s after the start, two voters logged "this voter has been out of contact, and recovers as after a restart". They took 16 s to take part again, "going on without" the 12 dead ones.
+Some 50 writes were committed in 20 s. So a read of the log was refused after the 20 s, and the probe's 40 s were over when one value got `SlowDown`; that value was not read afterwards.
+A starved server counts as faulty, so this may be beyond the bound. But the load itself starved them, and at a bare majority a hiccup then costs a whole recovery. That is not fixed, and has no test.
+
+**Load at a high rate** comes from `bench live` in a bucket of its own. It reports only at its end, so it runs in rounds. Its lines of the log are compared between servers, but need no request in the record.
+
+**The first `quick` took 5 min 36 s.** About 90 s of that was the judging, which built a whole value of up to 16 MiB for each range that was read. It now builds only the range. And `quick` no longer deals `strike_during_small_writes`, which took 40 s. Together that made it 3 min 59 s, beside another run.

@@ -151,7 +151,7 @@ def run(options):
 
 
 def quick(options):
-    """A `run` of about three minutes, for after a change to the data plane: five servers, its faults once each, beside live video."""
+    """A `run` of three or four minutes, for after a change to the data plane: five servers, its faults once each, beside live video."""
     return run(options)
 
 

@@ -1,6 +1,7 @@
 """Verdicts for people on standard output, and in full in the record's `report.json`."""
 
 import collections
+import gc
 import json
 from pathlib import Path
 
@@ -15,6 +16,7 @@ INCOMPLETE = 3
 
 def report(directory, required=checks.USUAL, may_be_interrupted=False):
     """Returns the exit status: 1 for a violation, 3 for an interrupted record, 2 if a required check was not exercised, else 0."""
+    gc.disable()  # A record is millions of objects, none of them garbage.
     record = history.load(directory, may_be_interrupted)
     findings = checks.check(record)
     answers = collections.Counter(f"{r['status'] or 'none'} {r.get('error', '')}".strip() for r in record.requests)
