@@ -212,7 +212,6 @@ None of these has a test. They were found by reading, unless a row says that it 
 | recovery | Nothing cancels an undecided append, which holds up `give-up` and the tail's later appends. |
 | encoders | Seen: with the leader of three frozen, a write through `front` waited 1.6 to 1.8 s in five runs, and 2.5 s in one, on a busy machine. nginx took up to 21 s. |
 | | Seen: two `souphttpclientsink`s on one key splice their streams. A token might probe a value through `Content-Range` and write ids. |
-| voting | Three sources of a snapshot that only ping could still add up to over 20 s. |
+| voting | A naming [can still wait 5 s](bug-namings-wait-for-known-faults.md), and two of those after an inquiry of 10 s would pass 20 s. |
 | applying | DeleteBucket scans up to 200,000 rows of tokens, and the first record of format 11 up to two million lines of history, on the thread that applies. |
 | tests | Seen: the scenario of deletes that must be committed together got `LogFull` in 1 of 120 further seeds. |
-| the simulator | **Seen, and not yet traced:** at `e6070d50`, seeds 8001444, 8001454 and 8001600 of 5,000 took no write for 20 s, which breaks promise 4. None of the 5,000 lost data or gave a wrong answer. |

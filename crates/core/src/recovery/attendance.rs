@@ -30,6 +30,9 @@ pub enum Silence {
     /// It is faulty, unless this server is: its port refuses connections, or it has been unheard for
     /// the whole silence limit. It is not waited for.
     Absent,
+    /// It is just as faulty, though it pings: for the whole silence limit it has not heard this server,
+    /// or has not read its disk. So it could have answered no canvass, and gets only a moment more.
+    Deaf,
     /// It has been in no quorum that left this server out. It only needs notice.
     Harmless,
     /// It may have been in one. It is waited for until the silence limit.
@@ -68,6 +71,8 @@ struct Peer {
     sent_at: Option<Duration>,
     /// The run that has given all the warnings that it had to give by this time.
     told: Option<(Run, Duration)>,
+    /// When it was last able to answer: it heard this voter, and had read its disk.
+    listened_at: Option<Duration>,
     /// When it will have been silent for too long.
     due_at: Duration,
     /// When its port last refused a connection, unless it has pinged since.
@@ -125,6 +130,7 @@ impl Attendance {
         let Some(peer) = self.peers.get_mut(&from) else { return };
         let sent_at = sent_at.map(|at| at.min(now));
         peer.sent_at = peer.sent_at.max(sent_at);
+        peer.listened_at = peer.listened_at.max(warning.started_in.and(sent_at));
         let mut times: Vec<_> = self.peers.values().map(|peer| peer.sent_at).collect();
         let fresh_at = *times.select_nth_unstable(self.faults).1;
         let lapsed_at = std::mem::replace(&mut self.fresh_at, fresh_at).unwrap_or_default();
@@ -161,6 +167,11 @@ impl Attendance {
         let is_in_touch = self.is_in_touch(now);
         if peer.refused_at.is_some_and(|at| now < at + LEASE) || is_in_touch && now >= peer.due_at {
             return Silence::Absent;
+        }
+        // The lease covers the time between pings.
+        let deaf_since = peer.listened_at.unwrap_or_default().max(self.back_at) + LEASE;
+        if is_in_touch && now >= deaf_since + self.silence_limit {
+            return Silence::Deaf;
         }
         let has_told_all = is_in_touch && peer.told.is_some_and(|(_, at)| at >= self.back_at)
             || Flaw::OverlookLapse.is_planted();

@@ -19,7 +19,8 @@
 //!   to by every sound voter.** If it shares only one, all its other members were left out of that
 //!   quorum. One of them is sound, and [knows](super::attendance) that it must wait until the silence
 //!   limit. Any other voter only gives [`NOTICE`], so that those whom it leaves out will know it in
-//!   their turn.
+//!   their turn. A voter that the pings already show to be faulty is not given the silence limit
+//!   again, even if it is a fellow member.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -139,8 +140,9 @@ impl Canvass {
             self.notice += elapsed;
         }
         let is_over = |&voter: &ServerId| match silence_of(voter) {
-            Silence::Absent if !quorum.names(voter) => true,
+            Silence::Absent => true,
             _ if quorum == Quorum::Wide => self.waited >= GRACE,
+            Silence::Deaf if self.waited >= NOTICE => true,
             Silence::Harmless if self.notice >= NOTICE => true,
             _ => self.waited >= deadline,
         };

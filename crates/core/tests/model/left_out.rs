@@ -171,3 +171,31 @@ fn a_refusal_holds_until_the_next_ping() {
     set.run(STEP * STEPS_PER_PING);
     assert_eq!(set.silence(0, 2, 1), Silence::Harmless);
 }
+
+#[test]
+fn a_voter_that_pings_is_deaf_once_it_has_not_read_its_disk_for_the_silence_limit() {
+    let mut set = Set::new(3);
+    set.name();
+    set.voters[1] = (Run(9), Attendance::new(Shape::new(3).unwrap(), ServerId(1), SILENCE_LIMIT));
+    set.run(SILENCE_LIMIT);
+    assert_eq!(set.silence(2, 1, TERM), Silence::Suspect);
+    set.run(SECOND);
+    assert_eq!(set.silence(2, 1, TERM), Silence::Deaf);
+    // It may have been sound during the judge's own freeze.
+    set.steps += 50;
+    set.run(SILENCE_LIMIT);
+    assert_eq!(set.silence(2, 1, TERM), Silence::Suspect);
+    set.voters[1].1.start_in(TERM);
+    set.run(SILENCE_LIMIT * 2);
+    assert_eq!(set.silence(2, 1, TERM), Silence::Suspect);
+}
+
+#[test]
+fn a_voter_that_is_late_by_less_than_the_silence_limit_is_never_deaf() {
+    let mut set = Set::new(3);
+    set.delays[1][2] = SILENCE_LIMIT - STEP;
+    for _ in 0..400 {
+        set.run(STEP);
+        assert_ne!(set.silence(2, 1, TERM), Silence::Deaf);
+    }
+}

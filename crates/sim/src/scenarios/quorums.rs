@@ -17,12 +17,17 @@ use crate::history::{Answer, Request};
 use crate::network::both_ways;
 
 /// The longest that a live stream's write may take.
-const LIVE_LIMIT: Duration = Duration::from_secs(2);
+pub(super) const LIVE_LIMIT: Duration = Duration::from_secs(2);
 /// The same if the servers that fail refuse connections, so that nobody waits for them.
 const REFUSED_LIMIT: Duration = Duration::from_millis(750);
 const SIZES: [(usize, u64); 3] = [(3, 6), (5, 4), (9, 1)];
 
-async fn assert_orders_within(cluster: &Arc<Cluster>, gateway: usize, limit: Duration, what: &str) {
+pub(super) async fn assert_orders_within(
+    cluster: &Arc<Cluster>,
+    gateway: usize,
+    limit: Duration,
+    what: &str,
+) {
     let began = cluster.world.now();
     let delete = Request::Write(Command::Delete { key: key("key"), condition: Condition::Always });
     Client::prompt(cluster).ask(gateway, delete, limit).await;
@@ -30,7 +35,7 @@ async fn assert_orders_within(cluster: &Arc<Cluster>, gateway: usize, limit: Dur
     assert!(matches!(last_answer(cluster), Answer::Written(_)), "{what}: no write in {limit:?}");
 }
 
-fn set_frozen(cluster: &Cluster, ids: &[usize], is_frozen: bool) {
+pub(super) fn set_frozen(cluster: &Cluster, ids: &[usize], is_frozen: bool) {
     for (pid, _) in ids.iter().filter_map(|&id| cluster.process(id)) {
         if is_frozen { cluster.world.pause(pid) } else { cluster.world.resume(pid) }
     }

@@ -58,7 +58,7 @@ impl Driver {
             return Ok(());
         }
         match messages::judge(&self.raft, &self.recovery, message.from, message.term, content) {
-            Verdict::Deliver => self.raft.step(message),
+            Verdict::Deliver => self.deliver(message),
             Verdict::Drop => {}
             Verdict::Object(objection) => self.send_recovery(sender, objection),
             Verdict::Tally => {
@@ -94,6 +94,18 @@ impl Driver {
             Verdict::FetchSnapshot => self.shared.offered.set(Some(message)),
         }
         Ok(())
+    }
+
+    /// A voter whose pre-vote was for too early a term asks again in its turn. After a whole timeout,
+    /// a candidate that it cannot hear could have raised the term again, time after time.
+    fn deliver(&mut self, message: Message) {
+        let was_outdated = message.msg_type == MessageType::MsgRequestPreVoteResponse
+            && message.reject
+            && message.term > self.raft.term();
+        self.raft.step(message);
+        if was_outdated {
+            self.election.stand_again(&mut self.raft);
+        }
     }
 
     /// Whether to drop a message that is safe, but that this voter cannot cope with at present.

@@ -16,7 +16,7 @@
 mod pass;
 pub(super) mod source;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,7 +32,7 @@ use shardwright_runtime::stop::Stop;
 use shardwright_store::Base;
 use tokio::sync::oneshot;
 
-use self::pass::{Failure, Pass, Whole, is_slow};
+use self::pass::{Failure, Pass, Whole, is_slow, silent_sources};
 use super::event::{Event, Fetched};
 use super::shared::Shared;
 use super::wire;
@@ -126,11 +126,13 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<Fetched>, Stop> {
     let mut staged = stage(shared).await;
     let mut source = staged.held().map(|(server, _)| Source::new(server, 0, env.now()));
     let mut failures = BTreeMap::new();
+    let mut silent = BTreeSet::new();
     let mut room_wait = None;
     let mut whole = None;
     while let Some(offer) = shared.unmet_offer() {
         let from = source.get_or_insert_with(|| {
-            Source::new(choose_source(shared, offer.index, &failures), offer.index, env.now())
+            let server = choose_source(shared, offer.index, &failures, &silent);
+            Source::new(server, offer.index, env.now())
         });
         // A slow source is abandoned the first time. If the others do no better and it is chosen
         // again, it is kept.
@@ -147,6 +149,7 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<Fetched>, Stop> {
         if bytes > 0 && !is_slow_again {
             from.useful_at = env.now();
         }
+        let is_unanswered = matches!(outcome, Err(Failure::Source));
         let min_timeout = match outcome {
             Ok(meta) => {
                 let took = env.since(began);
@@ -219,6 +222,9 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<Fetched>, Stop> {
             }
             *failures.entry(from.server).or_default() += 1;
             source = None;
+            if is_unanswered {
+                silent = silent_sources(shared).await;
+            }
         }
         env.sleep(RETRY_WAIT).await;
     }
@@ -250,7 +256,12 @@ fn accept(mut offer: Message, meta: &ClusterMeta) -> Option<Message> {
 /// spare. Voters that have failed fewer times come first, so each is tried in the end. A voter
 /// whose checkpoint is before `least` may be about to take another, so it counts as keeping up only
 /// for the first choice.
-fn choose_source(shared: &Shared, least: u64, failures: &BTreeMap<ServerId, u32>) -> ServerId {
+fn choose_source(
+    shared: &Shared,
+    least: u64,
+    failures: &BTreeMap<ServerId, u32>,
+    silent: &BTreeSet<ServerId>,
+) -> ServerId {
     let (peers, env) = (&shared.context.peers, &shared.context.env);
     let sources = peers.of_serving_peers(|report| report.status.snapshot.map(|copy| copy.source));
     let rank = |&peer: &ServerId| {
@@ -261,7 +272,7 @@ fn choose_source(shared: &Shared, least: u64, failures: &BTreeMap<ServerId, u32>
             || is_slow(shared, peer)
             || report.status.snapshot.is_some()
             || report.status.waits_for_room.is_some();
-        let failures = failures.get(&peer).copied();
+        let failures = (failures.get(&peer).copied(), silent.contains(&peer));
         let leads = shared.leader() == Some(peer);
         let copiers = sources.iter().filter(|&&source| source == Some(peer.0)).count();
         let load = (!peers.can_do(peer, Work::Optional), copiers, report.index.room);

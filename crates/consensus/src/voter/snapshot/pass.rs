@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use shardwright_api::SnapshotProgress;
@@ -327,6 +328,21 @@ impl<'a> Pass<'a> {
         tracing::warn!(source = %self.source, "a snapshot was refused: {why}");
         Failure::Corrupt
     }
+}
+
+/// The voters that ping, but leave a request about a snapshot unanswered. All are asked at once, since
+/// up to F may be like that, and a majority may be waiting for this voter.
+pub(super) async fn silent_sources(shared: &Shared) -> BTreeSet<ServerId> {
+    let context = &shared.context;
+    let ask = |peer| async move {
+        // No such pass has begun, so there is nothing to release.
+        let request =
+            Request::Snapshot { pass: context.env.random(), request: SnapshotRequest::Release };
+        let reply = context.peers.call(peer, Lane::Background, request);
+        context.env.timeout(FIRST_WAIT, reply).await.is_none().then_some(peer)
+    };
+    let alive = context.identity.peers().filter(|&it| context.peers.can_do(it, Work::Necessary));
+    join_all(Vec::from_iter(alive.map(ask))).await.into_iter().flatten().collect()
 }
 
 /// Whether a voter's disk or links are far slower than another's. It would answer every request in
