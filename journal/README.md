@@ -345,8 +345,9 @@ Every write now takes one more round trip, in which the leader confirms its lead
 
 **Security, and clients that harm others**
 
-- [Abandoning a history brings back the keys that it revoked](bug-abandoned-history-revives-keys.md) (open)
-- [A recovery brings back a revoked key that is still in the cluster's file](bug-recovery-trusts-the-cluster-file.md) (open)
+- [Abandoning a history brings back the keys that it revoked](bug-abandoned-history-revives-keys.md)
+- [A recovery brings back a revoked key that is still in the cluster's file](bug-recovery-trusts-the-cluster-file.md)
+- [Nothing cancels an undecided append](bug-undecided-append-stays.md)
 - [At its limit of connections, a server could take more than 1 GiB](bug-memory-at-the-connection-limit.md)
 - [Four kinds of connection still kept memory that no budget counted](bug-connections-kept-uncounted-buffers.md)
 - [Steady uploads were cut for newer ones, and for strangers](bug-steady-uploads-were-cut.md)

@@ -1,11 +1,19 @@
 # Abandoning a history brings back the keys that it revoked
 
-**This is open.**
+**How it showed.** More than F failures had forked the history, and a key was revoked on one side. The operator kept the other side, and the key worked again. Tokens, policies and lifecycle rules went back too.
 
-**How it shows.** More than F failures have forked the history, and a key is revoked on one side. The operator keeps the other side, and the key works again. Tokens, policies and lifecycle rules are in the same state, so they go back too.
+**Cause.** `cluster recover` suspends all access, but the runbook settled a fork by removing files.
 
-**Cause.** `cluster recover` suspends all access, but a fork is resolved by removing files, and no record marks the choice.
+**Fix.** The runbook now uses `cluster recover --from ID`, which could always keep one side. Removing files is made safe as well:
 
-**A fix** needs a command that chooses the history, and orders the same suspension before any client is served. Until then the runbook has the operator repeat the other side's changes from its audit trail.
+- We had thought that no record marks the choice. One does: the kept side's first entry of the next era. Applying it suspends all keys, tokens, public access and lifecycle rules, before any client is served.
+- That leaves the founding key, which the state machine does not know, and which the operator needs to confirm the rest. So a voter that halts also writes `halted`. If it finds that without `diverged`, it starts only if
+  [the lists of revocations](bug-recovery-trusts-the-cluster-file.md) prove that nobody revoked the founding key. Otherwise it names the command.
 
-**Test.** `a_key_that_the_abandoned_history_revoked_stays_revoked`, an expected failure.
+| option | why not |
+|---|---|
+| A new command | It would need the reports, the plan and the new key of `cluster recover`. |
+| Halting voters exchange their revocations | The voter that is met may be behind its own side. |
+| Refuse every fork that is settled by hand | It breaks the earlier runbook even where that is safe. It would let us delete eras and choices, though. |
+
+**Tests.** `a_key_that_the_abandoned_history_revoked_stays_revoked`, `a_founding_key_that_the_abandoned_history_revoked_stays_revoked`.

@@ -1,11 +1,20 @@
 # A recovery brings back a revoked key that is still in the cluster's file
 
-**This is open.**
+**How it showed.** The key in `cluster.json` was revoked over HTTP, or through another copy of the file, while one voter was away. The cluster had one set, and was then recovered from that voter. The key worked again.
 
-**How it shows.** The key in `cluster.json` is revoked over HTTP, or through another copy of the file, while one voter is away. The cluster has one set, and is then recovered from that voter. The key works again.
+**Cause.** The recovery kept that key unless it saw a sign of a revocation. But the survivor's disk is the same whether or not there was one.
 
-**Cause.** The recovery suspends every credential but that one, which the operator needs to confirm the others. Nothing that survives knows of the revocation.
+**Fix.** The burden of proof is reversed: the file gets a new key, and the old one is suspended, unless it was certainly never revoked. The proof must lie outside the lost disks. A server whose data lies in the cluster's directory
+syncs each key's id to `revocations/ID` there before it proposes the revocation, or a restore that has one. If every server has a list and none names the key, it stays. A survivor that has no record of format 11 proves nothing, since earlier releases kept no lists.
+The two former signs are deleted: a note that `key revoke` left in the file, and asking the other sets.
 
-**A fix** is to make `--new-key` the default. We have not done so, because every program that holds the old key would stop after any recovery, also when nothing was revoked. Suspending the old key beside a new one would let `key confirm` mend that.
+| option | why not |
+|---|---|
+| Always a new key | Every script that reads `cluster.json` once would stop after a recovery, also on one machine, where the truth can be known. |
+| A revocation waits for every voter | A leaked key could not be revoked while one server is down. |
+| Lists beside the configuration that a server was started with | A server that runs from a copy of that file would leave its first list stale. |
+| Lists on each of several machines | The machines that matter are the ones that are lost. |
 
-**Test.** `a_key_that_was_revoked_elsewhere_does_not_come_back_through_the_cluster_file`, an expected failure.
+**Costs.** On several machines, programs with the operator's old key wait for `key confirm`, like all others. A revocation that was refused is listed too, and causes a needless new key.
+
+**Tests.** `a_key_that_was_revoked_elsewhere_does_not_come_back_through_the_cluster_file`, `without_every_servers_list_of_revocations_the_operators_key_waits_to_be_confirmed`.

@@ -324,4 +324,6 @@ pub enum Change {
     Backup { change: Box<BackupChange>, founder: String },
     /// Ends the suspension of keys, tokens and public buckets after `cluster recover`.
     Confirm(Confirmation),
+    /// Drops the append that had this position before a recovery, unless it has been replayed.
+    GiveUpAppend(Position),
 }

@@ -1,4 +1,4 @@
-//! Access that `cluster recover` has suspended. It is replicated, so this is a stored format.
+//! Access that a recovery or a settled fork has suspended. It is replicated, so this is a stored format.
 //!
 //! The history that a recovery loses may have revoked any key or token, and closed any bucket to the
 //! public. So none of them gives access again until an operator has confirmed it. It may have removed

@@ -13,9 +13,6 @@ pub struct ClusterFile {
     pub access_key: String,
     /// The S3 secret key.
     pub secret_key: String,
-    /// The id of a key that was revoked while it was in this file. No recovery goes on with that one.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub revoked_key: Option<String>,
     /// Whether the servers speak HTTPS.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub https: bool,

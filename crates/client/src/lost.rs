@@ -4,7 +4,7 @@ use futures::{Stream, TryStreamExt, stream};
 use hyper::Method;
 
 use crate::request::{Effect, Request, Route};
-use crate::{Client, Error, LostPage, LostValue, Result};
+use crate::{Client, Error, LostPage, LostValue, Position, Result};
 
 impl<R: Route> Client<R> {
     /// Every value that cannot be rebuilt, each once. The cluster needs a leader, but its servers
@@ -33,6 +33,11 @@ impl<R: Route> Client<R> {
     /// Lets the servers free the shares that they have kept since `cluster recover`.
     pub async fn give_up_lost_writes(&self) -> Result<()> {
         self.decide("/shardwright/lost/give-up").await
+    }
+
+    /// Drops the append that had this position before `cluster recover`, if it is still undecided.
+    pub async fn give_up_append(&self, was: Position) -> Result<()> {
+        self.decide(&format!("/shardwright/lost/give-up/{was}")).await
     }
 
     async fn decide(&self, path: &str) -> Result<()> {

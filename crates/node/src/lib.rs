@@ -34,6 +34,7 @@ mod startup;
 mod telemetry;
 mod write;
 
+pub use shardwright_runtime::divergence::{DIVERGED, HALTED};
 pub use shardwright_runtime::identity::Identity;
 pub use shardwright_runtime::settings::Settings;
 pub use shardwright_runtime::stop::Stop;

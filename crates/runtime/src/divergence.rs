@@ -26,6 +26,8 @@ use crate::stop::Stop;
 
 /// The file in the data directory that holds the evidence.
 pub const DIVERGED: &str = "diverged";
+/// An empty note beside it, by which the next run can tell that the evidence was removed by hand.
+pub const HALTED: &str = "halted";
 /// The file that holds the least term of a voter that has ever halted.
 pub const ERA: &str = "era";
 /// The file that holds the [`Choice`] of a voter that has ever halted.
@@ -92,6 +94,7 @@ pub async fn publish(context: Arc<Context>) -> Result<(), Stop> {
         context.peers.show_divergence(&divergence);
         if !is_saved {
             is_saved = notes::save_note(&context, DIVERGED, Divergence::clone(&divergence)).await?
+                && notes::save_note(&context, HALTED, ()).await?
                 && notes::save_note(&context, ERA, choice.least_term).await?
                 && notes::save_note(&context, CHOICE, choice).await?;
             context.has_recorded_divergence.set(true);

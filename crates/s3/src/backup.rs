@@ -11,6 +11,7 @@ use shardwright_api::{
 use crate::auth::keys;
 use crate::body::payload::Payload;
 use crate::object::stored;
+use crate::options::BeforeRevoking;
 use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
@@ -34,6 +35,7 @@ pub async fn ask(
 pub async fn change(
     service: &dyn Service,
     founder: &Credential,
+    before_revoking: &BeforeRevoking,
     author: Author,
     document: &[u8],
 ) -> S3Result<Reply> {
@@ -43,6 +45,8 @@ pub async fn change(
         for key in access.keys.iter().filter(|key| !key.secret.0.is_empty()) {
             keys::check_restored(key).map_err(|why| s3_error!(InvalidArgument, "{why}"))?;
         }
+        let revoked = access.revoked_keys.iter().map(|key| &key.id).chain(&access.retired);
+        keys::announce(before_revoking, revoked.cloned().collect()).await?;
     }
     commit(service, founder, author, change).await?;
     Ok(reply::empty(StatusCode::NO_CONTENT))

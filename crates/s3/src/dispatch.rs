@@ -16,6 +16,7 @@ use crate::auth::keys::{self, KeyOperation};
 use crate::body::payload::Payload;
 use crate::bucket::config::Configs;
 use crate::bucket::{Buckets, modes};
+use crate::options::BeforeRevoking;
 use crate::query::SIGNATURE_PARAMETERS;
 
 use crate::budget::documents::{self, ENTRY_BYTES, PAGE_BYTES, PAGE_ENTRIES, STATUS_BYTES};
@@ -49,6 +50,7 @@ pub struct Dispatcher {
     buckets: S3Service,
     configs: S3Service,
     founder: Arc<Credential>,
+    before_revoking: BeforeRevoking,
     is_closing: Arc<AtomicBool>,
     limits: Limits,
 }
@@ -58,12 +60,13 @@ impl Dispatcher {
         service: Arc<dyn Service>,
         region: String,
         founder: Arc<Credential>,
+        before_revoking: BeforeRevoking,
         is_closing: Arc<AtomicBool>,
         limits: Limits,
     ) -> Dispatcher {
         let buckets = S3ServiceBuilder::new(Buckets { service: service.clone(), region }).build();
         let configs = S3ServiceBuilder::new(Configs(service.clone())).build();
-        Dispatcher { service, buckets, configs, founder, is_closing, limits }
+        Dispatcher { service, buckets, configs, founder, before_revoking, is_closing, limits }
     }
 
     /// Reads an operation's body, and reserves its memory, before it is carried out.
@@ -179,7 +182,8 @@ impl Dispatcher {
                 Box::pin(backup::ask(service, &self.founder, caller.author()?, &document)).await
             }
             Operation::ChangeForBackup => {
-                Box::pin(backup::change(service, &self.founder, caller.author()?, &document)).await
+                let (note, author) = (&self.before_revoking, caller.author()?);
+                Box::pin(backup::change(service, &self.founder, note, author, &document)).await
             }
             Operation::Place(position) => {
                 Box::pin(backup::place(service, position, &head.headers, payload)).await
@@ -206,6 +210,7 @@ impl Dispatcher {
                 Box::pin(keys::answer(
                     service,
                     &self.founder,
+                    &self.before_revoking,
                     author,
                     operation,
                     request,

@@ -77,7 +77,7 @@ use tokio::net::TcpListener;
 pub use crate::https::Https;
 pub use crate::limits::Limits;
 pub use crate::monitor::{AccessLog, Monitor};
-pub use crate::options::Options;
+pub use crate::options::{BeforeRevoking, Options};
 pub use crate::proxies::TrustedProxies;
 
 /// Serves HTTP. After `stop` it closes the port, ends the streams that follow the log, and returns

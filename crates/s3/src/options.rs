@@ -6,6 +6,9 @@ use crate::https::Https;
 use crate::monitor::Monitor;
 use crate::proxies::TrustedProxies;
 
+/// Is told the ids of keys that are about to be revoked. It may block. If it fails, they stay.
+pub type BeforeRevoking = Arc<dyn Fn(&[String]) -> std::io::Result<()> + Send + Sync>;
+
 /// The settings of the HTTP front end, apart from its [`Limits`](crate::Limits).
 #[derive(Clone)]
 pub struct Options {
@@ -13,6 +16,8 @@ pub struct Options {
     pub access_key: String,
     /// Its secret.
     pub secret_key: String,
+    /// Records revocations outside the cluster's history, which a disaster may lose.
+    pub before_revoking: BeforeRevoking,
     /// The region that buckets are said to be in.
     pub region: String,
     /// The domains under which a host's name begins with a bucket's: `BUCKET.DOMAIN`.

@@ -93,8 +93,14 @@ impl Router {
         let founder = authenticator.founder();
         let is_closing = Arc::<AtomicBool>::default();
         let region = options.region.parse().ok();
-        let dispatcher =
-            Dispatcher::new(service.clone(), options.region, founder, is_closing.clone(), limits);
+        let dispatcher = Dispatcher::new(
+            service.clone(),
+            options.region,
+            founder,
+            options.before_revoking,
+            is_closing.clone(),
+            limits,
+        );
         Router {
             service,
             domains: options.domains,

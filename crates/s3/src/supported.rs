@@ -291,6 +291,10 @@ fn bucket_route(method: &str, bucket: String, query: &Query) -> S3Result<Route> 
     })
 }
 
+fn position_in(text: &str) -> S3Result<Position> {
+    text.parse().map_err(|_| s3_error!(InvalidArgument, "{text:?} is not a position"))
+}
+
 fn own_route(method: &str, path: &str, query: &Query) -> S3Result<Route> {
     match (method, path.strip_prefix("backup/value/").map(str::parse)) {
         ("PUT", Some(Ok(position))) => return Ok((Operation::Place(position), &[])),
@@ -323,6 +327,9 @@ fn own_route(method: &str, path: &str, query: &Query) -> S3Result<Route> {
         ("GET", "status", _) => (Operation::Status, &["links", "disks"]),
         ("GET", "lost", _) => (Operation::ListLost, &["after"]),
         ("POST", "lost/give-up", _) => (Operation::Change(Change::GiveUpLostWrites), &[]),
+        ("POST", ..) if let Some(was) = path.strip_prefix("lost/give-up/") => {
+            (Operation::Change(Change::GiveUpAppend(position_in(was)?)), &[])
+        }
         ("POST", "keys", _) => (Operation::Keys(KeyOperation::Create), &[]),
         ("POST", "keys/confirm", _) => (Operation::Keys(KeyOperation::Confirm), &[]),
         ("GET", "keys/suspended-buckets", _) => (Operation::Keys(KeyOperation::ListSuspended), &[]),
@@ -331,8 +338,7 @@ fn own_route(method: &str, path: &str, query: &Query) -> S3Result<Route> {
             (Operation::Keys(KeyOperation::Revoke(id.into())), &[])
         }
         ("GET" | "HEAD", _, Some(position)) => {
-            let invalid = |_| s3_error!(InvalidArgument, "{position:?} is not a position");
-            (Operation::Read(Name::Position(position.parse().map_err(invalid)?)), &READ[1..])
+            (Operation::Read(Name::Position(position_in(position)?)), &READ[1..])
         }
         (_, "log" | "history" | "keys" | "lost" | "status" | "health" | "metrics", _)
         | (_, _, Some(_)) => {

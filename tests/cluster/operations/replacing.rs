@@ -245,11 +245,15 @@ async fn a_lost_first_set_is_recovered_onto_new_machines() {
         fs::copy(fleet.cluster.config(id), &fleet.configs[&id]).unwrap();
         succeeds(on_host(id, "--yes").arg("--plan").arg(site.path("recovery.json"))).await;
     }
+    // The lost machines may have revoked the operator's key, so the cluster's file has a new one.
+    let former = fleet.cluster.at(2);
+    fleet.cluster.reload();
     // The survivor needs server 0 for a majority.
     fleet.start(&[0, 2]);
     values.write_more(&fleet.cluster.client_of(&[0, 2]), SIZES).await;
     fleet.start(&[1]);
     fleet.settle().await;
+    assert_eq!(former.credentials_page(None).await.unwrap_err().status(), Some(403));
 
     fleet.start_replaced_machine(&old_machine).await;
     fleet.cluster.kill(&[2]);

@@ -6,9 +6,7 @@ use shardwright_client::{
 };
 
 use super::disaster::recover;
-use crate::harness::{
-    BUCKET, Cluster, Request, eventually, expect_failure, fails, shardwright, succeeds,
-};
+use crate::harness::{BUCKET, Cluster, Request, eventually, fails, shardwright, succeeds};
 
 async fn run(cluster: &Cluster, arguments: &str) -> String {
     succeeds(shardwright(arguments).arg("--cluster").arg(cluster.site.dir())).await
@@ -192,7 +190,7 @@ async fn a_founding_key_that_the_lost_history_revoked_gives_way_to_a_new_key() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn another_set_tells_a_recovery_that_the_founding_key_was_revoked() {
+async fn a_recovery_beside_another_set_replaces_a_revoked_founding_key() {
     let mut cluster = Cluster::formatted_sets(2, 3).await;
     cluster.open().await;
     let founder = cluster.credentials();
@@ -244,8 +242,22 @@ async fn a_key_that_was_revoked_elsewhere_does_not_come_back_through_the_cluster
     cluster.client().revoke_credential(&founder.access_key).await.unwrap();
 
     recover_from_the_first(&mut cluster, "--yes").await;
-    let verdict = is_refused(&cluster, &founder).await;
-    expect_failure("recovery-trusts-the-cluster-file", "a revoked key gets 200", verdict);
+    is_refused(&cluster, &founder).await.unwrap();
+    assert_eq!(with_key(&cluster, &key_in_file(&cluster)).await, 200);
+}
+
+/// The directory of a cluster on several machines has no lists at all.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn without_every_servers_list_of_revocations_the_operators_key_waits_to_be_confirmed() {
+    let mut cluster = with_object().await;
+    let founder = cluster.credentials();
+    cluster.settled().await;
+    std::fs::remove_file(cluster.site.path("revocations/2")).unwrap();
+
+    recover_from_the_first(&mut cluster, "--yes").await;
+    assert_eq!(with_key(&cluster, &founder).await, 403);
+    run(&cluster, &format!("key confirm {}", founder.access_key)).await;
+    assert_eq!(with_key(&cluster, &founder).await, 200);
 }
 
 pub(super) async fn is_refused(cluster: &Cluster, revoked: &Config) -> anyhow::Result<()> {

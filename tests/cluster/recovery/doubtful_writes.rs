@@ -5,16 +5,17 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use bytes::Bytes;
-use shardwright_client::{Error, LogOp, LogQuery};
+use futures::TryStreamExt;
+use shardwright_client::{Error, LogOp, LogQuery, ValueName};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use super::disaster::{recover, with_dedicated_voters};
 use crate::harness::{
-    BUCKET, Cluster, DriveFault, KIB, MIB, Request, Shim, Value, eventually, files, shardwright,
-    succeeds, within,
+    BUCKET, Cluster, DriveFault, KIB, MIB, Request, Shim, Value, eventually, fails, files,
+    shardwright, succeeds, within,
 };
 
 /// Long enough for a leader that is alone to step down.
@@ -46,16 +47,27 @@ async fn leader_with_session(cluster: &mut Cluster) -> (usize, Vec<usize>) {
     (leader, cluster.all_but(&[&[leader], &cluster.set(1)[..]].concat()))
 }
 
-fn put_in_vain(cluster: &Cluster, id: usize, key: &str, value: &Bytes) -> JoinHandle<()> {
-    let (client, key, value) = (cluster.at(id), key.to_owned(), value.clone());
+/// Without a key, it appends.
+fn put_in_vain(cluster: &Cluster, id: usize, key: Option<&str>, value: &Bytes) -> JoinHandle<()> {
+    let (client, key, value) = (cluster.at(id), key.map(String::from), value.clone());
     tokio::spawn(async move {
-        let answer = timeout(PUT_LIMIT, client.put(BUCKET, &key, value)).await;
+        let write = async {
+            match key {
+                Some(key) => client.put(BUCKET, &key, value).await.map(drop),
+                None => client.append(value).await.map(drop),
+            }
+        };
+        let answer = timeout(PUT_LIMIT, write).await;
         assert!(!matches!(answer, Ok(Ok(_))), "a put was acknowledged without a majority");
     })
 }
 
 /// Kills the voters, once the leader alone has logged a put. Returns the leader.
 pub async fn log_without_committing(cluster: &mut Cluster, key: &str, value: &Bytes) -> usize {
+    log_write(cluster, Some(key), value).await
+}
+
+async fn log_write(cluster: &mut Cluster, key: Option<&str>, value: &Bytes) -> usize {
     let shim = Shim::new(cluster).await;
     for _ in 0..20 {
         cluster.kill(&cluster.running_in(0));
@@ -199,4 +211,30 @@ async fn the_shares_of_lost_writes_are_kept_until_an_operator_gives_them_up() {
 
     succeeds(shardwright("cluster give-up --yes --cluster").arg(cluster.site.dir())).await;
     freed(&cluster, &lost).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_operator_gives_up_an_append_whose_servers_stay_away() {
+    let (mut cluster, _) = with_dedicated_voters(3).await;
+    let survivor = log_write(&mut cluster, None, &Value::fresh(300 * KIB).bytes()).await;
+    cluster.kill(&cluster.set(1));
+    recover_from(&mut cluster, survivor).await;
+    let client = cluster.client_of(&cluster.set(0));
+    let was = eventually("the append to be listed", async || {
+        let lost: Vec<_> = client.lost_values().try_collect().await?;
+        let position = lost.iter().find_map(|it| match it.name {
+            ValueName::Append { position } => Some(position),
+            _ => None,
+        });
+        position.with_context(|| format!("only {lost:?} are"))
+    })
+    .await;
+    let give_up = |options| {
+        let mut command = shardwright(&format!("cluster give-up --append {was} {options}"));
+        command.arg("--cluster").arg(cluster.site.dir());
+        command
+    };
+    assert!(fails(&mut give_up("")).await.contains("add --yes"));
+    succeeds(&mut give_up("--yes")).await;
+    assert_eq!(client.value_at(was).await.unwrap_err().status(), Some(410));
 }

@@ -14,8 +14,7 @@ use super::{DiskRollback, SIZES, two_sets_with_values_in_the_second, write_in_tu
 use crate::faults::proxy::{Proxy, both_ways};
 use crate::harness::monitoring::watch;
 use crate::harness::{
-    BUCKET, Cluster, KIB, UNCACHED, Value, Values, eventually, expect_failure, fails, files,
-    shardwright, succeeds,
+    BUCKET, Cluster, KIB, UNCACHED, Value, Values, eventually, fails, files, shardwright, succeeds,
 };
 use crate::lost_disks::assert_all_refuse;
 
@@ -413,6 +412,27 @@ async fn a_key_that_the_abandoned_history_revoked_stays_revoked() {
     fork.cluster.kill(&fork.cluster.all());
     fork.keep(&HOLDERS, Some(AWAY[0])).await;
     fork.cluster.settled().await;
-    let verdict = is_refused(&fork.cluster, &key).await;
-    expect_failure("abandoned-history-revives-keys", "a revoked key gets 200", verdict);
+    is_refused(&fork.cluster, &key).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_founding_key_that_the_abandoned_history_revoked_stays_revoked() {
+    let issue = async |cluster: &Cluster| drop(admin_key(cluster).await);
+    let mut fork = Fork::prepare_after(Plan { holders_are_dead: true, ..USUAL }, issue).await;
+    let founder = fork.cluster.credentials();
+    write_in_turn(&fork.cluster, AWAY[0], &mut fork.second, 1).await;
+    fork.cluster.client_of(&AWAY).revoke_credential(&founder.access_key).await.unwrap();
+    fork.meet();
+    fork.cluster.halted(&HOLDERS, HOLDERS.len()).await;
+    fork.cluster.kill(&fork.cluster.all());
+
+    fork.choose(&HOLDERS, None).await;
+    let cluster = &mut fork.cluster;
+    let refusal = fails(&mut cluster.command("node", HOLDERS[0])).await;
+    assert!(refusal.contains("cluster recover --from"), "{refusal}");
+    let options = format!("--yes --from {}", HOLDERS[0]);
+    succeeds(&mut super::disaster::recover(cluster, &options)).await;
+    cluster.start(&cluster.all());
+    cluster.serving().await;
+    is_refused(cluster, &founder).await.unwrap();
 }

@@ -1,15 +1,14 @@
 //! `shardwright key` and `shardwright token`. They differ in how a new one is described and printed,
 //! and only a key can be imported.
 
-use std::fs;
 use std::io::{self, IsTerminal, Write};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand, ValueEnum};
 use shardwright_client::{
-    Client, ClusterFile, Confirmation, CredentialKind, Grant, IssuedCredential, ListedCredential,
-    NewCredential, Right, Secret, WriteClass,
+    Client, Confirmation, CredentialKind, Grant, IssuedCredential, ListedCredential, NewCredential,
+    Right, Secret, WriteClass,
 };
 
 use super::connect::{Connect, Connected, write_failed};
@@ -235,12 +234,6 @@ impl<New: Args + Into<NewCredential>> Action<New> {
                 if let Some(path) = connect.cluster_file_path().filter(|_| id == config.access_key)
                 {
                     eprintln!("That was the key in {}. Put another one there.", path.display());
-                    let note = |file| ClusterFile { revoked_key: Some(id), ..file }.save(&path);
-                    if let Err(error) =
-                        fs::read(&path).and_then(|text| note(serde_json::from_slice(&text)?))
-                    {
-                        eprintln!("That could not be noted in the file: {error}");
-                    }
                 }
             }
         }

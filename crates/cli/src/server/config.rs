@@ -284,6 +284,10 @@ impl Config {
             https: https.transpose().context("https")?,
             access_key: self.access_key.clone(),
             secret_key: self.secret_key.clone(),
+            before_revoking: {
+                let config = self.clone();
+                std::sync::Arc::new(move |keys| super::revocations::note(&config, keys))
+            },
             region: self.region.clone(),
             domains: self.domains.clone(),
             trusted_proxies: self.trusted_proxies()?,

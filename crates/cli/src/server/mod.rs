@@ -16,6 +16,7 @@ pub mod node;
 mod port;
 #[cfg(test)]
 mod reference;
+mod revocations;
 mod ticket;
 mod tuning;
 mod twins;

@@ -25,7 +25,7 @@ use super::configured_drives::ConfiguredDrives;
 use super::data_dir::{DataDir, OpenDisks, UNBORN};
 use super::descriptors::Descriptors;
 use super::port::ReservedPort;
-use super::{file_system, logging, metrics, ticket, twins};
+use super::{file_system, logging, metrics, revocations, ticket, twins};
 use crate::{files, process};
 
 /// How long to retry taking the ports and the directory. A server that has just been killed holds
@@ -139,6 +139,10 @@ async fn serve(
     (0..).zip(&config.voters).for_each(|(id, address)| mesh.introduce(ServerId(id), address));
     let DataDir { disk, index } = with_retries(async || DataDir::lock(config)).await?;
     disks.add(&disk);
+    revocations::check_kept_history(config)?;
+    if let Err(error) = revocations::begin(config) {
+        warn!("cannot list revocations, so a recovery would need a new admin key: {error:#}");
+    }
 
     let env = Env::new(TokioRuntime::current());
     let surroundings = Surroundings {

@@ -27,6 +27,7 @@ use crate::model::ids::{Generation, Incarnation, Owner, ServerId, SetId};
 use crate::model::membership::{Membership, raft_id};
 use crate::model::meta::ClusterMeta;
 use crate::model::set::Size;
+use crate::model::stored::Format;
 
 /// Each recovery skips more than this many values of each counter. At 50,000 writes a second, the
 /// lost voters would have had to be seven months ahead of the source to use them up.
@@ -120,7 +121,7 @@ impl History {
             index: meta.applied,
             position: meta.position,
             committed,
-            admins: Admins::of(&meta.catalog.keyring),
+            admins: Admins::of(&meta.catalog.keyring, meta.format),
             written_ms,
             membership: (*meta.membership).clone(),
             last_incarnation: incarnations.max().unwrap_or_default(),
@@ -142,22 +143,25 @@ pub struct Admins {
     issued: BTreeMap<String, u32>,
     /// The ids of revoked founding keys, and of suspended keys.
     barred: BTreeSet<String>,
+    /// Whether the history ends under a release that recorded revocations nowhere else.
+    is_old: bool,
 }
 
 impl Admins {
-    fn of(keyring: &Keyring) -> Admins {
+    fn of(keyring: &Keyring, format: Format) -> Admins {
         let admins =
             keyring.credentials.values().filter(|it| it.grant.allows_everywhere(Right::Admin));
         Admins {
             issued: admins.map(|key| (key.id.clone(), fingerprint(&key.secret.0))).collect(),
             barred: keyring.retired.union(&keyring.suspended.keys).cloned().collect(),
+            is_old: format < Format::V11,
         }
     }
 
     /// Whether this key is one of them.
     pub fn includes(&self, id: &str, secret: &str, is_founding_key: bool) -> bool {
         let is_issued = self.issued.get(id) == Some(&fingerprint(secret));
-        (is_founding_key || is_issued) && !self.barred.contains(id)
+        (is_founding_key || is_issued) && !self.barred.contains(id) && !self.is_old
     }
 }
 

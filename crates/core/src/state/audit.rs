@@ -46,6 +46,7 @@ pub(crate) fn describe_change(change: &Change, next_token: TokenSerial) -> Strin
         Change::ReserveSet { set } => format!("reserve the id of set {set}"),
         Change::Reopen { set } => format!("reopen set {set}"),
         Change::GiveUpLostWrites => "give up the writes that a recovery lost".into(),
+        Change::GiveUpAppend(was) => format!("give up the undecided append at position {was}"),
         Change::Confirm(it) if it.all => "confirm all that a recovery has suspended".into(),
         Change::Confirm(it) => format!(
             "confirm these credentials {}, and that these buckets are public {}",

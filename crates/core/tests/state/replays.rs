@@ -1,8 +1,8 @@
 //! The writes in the tail of a recovery's source: each is replayed or dropped, by whether its packs are gone.
 
 use shardwright_api::{
-    Command, Condition, Line, ListRequest, LogRequest, Name, Op, PartsRequest, Position, Refusal,
-    Sent, Step, WriteId,
+    Change, Command, Condition, Line, ListRequest, LogRequest, Name, Op, PartsRequest, Position,
+    Refusal, Sent, Step, WriteId,
 };
 use shardwright_core::model::ids::{Generation, Incarnation, PackId, ServerId, SessionId, SetId};
 use shardwright_core::model::meta::ClusterMeta;
@@ -11,6 +11,7 @@ use shardwright_core::model::rows::Value;
 use shardwright_core::recovery::disaster::{Access, Plan};
 use shardwright_core::state::undecided::{self, Finding};
 
+use crate::sets::change;
 use crate::story::{Story, append, delete, key, put, put_if};
 use crate::tokens::issue;
 use crate::uploads::{complete, part};
@@ -272,6 +273,27 @@ fn a_bucket_that_the_tail_emptied_and_made_again_is_new_at_once() {
     assert_eq!(story.state.meta.catalog.buckets["b"].created_at, recovery + 4);
     assert!(story.state.meta.catalog.configs.is_empty(), "the bucket is public");
     assert_eq!((story.settle(&[]), story.tag()), (1, Ok(0)));
+}
+
+#[test]
+fn only_an_operator_cancels_an_undecided_append_and_the_later_ones_are_then_replayed() {
+    let mut story = Story::new();
+    let stuck = story.write_in_tail(append(1, Some("once")));
+    let pack = story.newest_pack();
+    let later = story.write_in_tail(append(2, None));
+    story.recover();
+    story.write([Command::Trim { before: Position::MAX }]);
+    story.decide(&[pack], Finding::Unreachable, false);
+    assert_eq!([stuck, later].map(|it| story.refusal_at(it)), [Refusal::InDoubt; 2]);
+
+    let give_up = |story: &mut Story, was| change(story, Change::GiveUpAppend(was));
+    assert_eq!([stuck, stuck].map(|it| give_up(&mut story, it)), [Ok(()); 2]);
+    story.decide(&[pack], Finding::Unreachable, false);
+    assert_eq!((story.state.meta.losses.replays, story.refusal_at(stuck)), (0, Refusal::Gone));
+    let position = story.state.meta.position;
+    assert_eq!(give_up(&mut story, later), Err(Refusal::Renumbered { position }));
+    assert_eq!(story.trimmed(), 1);
+    assert_eq!(story.write([append(1, Some("once"))]), [Ok(position + 1)]);
 }
 
 #[test]

@@ -234,7 +234,7 @@ async fn find_bearer(service: &dyn Service, text: &str) -> S3Result<(Caller, boo
 fn suspended() -> S3Error {
     s3_error!(
         InvalidAccessKeyId,
-        "this key or token is suspended since the cluster was recovered: an admin must run `shardwright key confirm`"
+        "this key or token is suspended since a recovery or a fork: an admin must run `shardwright key confirm`"
     )
 }
 

@@ -14,6 +14,7 @@ use shardwright_api::{
 };
 
 use crate::auth::{expiry, token};
+use crate::options::BeforeRevoking;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
@@ -33,9 +34,19 @@ pub enum KeyOperation {
     Confirm,
 }
 
+/// Must succeed before any change that may revoke these keys is proposed.
+pub async fn announce(before_revoking: &BeforeRevoking, ids: Vec<String>) -> S3Result<()> {
+    let note = before_revoking.clone();
+    let noted = tokio::task::spawn_blocking(move || note(&ids)).await;
+    noted.unwrap_or_else(|panic| Err(panic.into())).map_err(|error| {
+        s3_error!(ServiceUnavailable, "this server cannot record the revocation: {error}")
+    })
+}
+
 pub async fn answer(
     service: &dyn Service,
     founder: &Credential,
+    before_revoking: &BeforeRevoking,
     author: Author,
     operation: KeyOperation,
     request: &Request<'_>,
@@ -58,7 +69,10 @@ pub async fn answer(
         KeyOperation::Revoke(id) => {
             let change = match token_serial(&id) {
                 Some(serial) => Change::RevokeToken(serial),
-                None => Change::Revoke { id, founder: founder.id.clone() },
+                None => {
+                    announce(before_revoking, vec![id.clone()]).await?;
+                    Change::Revoke { id, founder: founder.id.clone() }
+                }
             };
             service.change(author, change).await.map_err(from_service)?;
             Ok(reply::empty(StatusCode::NO_CONTENT))

@@ -41,6 +41,7 @@ impl Server {
         let options = Options {
             access_key,
             secret_key,
+            before_revoking: Arc::new(|_| Ok(())),
             region,
             domains: vec!["localhost".into()],
             trusted_proxies: TrustedProxies::parse(proxies).unwrap(),

@@ -58,16 +58,14 @@ impl Directory {
     /// What `cluster.json` says; or, while there is none, what `any` server's configuration implies.
     pub fn known_to_clients(&self, any: &Config) -> ClusterFile {
         self.read_cluster_file().unwrap_or_else(|_| {
-            let (access_key, secret_key, revoked_key) =
-                match ClusterFile::load(&self.path().join(STOPPED)) {
-                    Ok(stopped) => (stopped.access_key, stopped.secret_key, stopped.revoked_key),
-                    Err(_) => (any.access_key.clone(), any.secret_key.clone(), None),
-                };
+            let (access_key, secret_key) = match ClusterFile::load(&self.path().join(STOPPED)) {
+                Ok(stopped) => (stopped.access_key, stopped.secret_key),
+                Err(_) => (any.access_key.clone(), any.secret_key.clone()),
+            };
             let ca = any.https.as_ref().and_then(|_| https::authority_path(self));
             ClusterFile {
                 access_key,
                 secret_key,
-                revoked_key,
                 https: any.https.is_some(),
                 ca,
                 nodes: Vec::new(),
@@ -112,7 +110,7 @@ impl Directory {
     pub fn unpublish(&self, any: &Config) -> Result<()> {
         let path = self.cluster_file_path();
         match self.read_cluster_file() {
-            Ok(file) if file.access_key != any.access_key || file.revoked_key.is_some() => {
+            Ok(file) if file.access_key != any.access_key => {
                 fs::rename(&path, self.path().join(STOPPED))
                     .with_context(|| format!("cannot rename {}", path.display()))
             }

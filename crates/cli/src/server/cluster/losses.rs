@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use shardwright_client::{NodeState, NodeStatus};
+use shardwright_client::{NodeState, NodeStatus, Position};
 use tokio::time::sleep;
 
 use super::terminal::say;
@@ -27,6 +27,9 @@ pub struct ReopenArgs {
 
 #[derive(clap::Args)]
 pub struct GiveUpArgs {
+    /// Give up only this undecided append, which `lost` lists. Later appends then stop waiting for it.
+    #[arg(long, value_name = "POSITION")]
+    append: Option<Position>,
     /// Do it. It cannot be undone.
     #[arg(long)]
     yes: bool,
@@ -55,7 +58,16 @@ pub async fn reopen(ReopenArgs { set, connect }: ReopenArgs) -> Result<()> {
     Ok(())
 }
 
-pub async fn give_up(GiveUpArgs { yes, connect }: GiveUpArgs) -> Result<()> {
+pub async fn give_up(GiveUpArgs { append, yes, connect }: GiveUpArgs) -> Result<()> {
+    if let Some(was) = append {
+        ensure!(
+            yes,
+            "absent servers may have the bytes of this append; if they will not return, add --yes"
+        );
+        connect.client()?.give_up_append(was).await.context("cannot give up the append")?;
+        say!("No append is undecided at position {was} now.");
+        return Ok(());
+    }
     ensure!(
         yes,
         "this frees the shares of the writes that `cluster recover` lost, which a recovery from a \

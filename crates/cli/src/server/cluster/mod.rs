@@ -6,7 +6,7 @@ mod certificates;
 mod clone;
 mod configs;
 mod deployment;
-mod directory;
+pub(super) mod directory;
 mod drain;
 mod fit;
 mod host_list;

@@ -89,6 +89,7 @@ impl Machine {
             Change::ReserveSet { set } => self.reserve_set(SetId(set))?,
             Change::Reopen { set } => self.reopen(SetId(set)),
             Change::GiveUpLostWrites => Ok(self.give_up_lost_writes()),
+            Change::GiveUpAppend(was) => self.give_up_append(was)?,
             Change::Confirm(confirmation) => self.confirm(confirmation),
             Change::Issue(key) => self.change_keys(|keyring| keyring.issue(key)),
             Change::Revoke { id, founder } => {

@@ -70,7 +70,7 @@ impl Machine {
         self.add_history(&vec![Op::Recover { lost_from }]);
         self.carry_over(tail, lost_from)?;
         self.meta.last_upload = skip_ahead(last_upload, generations);
-        self.suspend_access(&plan.access);
+        self.suspend_access(Some(&plan.access));
         self.revoke_lost_tokens(generations);
         self.add_point();
         Ok(())

@@ -154,9 +154,14 @@ impl Machine {
         };
         self.enter_format(format)?;
         let nonce = if let Some(Record::Lead(nonce)) = record { Some(nonce) } else { None };
+        let begins_era = term >= self.meta.lineage.next_era();
         self.meta.lineage.extend(term, nonce);
         if self.meta.format < Format::V11 {
             self.meta.lineage.forget_as_before_format_11();
+        } else if begins_era {
+            // An operator has abandoned another history.
+            self.suspend_access(None);
+            self.revoke_lost_tokens(1);
         }
         if !matches!(&record, Some(Record::Expire(expiry)) if expiry.keys.is_empty()) {
             self.meta.changed_at = index;

@@ -35,6 +35,18 @@ impl Machine {
         Ok(())
     }
 
+    /// Drops an undecided append on an operator's word, and returns whether there was one. A trim does
+    /// not do that, since readers trim as a matter of course, and have yet to see this append.
+    pub(super) fn give_up_append(&mut self, was: Position) -> Answer<bool> {
+        if let Some(Some(position)) = self.buffer.get(&replays::new_position(was))? {
+            return Ok(Err(Refusal::Renumbered { position }));
+        }
+        let name = Name::Position(was);
+        let Some(replay) = self.replays_of(&name)?.pop() else { return Ok(Ok(false)) };
+        self.decide(&name, replay.number, Fate::Dropped)?;
+        Ok(Ok(true))
+    }
+
     /// Applies a write as usual, unless there are undecided replays.
     pub(super) fn apply_beside_replays(
         &mut self,

@@ -1,4 +1,4 @@
-//! [Suspending](shardwright_api::Suspended) all access in a recovery, and confirming it afterwards.
+//! [Suspending](shardwright_api::Suspended) all access in a recovery or after a fork, and confirming it afterwards.
 
 use std::sync::Arc;
 
@@ -9,8 +9,9 @@ use crate::flaws::Flaw;
 use crate::recovery::disaster::{Access, Admin};
 
 impl Machine {
-    /// Leaves only the operator's key in force. Call it before the tokens' serial numbers skip ahead.
-    pub(super) fn suspend_access(&mut self, access: &Access) {
+    /// Leaves only the operator's key in force, which after a fork is the founding key.
+    /// Call it before the tokens' serial numbers skip ahead.
+    pub(super) fn suspend_access(&mut self, access: Option<&Access>) {
         if Flaw::TrustRecoveredKeys.is_planted() {
             return;
         }
@@ -28,11 +29,13 @@ impl Machine {
         }
         let last_token = self.meta.tokens.last_serial;
         let keyring = self.keyring();
-        let founders = access.founders.iter().filter(|id| !keyring.retired.contains(*id));
-        keyring.suspended.keys.extend(founders.chain(keyring.credentials.keys()).cloned());
-        keyring.suspended.keys.remove(access.admin.id());
-        if let Admin::New(key) = &access.admin {
-            keyring.credentials.insert(key.id.clone(), Arc::clone(key));
+        keyring.suspended.keys.extend(keyring.credentials.keys().cloned());
+        if let Some(Access { founders, admin }) = access {
+            keyring.suspended.keys.extend(founders.difference(&keyring.retired).cloned());
+            keyring.suspended.keys.remove(admin.id());
+            if let Admin::New(key) = admin {
+                keyring.credentials.insert(key.id.clone(), Arc::clone(key));
+            }
         }
         // The lost history may have dropped the signing key because it had leaked.
         if let Some(key) = keyring.token_key.take() {

@@ -133,6 +133,7 @@ impl Machine {
                     Change::IssueToken { .. }
                     | Change::Reopen { .. }
                     | Change::GiveUpLostWrites
+                    | Change::GiveUpAppend(_)
                     | Change::Backup { .. },
                 ) => {}
                 action => self.note(|| Note::Other(action)),

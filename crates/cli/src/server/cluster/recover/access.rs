@@ -1,50 +1,30 @@
 //! The one key that a recovery leaves in force: that in `cluster.json`, or else a new one.
 
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
-use futures::future::join_all;
 use shardwright_api::{Credential, Grant, Right, Secret};
-use shardwright_client::{ClusterNode, SingleClient};
 use shardwright_core::recovery::disaster::{Access, Admin, Admins};
 
-use crate::client::block_on;
 use crate::server::cluster::configs;
 use crate::server::cluster::directory::Directory;
 use crate::server::cluster::terminal::say;
 use crate::server::config::Config;
+use crate::server::revocations;
 
-/// A refusal comes at once. Any other answer waits for the voters.
-const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
-const MOST_ASKED: usize = 25;
-
-/// Keeps the operator's key, unless there is any sign that it was revoked, or the history lacks it.
+/// Keeps the operator's key only if it was certainly never revoked, and the history has it.
 pub fn choose(dir: &Directory, configs: &[Config], admins: &Admins, wants_new: bool) -> Access {
     let file = dir.known_to_clients(&configs[0]);
     let (id, secret) = (file.access_key, file.secret_key);
     let is_founding_key = configs.iter().any(|it| it.access_key == id && it.secret_key == secret);
     let is_in_force = admins.includes(&id, &secret, is_founding_key)
-        && file.revoked_key.as_ref() != Some(&id)
-        && !is_refused(dir, &configs[0]);
+        && Config::load(&dir.config_path(configs[0].id))
+            .is_ok_and(|first| revocations::rule_out(&first, &id));
     Access {
         founders: configs.iter().map(|config| config.access_key.clone()).collect(),
         admin: if is_in_force && !wants_new { Admin::Kept(id) } else { Admin::New(new_key()) },
     }
-}
-
-/// Whether a server of another set, which has been running since the lost history, refuses the key. It
-/// can tell that without the voters only of a founding key.
-fn is_refused(dir: &Directory, any: &Config) -> bool {
-    let config = dir.client_config(any).with_timeout(REFUSAL_TIMEOUT);
-    let refuses = async |node: ClusterNode| {
-        let answer =
-            async { SingleClient::single(&node.endpoint, &config)?.credentials_page(None).await };
-        answer.await.is_err_and(|error| error.has_code("InvalidAccessKeyId"))
-    };
-    let others = dir.known_to_clients(any).nodes.into_iter().filter(|node| node.set > 0);
-    let answers = block_on(async { Ok(join_all(others.take(MOST_ASKED).map(refuses)).await) });
-    answers.is_ok_and(|answers| answers.contains(&true))
 }
 
 fn new_key() -> Arc<Credential> {
@@ -67,8 +47,7 @@ pub fn show(access: &Access) {
     );
     match &access.admin {
         Admin::Kept(id) => say!(
-            "Only the key in cluster.json, {id}, stays in force. If that may have been revoked, add \
-             --new-key.\n"
+            "Only the key in cluster.json, {id}, stays in force: no server was ever asked to revoke it.\n"
         ),
         Admin::New(_) => say!("That goes for the key in cluster.json too, which gets a new one.\n"),
     }

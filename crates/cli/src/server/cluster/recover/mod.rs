@@ -67,7 +67,7 @@ pub struct Args {
     /// they are destroyed, switched off for good, or cut off from all clients.
     #[arg(long, conflicts_with = "config")]
     fenced: bool,
-    /// Put a new admin key in cluster.json, because the one that is there may have been revoked.
+    /// Put a new admin key in cluster.json, even if the one that is there was certainly never revoked.
     #[arg(long, conflicts_with = "config")]
     new_key: bool,
     /// Make the changes. Without this, the command only shows what it would do.

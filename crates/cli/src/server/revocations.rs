@@ -1,0 +1,104 @@
+//! Proving that a key was not revoked in a history that is lost or abandoned.
+//!
+//! A server whose data lies in the cluster's directory, as under `cluster up`, keeps a list there,
+//! outside its data. It adds each key's id *before* it proposes to revoke that key. So a key was never
+//! revoked if every server has a list, and none names it. Servers on several machines cannot show that.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use shardwright_core::model::ids::ServerId;
+use shardwright_node::{DIVERGED, HALTED};
+
+use super::cluster::directory::Directory;
+use super::config::Config;
+use crate::files;
+
+const LISTS: &str = "revocations";
+
+/// The cluster's directory, if it holds this server's data.
+fn home(config: &Config) -> Option<Directory> {
+    let dir = Directory::open(config.data_dir.parent()?).ok()?;
+    dir.config_path(config.id).exists().then_some(dir)
+}
+
+fn list_path(dir: &Directory, id: ServerId) -> PathBuf {
+    dir.path().join(LISTS).join(id.to_string())
+}
+
+/// A list says nothing of a server that has moved to another machine.
+fn heading(config: &Config) -> Result<String> {
+    let host = config.address()?.rsplit_once(':').map_or("", |(host, _)| host);
+    Ok(format!("# Keys that this server on {host} was asked to revoke. Do not edit or delete."))
+}
+
+fn has_line(list: &str, wanted: &str) -> bool {
+    list.lines().any(|line| line == wanted)
+}
+
+fn append(path: &Path, line: &str, may_create: bool) -> io::Result<()> {
+    let mut file = OpenOptions::new().append(true).create(may_create).open(path)?;
+    // The line before may be torn.
+    file.write_all(format!("\n{line}\n").as_bytes())?;
+    file.sync_all()
+}
+
+/// Begins this server's list, if it has a place for one.
+pub fn begin(config: &Config) -> Result<()> {
+    let Some(dir) = home(config) else { return Ok(()) };
+    let (path, heading) = (list_path(&dir, config.id), heading(config)?);
+    if !fs::read_to_string(&path).is_ok_and(|list| has_line(&list, &heading)) {
+        fs::create_dir_all(dir.path().join(LISTS))?;
+        append(&path, &heading, true)?;
+    }
+    Ok(())
+}
+
+/// Adds keys to this server's list, if it has one. They must not be revoked if that fails.
+pub fn note(config: &Config, keys: &[String]) -> io::Result<()> {
+    let Some(home) = config.data_dir.parent() else { return Ok(()) };
+    let lists = home.join(LISTS);
+    let lines = Vec::from_iter(keys.iter().map(|key| format!("{key:?}"))).join("\n");
+    match append(&lists.join(config.id.to_string()), &lines, false) {
+        Ok(()) => [&lists, home].into_iter().try_for_each(|dir| File::open(dir)?.sync_all()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
+/// Whether the lists prove that no server of this one's cluster has ever revoked a key.
+pub fn rule_out(any: &Config, key: &str) -> bool {
+    let search = |dir: Directory| {
+        let shape = any.identity()?.shape;
+        let last_set = dir.last_server()?.unwrap_or_default().set(shape);
+        for id in (0..=u16::MAX).map(ServerId).take_while(|id| id.set(shape) <= last_set) {
+            let list = fs::read_to_string(list_path(&dir, id))?;
+            ensure!(!has_line(&list, &format!("{key:?}")));
+            if dir.config_path(id).exists() {
+                let config = Config::load(&dir.config_path(id))?;
+                ensure!(config.data_dir.parent() == any.data_dir.parent());
+                ensure!(has_line(&list, &heading(&config)?));
+            }
+        }
+        Ok(())
+    };
+    home(any).is_some_and(|dir| search(dir).is_ok())
+}
+
+/// Lets a voter go on after a fork that was settled by removing files. The voters then suspend all
+/// access but the founding key's, so the other side must not have revoked that one.
+pub fn check_kept_history(config: &Config) -> Result<()> {
+    let halted = config.data_dir.join(HALTED);
+    if !halted.exists() || config.data_dir.join(DIVERGED).exists() {
+        return Ok(());
+    }
+    ensure!(
+        rule_out(config, &config.access_key),
+        "the cluster's history had diverged, and either side may have revoked the founding key; choose \
+         a side with `shardwright cluster recover --from ID` (see \"The history has diverged\" in \
+         docs/operations.md)"
+    );
+    files::remove(&halted)
+}
