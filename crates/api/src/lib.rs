@@ -22,6 +22,7 @@ mod multipart;
 mod position;
 mod read;
 mod status;
+mod streams;
 mod suspension;
 mod tenure;
 mod time;
@@ -72,6 +73,7 @@ pub use status::{
     BucketUsage, DriveState, DriveStatus, IndexSpace, Links, NodeState, NodeStatus, Phase, RoomFor,
     SetStatus, SnapshotProgress, Status,
 };
+pub use streams::{Provisional, StreamedPut, Streams, Wanted};
 pub use suspension::{Confirmation, Suspended};
 pub use tenure::Grantee;
 pub use time::Time;
@@ -164,8 +166,14 @@ pub trait Service: Send + Sync + 'static {
     /// against. It is refused if the value has been replaced since.
     async fn checksum(&self, name: &Name, position: Position, range: Range<u64>) -> Result<u32>;
 
-    /// Begins to watch a key for puts, on behalf of a read that waits for one.
+    /// Begins to watch a key for puts, on behalf of a read that waits for one. If the key is streamed,
+    /// a put that begins to arrive counts too.
     fn watch(&self, key: &Key) -> Result<Box<dyn KeyWatch>>;
+
+    /// The means to read a key while it is being put, if its bucket streams it.
+    fn streams(&self, _bucket: &str, _key: &str) -> Option<Box<dyn Streams>> {
+        None
+    }
 
     /// All buckets, by name. From then on [`Service::keyring`] is as new.
     async fn buckets(&self) -> Result<Vec<Bucket>>;

@@ -142,6 +142,10 @@ pub enum Flaw {
     PublishLaggingPlaylist,
     /// One redundant encoder's delete or end takes effect, although another is still publishing.
     ObeyOneEncoder,
+    /// The readers of an upload end cleanly when its last byte has arrived.
+    EndStreamBeforeCommit,
+    /// They end cleanly even if it had committed, and been deleted, before they began.
+    StreamDeletedValue,
     /// A value that dies is freed although a backup's snapshot has it.
     FreeHeldValues,
 }
@@ -208,7 +212,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 63] = [
+    pub const ALL: [Flaw; 65] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -272,6 +276,8 @@ impl Flaw {
         Flaw::ExpireByOwnClock,
         Flaw::PublishLaggingPlaylist,
         Flaw::ObeyOneEncoder,
+        Flaw::EndStreamBeforeCommit,
+        Flaw::StreamDeletedValue,
     ];
 
     /// Whether this flaw is planted on the current thread.

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | a write | `write/mod.rs` |
 //! | a read | `read/mod.rs` |
+//! | a read of an upload | `stream/mod.rs` |
 //! | a prune | `holder/prune.rs` |
 //! | a start | `startup/mod.rs` |
 //! | a rejoin | `startup/rejoin.rs` |
@@ -31,6 +32,7 @@ mod server;
 mod service;
 mod shutdown;
 mod startup;
+mod stream;
 mod telemetry;
 mod write;
 

@@ -12,7 +12,7 @@ use shardwright_api::{
     Command, Download, Error, HeldKeyring, History, Info, Key, KeyWatch, Keyring, Line, Links,
     ListRequest, Listing, LogFilter, LogRequest, LostPage, Mark, Meter, Name, ObjectParts,
     ObjectPartsRequest, PartListing, PartsRequest, Position, Refusal, Result, Secret, Select,
-    Service, Status, Time, TokenRecord, TokenSerial, Upload, UploadListing, UploadsRequest,
+    Service, Status, Streams, Time, TokenRecord, TokenSerial, Upload, UploadListing, UploadsRequest,
     WriteClass,
 };
 use shardwright_consensus::unavailable;
@@ -172,7 +172,13 @@ impl Service for Node {
     }
 
     fn watch(&self, key: &Key) -> Result<Box<dyn KeyWatch>> {
-        self.server.get().ok_or_else(|| self.timed_out())?.waiting.watch(key)
+        let server = self.server.get().ok_or_else(|| self.timed_out())?;
+        let puts = server.waiting.watch(key)?;
+        Ok(server.streaming.watch(key, puts))
+    }
+
+    fn streams(&self, bucket: &str, key: &str) -> Option<Box<dyn Streams>> {
+        self.serving.peek(|server| server.as_ref()?.streaming.of(bucket, key))
     }
 
     async fn buckets(&self) -> Result<Vec<Bucket>> {

@@ -52,6 +52,12 @@ pub struct Counters {
     pub expiry_reads: IntCounter,
     pub relay_changes: IntCounter,
     pub loaded_packs: IntCounter,
+    pub streamed_uploads: IntCounter,
+    pub stream_overflows: IntCounter,
+    pub stream_bytes_to_servers: IntCounter,
+    pub stream_bytes_to_clients: IntCounter,
+    pub provisional_reads: IntCounter,
+    pub broken_provisional_reads: IntCounter,
 }
 
 /// A count of reads, kept separately for clients and for repair and compaction.
@@ -115,6 +121,11 @@ impl Counters {
             named("held_back_seconds_total", "How long writes waited to be admitted, summed."),
             &["class"],
         ));
+        let stream_bytes = all.counters(
+            "stream_sent_bytes_total",
+            "Bytes of streamed uploads that this server has passed on from its memory.",
+            &["to"],
+        );
         Counters {
             admitted_bytes: all
                 .by_class("admitted_bytes_total", "Bytes of values that this gateway took in."),
@@ -204,6 +215,20 @@ impl Counters {
             loaded_packs: all.counter(
                 "loaded_packs_total",
                 "Rows of the pack table that this server has loaded, after a start or an absence.",
+            ),
+            streamed_uploads: all
+                .counter("streamed_uploads_total", "Puts to this server that readers could follow."),
+            stream_overflows: all.counter(
+                "stream_overflows_total",
+                "Streamed uploads that did not fit in its memory, so that readers had to wait for their commit.",
+            ),
+            stream_bytes_to_servers: stream_bytes.with_label_values(&["servers"]),
+            stream_bytes_to_clients: stream_bytes.with_label_values(&["clients"]),
+            provisional_reads: all
+                .counter("provisional_reads_total", "Reads of uploads that were still arriving."),
+            broken_provisional_reads: all.counter(
+                "broken_provisional_reads_total",
+                "Those that were cut, since their upload failed, lost or could not be reached.",
             ),
             all: all.0,
         }

@@ -70,6 +70,9 @@ pub struct Settings {
     pub cache_bytes: u64,
     /// The memory for the packs that this server has just written, which are about to be read.
     pub recent_bytes: u64,
+    /// The memory for uploads that are read while they arrive. One may take a quarter of it. Beyond
+    /// that, its readers wait for its commit.
+    pub stream_memory_bytes: u64,
 
     /// The most that this server's shares may take. 0 means the whole file system.
     pub capacity_bytes: u64,
@@ -218,6 +221,7 @@ impl Default for Settings {
             read_memory_bytes: 128 * MIB,
             cache_bytes: 192 * MIB,
             recent_bytes: 96 * MIB,
+            stream_memory_bytes: 256 * MIB,
             capacity_bytes: 0,
             reserve_bytes: 1024 * MIB,
             scrub_bytes_per_s: 4 * MIB,
@@ -282,6 +286,7 @@ impl Settings {
         "read_memory_bytes",
         "cache_bytes",
         "recent_bytes",
+        "stream_memory_bytes",
         "capacity_bytes",
         "reserve_bytes",
         "scrub_bytes_per_s",
@@ -335,6 +340,7 @@ impl Settings {
             ("snapshot_pass_ms", self.snapshot_pass_ms, 0, CENTURY_MS),
             ("cache_bytes", self.cache_bytes, 0, TIB),
             ("recent_bytes", self.recent_bytes, 0, TIB),
+            ("stream_memory_bytes", self.stream_memory_bytes, 0, TIB),
             ("capacity_bytes", self.capacity_bytes, 0, EIB),
             ("reserve_bytes", self.reserve_bytes, 0, EIB),
             ("scrub_bytes_per_s", self.scrub_bytes_per_s, 0, TIB),

@@ -9,7 +9,7 @@ use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, TRANSFER_ENCODI
 use hyper::{HeaderMap, StatusCode, Uri};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
-use shardwright_api::{Credential, Links, Service};
+use shardwright_api::{Credential, Links, Name, Service};
 
 use crate::auth::caller::Caller;
 use crate::auth::keys::{self, KeyOperation};
@@ -24,7 +24,7 @@ use crate::budget::pool::{Reservation, UNCOUNTED_BYTES};
 use crate::document::with_controls_escaped;
 use crate::limits::Limits;
 use crate::multipart::{self, Verb};
-use crate::object::attributes;
+use crate::object::{attributes, provisional};
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
@@ -115,6 +115,12 @@ impl Dispatcher {
         let client = payload.connection().client();
         match operation {
             Operation::Put(key) => object::put(service, key, &head.headers, payload).await,
+            Operation::Read(Name::Key(key))
+                if let Some(streams) = provisional::streams_for(service, &caller, request) =>
+            {
+                let viewer = (caller, client);
+                Box::pin(provisional::read(&self.service, streams, viewer, key, request)).await
+            }
             Operation::Read(name) => object::read(service, client, name, head, query).await,
             Operation::Delete(key) => object::delete(service, key, &head.headers, payload).await,
             Operation::Attributes(key) => {

@@ -9,7 +9,7 @@
 //!   older playlist which was held up does not replace a newer one;
 //! - if it is an HLS playlist, also waits for those in or below its directory, so that it names no
 //!   segment that is still missing. Behind a load balancer the segments go to other servers, so
-//!   there only waiting reads help.
+//!   there only waiting reads help. It does not wait for a segment that can be read while it grows.
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -41,6 +41,8 @@ const SEGMENT_CACHING: &str = "max-age=3600";
 const DEFAULT_MEDIA_TYPE: &str = "application/octet-stream";
 /// The longest that a write waits for earlier ones. It outlasts an election.
 const MAX_QUEUE_WAIT: Duration = Duration::from_secs(15);
+/// How often a write that waits looks whether an earlier one has begun to be streamed.
+const RECHECK: Duration = Duration::from_millis(50);
 /// The most earlier writes that a write looks at, and waits for. Its token has not been verified
 /// yet, so this bounds the work that an unauthenticated client can cause.
 const MAX_SEARCHED: usize = 1024;
@@ -81,6 +83,9 @@ fn posts_value(uri: &Uri) -> bool {
 /// A token's hash, and the number that one of its writes [arrived](crate::arrivals) with.
 type Ticket = ([u8; 32], u64);
 
+/// Whether the write to a path can be read already, and is still arriving.
+type IsGrowing<'a> = &'a (dyn Fn(&str) -> bool + Sync);
+
 #[derive(Default)]
 pub struct Encoders {
     pub arrivals: Arc<Arrivals>,
@@ -104,6 +109,7 @@ impl Encoders {
         &self,
         arrival: &Arrival,
         mut request: Request<B>,
+        is_growing: IsGrowing<'_>,
         count_wait: impl FnOnce(&HeaderMap) -> C,
         answer: impl FnOnce(Request<B>) -> F,
     ) -> Reply {
@@ -114,9 +120,9 @@ impl Encoders {
         self.writes.lock().insert((token, turn.number), (path.clone(), watch::Sender::new(())));
         let _entry = QueueEntry(self, arrival, (token, turn.number));
         arrival.note_entered();
-        if self.earlier(token, turn, &path).is_none_or(|earlier| !earlier.is_empty()) {
+        if self.earlier(token, turn, &path, is_growing).is_none_or(|earlier| !earlier.is_empty()) {
             let _counted = count_wait(request.headers());
-            let _ = timeout(MAX_QUEUE_WAIT, self.await_earlier(token, turn, &path)).await;
+            let _ = timeout(MAX_QUEUE_WAIT, self.await_earlier(token, turn, &path, is_growing)).await;
         }
         if let Some((media_type, lifetime)) = media(&path)
             && request.headers().get(CONTENT_TYPE).is_none_or(|given| given == DEFAULT_MEDIA_TYPE)
@@ -129,21 +135,24 @@ impl Encoders {
     }
 
     /// A write that ends may have had another behind it on its connection, so this looks again.
-    async fn await_earlier(&self, token: [u8; 32], turn: Turn, path: &str) {
+    async fn await_earlier(&self, token: [u8; 32], turn: Turn, path: &str, is_growing: IsGrowing<'_>) {
         loop {
             self.arrivals.read_before(turn.before).await;
-            let Some(earlier) = self.earlier(token, turn, path) else { continue };
+            let Some(earlier) = self.earlier(token, turn, path, is_growing) else { continue };
             if earlier.is_empty() {
                 return;
             }
-            for mut write in earlier {
-                let _closed = write.changed().await;
-            }
+            let ended = async {
+                for mut write in earlier {
+                    let _closed = write.changed().await;
+                }
+            };
+            let _ = timeout(RECHECK, ended).await;
         }
     }
 
     /// The writes under way that this one must wait for, unless some may be unread.
-    fn earlier(&self, token: [u8; 32], turn: Turn, path: &str) -> Option<Vec<watch::Receiver<()>>> {
+    fn earlier(&self, token: [u8; 32], turn: Turn, path: &str, is_growing: IsGrowing<'_>) -> Option<Vec<watch::Receiver<()>>> {
         let writes = self.writes.lock();
         if !self.arrivals.is_read_before(turn.before) {
             return None;
@@ -156,7 +165,7 @@ impl Encoders {
             // Segments wait for no playlist, so where the order is not known, a playlist can yield.
             let is_earlier = number < turn.number || !is_playlist(other);
             other == path && number < turn.number
-                || is_playlist(path) && other.starts_with(directory) && is_earlier
+                || is_playlist(path) && other.starts_with(directory) && is_earlier && !is_growing(other)
         };
         let own = writes.range((token, 0)..(token, turn.before)).rev().take(MAX_SEARCHED);
         let earlier = own.filter(|((_, number), (other, _))| must_precede(*number, other));

@@ -35,6 +35,7 @@ use crate::raw_body::RawBody;
 
 use crate::head;
 use crate::limits::Limits;
+use crate::object::provisional;
 use crate::options::Options;
 use crate::proxies::TrustedProxies;
 use crate::reply::{self, Finding, Reply};
@@ -146,7 +147,9 @@ impl Router {
             let place = client.and_then(|client| stalls.admit_upload(client).ok());
             place.ok_or_else(|| stalls.count(connection))
         };
-        self.encoders.write(arrival, request, count_wait, answer).await
+        let bucket = virtual_hosts::bucket_of(request.headers(), &self.domains).map(str::to_owned);
+        let is_growing = |path: &str| provisional::is_growing(&*self.service, bucket.as_deref(), path);
+        self.encoders.write(arrival, request, &is_growing, count_wait, answer).await
     }
 
     pub async fn answer(
@@ -155,7 +158,9 @@ impl Router {
         request: hyper::Request<Incoming>,
     ) -> Answered<'_> {
         let (mut head, body) = request.into_parts();
-        if !waiting::is_asked_for(&head) || !body.is_end_stream() {
+        let may_wait = waiting::is_asked_for(&head)
+            || provisional::may_await_range(&*self.service, &head, &self.domains);
+        if !may_wait || !body.is_end_stream() {
             return self.try_answer(connection, head, body).await;
         }
         // Such a read will probably wait, so suspend it before its first lookup. Otherwise

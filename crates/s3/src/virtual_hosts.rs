@@ -20,8 +20,7 @@ struct Inserted(usize);
 
 /// Moves the bucket, if the host names one, to the start of the path.
 pub fn rewrite(head: &mut Parts, domains: &[String]) -> S3Result<()> {
-    let host = head.headers.get(HOST).and_then(|host| host.to_str().ok()).unwrap_or_default();
-    let Some(bucket) = bucket_in(host, domains) else { return Ok(()) };
+    let Some(bucket) = bucket_of(&head.headers, domains) else { return Ok(()) };
     let bucket = bucket.to_ascii_lowercase();
     if bucket == RESERVED {
         return Ok(());
@@ -35,6 +34,11 @@ pub fn rewrite(head: &mut Parts, domains: &[String]) -> S3Result<()> {
     head.uri = uri.ok_or_else(|| s3_error!(InvalidURI, "the path must be /KEY"))?;
     head.extensions.insert(Inserted(1 + bucket.len()));
     Ok(())
+}
+
+/// The bucket that a request's host names, if any.
+pub fn bucket_of<'a>(headers: &'a HeaderMap, domains: &[String]) -> Option<&'a str> {
+    bucket_in(headers.get(HOST)?.to_str().ok()?, domains)
 }
 
 /// A request's path, decoded or not, as its client sent it.

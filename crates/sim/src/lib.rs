@@ -103,7 +103,8 @@ pub struct Report {
 
 /// Runs one seed, on this thread.
 pub fn run(seed: u64, options: Options) -> Report {
-    simulate(seed, options, |plan, cluster| {
+    simulate(seed, options, |mut plan, cluster| {
+        plan.has_streams = seed % 5 == 2;
         if options.drives || seed % 4 == 3 {
             cluster.install_drives();
         }

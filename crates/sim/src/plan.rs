@@ -41,6 +41,8 @@ pub struct RunPlan {
     /// Whether some reads wait for puts during the faults. Not every run has them, because they
     /// make followers learn of commits sooner.
     has_waiters: bool,
+    /// Whether some values are read while they are being put.
+    pub has_streams: bool,
 }
 
 /// What follows the faults.
@@ -93,6 +95,7 @@ impl RunPlan {
                 (Ending::Recovered, if shape.faults() > 0 { 4 } else { 0 }),
             ]),
             has_waiters: rng.chance(0.3),
+            has_streams: false,
         };
         plan.schedule = options.schedule.or(plan.schedule);
         if options.fill {
@@ -120,6 +123,8 @@ impl RunPlan {
         let client =
             |_| cluster.world.launch(Client::new(&cluster).work(self.workload.clone(), until));
         let clients: Vec<_> = (0..self.workload.clients).map(client).collect();
+        let streams = || cluster.world.launch(Client::new(&cluster).keep_streaming(until));
+        let streams = self.has_streams.then(streams);
         let operator = cluster.world.launch(self.operator.work(cluster.clone(), until));
         let mut waiters = Waiters::default();
         let ordeal = async {
@@ -153,6 +158,7 @@ impl RunPlan {
             exceed_fault_bound(&cluster).await;
         }
         join_all(clients).await;
+        join_all(streams).await;
         if self.ending != Ending::TooManyDisksLost {
             waiters.have_been_woken(&cluster).await;
         }

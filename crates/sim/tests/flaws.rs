@@ -251,6 +251,11 @@ fn freeing_the_values_of_a_snapshot_is_caught() {
 }
 
 #[test]
+fn ending_the_readers_of_an_upload_before_its_commit_is_caught() {
+    is_caught_within(500, sets_of_three(1), Flaw::EndStreamBeforeCommit, "not linearizable");
+}
+
+#[test]
 fn ignoring_a_fork_is_caught() {
     is_caught_within(500, sets_of_three(1), Flaw::IgnoreDivergence, "unreported fork");
 }

@@ -9,6 +9,7 @@
 //! have a budget too, and once stalled clients have spent that, copies are smaller still.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
@@ -128,6 +129,19 @@ impl ReadAhead {
             return Bytes::from_owner(Counted { bytes: entry.copy(bytes), _memory: memory });
         }
         entry.copy(bytes.min(UNCOUNTED_PIECE_BYTES))
+    }
+
+    /// A range of a small buffer, for a connection that may keep it for long. If the budget for
+    /// copies is spent, it is only the start of that range.
+    pub(crate) fn lend(&self, buffer: Bytes, range: Range<usize>) -> Bytes {
+        let bytes = buffer.slice(range);
+        if buffer.len() <= UNCOUNTED_PIECE_BYTES {
+            return bytes;
+        }
+        match self.copies.try_reserve(buffer.len() as u64) {
+            Some(memory) => Bytes::from_owner(Counted { bytes, _memory: memory }),
+            None => Bytes::copy_from_slice(&bytes[..bytes.len().min(UNCOUNTED_PIECE_BYTES)]),
+        }
     }
 
     /// Evicts until a third of the memory is free, besides `bytes`. Buffers of up to a quarter of

@@ -22,6 +22,7 @@ use crate::maintenance::rescue::Rescue;
 use crate::maintenance::{compactor, cross_check, expiry, miscoded, overruled, replays, tasks};
 use crate::read::{Reader, Waiting};
 use crate::server::Server;
+use crate::stream::Streaming;
 use crate::telemetry::heartbeat;
 use crate::write::Gateway;
 
@@ -73,6 +74,7 @@ pub(crate) async fn launch(
         relay: order.voter().map(|voter| Relay::new(context, voter)),
         holder,
         gateway: Gateway::start(context, &order, &reader),
+        streaming: Streaming::start(context, &order, &reader, keyring_cache),
         reader,
         waiting: Waiting::start(context, &order, keyring_cache),
         links: Default::default(),

@@ -233,6 +233,7 @@ impl Snapshot {
             ("writes", gateway.memory_bytes()),
             ("reads", reader.memory_bytes()),
             ("cache", reader.cache_bytes()),
+            ("streams", server.streaming.memory_bytes()),
         ];
         let uses = uses.map(|(name, bytes)| ([name], bytes as f64));
         self.gauges("memory_bytes", "Memory that holds values.", ["use"], uses);

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use hyper::{HeaderMap, StatusCode};
 use s3s::{S3Result, s3_error};
 use sha2::{Digest, Sha256};
-use shardwright_api::{Checksummed, Command, Grantee, Service, Upload, WriteClass, WriteId};
+use shardwright_api::{Checksummed, Command, Grantee, Service, StreamedPut, Streams, Upload, WriteClass, WriteId};
 use tokio::time::{Instant, sleep};
 
 use crate::auth::sigv4::Claim;
@@ -47,6 +47,8 @@ pub struct Payload<'a> {
     pub write_id: Option<WriteId>,
     /// Its sender, if that is limited to some buckets.
     pub grantee: Option<Grantee>,
+    /// The put that stores it, if readers may follow that.
+    pub streamed: Option<Box<(Box<dyn Streams>, StreamedPut)>>,
     declared_bytes: Option<u64>,
     received_bytes: u64,
     limit_bytes: u64,
@@ -82,6 +84,7 @@ impl<'a> Payload<'a> {
             class: None,
             write_id: None,
             grantee: None,
+            streamed: None,
             declared_bytes,
             received_bytes: 0,
             limit_bytes,
@@ -114,6 +117,9 @@ impl<'a> Payload<'a> {
         let mut stalled = StalledUpload::new(&connection, self.budgets().slow_uploads.clone());
         let upload = service.upload_as(connection.client(), self.declared_bytes, self.class);
         let mut upload = upload.await.map_err(from_service)?;
+        if let Some((streams, put)) = self.streamed.take().map(|streamed| *streamed) {
+            upload = streams.publish(connection.client(), put, upload);
+        }
         let mut timer = pin!(sleep(FIRST_STALL_NOTICE));
         loop {
             let mut next = pin!(self.next());

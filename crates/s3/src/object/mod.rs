@@ -2,6 +2,7 @@
 
 pub mod attributes;
 pub mod conditions;
+pub mod provisional;
 pub mod stored;
 
 use std::ops::Range;
@@ -28,6 +29,7 @@ pub async fn put(
 ) -> S3Result<Reply> {
     let condition = conditions::of_write(request)?;
     let headers = stored::encode(request)?;
+    provisional::offer(service, &key, &headers, &condition, payload);
     let (upload, verified) = payload.upload(service).await?;
     let attributes = stored::attributes(headers, &verified);
     let put = Command::Put { key, attributes, condition };
@@ -135,7 +137,18 @@ fn authenticate(
     let headers = reply.headers_mut();
     headers.insert(header::LAST_MODIFIED, reply::date(info.modified_ms));
     headers.insert(header::ETAG, reply::quoted(info.attributes.etag));
-    stored::decode(&info.attributes.headers, headers)?;
+    add_stored(&info.attributes.headers, request, query, headers)?;
+    Ok(reply)
+}
+
+/// Adds a value's own headers to an answer's, as far as the request does not override them.
+fn add_stored(
+    stored: &[u8],
+    request: &Parts,
+    query: &Query,
+    headers: &mut HeaderMap,
+) -> S3Result<()> {
+    stored::decode(stored, headers)?;
     for (parameter, value) in query.iter() {
         let wanted = parameter.strip_prefix("response-");
         if let Some(name) = stored::STANDARD.into_iter().find(|n| Some(n.as_str()) == wanted) {
@@ -144,5 +157,5 @@ fn authenticate(
         }
     }
     virtual_hosts::sandbox(request, headers);
-    Ok(reply)
+    Ok(())
 }

@@ -22,6 +22,11 @@ pub type Reply = hyper::Response<Body>;
 pub const POSITION: HeaderName = HeaderName::from_static("x-shardwright-position");
 pub const REQUEST_ID: HeaderName = HeaderName::from_static("x-amz-request-id");
 
+/// On an answer with provisional bytes, a position from after their upload began. The reader's right
+/// is judged as for a version at that position.
+#[derive(Clone, Copy)]
+pub struct ConfirmedAt(pub Position);
+
 /// What the outcome of a read shows of the store.
 pub enum Finding {
     /// The server has failed.
@@ -37,7 +42,8 @@ pub enum Finding {
 impl Finding {
     pub fn of(outcome: &S3Result<Reply>) -> Finding {
         let position = |reply: &Reply| reply.headers().get(POSITION)?.to_str().ok()?.parse().ok();
-        match outcome.as_ref().map(position) {
+        let confirmed_at = |reply: &Reply| reply.extensions().get().map(|&ConfirmedAt(at)| at);
+        match outcome.as_ref().map(|reply| position(reply).or_else(|| confirmed_at(reply))) {
             Ok(Some(position)) => Finding::Version(position),
             Err(error) if *error.code() == S3ErrorCode::NoSuchKey => Finding::Absence,
             Err(error) if error.status_code().is_none_or(|status| status.is_server_error()) => {

@@ -2,6 +2,7 @@
 
 mod front;
 mod parts;
+mod streams;
 mod workload;
 
 use std::fmt::Debug;
@@ -14,6 +15,8 @@ use futures::future::{Either, select};
 use shardwright_api::{Error, Position, Result, Service};
 
 use self::front::{Stalls, serve};
+#[cfg(test)]
+pub use self::streams::{Broadcast, Viewed};
 pub use self::workload::Workload;
 use crate::cluster::Cluster;
 use crate::history::{Answer, Operation, Request};

@@ -42,6 +42,7 @@ mod slow_failovers;
 mod slow_servers;
 mod slow_sources;
 mod snapshots;
+mod streams;
 mod unequal_disks;
 mod unreadable_voters;
 mod uploads;

@@ -7,6 +7,7 @@ mod kept;
 mod raft;
 mod relay;
 mod set_report;
+mod stream;
 mod watch;
 
 use std::collections::BTreeMap;
@@ -45,6 +46,7 @@ pub use self::relay::{
     Changes, Follow, FollowReply, RelayReply, RelayRequest, RelayStatus, StaleRows, Update,
 };
 pub use self::set_report::SetReport;
+pub use self::stream::{Flow, STREAM_HOLD, StreamEnd, StreamId, StreamKey, StreamPart};
 pub use self::watch::{
     KeyHash, MAX_WATCHED_KEYS, POLL_HOLD, WatchAction, WatchReply, WatchRequest,
 };
@@ -215,6 +217,8 @@ pub enum Notice {
     /// To the leader: reads are waiting for puts at the sender, so tell it of each commit at once
     /// for the next 2 s.
     WantCommits,
+    /// To a voter: the sender is the gateway of this upload, which readers may follow.
+    Stream { key: StreamKey, random: u64, flow: Flow },
 }
 
 /// A message that gets the [`Reply`] of the same name, or [`Reply::Refused`].
@@ -303,6 +307,11 @@ pub enum Request {
     AreKeptSearched,
     /// From the leader: the receiver's set is drained, so it must finish with its clients.
     Close,
+    /// To a voter: which uploads to this key are arriving? Answer once they are not the `known` ones.
+    FindStreams { key: StreamKey, known: Option<Vec<StreamId>> },
+    /// To a server of the gateway's set: send an upload's bytes from this offset on, once there are
+    /// any. Without an offset, send only its outcome.
+    Stream { key: StreamKey, id: StreamId, from: Option<u64> },
 }
 
 /// Which links to try.
@@ -368,14 +377,16 @@ impl Request {
             Request::Extent { priority, .. }
             | Request::Fragment { priority, .. }
             | Request::Recent { priority, .. } => priority,
+            // Viewers at the live edge have the least in their buffers, so a chunk overtakes a burst.
+            Request::Stream { .. } => Priority { age_ms: 250, bytes: 0 },
             _ => Priority::default(),
         }
     }
 
     /// Whether this asks for bytes of a value or of a share, on behalf of a read.
     pub fn asks_for_bytes(&self) -> bool {
-        use Request::{Extent, Fragment, Recent, Share};
-        matches!(self, Extent { .. } | Fragment { .. } | Recent { .. } | Share { .. })
+        use Request::{Extent, Fragment, Recent, Share, Stream};
+        matches!(self, Extent { .. } | Fragment { .. } | Recent { .. } | Share { .. } | Stream { .. })
     }
 
     /// Whether a server of another set may send this. All other requests concern only one set.
@@ -396,6 +407,8 @@ impl Request {
                 | Request::LostPacks(_)
                 | Request::MajorityAge
                 | Request::Watch(_)
+                | Request::FindStreams { .. }
+                | Request::Stream { .. }
                 | Request::Echo
                 | Request::Close
                 | Request::CheckSetLinks(_)
@@ -493,6 +506,8 @@ pub enum Reply {
     AreKeptSearched(bool),
     /// Whether it has finished.
     Close(bool),
+    FindStreams(Vec<StreamId>),
+    Stream(StreamPart),
 }
 
 impl Envelope {
@@ -525,7 +540,7 @@ impl Envelope {
             )
             | Body::Reply(_, Reply::Extent { bytes, .. } | Reply::Chunk { bytes, .. })
             | Body::Reply(_, Reply::Fragment(Sealed { bytes, .. }) | Reply::Recent(bytes))
-            | Body::Reply(_, Reply::Probe(bytes)) => {
+            | Body::Reply(_, Reply::Probe(bytes) | Reply::Stream(StreamPart { bytes, .. })) => {
                 vec![bytes]
             }
             Body::Request(_, Request::Store { layers, .. })

@@ -53,6 +53,12 @@ impl Peers {
         fits
     }
 
+    /// Whether a server of any set seems to be serving, and has not lately failed to answer.
+    pub fn is_likely_to_answer(&self, server: ServerId) -> bool {
+        (self.identity.is_foreign(server) || self.can_do(server, Work::Necessary))
+            && !self.contacts.lock().is_suspected(server, self.env.now())
+    }
+
     /// Notes that a server has not answered, or not in time.
     fn suspect(&self, server: ServerId) {
         self.contacts.lock().failed.insert(server, self.env.now());

@@ -1,0 +1,170 @@
+//! A GET of a key whose PUT is still arriving, under a prefix that is streamed.
+//!
+//! The answer has no length and no ETag, and its last chunk is sent only once the put has committed.
+//! A closed range is the exception: it is sent when all its bytes have come, and no cache may keep it.
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use hyper::header::{self, HeaderName, HeaderValue};
+use hyper::http::request::Parts;
+use hyper::{Method, StatusCode};
+use s3s::{S3ErrorCode, S3Result, s3_error};
+use shardwright_api::{Client, Condition, Key, Name, Provisional, Right, Service, Span, StreamedPut, Streams, Wanted};
+
+use super::conditions::Read;
+use crate::auth::caller::Caller;
+use crate::body::payload::Payload;
+use crate::reply::error::from_service;
+use crate::reply::{self, ConfirmedAt, Reply};
+use crate::request::Request;
+use crate::{head, query, virtual_hosts};
+
+const PROVISIONAL: HeaderName = HeaderName::from_static("x-shardwright-provisional");
+/// As RFC 8673 has it, a range that ends this far on means "to the end, wherever that will be".
+const LEAST_OPEN_END: u64 = i32::MAX as u64;
+/// The end that it recommends for that.
+const OPEN_END: u64 = (1 << 53) - 1;
+/// These are judged against a version, and an upload is none yet.
+const CONDITIONS: [HeaderName; 5] = [
+    header::IF_MATCH,
+    header::IF_NONE_MATCH,
+    header::IF_MODIFIED_SINCE,
+    header::IF_UNMODIFIED_SINCE,
+    header::IF_RANGE,
+];
+
+/// Has a put's bytes passed on to readers as they arrive, if its key is streamed.
+pub fn offer(
+    service: &dyn Service,
+    key: &Key,
+    headers: &[u8],
+    condition: &Condition,
+    payload: &mut Payload,
+) {
+    let needs_absence = *condition == Condition::Absent;
+    let put = || StreamedPut { key: key.clone(), headers: headers.into(), needs_absence };
+    payload.streamed = service.streams(&key.bucket, &key.key).map(|it| Box::new((it, put())));
+}
+
+/// The uploads that a read may be given bytes of. S3 clients sign, and see only committed values.
+pub fn streams_for(
+    service: &dyn Service,
+    caller: &Caller,
+    request: &Request,
+) -> Option<Box<dyn Streams>> {
+    let is_viewer = matches!(caller, Caller::Anonymous | Caller::Token(_));
+    (is_viewer && request.head.method == Method::GET)
+        .then(|| service.streams(request.bucket, request.key))?
+        .filter(|_| !CONDITIONS.iter().any(|name| request.head.headers.contains_key(name)))
+}
+
+/// Whether a request that has not been routed yet may have to wait for a range of an upload.
+pub fn may_await_range(service: &dyn Service, head: &Parts, domains: &[String]) -> bool {
+    let is_streamed = |path: &str| {
+        let (bucket, key) = split(virtual_hosts::bucket_of(&head.headers, domains), path);
+        service.streams(bucket, key).is_some()
+    };
+    head.method == Method::GET
+        && head.headers.contains_key(header::RANGE)
+        && query::decode(head.uri.path()).is_ok_and(|path| is_streamed(&path))
+}
+
+/// See [`Streams::is_growing`]. The path is as its request had it, with the bucket of its host.
+pub fn is_growing(service: &dyn Service, hosts_bucket: Option<&str>, path: &str) -> bool {
+    let (bucket, key) = split(hosts_bucket, path);
+    let streams = service.streams(bucket, key);
+    streams.is_some_and(|it| it.is_growing(&Key { bucket: bucket.into(), key: key.into() }))
+}
+
+fn split<'a>(hosts_bucket: Option<&'a str>, path: &'a str) -> (&'a str, &'a str) {
+    hosts_bucket.map_or(head::split(path), |bucket| (bucket, path.strip_prefix('/').unwrap_or(path)))
+}
+
+/// Answers a GET with the key's value, or else with an upload to it.
+pub async fn read(
+    service: &Arc<dyn Service>,
+    streams: Box<dyn Streams>,
+    (caller, client): (Caller, Client),
+    key: Key,
+    request: &Request<'_>,
+) -> S3Result<Reply> {
+    let committed = || {
+        let name = Name::Key(key.clone());
+        Box::pin(super::read(&**service, client, name, request.head, &request.query))
+    };
+    let Some(wanted) = wanted(Read::of(&request.head.headers)?.span) else {
+        return committed().await;
+    };
+    if !streams.is_arriving(&key) {
+        match committed().await {
+            Err(error) if *error.code() == S3ErrorCode::NoSuchKey => {}
+            outcome => return outcome,
+        }
+    }
+    let Some(found) = streams.follow(client, &key, wanted).await.map_err(from_service)? else {
+        // The upload may have committed meanwhile.
+        return committed().await;
+    };
+    let Provisional { headers, confirmed_at, body } = found;
+    let mut reply = reply::empty(StatusCode::OK);
+    super::add_stored(&headers, request.head, &request.query, reply.headers_mut())?;
+    describe(wanted, &mut reply);
+    reply.extensions_mut().insert(ConfirmedAt(confirmed_at));
+
+    // The bytes are written during the read, so the right to read them must last.
+    let viewer = Arc::new(Viewer { service: service.clone(), caller, key });
+    viewer.confirm().await?;
+    *reply.body_mut() = reply::stream(body.map_err(from_service).and_then(move |piece| {
+        let viewer = viewer.clone();
+        async move { viewer.confirm().await.map(|()| piece) }
+    }));
+    Ok(reply)
+}
+
+/// What a range asks of an upload. Nobody knows yet which bytes will be its last.
+fn wanted(span: Option<Span>) -> Option<Wanted> {
+    match span {
+        // ffmpeg asks for `bytes=0-`, and takes a 206 of unknown length for an empty value.
+        None | Some(Span::From { first: 0, last: None }) => Some(Wanted::ALL),
+        Some(Span::From { first, last }) => {
+            let last = last.unwrap_or(OPEN_END).min(u64::MAX - 2);
+            Some(Wanted { start: first, end: last + 1, is_closed: last < LEAST_OPEN_END })
+        }
+        Some(Span::Suffix { .. }) => None,
+    }
+}
+
+fn describe(wanted: Wanted, reply: &mut Reply) {
+    let headers = reply.headers_mut();
+    headers.insert(PROVISIONAL, HeaderValue::from_static("true"));
+    headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
+    if wanted == Wanted::ALL {
+        return;
+    }
+    let Wanted { start, end, is_closed } = wanted;
+    headers.insert(header::CONTENT_RANGE, reply::text(format!("bytes {start}-{}/*", end - 1)));
+    headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    headers.remove(header::EXPIRES);
+    if is_closed {
+        headers.insert(header::CONTENT_LENGTH, (end - start).into());
+    }
+    *reply.status_mut() = StatusCode::PARTIAL_CONTENT;
+}
+
+struct Viewer {
+    service: Arc<dyn Service>,
+    caller: Caller,
+    key: Key,
+}
+
+impl Viewer {
+    /// Fails if the viewer may no longer read the key.
+    async fn confirm(&self) -> S3Result<()> {
+        let Viewer { service, caller, key: Key { bucket, key } } = self;
+        caller.confirm(&**service).await?;
+        let may_read = caller.grant().is_some_and(|it| it.allows_object(Right::Read, bucket, key))
+            || service.bucket(bucket).is_some_and(|config| config.is_open(key));
+        if may_read { Ok(()) } else { Err(s3_error!(AccessDenied, "the bucket has been closed")) }
+    }
+}
