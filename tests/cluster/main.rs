@@ -65,6 +65,7 @@ mod slow_clients;
 #[cfg(target_os = "linux")]
 mod snapshots;
 mod space;
+mod streams;
 mod unequal_disks;
 #[cfg(target_os = "linux")]
 mod unreadable_shares;

@@ -15,7 +15,7 @@ use aws_sigv4::sign::v4::SigningParams;
 use bytes::Bytes;
 use http_body_util::combinators::BoxBody;
 use http_body_util::{BodyExt, StreamBody};
-use hyper::body::Frame;
+use hyper::body::{Frame, Incoming};
 use hyper::client::conn::http1;
 use hyper::header::{HOST, HeaderName};
 use hyper_util::rt::TokioIo;
@@ -116,6 +116,15 @@ impl Request {
 
     /// The status and the body of the answer.
     pub async fn send(self) -> (u16, String) {
+        let answer = self.begin().await;
+        let status = answer.status().as_u16();
+        let body = tokio::time::timeout(PATIENCE / 2, answer.collect()).await;
+        let body = body.expect("the body does not end").unwrap().to_bytes();
+        (status, String::from_utf8_lossy(&body).into_owned())
+    }
+
+    /// The answer, once its head has come.
+    pub async fn begin(self) -> hyper::Response<Incoming> {
         let url = self.message.uri().clone();
         let stream = TcpStream::connect(self.address()).await.unwrap();
         let answer = async {
@@ -132,7 +141,7 @@ impl Request {
     }
 }
 
-async fn exchange<S>(stream: S, mut message: hyper::Request<Body>) -> (u16, String)
+async fn exchange<S>(stream: S, mut message: hyper::Request<Body>) -> hyper::Response<Incoming>
 where
     S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
 {
@@ -140,8 +149,5 @@ where
     *message.uri_mut() = message.uri().path_and_query().unwrap().clone().into();
     let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await.unwrap();
     tokio::spawn(connection);
-    let answer = sender.send_request(message).await.unwrap();
-    let status = answer.status().as_u16();
-    let body = answer.collect().await.unwrap().to_bytes();
-    (status, String::from_utf8_lossy(&body).into_owned())
+    sender.send_request(message).await.unwrap()
 }

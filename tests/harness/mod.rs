@@ -23,6 +23,7 @@ pub mod random;
 #[cfg(target_os = "linux")]
 mod shim;
 mod site;
+pub mod streams;
 pub mod tls;
 mod up;
 mod values;

@@ -194,7 +194,9 @@ async fn await_earlier(tape: &Tape, deadline: Instant) {
 /// opens a segment's request seconds before it ends, and the playlist must not be that late.
 fn may_name(playlist: &str, segment: &Neighbour) -> bool {
     if playlist.starts_with("#EXTM3U") {
+        // A part that is a range is announced while its segment grows.
         let is_hint = |line: &str| {
+            line.starts_with("#EXT-X-PART:") && line.contains("BYTERANGE=") ||
             ["#EXT-X-PRELOAD-HINT", "#EXT-X-PREFETCH"].iter().any(|tag| line.starts_with(tag))
         };
         let is_file = |word| percent_decode_str(word).eq(segment.file.bytes());
@@ -221,6 +223,8 @@ mod tests {
             ("#EXTM3U\n#EXT-X-MAP:URI=\"7 a.ts\"\n", true, true),
             ("#EXTM3U\n#EXTINF:2,\n17 a.ts\n", true, false),
             ("#EXTM3U\n#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"7 a.ts\"\n", true, false),
+            ("#EXTM3U\n#EXT-X-PART:URI=\"7 a.ts\",BYTERANGE=\"9@0\"\n", true, false),
+            ("#EXTM3U\n#EXT-X-PART:URI=\"7 a.ts\"\n", true, true),
             ("<MPD availabilityStartTime=\"\">", true, true),
             ("<MPD availabilityStartTime=\"\">", false, false),
             ("<MPD><SegmentTemplate availabilityTimeComplete=\"false\">", true, false),

@@ -54,8 +54,8 @@ pub struct Counters {
     pub loaded_packs: IntCounter,
     pub streamed_uploads: IntCounter,
     pub stream_overflows: IntCounter,
-    pub stream_bytes_to_servers: IntCounter,
-    pub stream_bytes_to_clients: IntCounter,
+    pub stream_sent_bytes: IntCounter,
+    pub provisional_bytes: IntCounter,
     pub provisional_reads: IntCounter,
     pub broken_provisional_reads: IntCounter,
 }
@@ -121,11 +121,6 @@ impl Counters {
             named("held_back_seconds_total", "How long writes waited to be admitted, summed."),
             &["class"],
         ));
-        let stream_bytes = all.counters(
-            "stream_sent_bytes_total",
-            "Bytes of streamed uploads that this server has passed on from its memory.",
-            &["to"],
-        );
         Counters {
             admitted_bytes: all
                 .by_class("admitted_bytes_total", "Bytes of values that this gateway took in."),
@@ -222,8 +217,8 @@ impl Counters {
                 "stream_overflows_total",
                 "Streamed uploads that did not fit in its memory, so that readers had to wait for their commit.",
             ),
-            stream_bytes_to_servers: stream_bytes.with_label_values(&["servers"]),
-            stream_bytes_to_clients: stream_bytes.with_label_values(&["clients"]),
+            stream_sent_bytes: all.counter("stream_sent_bytes_total", "Bytes of streamed uploads that it sent to other servers."),
+            provisional_bytes: all.counter("provisional_bytes_total", "Bytes of streamed uploads that it gave to readers."),
             provisional_reads: all
                 .counter("provisional_reads_total", "Reads of uploads that were still arriving."),
             broken_provisional_reads: all.counter(

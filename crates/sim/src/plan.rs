@@ -229,6 +229,7 @@ fn settings(rng: &mut SimRng) -> Settings {
         read_memory_bytes: rng.pick(&[pack_bytes * 2, 1 << 20, 1 << 20]),
         cache_bytes: rng.pick(&[0, 0, 4000, 1 << 20]),
         recent_bytes: rng.pick(&[0, 4000, 1 << 20]),
+        stream_memory_bytes: log_memory_bytes * 16,
         segment_bytes: rng.pick(&[1024, 4096, 16_384]),
         directory_segments: rng.pick(&[2, 6, 1024]),
         repair_window_bytes: rng.pick(&[1, 1 << 20]),

@@ -158,7 +158,7 @@ impl Player {
         let end = (self.rest.end - at).min(bytes.len() as u64);
         let piece = reader.read_ahead.lend(bytes, (self.rest.start - at) as usize..end as usize);
         self.rest.start += piece.len() as u64;
-        context.counters.stream_bytes_to_clients.inc_by(piece.len() as u64);
+        context.counters.provisional_bytes.inc_by(piece.len() as u64);
         piece
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use shardwright_api::{Checksummed, Client, Command, Name, Position, Result, StreamedPut, Upload};
+use shardwright_api::{Checksummed, Client, Command, Error, Name, Position, Refusal, Result, StreamedPut, Upload};
 use shardwright_core::flaws::Flaw;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Flow, Notice, StreamEnd, StreamId, StreamKey};
@@ -89,10 +89,18 @@ impl Upload for Published {
             let is_first = rivals.until(|ids| ids.first().is_none_or(|&first| first == tape.id));
             streaming.context.env.timeout(RIGHT_OF_WAY, is_first).await;
         }
+        let own_etag = match command.plain() {
+            Command::Put { attributes, .. } => Some(attributes.etag),
+            _ => None,
+        };
         let outcome = upload.finish(command).await;
-        if let Ok(position) = outcome {
-            tape.end(StreamEnd::Committed { position, size });
-        }
+        tape.end(match outcome {
+            Ok(position) => StreamEnd::Committed { position, size },
+            Err(Error::Refused(Refusal::Duplicate { position, etag })) if Some(etag) == own_etag => {
+                StreamEnd::Committed { position, size }
+            }
+            Err(_) => StreamEnd::Broken,
+        });
         outcome
     }
 }

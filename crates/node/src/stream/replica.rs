@@ -114,7 +114,7 @@ impl Streaming {
                 None => Some(StreamPart { end: tape.peek(|it| it.end), ..StreamPart::default() }),
             };
             let sent_bytes = part.as_ref().map_or(0, |part| part.bytes.len());
-            context.counters.stream_bytes_to_servers.inc_by(sent_bytes as u64);
+            context.counters.stream_sent_bytes.inc_by(sent_bytes as u64);
             responder.reply(part.map_or(Reply::Refused, Reply::Stream));
         });
     }
