@@ -41,7 +41,7 @@ impl Origin {
         let output = succeeds(command.arg("--cluster").arg(self.cluster.site.dir())).await;
         for id in self.cluster.running() {
             let client = self.cluster.at(id);
-            eventually("a current catalog", async || Ok(client.list_buckets().await?)).await;
+            eventually("a current catalog", async || Ok(client.buckets().await?)).await;
         }
         output.trim().into()
     }

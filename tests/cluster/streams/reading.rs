@@ -77,7 +77,7 @@ async fn a_closed_range_comes_once_it_has_arrived_and_an_open_one_ends_with_the_
 
 #[tokio::test]
 async fn a_thousand_viewers_cost_the_gateway_one_stream_for_each_server() {
-    allow_open_files();
+    allow_open_files(2000);
     let origin = &Origin::of_three().await;
     let value = &Value::fresh(20 * KIB).bytes();
     let mut put = origin.put(0, KEY, b"start").await;

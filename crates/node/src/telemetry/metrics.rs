@@ -226,14 +226,14 @@ impl Snapshot {
         self.gauges("link_backlog_seconds", help, [], [([], link.queue_delay().as_secs_f64())]);
     }
 
-    fn of_work(&mut self, Server { gateway, reader, holder, .. }: &Server) {
+    fn of_work(&mut self, Server { gateway, reader, streaming, holder, .. }: &Server) {
         let help = "Dead bytes in the packs that it is due to compact.";
         self.gauge("compaction_due_bytes", help, holder.compaction_due_bytes());
         let uses = [
             ("writes", gateway.memory_bytes()),
             ("reads", reader.memory_bytes()),
             ("cache", reader.cache_bytes()),
-            ("streams", server.streaming.memory_bytes()),
+            ("streams", streaming.memory_bytes()),
         ];
         let uses = uses.map(|(name, bytes)| ([name], bytes as f64));
         self.gauges("memory_bytes", "Memory that holds values.", ["use"], uses);
