@@ -75,7 +75,7 @@ async fn a_viewer_stays_with_its_upload_when_another_commits_first() {
 async fn a_redundant_encoder_that_loses_breaks_its_viewers_unless_the_winner_has_the_same_bytes() {
     let origin = &Origin::of_three().await;
     origin.run(&format!("bucket ingest {BUCKET} live/ --redundant")).await;
-    let spare = origin.run(&format!("token create --bucket {BUCKET}")).await;
+    let spare = origin.run(&format!("token create --bucket {BUCKET} --prefix live")).await;
     for (key, winner) in [("live/a.m4s", b"AAAaaa"), ("live/b.m4s", b"AAAbbb")] {
         let mut first = origin.put(0, key, b"AAA").await;
         let viewers = origin.viewers(&[0, 2], key, b"AAA").await;

@@ -29,7 +29,7 @@ impl Origin {
 
     async fn on(cluster: Cluster) -> Origin {
         let mut origin = Origin { cluster, token: String::new() };
-        origin.token = origin.run(&format!("token create --bucket {BUCKET}")).await;
+        origin.token = origin.run(&format!("token create --bucket {BUCKET} --prefix live")).await;
         origin.run(&format!("bucket open {BUCKET}")).await;
         origin.run(&format!("bucket stream {BUCKET} live/")).await;
         origin

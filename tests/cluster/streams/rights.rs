@@ -16,7 +16,7 @@ async fn only_plain_gets_of_new_keys_under_the_prefix_see_an_upload() {
     let (client, key) = (origin.cluster.client(), &origin.cluster.credentials());
     client.put(BUCKET, "live/old.m4s", "old").await.unwrap();
     let mut puts = Vec::new();
-    for name in ["other/1.m4s", "live/v.m3u8", "live/old.m4s", KEY] {
+    for name in ["live-not/1.m4s", "live/v.m3u8", "live/old.m4s", KEY] {
         puts.push(origin.put(0, name, b"new").await);
     }
     for id in [0, 1] {
@@ -28,7 +28,7 @@ async fn only_plain_gets_of_new_keys_under_the_prefix_see_an_upload() {
             copy.header(&format!("x-amz-copy-source: {BUCKET}/{KEY}")).signed(key),
             origin.request("HEAD", id, KEY),
             origin.get(id, KEY).header("If-Match: *"),
-            origin.get(id, "other/1.m4s"),
+            origin.get(id, "live-not/1.m4s"),
             origin.get(id, "live/v.m3u8"),
         ] {
             assert_eq!(request.send().await.0, 404);
