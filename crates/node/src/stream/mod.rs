@@ -117,6 +117,7 @@ impl Streaming {
         self.context.env.sleep(BYTES_LINGER).await;
         tape.evict();
         self.context.env.sleep(linger).await;
+        tape.release();
         let mut tapes = self.tapes.lock();
         let of_key = tapes.get_mut(key).expect("only this removes a tape");
         of_key.retain(|other| other.id != tape.id);

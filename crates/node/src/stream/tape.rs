@@ -142,6 +142,12 @@ impl Tape {
         self.change(State::evict);
     }
 
+    /// Gives back the rest of an evicted tape's memory. What a stalled reader keeps of it is small, and
+    /// bounded by the limit on connections.
+    pub(super) fn release(&self) {
+        self.state.write().memory.resize(0);
+    }
+
     /// Notes the upload's outcome. Only the first counts.
     pub(super) fn end(&self, end: StreamEnd) {
         self.change(|state| _ = state.end.get_or_insert(end));
