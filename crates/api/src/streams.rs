@@ -23,8 +23,12 @@ pub trait Streams: Send + Sync {
 
     /// Begins to read an upload, once the bytes that are `wanted` have come. Returns `None` if the key
     /// exists, or if no upload gets that far before it ends.
-    async fn follow(&self, client: Client, key: &Key, wanted: Wanted)
-    -> Result<Option<Provisional>>;
+    async fn follow(
+        &self,
+        client: Client,
+        key: &Key,
+        wanted: Wanted,
+    ) -> Result<Option<Provisional>>;
 }
 
 /// What is known of a put before its value has arrived.

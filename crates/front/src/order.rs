@@ -196,8 +196,10 @@ fn may_name(playlist: &str, segment: &Neighbour) -> bool {
     if playlist.starts_with("#EXTM3U") {
         // A part that is a range is announced while its segment grows.
         let is_hint = |line: &str| {
-            line.starts_with("#EXT-X-PART:") && line.contains("BYTERANGE=") ||
-            ["#EXT-X-PRELOAD-HINT", "#EXT-X-PREFETCH"].iter().any(|tag| line.starts_with(tag))
+            line.starts_with("#EXT-X-PART:") && line.contains("BYTERANGE=")
+                || ["#EXT-X-PRELOAD-HINT", "#EXT-X-PREFETCH"]
+                    .iter()
+                    .any(|tag| line.starts_with(tag))
         };
         let is_file = |word| percent_decode_str(word).eq(segment.file.bytes());
         let names = |line| str::split(line, ['/', '"', '?']).any(is_file);

@@ -12,8 +12,8 @@ use shardwright_api::{
     Command, Download, Error, HeldKeyring, History, Info, Key, KeyWatch, Keyring, Line, Links,
     ListRequest, Listing, LogFilter, LogRequest, LostPage, Mark, Meter, Name, ObjectParts,
     ObjectPartsRequest, PartListing, PartsRequest, Position, Refusal, Result, Secret, Select,
-    Service, Status, Streams, Time, TokenRecord, TokenSerial, Upload, UploadListing, UploadsRequest,
-    WriteClass,
+    Service, Status, Streams, Time, TokenRecord, TokenSerial, Upload, UploadListing,
+    UploadsRequest, WriteClass,
 };
 use shardwright_consensus::unavailable;
 use shardwright_core::model::record::Action;

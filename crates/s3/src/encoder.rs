@@ -122,7 +122,8 @@ impl Encoders {
         arrival.note_entered();
         if self.earlier(token, turn, &path, is_growing).is_none_or(|earlier| !earlier.is_empty()) {
             let _counted = count_wait(request.headers());
-            let _ = timeout(MAX_QUEUE_WAIT, self.await_earlier(token, turn, &path, is_growing)).await;
+            let _ =
+                timeout(MAX_QUEUE_WAIT, self.await_earlier(token, turn, &path, is_growing)).await;
         }
         if let Some((media_type, lifetime)) = media(&path)
             && request.headers().get(CONTENT_TYPE).is_none_or(|given| given == DEFAULT_MEDIA_TYPE)
@@ -135,7 +136,13 @@ impl Encoders {
     }
 
     /// A write that ends may have had another behind it on its connection, so this looks again.
-    async fn await_earlier(&self, token: [u8; 32], turn: Turn, path: &str, is_growing: IsGrowing<'_>) {
+    async fn await_earlier(
+        &self,
+        token: [u8; 32],
+        turn: Turn,
+        path: &str,
+        is_growing: IsGrowing<'_>,
+    ) {
         loop {
             self.arrivals.read_before(turn.before).await;
             let Some(earlier) = self.earlier(token, turn, path, is_growing) else { continue };
@@ -152,7 +159,13 @@ impl Encoders {
     }
 
     /// The writes under way that this one must wait for, unless some may be unread.
-    fn earlier(&self, token: [u8; 32], turn: Turn, path: &str, is_growing: IsGrowing<'_>) -> Option<Vec<watch::Receiver<()>>> {
+    fn earlier(
+        &self,
+        token: [u8; 32],
+        turn: Turn,
+        path: &str,
+        is_growing: IsGrowing<'_>,
+    ) -> Option<Vec<watch::Receiver<()>>> {
         let writes = self.writes.lock();
         if !self.arrivals.is_read_before(turn.before) {
             return None;
@@ -165,7 +178,10 @@ impl Encoders {
             // Segments wait for no playlist, so where the order is not known, a playlist can yield.
             let is_earlier = number < turn.number || !is_playlist(other);
             other == path && number < turn.number
-                || is_playlist(path) && other.starts_with(directory) && is_earlier && !is_growing(other)
+                || is_playlist(path)
+                    && other.starts_with(directory)
+                    && is_earlier
+                    && !is_growing(other)
         };
         let own = writes.range((token, 0)..(token, turn.before)).rev().take(MAX_SEARCHED);
         let earlier = own.filter(|((_, number), (other, _))| must_precede(*number, other));

@@ -148,7 +148,8 @@ impl Router {
             place.ok_or_else(|| stalls.count(connection))
         };
         let bucket = virtual_hosts::bucket_of(request.headers(), &self.domains).map(str::to_owned);
-        let is_growing = |path: &str| provisional::is_growing(&*self.service, bucket.as_deref(), path);
+        let is_growing =
+            |path: &str| provisional::is_growing(&*self.service, bucket.as_deref(), path);
         self.encoders.write(arrival, request, &is_growing, count_wait, answer).await
     }
 

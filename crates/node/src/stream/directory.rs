@@ -70,7 +70,8 @@ impl Entry {
         change(&mut self.uploads);
         self.uploads.retain(|it| it.flow != Flow::Over && now < it.renewed_at + LEASE);
         let list = self.list();
-        let due = self.polls.extract_if(.., |_, (at, _)| list != before || now >= *at + STREAM_HOLD);
+        let due =
+            self.polls.extract_if(.., |_, (at, _)| list != before || now >= *at + STREAM_HOLD);
         due.for_each(|(_, (_, poll))| poll.reply(Reply::FindStreams(list.clone())));
     }
 }

@@ -86,7 +86,8 @@ impl Streaming {
     /// been withdrawn when the uploads that it has found began.
     async fn confirm_absence(&self, key: &StreamKey) -> Result<Option<Position>> {
         let lookup = self.order.ask(Name::Key(key.key.clone()));
-        let (found, view) = self.in_time(futures::future::join(lookup, self.order.current())).await?;
+        let (found, view) =
+            self.in_time(futures::future::join(lookup, self.order.current())).await?;
         self.keyring_cache.adopt(&view.catalog.keyring);
         let bucket = view.catalog.buckets.get(&key.key.bucket);
         let is_same_bucket = bucket.is_some_and(|it| it.created_at == key.bucket_created_at);
@@ -139,7 +140,9 @@ impl Player {
                 _ => state.end.map(Next::End),
             });
             match next.await {
-                Next::Block(at, block) if block.is_intact() => return Ok(Some(self.take(at, block))),
+                Next::Block(at, block) if block.is_intact() => {
+                    return Ok(Some(self.take(at, block)));
+                }
                 Next::Block(..) => {
                     coding::report_memory_error(&self.streaming.context, "a streamed upload");
                     self.tape.evict();

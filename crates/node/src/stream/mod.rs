@@ -25,7 +25,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use shardwright_api::fair::{Semaphore, Sharing};
-use shardwright_api::{Client, Key, Provisional, Result, StreamedPut, Streams, Upload, Wanted, is_playlist};
+use shardwright_api::{
+    Client, Key, Provisional, Result, StreamedPut, Streams, Upload, Wanted, is_playlist,
+};
 use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::ServerId;
 use shardwright_runtime::context::Context;
@@ -82,7 +84,8 @@ impl Streaming {
 
     /// Part of a playlist is of no use, so that is never streamed.
     fn is_streamed(&self, bucket: &str, key: &str) -> bool {
-        self.order.config_of(bucket).is_some_and(|it| it.modes.is_streamed(key)) && !is_playlist(key)
+        self.order.config_of(bucket).is_some_and(|it| it.modes.is_streamed(key))
+            && !is_playlist(key)
     }
 
     pub(crate) fn memory_bytes(&self) -> u64 {

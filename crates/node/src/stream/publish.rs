@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use shardwright_api::{Checksummed, Client, Command, Error, Name, Position, Refusal, Result, StreamedPut, Upload};
+use shardwright_api::{
+    Checksummed, Client, Command, Error, Name, Position, Refusal, Result, StreamedPut, Upload,
+};
 use shardwright_core::flaws::Flaw;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Flow, Notice, StreamEnd, StreamId, StreamKey};
@@ -96,7 +98,9 @@ impl Upload for Published {
         let outcome = upload.finish(command).await;
         tape.end(match outcome {
             Ok(position) => StreamEnd::Committed { position, size },
-            Err(Error::Refused(Refusal::Duplicate { position, etag })) if Some(etag) == own_etag => {
+            Err(Error::Refused(Refusal::Duplicate { position, etag }))
+                if Some(etag) == own_etag =>
+            {
                 StreamEnd::Committed { position, size }
             }
             Err(_) => StreamEnd::Broken,
@@ -145,7 +149,8 @@ impl Announcer {
     fn announce(&self, flow: Flow) {
         let Context { peers, identity, .. } = &*self.streaming.context;
         for voter in directory::keepers(*identity, &self.key) {
-            let notice = Notice::Stream { key: self.key.clone(), random: self.tape.id.random, flow };
+            let notice =
+                Notice::Stream { key: self.key.clone(), random: self.tape.id.random, flow };
             peers.notify_on(directory::lane(*identity), voter, notice);
         }
     }

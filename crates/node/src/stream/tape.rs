@@ -73,7 +73,15 @@ impl Tape {
             return None;
         }
         let (headers, blocks) = (Vec::new(), Vec::new());
-        let state = State { headers, blocks, len: 0, memory, is_evicted: false, is_whole: false, end: None };
+        let state = State {
+            headers,
+            blocks,
+            len: 0,
+            memory,
+            is_evicted: false,
+            is_whole: false,
+            end: None,
+        };
         Some(Tape { id, most_bytes, overflows, state: RwLock::new(state), changed: Notify::new() })
     }
 

@@ -12,7 +12,9 @@ use bytes::Bytes;
 use hyper::{HeaderMap, StatusCode};
 use s3s::{S3Result, s3_error};
 use sha2::{Digest, Sha256};
-use shardwright_api::{Checksummed, Command, Grantee, Service, StreamedPut, Streams, Upload, WriteClass, WriteId};
+use shardwright_api::{
+    Checksummed, Command, Grantee, Service, StreamedPut, Streams, Upload, WriteClass, WriteId,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::auth::sigv4::Claim;

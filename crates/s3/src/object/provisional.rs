@@ -10,7 +10,9 @@ use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 use s3s::{S3ErrorCode, S3Result, s3_error};
-use shardwright_api::{Client, Condition, Key, Name, Provisional, Right, Service, Span, StreamedPut, Streams, Wanted};
+use shardwright_api::{
+    Client, Condition, Key, Name, Provisional, Right, Service, Span, StreamedPut, Streams, Wanted,
+};
 
 use super::conditions::Read;
 use crate::auth::caller::Caller;
@@ -78,7 +80,8 @@ pub fn is_growing(service: &dyn Service, hosts_bucket: Option<&str>, path: &str)
 }
 
 fn split<'a>(hosts_bucket: Option<&'a str>, path: &'a str) -> (&'a str, &'a str) {
-    hosts_bucket.map_or(head::split(path), |bucket| (bucket, path.strip_prefix('/').unwrap_or(path)))
+    hosts_bucket
+        .map_or(head::split(path), |bucket| (bucket, path.strip_prefix('/').unwrap_or(path)))
 }
 
 /// Answers a GET with the key's value, or else with an upload to it.

@@ -86,7 +86,8 @@ impl Client {
         }));
         let viewers = Vec::from_iter((0..4).map(|_| {
             let start = self.rng.spread(0..=most_bytes);
-            let closed = Wanted { start, end: start + self.rng.spread(1..=most_bytes), is_closed: true };
+            let closed =
+                Wanted { start, end: start + self.rng.spread(1..=most_bytes), is_closed: true };
             let wanted = self.rng.pick(&[Wanted::ALL, Wanted { start, ..Wanted::ALL }, closed]);
             let (server, delay) = (self.any_server(), self.rng.millis(5..=600));
             async move {
@@ -131,7 +132,9 @@ impl Client {
         let work = async move |service: Arc<dyn Service>| {
             let streams = service.streams(&asked.bucket, &asked.key).ok_or(Error::Overloaded)?;
             Ok(match streams.follow(Default::default(), &asked, wanted).await? {
-                Some(upload) => play(upload, wanted, slowness, world).await.unwrap_or(Viewed::Broken),
+                Some(upload) => {
+                    play(upload, wanted, slowness, world).await.unwrap_or(Viewed::Broken)
+                }
                 None => Viewed::Nothing,
             })
         };
@@ -153,7 +156,9 @@ impl Client {
         let puts_it = |op: &Op| matches!(op, Op::Put { etag, .. } if *etag == value.etag());
         let index = self.cluster.oracle.lock().order.iter().position(puts_it);
         let index = index.unwrap_or_else(|| {
-            panic!("not linearizable: a read of {value:?} ended cleanly, and that has not committed")
+            panic!(
+                "not linearizable: a read of {value:?} ended cleanly, and that has not committed"
+            )
         });
         Position(index as u64 + 1)
     }

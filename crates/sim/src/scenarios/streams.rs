@@ -112,7 +112,8 @@ fn viewers_get_an_error_within_seconds_when_the_gateway_dies_freezes_or_is_cut_o
                 }
                 cluster.world.now()
             };
-            let (viewed, failed_at) = futures::join!(view_at(&cluster, &[2, 5, 6], &segment.key), fault);
+            let (viewed, failed_at) =
+                futures::join!(view_at(&cluster, &[2, 5, 6], &segment.key), fault);
             assert_eq!(viewed, [Viewed::Broken; 3]);
             assert!(cluster.world.now() - failed_at < 5 * SECOND);
         }

@@ -218,7 +218,11 @@ pub enum Notice {
     /// for the next 2 s.
     WantCommits,
     /// To a voter: the sender is the gateway of this upload, which readers may follow.
-    Stream { key: StreamKey, random: u64, flow: Flow },
+    Stream {
+        key: StreamKey,
+        random: u64,
+        flow: Flow,
+    },
 }
 
 /// A message that gets the [`Reply`] of the same name, or [`Reply::Refused`].
@@ -386,7 +390,10 @@ impl Request {
     /// Whether this asks for bytes of a value or of a share, on behalf of a read.
     pub fn asks_for_bytes(&self) -> bool {
         use Request::{Extent, Fragment, Recent, Share, Stream};
-        matches!(self, Extent { .. } | Fragment { .. } | Recent { .. } | Share { .. } | Stream { .. })
+        matches!(
+            self,
+            Extent { .. } | Fragment { .. } | Recent { .. } | Share { .. } | Stream { .. }
+        )
     }
 
     /// Whether a server of another set may send this. All other requests concern only one set.

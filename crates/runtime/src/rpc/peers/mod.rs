@@ -261,7 +261,9 @@ impl Peers {
             Body::Request(id, request) if request.is_for_anyone() => {
                 self.request(from, lane, id, request)
             }
-            Body::Notice(Notice::ProposeOnce(_) | Notice::Stream { .. }) | Body::Reply(..) => self.deliver(from, body),
+            Body::Notice(Notice::ProposeOnce(_) | Notice::Stream { .. }) | Body::Reply(..) => {
+                self.deliver(from, body)
+            }
             _ => {}
         }
     }
