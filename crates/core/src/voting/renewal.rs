@@ -18,7 +18,7 @@ use crate::model::quorum::Quorum;
 use crate::recovery::timers::LAG;
 
 /// On a slow network a follower may lag by this many more round trips.
-const ROUND_TRIPS: u32 = 4;
+pub const ROUND_TRIPS: u32 = 4;
 /// A follower has caught up once it has been less than this far behind, for longer than this.
 const CLOSE: Duration = Duration::from_millis(100);
 /// Followers that are left out again within this time must keep up for twice as long as before, up to

@@ -20,6 +20,8 @@ use crate::network::both_ways;
 pub(super) const LIVE_LIMIT: Duration = Duration::from_secs(2);
 /// The same if the servers that fail refuse connections, so that nobody waits for them.
 const REFUSED_LIMIT: Duration = Duration::from_millis(750);
+/// The same if only one is frozen. The rest of a write's time is for a front and a busy machine.
+const ONE_FROZEN_LIMIT: Duration = Duration::from_millis(1400);
 const SIZES: [(usize, u64); 3] = [(3, 6), (5, 4), (9, 1)];
 
 pub(super) async fn assert_orders_within(
@@ -63,8 +65,8 @@ fn up_to_f_servers_are_killed_or_frozen_time_after_time_and_no_write_waits_two_s
                     victims.iter().for_each(|&id| cluster.start(id));
                 } else {
                     set_frozen(&cluster, &victims, true);
-                    assert_orders_within(&cluster, gateway, LIVE_LIMIT, &format!("{who} frozen"))
-                        .await;
+                    let limit = if count == 1 { ONE_FROZEN_LIMIT } else { LIVE_LIMIT };
+                    assert_orders_within(&cluster, gateway, limit, &format!("{who} frozen")).await;
                     set_frozen(&cluster, &victims, false);
                 }
             }

@@ -13,13 +13,14 @@ use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::membership::server_of;
 use shardwright_core::policy::health::Work;
 use shardwright_core::recovery::Stage;
-use shardwright_core::recovery::timers::{SILENCE_LIMIT, TURN};
+use shardwright_core::recovery::timers::{ELECTION_TIMEOUT, LAG, SILENCE_LIMIT, TURN};
 use shardwright_core::voting::raft::{RaftView, Replica, Replication};
+use shardwright_core::voting::renewal::ROUND_TRIPS;
 use shardwright_runtime::context::Context;
 
 use crate::voter::library::{HEARTBEAT_TICKS, RaftNode};
 
-/// Raft's unit of time. A late tick is not made up for, so a pause does not look like a timeout.
+/// Raft's unit of time. At most half a tick is made up for, so a pause does not look like a timeout.
 pub(super) const TICK: Duration = Duration::from_millis(20);
 
 /// The time between one server's turn and the next one's.
@@ -102,6 +103,9 @@ impl Election {
         self.hold_back = self.hold_back.saturating_sub(1);
         self.hand_over_delay = self.hand_over_delay.saturating_sub(1);
         self.allow_for_syncs(raft.term(), false);
+        if let Some(leader) = self.frozen_leader_of_three(raft) {
+            self.lost(raft, leader);
+        }
         let has_leader = raft.leader().is_some() && !raft.is_election_overdue();
         self.allowance = if has_leader { 0 } else { self.allowance.saturating_sub(1) };
         let holds_back = self.hold_back > 0 || self.allowance > 0;
@@ -131,6 +135,18 @@ impl Election {
         if raft.is_follower() && raft.leader() == Some(peer) {
             raft.set_election_elapsed(raft.election_elapsed().max(raft.election_timeout()));
         }
+    }
+
+    /// On a set of three, an election must give notice too, so it begins early if not even a ping has
+    /// come. By default the leader then has as long after a missed heartbeat as it gives a follower.
+    fn frozen_leader_of_three(&self, raft: &RaftNode) -> Option<ServerId> {
+        let Context { identity, peers, .. } = &*self.context;
+        let leader = raft.leader().filter(|_| identity.shape.faults() == 1)?;
+        let time = |ticks: usize| TICK * ticks as u32;
+        let added = time(raft.election_timeout()).saturating_sub(ELECTION_TIMEOUT);
+        let silence = peers.unheard_for(leader)?.min(time(raft.election_elapsed()));
+        let late = silence.checked_sub(time(HEARTBEAT_TICKS) + LAG + added)?;
+        (late >= peers.round_trip_to_majority() * ROUND_TRIPS).then_some(leader)
     }
 
     /// Call this while another's election is awaited. If that fails, the servers then still take turns.

@@ -267,6 +267,11 @@ impl Peers {
         all.get(&server).filter(|heard| self.is_alive(heard)).map(|heard| heard.stage)
     }
 
+    /// The time since a peer's last ping, unless its connection has broken.
+    pub fn unheard_for(&self, peer: ServerId) -> Option<Duration> {
+        Some(self.env.since(self.heard.lock().get(&peer)?.at?))
+    }
+
     /// For how long a peer has been alive without a break, if it is alive and its report passes a
     /// test.
     pub(super) fn heard_for(

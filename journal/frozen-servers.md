@@ -1,0 +1,39 @@
+# How long a frozen server holds writes
+
+## The problem
+
+No write through a front may wait 2 s when one server fails. With the leader of three frozen, [one waited 2.54 s](front.md#with-the-new-quorums).
+
+In the logs of a wait of 1.80 s, there was a new leader 1.67 s after the freeze. The front's hedge and the dispersal's wait run beside the election, and add little. The election is three timers in series:
+0.6 s of timeout, 0.06 s of grace, and [0.8 s of notice](quorums.md). They are counted in ticks of 20 ms, and each tick slept anew, so the lateness of over 70 wakes added up.
+
+## The options
+
+| option | |
+|---|---|
+| **On three, give up on a leader that does not even ping after 0.34 s and four round trips.** | That is a heartbeat and the 0.24 s that a leader gives its followers. Safety does not rest on it. A leader that stalls for so long now loses its office. |
+| **Shorten a tick by the lateness of the last, up to half.** | A pause still counts for no more. A notice's 40 ticks take at least 770 ms, which is the lease and a tenth. |
+| Count the silence before the election as notice. | It would save 0.25 s more, but is unsafe, by reading. A member that is resumed from a snapshot taken during a silence does not know that its later self has since renewed the other's lease. |
+| Warn a peer as soon as it falls silent. | Only a later term ends a warning. So after any hiccup, the next freeze would cost 5 s. |
+| A shorter lease and notice. | A survivor that stalls for longer than the lease waits 5 s, which would happen more often. |
+
+## Figures
+
+The slowest PUT through a front, in seconds, for each fault. PUTs began 20 times a second, 10 on 25 servers, or 3 with 16 MB. All shared three cores of a machine with a load of 90, on tmpfs.
+The old build was a release, and the new one had debug assertions. The two changes were not timed apart: by arithmetic, the first saves 0.26 s, and only for the leader of three.
+
+| servers | size | fault | before | after |
+|---|---|---|---|---|
+| 3 | 500 kB | leader frozen | 1.80 | 1.25, 1.36, 1.37 |
+| | | follower frozen | 1.32 | 1.18, 1.25 |
+| | 16 MB | leader frozen | 1.49, 1.94 | 1.27, 1.28 |
+| | | follower frozen | 1.34 | 1.30 |
+| | | leader killed | | 0.11 |
+| 5 | 500 kB | leader frozen | 0.72 | 0.65 |
+| | | follower frozen | 0.65 | 0.75 |
+| | | leader killed | | 0.03 |
+| 25 | 500 kB | leader frozen | | 0.68, 0.70, 0.72, 0.94, **2.43** |
+| | | follower frozen | | 0.64 |
+| | | leader killed | | 0.07 |
+
+The 2.43 came seconds after the cluster had started, and its logs were not kept.
