@@ -2,12 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::panic::AssertUnwindSafe;
 use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use futures::FutureExt;
 use rustix::process::Signal;
 use shardwright_client::Client;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -16,8 +14,7 @@ use tokio::net::TcpStream;
 use super::{Balancer, Program, with_each_program};
 use crate::aws::require;
 use crate::harness::{
-    BUCKET, Clocks, MIB, Process, Request, Up, eventually, expect_failure, fails, shardwright,
-    succeeds, tls,
+    BUCKET, Clocks, MIB, Process, Request, Up, eventually, fails, shardwright, succeeds, tls,
 };
 
 const SEGMENTS: usize = 40;
@@ -30,19 +27,6 @@ with_each_program!(
     signed_requests_pass_unchanged_over_https,
     a_stranger_cannot_make_the_servers_look_dead,
 );
-
-/// A viewer's read, which should be answered although its server dies.
-async fn view(program: Program, url: &str) -> (u16, String) {
-    if matches!(program, Program::Haproxy) {
-        let panic = match AssertUnwindSafe(Request::get(url).send()).catch_unwind().await {
-            Ok(answer) => return answer,
-            Err(panic) => panic,
-        };
-        let verdict = Err(anyhow::Error::msg(*panic.downcast::<String>().unwrap()));
-        expect_failure("haproxy-drops-a-read", "IncompleteMessage", verdict);
-    }
-    Request::get(url).send().await
-}
 
 async fn ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies(program: Program) {
     require("ffmpeg", "ffmpeg", &["-version"]);
@@ -73,10 +57,10 @@ async fn ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies(p
     let client = Client::new(&up.file.endpoints(), &up.founding_key()).unwrap();
     let mut seen = BTreeSet::new();
     let watch = eventually("the stream to end", async || {
-        let (_, playlist) = view(program, &format!("{live}/index.m3u8")).await;
+        let (_, playlist) = Request::get(&format!("{live}/index.m3u8")).send().await;
         for name in playlist.lines().filter(|line| line.ends_with(".ts")).rev() {
             if seen.insert(name.to_owned()) {
-                let (status, _) = view(program, &format!("{live}/{name}")).await;
+                let (status, _) = Request::get(&format!("{live}/{name}")).send().await;
                 assert_eq!(status, 200, "{name} is listed");
             }
         }

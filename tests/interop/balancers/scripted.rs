@@ -9,7 +9,7 @@ use anyhow::ensure;
 use rustix::process::Signal;
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -293,6 +293,33 @@ async fn haproxy_repeats_a_request_although_all_servers_have_since_failed_their_
     .await;
     stage.record.lock().unwrap().are_failures_held_back = false;
     eventually("the second attempts", async || have_had(2).await).await;
+}
+
+#[tokio::test]
+async fn haproxy_repeats_the_reads_that_are_connecting_when_a_frozen_server_dies() {
+    let stage = Stage::new(Program::Haproxy, &[0]).await;
+    for _ in 0..5 {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_reuseaddr(true).unwrap();
+        socket.bind(([127, 0, 0, 1], stage.site.port()).into()).unwrap();
+        // Its queue is soon full, and further connections then hang.
+        let listener = socket.listen(1).unwrap();
+        let next_check = async || loop {
+            let (mut stream, _) = listener.accept().await.unwrap();
+            if stream.read(&mut [0; KIB]).await.is_ok_and(|bytes| bytes > 0) {
+                return stream;
+            }
+        };
+        _ = next_check().await.write_all(b"HTTP/1.1 200 -\r\ncontent-length: 0\r\n\r\n").await;
+        let unanswered = next_check().await;
+        let read = |number| stage.request("GET", &format!("/b/{number}.ts")).send();
+        let mut reads = JoinSet::from_iter((0..100).map(read));
+        let mut frozen = Some((unanswered, listener));
+        while let Some(answer) = reads.join_next().await {
+            assert_eq!(answer.unwrap().0, 200);
+            frozen.take_if(|_| reads.len() < 40);
+        }
+    }
 }
 
 /// No balancer can do this.

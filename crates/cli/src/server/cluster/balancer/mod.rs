@@ -128,6 +128,7 @@ fn render(args: &Args, cluster: &ClusterFile) -> Result<String> {
     Ok(repeat_for_servers(template, &cluster.nodes)
         .replace("{listen}", &listen.to_string())
         .replace("{carrier}", &carrier_address(listen).to_string())
+        .replace("{read_carrier}", &carrier_address(carrier_address(listen)).to_string())
         .replace("{buffer_bytes}", &buffer_bytes.to_string())
         .replace("{media}", MEDIA_SUFFIXES)
         .replace("{zone_kib}", &zone_kib.to_string())
