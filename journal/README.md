@@ -26,7 +26,7 @@ In this order, they explain why the system is as it is.
 - [Versions of rows and records](formats.md)
 - [Watermarks go through Raft](marks-in-the-log.md)
 - [The layers of `core`, and its number types](core-layout.md)
-- [Quorums that share two voters](quorums.md)
+- [Quorums that share two voters](quorums.md), and [how long a frozen server holds writes](frozen-servers.md)
 - [The Raft library](raft-library.md), [the rules that a voter adds to it](voting-rules.md), and [the Raft log on disk](raft-log.md)
 - [Shares that are lost before their pack commits](retractions.md)
 - [Shares that cannot be read](unreadable-shares.md)
@@ -388,6 +388,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [At the end of a drain, the set's servers drop the requests that they have taken](bug-drained-server-drops-requests.md)
 - [With one server of three frozen, the balancers lost writes or held them for minutes](bug-balancers-run-out-of-servers.md)
 - [GStreamer's `souphttpclientsink` dropped its stream when a server froze](bug-soup-sink-gives-up.md)
+- [Two `souphttpclientsink`s on one key spliced their streams](bug-soup-sinks-splice.md) (open)
 - [A completion without its upload's id replaced the object](bug-posted-completion-replaces-object.md)
 - [A flood of requests for the status made `may-stop` refuse](bug-flood-blocks-may-stop.md)
 - [A pack that could no longer commit kept other writes out](bug-dead-pack-holds-the-window.md)
@@ -410,7 +411,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A drive that replaced one that hung was never used](bug-hung-drive-never-replaced.md)
 - [Retiring every drive filled the flash](bug-retiring-fills-flash.md)
 - [A sound majority never served, because a large tail took no detour](bug-large-tail-without-detour.md)
-- [HAProxy drops a read whose server freezes and then dies](bug-haproxy-drops-a-read.md) (open)
+- [HAProxy drops a read whose server freezes and then dies](bug-haproxy-drops-a-read.md)
 - [With megabytes uncommitted on slow links, a failover can take over a minute](bug-large-tail-slows-failover.md) (open)
 - [A restart beside a hung disk, and then eleven paused leaders, took over 20 s](bug-paused-leaders-after-a-restart.md)
 - [A voter whose files were copied waits for dead voters, although the copy is current](bug-current-copy-of-a-log-waits.md)

@@ -52,7 +52,7 @@ All 83 objects of each of the 20 runs were stored whole. This is the longest tim
 | 5 | 1.04, 1.18 | 0.88, 0.96 | 0.48, 0.97 | 0.42, 0.55 | 0.19, 1.65 |
 
 A spool of 40 MiB held four ffmpegs back while all servers froze for 18 s, said so, and lost nothing.
-Two `souphttpclientsink`s that write one key with buffers of one size leave the first buffer of one and the rest of the other. Each piece can come on a new connection, and names no stream, so only the size can be checked.
+[Those waits](frozen-servers.md) have since been shortened. Two `souphttpclientsink`s on one key [spliced their streams](bug-soup-sinks-splice.md).
 
 ## The balancers
 

@@ -1,8 +1,10 @@
 //! What encoders other than S3 clients send: a POST for a PUT, and a password only when challenged.
 
 use shardwright_client::LogQuery;
+use tokio::io::AsyncReadExt;
 
-use crate::harness::{BUCKET, Up};
+use crate::harness::front::send_to;
+use crate::harness::{BUCKET, Up, expect_failure};
 
 const SOUP_SINK: &str = "User-Agent: GStreamer souphttpclientsink libsoup/3.2.3";
 
@@ -63,4 +65,59 @@ async fn an_sdks_post_that_lacks_an_argument_does_not_replace_the_object() {
         assert!(status == 400 && answer.contains("uploadId"), "{status}: {answer}");
     }
     assert_eq!(up.client().get(BUCKET, "key").await.unwrap().unwrap().bytes, "value");
+}
+
+#[tokio::test]
+async fn two_of_gstreamers_sinks_on_one_key_do_not_splice_their_streams() {
+    let up = Up::new(1, "").await;
+    let scope = format!("--bucket {BUCKET} --prefix live/");
+    let tokens = [up.create_token(&scope).await, up.create_token(&scope).await];
+    for (key, other_token, other_host, pieces, refused, stored) in [
+        ("live/tokens", 1, 1, "aAbBC", "b", "ABC"),
+        ("live/hosts", 0, 2, "aAbBC", "b", "ABC"),
+        ("live/twins", 0, 1, "aAbB", "bB", "A"),
+        ("live/ahead", 0, 1, "abAcB", "c", "AB"),
+        ("live/caught-up", 0, 1, "abABc", "c", "AB"),
+        ("live/again", 0, 1, "abcABC", "", "ABC"),
+    ] {
+        for (number, piece) in pieces.chars().enumerate() {
+            let (token, host) =
+                if piece.is_uppercase() { (other_token, other_host) } else { (0, 1) };
+            let answer = send_piece(&up, number % 3, key, &tokens[token], host, piece).await;
+            let status = if refused.contains(piece) { "HTTP/1.1 412" } else { "HTTP/1.1 200" };
+            assert!(answer.starts_with(status), "{piece} of {key}: {answer}");
+        }
+        assert_eq!(up.client().get(BUCKET, key).await.unwrap().unwrap().bytes, stored, "{key}");
+    }
+}
+
+#[tokio::test]
+async fn two_sinks_of_one_sender_do_not_splice_their_streams_around_a_delete() {
+    let up = Up::new(1, "").await;
+    let token = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
+    let send = async |piece| send_piece(&up, 0, "live/key", &token, 1, piece).await;
+    assert!(send('a').await.starts_with("HTTP/1.1 200"));
+    up.client().delete(BUCKET, "live/key").await.unwrap();
+    assert!(send('A').await.starts_with("HTTP/1.1 200"));
+    send('b').await;
+    let stored = up.client().get(BUCKET, "live/key").await.unwrap().unwrap().bytes;
+    let verdict = if stored == "A" { Ok(()) } else { Err(anyhow::anyhow!("it holds {stored:?}")) };
+    expect_failure("soup-sinks-splice", "Ab", verdict);
+}
+
+/// Sends one byte of the stream `abc` or `ABC`, and returns the answer.
+async fn send_piece(up: &Up, id: usize, key: &str, token: &str, host: u8, piece: char) -> String {
+    let mut put = (up.request("PUT", id, &format!("/{BUCKET}/{key}")))
+        .header(SOUP_SINK)
+        .header(&format!("Authorization: Bearer {token}"))
+        .header(&format!("X-Forwarded-For: 192.0.2.{host}"));
+    let at = piece.to_ascii_lowercase() as u8 - b'a';
+    if at > 0 {
+        put = put.header(&format!("Content-Range: bytes {at}-{at}/*"));
+    }
+    let request = format!("{}{piece}", put.head(1));
+    let mut stream = send_to(&up.file.nodes[id].endpoint, request.as_bytes()).await;
+    let mut answer = String::new();
+    stream.read_to_string(&mut answer).await.unwrap();
+    answer
 }

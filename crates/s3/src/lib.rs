@@ -60,6 +60,7 @@ mod silence;
 mod socket;
 mod soup_sink;
 mod stream;
+mod stream_mark;
 mod supported;
 mod suspension;
 mod version;

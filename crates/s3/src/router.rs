@@ -313,10 +313,11 @@ impl Router {
         if let Some(view) = View::of(request) {
             return Box::pin(self.watch(view, request, raw_body, entry)).await;
         }
-        if let Some(start) = soup_sink::continues_from(head) {
+        if let Some(start) = soup_sink::start_of(request) {
             let key = Key { bucket: request.bucket.into(), key: request.key.into() };
-            Box::pin(self.admit(request, raw_body, entry)).await?;
-            Box::pin(soup_sink::make_whole(service, key, start, &mut head.headers, raw_body))
+            let caller = Box::pin(self.admit(request, raw_body, entry)).await?.0.caller;
+            let headers = &mut head.headers;
+            Box::pin(soup_sink::make_whole(service, &caller, key, start, headers, raw_body))
                 .await?;
             return Box::pin(self.serve(&Request::new(head, path)?, raw_body, entry)).await;
         }

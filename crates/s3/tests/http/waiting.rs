@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use shardwright_s3::Limits;
 
-use crate::access::set_acl;
+use crate::access::{encoder, set_acl};
 use crate::client::{Request, Server, request};
 
 fn waiting(line: &str) -> Request {
@@ -66,6 +66,30 @@ fn a_connection_that_was_to_be_closed_is_closed_after_the_wait() {
     }
 }
 
+fn until_a_lookup_is_held(server: &Server) {
+    let is_looking = |_| {
+        sleep(Duration::from_millis(10));
+        server.memory.holds_lookups.receiver_count() > 0
+    };
+    assert!((0..6000).any(is_looking));
+}
+
+#[test]
+fn a_piece_of_a_stream_tells_nothing_of_a_value_that_was_put_after_its_token_was_revoked() {
+    let server = Server::start();
+    let piece = encoder(&server)("PUT /pail/live/a").header("user-agent", "GStreamer").body("x");
+    server.memory.holds_lookups.send_replace(true);
+    let mut connection = server.connect();
+    connection.write(&piece.header("content-range", "bytes 7-7/*").bytes());
+    until_a_lookup_is_held(&server);
+    let token = shardwright_api::token_id(1);
+    let revocation = server.send(request(&format!("DELETE /shardwright/keys/{token}")));
+    revocation.expect(204);
+    server.send(request("PUT /pail/live/a").body("secret")).expect(200);
+    server.memory.holds_lookups.send_replace(false);
+    connection.answer(false).expect(403);
+}
+
 #[test]
 fn a_slow_lookup_does_not_outlast_the_readers_right() {
     type Ending = fn(&Server);
@@ -87,11 +111,7 @@ fn a_slow_lookup_does_not_outlast_the_readers_right() {
         server.memory.holds_lookups.send_replace(true);
         let mut connection = server.connect();
         connection.write(&read.header("prefer", "wait=300").bytes());
-        let is_looking = |_| {
-            sleep(Duration::from_millis(10));
-            server.memory.holds_lookups.receiver_count() > 0
-        };
-        assert!((0..6000).any(is_looking));
+        until_a_lookup_is_held(&server);
         end(&server);
         server.memory.holds_lookups.send_replace(false);
         connection.answer(false).expect(403);

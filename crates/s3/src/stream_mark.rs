@@ -1,0 +1,69 @@
+//! Telling which stream of GStreamer's `souphttpclientsink` a value holds.
+//!
+//! Each piece comes on a new connection and names no stream. So a value keeps a [`Mark`] of its sender
+//! in its metadata. One sender's streams differ only in how far they have got. Where two have got
+//! equally far, neither may go on.
+
+use std::net::IpAddr;
+
+use hyper::HeaderMap;
+use sha2::{Digest, Sha256};
+use shardwright_api::Info;
+
+use crate::auth::token;
+use crate::object::stored;
+use crate::reply;
+
+const HEADER: &str = "x-amz-meta-shardwright-stream";
+/// A stream that has sent nothing for this long is taken to have ended.
+const RIVAL_MS: u64 = 60_000;
+const MAX_RIVALS: usize = 16;
+
+/// Who has sent a value, and which other streams that sender may still be sending.
+pub struct Mark {
+    sender: u64,
+    /// The size at which each was replaced, and when it was last written. The newest is first.
+    rivals: Vec<(u64, u64)>,
+}
+
+impl Mark {
+    /// The mark of a request's sender. The token keeps readers from finding out the address.
+    pub fn new(headers: &HeaderMap, peer: IpAddr) -> Mark {
+        let mut hash = Sha256::new_with_prefix(&*token::presented(headers).unwrap_or_default());
+        // The proxy need not be trusted, since the token could replace the value anyway.
+        match headers.get_all("x-forwarded-for").iter().next_back() {
+            Some(address) => hash.update(address),
+            None => hash.update(peer.to_canonical().to_string()),
+        }
+        let sender = *hash.finalize().first_chunk().expect("SHA-256 has 32 bytes");
+        Mark { sender: u64::from_be_bytes(sender), rivals: Vec::new() }
+    }
+
+    /// A value's mark, if it has the same sender as this one.
+    pub fn kept_with(&self, value: &Info, now_ms: u64) -> Option<Mark> {
+        let mut headers = HeaderMap::new();
+        stored::decode(&value.attributes.headers, &mut headers).ok()?;
+        let (sender, rivals) = serde_json::from_slice(headers.get(HEADER)?.as_bytes()).ok()?;
+        let mut kept = Mark { sender, rivals };
+        kept.rivals.retain(|&(_, written_ms)| now_ms.saturating_sub(written_ms) < RIVAL_MS);
+        (sender == self.sender).then_some(kept)
+    }
+
+    /// The mark of a new stream, which replaces the value that has this one.
+    pub fn replacing(mut self, value: &Info) -> Mark {
+        self.rivals.insert(0, (value.size, value.modified_ms));
+        self.rivals.truncate(MAX_RIVALS);
+        self
+    }
+
+    /// Whether a piece that begins here may belong to a stream that has been replaced.
+    pub fn has_rival_at(&self, start: u64) -> bool {
+        self.rivals.iter().any(|&(size, _)| size == start)
+    }
+
+    /// Has a put store this mark.
+    pub fn set_in(&self, headers: &mut HeaderMap) {
+        let text = serde_json::json!([self.sender, self.rivals]).to_string();
+        headers.insert(HEADER, reply::text(text));
+    }
+}
