@@ -20,7 +20,7 @@ use shardwright_runtime::context::Context;
 
 use crate::voter::library::{HEARTBEAT_TICKS, RaftNode};
 
-/// Raft's unit of time. At most half a tick is made up for, so a pause does not look like a timeout.
+/// Raft's unit of time. A late tick is not made up for, so a pause does not look like a timeout.
 pub(super) const TICK: Duration = Duration::from_millis(20);
 
 /// The time between one server's turn and the next one's.

@@ -174,12 +174,8 @@ impl Driver {
         let ticker = self.shared.clone();
         let is_tick_pending = self.is_tick_pending.clone();
         self.shared.context.env.spawn(async move {
-            let (env, mut pause) = (&ticker.context.env, TICK);
             loop {
-                let due = env.now() + pause;
-                env.sleep(pause).await;
-                // On a busy machine every wake is a little late, and a failover would add up sixty.
-                pause = TICK - env.since(due).min(TICK / 2);
+                ticker.context.env.sleep(TICK).await;
                 // At most one tick is queued. If ticks piled up behind a stalled thread, its peers
                 // would seem to have been silent.
                 if !is_tick_pending.swap(true, Ordering::Relaxed) {
