@@ -191,10 +191,10 @@ impl SimNetwork {
 
     /// Delivers the frames of another run, in order, at the times at which they were sent there.
     #[cfg(test)]
-    pub async fn replay(self: &Arc<Self>, tape: Tape) {
+    pub async fn replay(self: &Arc<Self>, tape: Tape, adapt: impl Fn(usize, Bytes) -> Bytes) {
         for (at, link, frame) in tape {
             self.world.sleep(Pid::HARNESS, at.saturating_sub(self.world.now())).await;
-            self.launch(link, frame, Duration::ZERO);
+            self.launch(link, adapt(link.to, frame), Duration::ZERO);
         }
     }
 

@@ -59,6 +59,14 @@ pub struct Greeting {
     ousts: Option<(Run, Verdict)>,
 }
 
+impl Greeting {
+    /// The same greeting from a sender that has heard no more of its receiver than this.
+    pub fn having_heard_at_most(self, origin: Origin) -> Greeting {
+        let is_ahead = self.heard.is_some_and(|(run, it)| run == origin.run && it > origin.pings);
+        if is_ahead { Greeting { heard: Some((origin.run, origin.pings)), ..self } } else { self }
+    }
+}
+
 /// Why a run must stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Verdict {

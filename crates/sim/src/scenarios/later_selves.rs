@@ -14,6 +14,7 @@ use futures::future::{join, select};
 use parking_lot::Mutex;
 use shardwright_api::{Command, Condition, Name, Service};
 use shardwright_core::model::ids::ServerId;
+use shardwright_core::recovery::continuity::Origin;
 use shardwright_env::{Inbox, Lane};
 use shardwright_node::Settings;
 use shardwright_runtime::rpc::message::{Body, Envelope, Notice};
@@ -30,11 +31,30 @@ use crate::world::Pid;
 
 const SIZES: [(usize, u64); 2] = [(3, 8), (5, 8)];
 
-/// Takes the frames that the resumed server must know nothing of.
-struct LaterSelf;
+/// Takes the frames that the resumed server must know nothing of, and notes how far each peer has got.
+#[derive(Default)]
+struct LaterSelf(Mutex<BTreeMap<usize, Origin>>);
+
+impl LaterSelf {
+    /// A peer may ping less often in the second play. If it saw the echo of a ping that it had not
+    /// sent, it would rightly conclude that it had gone back itself.
+    fn adapt(&self, to: usize, frame: Bytes) -> Bytes {
+        let Some(mut envelope) = Envelope::decode(&frame) else { return frame };
+        let heard = self.0.lock().get(&to).copied();
+        let (Body::Ping { clock, .. }, Some(heard)) = (&mut envelope.body, heard) else {
+            return frame;
+        };
+        clock.greeting = clock.greeting.having_heard_at_most(heard);
+        envelope.encode().concat().into()
+    }
+}
 
 impl Inbox for LaterSelf {
-    fn receive(&self, _: ServerId, _: Lane, _: Bytes) {}
+    fn receive(&self, from: ServerId, _: Lane, frame: Bytes) {
+        if let Some(Envelope { origin, body: Body::Ping { .. }, .. }) = Envelope::decode(&frame) {
+            self.0.lock().insert(from.0 as usize, origin);
+        }
+    }
 
     fn broken(&self, _: ServerId, _: Lane) {}
 }
@@ -115,12 +135,13 @@ fn go_back_together<F: Future<Output = ()> + Send + 'static>(
         let began = cluster.world.now();
         tape.iter_mut().for_each(|(at, ..)| *at += slack + (*at - began) / 100);
         let processes = Vec::from_iter(ids.iter().map(|&id| cluster.process(id).expect("it runs")));
+        let later_self = Arc::new(LaterSelf::default());
         for (&id, &(pid, _)) in ids.iter().zip(&processes) {
             cluster.server(id).may_rejoin = true;
             cluster.world.pause(pid);
-            cluster.network.listen(id, Pid::HARNESS, Arc::new(LaterSelf));
+            cluster.network.listen(id, Pid::HARNESS, later_self.clone());
         }
-        cluster.network.replay(tape).await;
+        cluster.network.replay(tape, |to, frame| later_self.adapt(to, frame)).await;
         cluster.sleep(Duration::from_millis(50)).await;
         for (&id, (pid, node)) in ids.iter().zip(processes) {
             cluster.network.listen(id, pid, node);
@@ -352,7 +373,7 @@ async fn forget_an_acknowledgement(cluster: Arc<Cluster>, delay: Duration) {
 
     let (pid, node) = cluster.process(resumed).expect("it runs");
     cluster.world.pause(pid);
-    cluster.network.listen(resumed, Pid::HARNESS, Arc::new(LaterSelf));
+    cluster.network.listen(resumed, Pid::HARNESS, Arc::new(LaterSelf::default()));
     cluster.network.stall(&one_way(&[leader], &unaware));
     let later_self = async {
         loop {
@@ -367,7 +388,7 @@ async fn forget_an_acknowledgement(cluster: Arc<Cluster>, delay: Duration) {
                 let forged = Envelope { origin, ..envelope }.encode();
                 (link.from, *frame) = (resumed, forged.concat().into());
             }
-            cluster.network.replay(tape).await;
+            cluster.network.replay(tape, |_, frame| frame).await;
         }
     };
     let mut client = Client::prompt(&cluster);
