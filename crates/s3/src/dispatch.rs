@@ -9,7 +9,7 @@ use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, TRANSFER_ENCODI
 use hyper::{HeaderMap, StatusCode, Uri};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
-use shardwright_api::{Credential, Links, Name, Service};
+use shardwright_api::{Credential, Links, Name, Service, is_playlist};
 
 use crate::auth::caller::Caller;
 use crate::auth::keys::{self, KeyOperation};
@@ -23,6 +23,7 @@ use crate::budget::documents::{self, ENTRY_BYTES, PAGE_BYTES, PAGE_ENTRIES, STAT
 use crate::budget::pool::{Reservation, UNCOUNTED_BYTES};
 use crate::document::with_controls_escaped;
 use crate::limits::Limits;
+use crate::media::playlists::Playlists;
 use crate::multipart::{self, Verb};
 use crate::object::{attributes, provisional};
 use crate::reply::error::from_service;
@@ -49,6 +50,7 @@ pub struct Dispatcher {
     service: Arc<dyn Service>,
     buckets: S3Service,
     configs: S3Service,
+    playlists: Playlists,
     founder: Arc<Credential>,
     before_revoking: BeforeRevoking,
     is_closing: Arc<AtomicBool>,
@@ -66,7 +68,16 @@ impl Dispatcher {
     ) -> Dispatcher {
         let buckets = S3ServiceBuilder::new(Buckets { service: service.clone(), region }).build();
         let configs = S3ServiceBuilder::new(Configs(service.clone())).build();
-        Dispatcher { service, buckets, configs, founder, before_revoking, is_closing, limits }
+        Dispatcher {
+            service,
+            buckets,
+            configs,
+            playlists: Playlists::new(),
+            founder,
+            before_revoking,
+            is_closing,
+            limits,
+        }
     }
 
     /// Reads an operation's body, and reserves its memory, before it is carried out.
@@ -115,6 +126,9 @@ impl Dispatcher {
         let client = payload.connection().client();
         match operation {
             Operation::Put(key) => object::put(service, key, &head.headers, payload).await,
+            Operation::Read(Name::Key(key)) if is_playlist(&key.key) => {
+                Box::pin(self.playlists.read(service, key, request, &caller, payload)).await
+            }
             Operation::Read(Name::Key(key))
                 if let Some(streams) = provisional::streams_for(service, &caller, request) =>
             {

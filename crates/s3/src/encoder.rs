@@ -4,13 +4,14 @@
 //! So a write that is made with a token
 //!
 //! - is completed even if its sender has disconnected, provided that its whole body arrived;
-//! - gets a media type and a cache lifetime from its name, unless it brings a type of its own;
+//! - gets [the defaults](with_defaults) for its name, even if it says `application/octet-stream`;
 //! - waits for the writes to the same key that the same token sent earlier to this server, so that an
 //!   older playlist which was held up does not replace a newer one;
 //! - if it is an HLS playlist, also waits for those in or below its directory, so that it names no
 //!   segment that is still missing. Behind a load balancer the segments go to other servers, so
 //!   there only waiting reads help. It does not wait for a segment that can be read while it grows.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -63,6 +64,17 @@ fn media(path: &str) -> Option<(&'static str, &'static str)> {
     })
 }
 
+/// A put's headers, with the media type and cache lifetime that its key implies if it states no type.
+pub fn with_defaults<'a>(key: &str, headers: &'a HeaderMap) -> Cow<'a, HeaderMap> {
+    let mut headers = Cow::Borrowed(headers);
+    if let Some((media_type, lifetime)) = media(key).filter(|_| !headers.contains_key(CONTENT_TYPE))
+    {
+        headers.to_mut().insert(CONTENT_TYPE, HeaderValue::from_static(media_type));
+        headers.to_mut().entry(CACHE_CONTROL).or_insert(HeaderValue::from_static(lifetime));
+    }
+    headers
+}
+
 /// Whether a request is a write with a token, which has not been verified yet.
 pub fn is_writing<B>(request: &Request<B>) -> bool {
     let is_write = match *request.method() {
@@ -103,7 +115,7 @@ impl Drop for QueueEntry<'_> {
 }
 
 impl Encoders {
-    /// Waits for the earlier writes that must precede this one, adds the default headers, and then
+    /// Waits for the earlier writes that must precede this one, and then
     /// runs `answer`. While it waits, it keeps what `count_wait` returns.
     pub async fn write<B, C, F: Future<Output = Reply>>(
         &self,
@@ -125,12 +137,8 @@ impl Encoders {
             let _ =
                 timeout(MAX_QUEUE_WAIT, self.await_earlier(token, turn, &path, is_growing)).await;
         }
-        if let Some((media_type, lifetime)) = media(&path)
-            && request.headers().get(CONTENT_TYPE).is_none_or(|given| given == DEFAULT_MEDIA_TYPE)
-        {
-            let headers = request.headers_mut();
-            headers.insert(CONTENT_TYPE, HeaderValue::from_static(media_type));
-            headers.entry(CACHE_CONTROL).or_insert(HeaderValue::from_static(lifetime));
+        if request.headers().get(CONTENT_TYPE).is_some_and(|given| given == DEFAULT_MEDIA_TYPE) {
+            request.headers_mut().remove(CONTENT_TYPE);
         }
         answer(request).await
     }

@@ -30,6 +30,7 @@ use crate::budget::documents::{self, STATUS_BYTES};
 use crate::connections::Connection;
 use crate::dispatch::Dispatcher;
 use crate::encoder::Encoders;
+use crate::media::redundant::Contender;
 use crate::monitor::{self, Counted, Entry, Kind, Monitor, RequestLog, Requests, View};
 use crate::raw_body::RawBody;
 
@@ -201,7 +202,7 @@ impl Router {
         };
         let mut exchange = Exchange { head, path, raw_body, counted, entry };
         if waiting::is_miss(&exchange.head, &outcome) {
-            match Wait::begin(&*self.service, &exchange.head, &exchange.path) {
+            match Wait::begin(&*self.service, &exchange.head, &exchange.path, &outcome) {
                 Ok(None) => {}
                 Ok(Some(wait)) => {
                     suspension::detach(&mut exchange.head);
@@ -346,7 +347,13 @@ impl Router {
         let reader = payload.grantee.take_if(|_| request.reads() && basis == Basis::Credential);
         let waiter = waiting::may_wait(service, request, &operation).then(|| caller.clone());
         let visitor = (basis == Basis::OpenBucket).then(|| caller.clone());
-        let outcome = self.dispatcher.perform(operation, request, caller, &mut payload).await;
+        let contender = Contender::enter(service, &operation, request, &mut payload)?;
+        let mut outcome = self.dispatcher.perform(operation, request, caller, &mut payload).await;
+        if let Some(contender) = contender {
+            outcome =
+                Box::pin(contender.conclude(service, &self.requests.inputs, &mut payload, outcome))
+                    .await;
+        }
         if let Some(grantee) = reader.filter(|_| !["", head::RESERVED].contains(&request.bucket)) {
             Box::pin(tenure::confirm(service, &grantee, request.bucket, Finding::of(&outcome)))
                 .await?;

@@ -10,33 +10,72 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hyper::header::{HeaderName, IF_NONE_MATCH};
+use hyper::header::{CACHE_CONTROL, HeaderName, IF_NONE_MATCH};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, StatusCode};
-use s3s::{S3ErrorCode, S3Result, s3_error};
+use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 use shardwright_api::{BucketConfig, Key, KeyWatch, Keyring, Name, Service};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::budget::pool::UNCOUNTED_BYTES;
 use crate::head;
-use crate::reply::error::from_service;
+use crate::reply::error::{custom, from_service};
 use crate::reply::{Finding, Reply};
 use crate::request::Request;
 use crate::supported::Operation;
 
 const PREFER: HeaderName = HeaderName::from_static("prefer");
 const HEADER_OVERHEAD_BYTES: usize = 128;
+/// An object that caches may keep for this long is not expected to be put again.
+const SETTLED_AGE_S: u64 = 60;
+
+/// Why a [blocking reload](crate::media::playlists) has missed, with how long it may wait.
+#[derive(Debug, thiserror::Error)]
+#[error("the playlist has not got that far within {0:?}")]
+pub struct NotYet(pub Duration);
+
+/// Marks an answer about a playlist that is not expected to change.
+#[derive(Clone)]
+pub struct Settled;
+
+impl From<NotYet> for S3Error {
+    fn from(why: NotYet) -> S3Error {
+        let mut error = custom(StatusCode::SERVICE_UNAVAILABLE, "PlaylistStalled", why.to_string());
+        error.set_source(Box::new(why));
+        error
+    }
+}
+
+fn reload_limit(outcome: &S3Result<Reply>) -> Option<Duration> {
+    outcome.as_ref().err()?.source()?.downcast_ref().map(|&NotYet(limit)| limit)
+}
+
+fn is_blocking_reload(head: &Parts) -> bool {
+    head.uri.query().is_some_and(|query| query.contains("_HLS_msn="))
+}
+
+/// Whether a revalidation would probably wait in vain.
+fn is_settled(reply: &Reply) -> bool {
+    let caching = reply.headers().get(CACHE_CONTROL).and_then(|it| it.to_str().ok());
+    let mut ages =
+        caching.unwrap_or("").split(',').filter_map(|it| it.trim().strip_prefix("max-age="));
+    reply.extensions().get::<Settled>().is_some()
+        || ages.any(|age_s| age_s.parse().is_ok_and(|age_s: u64| age_s >= SETTLED_AGE_S))
+}
 
 /// Whether a request is a read that asks to wait if it misses.
 pub fn is_asked_for(head: &Parts) -> bool {
-    head::reads(head) && preferred_s(&head.headers).is_some_and(|seconds| seconds > 0)
+    head::reads(head)
+        && (preferred_s(&head.headers).is_some_and(|seconds| seconds > 0)
+            || is_blocking_reload(head))
 }
 
 /// Whether a request is a read of an object that would wait if it missed.
 pub fn may_wait(service: &dyn Service, request: &Request, operation: &Operation) -> bool {
     matches!(operation, Operation::Read(Name::Key(_)) | Operation::ReadPart(_))
-        && wait_s(service, request.head, (request.bucket, request.key)) > 0
+        && (wait_s(service, request.head, (request.bucket, request.key)) > 0
+            || is_blocking_reload(request.head))
 }
 
 /// Whether a head takes too much memory for every connection to keep one like it.
@@ -72,8 +111,11 @@ pub fn is_miss(head: &Parts, outcome: &S3Result<Reply>) -> bool {
             Ok(reply) => {
                 reply.status() == StatusCode::NOT_MODIFIED
                     && head.headers.contains_key(IF_NONE_MATCH)
+                    && (!is_settled(reply) || preferred_s(&head.headers).is_some())
             }
-            Err(error) => *error.code() == S3ErrorCode::NoSuchKey,
+            Err(error) => {
+                *error.code() == S3ErrorCode::NoSuchKey || reload_limit(outcome).is_some()
+            }
         }
 }
 
@@ -85,16 +127,22 @@ pub struct Wait {
 impl Wait {
     /// Begins to watch the key of a read that has missed. Returns `None` if the read is not to
     /// wait.
-    pub fn begin(service: &dyn Service, head: &Parts, path: &str) -> S3Result<Option<Wait>> {
+    pub fn begin(
+        service: &dyn Service,
+        head: &Parts,
+        path: &str,
+        missed: &S3Result<Reply>,
+    ) -> S3Result<Option<Wait>> {
         let seconds = wait_s(service, head, head::split(path));
-        if seconds == 0 {
+        let limit = reload_limit(missed).unwrap_or(Duration::from_secs(seconds.into()));
+        if limit.is_zero() {
             return Ok(None);
         }
         let Some(key) = object(Operation::of(&Request::new(head, path)?)?) else {
             return Ok(None);
         };
         let watch = service.watch(&key).map_err(from_service)?;
-        Ok(Some(Wait { watch, deadline: Instant::now() + Duration::from_secs(seconds.into()) }))
+        Ok(Some(Wait { watch, deadline: Instant::now() + limit }))
     }
 
     /// Waits until the key should be read again. Returns whether that read is the last.

@@ -25,6 +25,7 @@ use crate::budget::slow_uploads::StalledUpload;
 use crate::checksum::{Checksums, Verified};
 use crate::connections::Connection;
 use crate::head::header;
+use crate::media::summary::Summary;
 use crate::raw_body::RawBody;
 use crate::reply::error::{custom, from_service};
 
@@ -51,6 +52,8 @@ pub struct Payload<'a> {
     pub grantee: Option<Grantee>,
     /// The put that stores it, if readers may follow that.
     pub streamed: Option<Box<(Box<dyn Streams>, StreamedPut)>>,
+    /// What has been found in the value, if it is a redundant encoder's.
+    pub summary: Option<Box<Summary>>,
     declared_bytes: Option<u64>,
     received_bytes: u64,
     limit_bytes: u64,
@@ -87,6 +90,7 @@ impl<'a> Payload<'a> {
             write_id: None,
             grantee: None,
             streamed: None,
+            summary: None,
             declared_bytes,
             received_bytes: 0,
             limit_bytes,
@@ -95,7 +99,12 @@ impl<'a> Payload<'a> {
 
     /// The request's write, with its id and its sender.
     pub fn attribute(&mut self, command: Command) -> Command {
-        command.once(self.write_id).by(self.grantee.take())
+        command.once(self.write_id).by(match (self.grantee.take(), &self.summary) {
+            (Some(Grantee::Token(serial)), Some(it)) => {
+                Some(Grantee::Encoder(serial, it.content.into()))
+            }
+            (grantee, _) => grantee,
+        })
     }
 
     /// Has the content hashed, whether or not it is signed. It must not have been read yet.
@@ -166,7 +175,11 @@ impl<'a> Payload<'a> {
     }
 
     async fn next(&mut self) -> S3Result<Option<Checksummed>> {
-        let Some(arrived) = self.next_decoded().await? else { return Ok(None) };
+        let arrived = self.next_decoded().await?;
+        if let Some(summary) = &mut self.summary {
+            Box::pin(summary.note(arrived.as_ref().map(|it| &it.bytes[..]))).await?;
+        }
+        let Some(arrived) = arrived else { return Ok(None) };
         let bytes = &arrived.bytes;
         self.received_bytes += bytes.len() as u64;
         self.check_size()?;

@@ -62,7 +62,12 @@ pub fn decorate(rules: &[CorsRule], request: &Parts, answer: &mut HeaderMap) {
     }
     // Set `Vary` even without an `Origin`, so that a cache does not serve this answer to a page
     // that sends one.
-    answer.insert(header::VARY, HeaderValue::from_static(VARY));
+    // It goes in one line, since some caches read only the last.
+    let vary = match answer.get(header::VARY).and_then(|more| more.to_str().ok()) {
+        Some(more) => reply::text(format!("{VARY}, {more}")),
+        None => HeaderValue::from_static(VARY),
+    };
+    answer.insert(header::VARY, vary);
     let Ok(Some(origin)) = header(&request.headers, "origin") else { return };
     if let Some(rule) = rules.iter().find(|rule| admits(rule, origin, request.method.as_str())) {
         grant(rule, origin, answer);

@@ -17,11 +17,14 @@ use self::stalls::Stalls;
 use crate::limits::Limits;
 
 const DOCUMENT_BYTES: usize = 128 << 20;
+const PLAYLIST_BYTES: usize = 128 << 20;
 const MONITORING_BYTES: usize = 32 << 20;
 
 pub struct Budgets {
     /// For XML and JSON in either direction: bodies, listings and pages of the log.
     pub documents: Arc<Pool>,
+    /// For playlists that are held whole, which listings must not keep waiting.
+    pub playlists: Arc<Pool>,
     /// For status and metrics, which must be served even while listings fill `documents` and wait
     /// for a majority.
     pub monitoring: Arc<Pool>,
@@ -37,6 +40,7 @@ impl Budgets {
     pub fn new(limits: Limits) -> Budgets {
         Budgets {
             documents: Pool::new(DOCUMENT_BYTES),
+            playlists: Pool::new(PLAYLIST_BYTES),
             monitoring: Pool::new(MONITORING_BYTES),
             held_bodies: Pool::new(4 * limits.held_body_bytes),
             slow_uploads: Pool::new(limits.write_memory_bytes),

@@ -25,7 +25,7 @@ use subtle::ConstantTimeEq;
 
 pub use self::access_log::AccessLog;
 pub use self::request_log::{Entry, PendingLine, RequestLog};
-pub use self::requests::{Counted, Kind, Requests};
+pub use self::requests::{Counted, Kind, Requests, registered};
 use crate::auth::token;
 use crate::reply::{self, Reply};
 use crate::request::Request;

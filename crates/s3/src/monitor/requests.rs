@@ -13,6 +13,7 @@ use shardwright_api::{Meter, RequestCounters};
 use tokio::time::Instant;
 
 use crate::head::RESERVED;
+use crate::media::inputs::Inputs;
 use crate::reply::Reply;
 use crate::request::Request;
 
@@ -106,6 +107,7 @@ pub struct Requests {
     received_bytes: IntCounter,
     /// Whoever sends a value counts its bytes here.
     pub sent_bytes: IntCounter,
+    pub inputs: Inputs,
     slow_downs: IntCounter,
     in_flight: IntGauge,
     waiting: IntGauge,
@@ -141,6 +143,7 @@ impl Requests {
             in_flight: gauge("requests_in_flight", "Requests that have no answer yet."),
             waiting: gauge("waiting_reads", "Reads that are waiting for their key to be put."),
             connections: gauge("client_connections", "Open HTTP connections."),
+            inputs: Inputs::new(&registry),
             registry,
         };
         // Prometheus's `rate` misses the first increase of a series unless the series existed at
@@ -175,7 +178,7 @@ impl Requests {
     }
 }
 
-fn registered<M: Collector + Clone + 'static>(
+pub fn registered<M: Collector + Clone + 'static>(
     registry: &Registry,
     metric: prometheus::Result<M>,
 ) -> M {

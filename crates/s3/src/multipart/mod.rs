@@ -66,8 +66,10 @@ async fn begin(
     key: Key,
     request: &HeaderMap,
 ) -> S3Result<Reply> {
-    let options =
-        UploadOptions { scheme: Scheme::asked_by(request)?, headers: stored::encode(request)? };
+    let options = UploadOptions {
+        scheme: Scheme::asked_by(request)?,
+        headers: stored::encode(&crate::encoder::with_defaults(&key.key, request))?,
+    };
     let Position(upload) =
         perform(service, by, &key, Step::Begin { headers: options.encode() }).await?;
     let mut reply = document_for(&key)

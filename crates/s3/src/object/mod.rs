@@ -15,11 +15,11 @@ use shardwright_api::{Client, Command, Download, Error, Info, Key, Name, Refusal
 
 use self::conditions::Read;
 use crate::body::payload::Payload;
-use crate::checksum;
 use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::virtual_hosts;
+use crate::{checksum, encoder};
 
 pub async fn put(
     service: &dyn Service,
@@ -28,7 +28,7 @@ pub async fn put(
     payload: &mut Payload<'_>,
 ) -> S3Result<Reply> {
     let condition = conditions::of_write(request)?;
-    let headers = stored::encode(request)?;
+    let headers = stored::encode(&encoder::with_defaults(&key.key, request))?;
     provisional::offer(service, &key, &headers, &condition, payload);
     let (upload, verified) = payload.upload(service).await?;
     let attributes = stored::attributes(headers, &verified);

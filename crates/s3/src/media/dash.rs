@@ -1,0 +1,132 @@
+//! Reading how far a DASH manifest has come.
+//!
+//! Its edge is the earliest end among the timelines of its last period that has any. A manifest whose
+//! segments are found by the clock alone has no timeline, and so no edge.
+
+use std::str::FromStr;
+
+use quick_xml::Reader;
+use quick_xml::events::{BytesStart, Event};
+use shardwright_api::Window;
+
+/// A timeline that is being read, in ticks.
+#[derive(Default)]
+struct Timeline {
+    per_second: u64,
+    offset: u64,
+    end: u64,
+    longest: u64,
+}
+
+impl Timeline {
+    fn ms(&self, ticks: u64) -> u64 {
+        let ms = u128::from(ticks) * 1000 / u128::from(self.per_second.max(1));
+        ms.try_into().unwrap_or(u64::MAX)
+    }
+}
+
+/// It is `None` for anything but a whole manifest.
+pub fn window(text: &str) -> Option<Window> {
+    let mut reader = Reader::from_str(text);
+    let (mut window, mut timeline) = (Window::default(), Timeline::default());
+    let (mut start_ms, mut next_start_ms, mut end_ms) = (0u64, 0, u64::MAX);
+    let mut target_ms = 0;
+    loop {
+        match reader.read_event().ok()? {
+            Event::Start(tag) | Event::Empty(tag) => match tag.local_name().as_ref() {
+                "MPD" => {
+                    window.has_ended = get::<String>(&tag, "type").is_none_or(|it| it != "dynamic");
+                    target_ms = duration_ms(&tag, "maxSegmentDuration").unwrap_or(0);
+                    // A dynamic one may end too, by stating its length and promising no update.
+                    window.has_ended |= duration_ms(&tag, "mediaPresentationDuration").is_some()
+                        && duration_ms(&tag, "minimumUpdatePeriod").is_none();
+                }
+                "Period" => {
+                    start_ms = duration_ms(&tag, "start").unwrap_or(next_start_ms);
+                    next_start_ms =
+                        start_ms.saturating_add(duration_ms(&tag, "duration").unwrap_or(0));
+                    end_ms = u64::MAX;
+                }
+                "AdaptationSet" => timeline.offset = 0,
+                // One in a representation inherits from its adaptation set's.
+                "SegmentTemplate" | "SegmentList" => {
+                    timeline.per_second = get(&tag, "timescale").unwrap_or(timeline.per_second);
+                    timeline.offset =
+                        get(&tag, "presentationTimeOffset").unwrap_or(timeline.offset);
+                }
+                "SegmentTimeline" => (timeline.end, timeline.longest) = (0, 0),
+                "S" => {
+                    let (ticks, repeats) = (get::<u64>(&tag, "d")?, get(&tag, "r").unwrap_or(0u64));
+                    let all = ticks.saturating_mul(repeats.saturating_add(1));
+                    timeline.end = get(&tag, "t").unwrap_or(timeline.end).saturating_add(all);
+                    timeline.longest = timeline.longest.max(ticks);
+                }
+                _ => {}
+            },
+            Event::End(tag)
+                if tag.local_name().as_ref() == "SegmentTimeline" && timeline.end > 0 =>
+            {
+                let length_ms = timeline.ms(timeline.end.saturating_sub(timeline.offset));
+                end_ms = end_ms.min(start_ms.saturating_add(length_ms));
+                window.edge.within = end_ms;
+                target_ms = target_ms.max(timeline.ms(timeline.longest));
+            }
+            Event::End(tag) if tag.local_name().as_ref() == "MPD" => {
+                return Some(Window {
+                    target_ms: target_ms.try_into().unwrap_or(u32::MAX),
+                    ..window
+                });
+            }
+            Event::Eof => return None,
+            _ => {}
+        }
+    }
+}
+
+fn get<T: FromStr>(tag: &BytesStart, name: &str) -> Option<T> {
+    tag.try_get_attribute(name).ok()??.value.parse().ok()
+}
+
+/// An attribute such as `P1DT2.5S`. Years and months have no fixed length, and count as nothing.
+fn duration_ms(tag: &BytesStart, name: &str) -> Option<u64> {
+    let (mut seconds, mut is_time) = (0.0, false);
+    for term in get::<String>(tag, name)?.strip_prefix('P')?.split_inclusive(char::is_alphabetic) {
+        let (count, unit) = term.split_at_checked(term.len() - 1)?;
+        is_time |= unit == "T";
+        let unit_s = match unit {
+            "D" => 86_400.0,
+            "H" => 3600.0,
+            "M" if is_time => 60.0,
+            "S" => 1.0,
+            _ => continue,
+        };
+        seconds += count.parse::<f64>().ok()? * unit_s;
+    }
+    Some((seconds * 1e3).round() as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_edge_is_where_the_last_periods_shortest_timeline_ends() {
+        let set = |template: &str, entries: &str| {
+            format!(
+                "<AdaptationSet><SegmentTemplate {template}><SegmentTimeline>{entries}\
+                 </SegmentTimeline></SegmentTemplate></AdaptationSet>"
+            )
+        };
+        let video =
+            set("timescale='90000' presentationTimeOffset='90'", "<S t='90' d='180000' r='2'/>");
+        let audio = set("timescale='48000'", "<S d='96000'/><S d='120000' r='1'/>");
+        let text = format!(
+            "<?xml version='1.0'?><MPD type='dynamic'><Period duration='PT1M0.5S'>{audio}</Period>\
+             <Period>{video}{audio}</Period></MPD>"
+        );
+        let found = window(&text).unwrap();
+        assert_eq!((found.edge.within, found.target_ms, found.has_ended), (66_500, 2500, false));
+        assert!(window(&text.replace("dynamic", "static")).unwrap().has_ended);
+        assert_eq!(window(text.strip_suffix("</MPD>").unwrap()), None);
+    }
+}

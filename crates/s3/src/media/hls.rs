@@ -1,0 +1,206 @@
+//! Reading how far an HLS media playlist has come, and the two edits that keep one from going back.
+//!
+//! It goes line by line, so that every tag which it does not know stays as its encoder wrote it.
+
+use shardwright_api::{Edge, Window};
+
+const SEQUENCE: &str = "#EXT-X-MEDIA-SEQUENCE";
+const DISCONTINUITIES: &str = "#EXT-X-DISCONTINUITY-SEQUENCE";
+const END: &str = "#EXT-X-ENDLIST";
+
+/// What a media playlist lists.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Outline {
+    pub window: Window,
+    /// How many parts its last whole segment has.
+    last_parts: u64,
+    part_target_s: f64,
+}
+
+/// How a playlist stands to the segment or the part that a blocking reload asks for.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Progress {
+    Reached,
+    Coming,
+    TooFar,
+}
+
+impl Outline {
+    /// It is `None` for anything but a media playlist.
+    pub fn of(text: &str) -> Option<Outline> {
+        let (mut outline, mut segments, mut is_media) = (Outline::default(), 0u64, false);
+        let window = &mut outline.window;
+        for (tag, value) in lines(text)?.map(split) {
+            match tag {
+                "#EXT-X-TARGETDURATION" => window.target_ms = (number::<f64>(value) * 1e3) as u32,
+                SEQUENCE => window.first = number(value),
+                "#EXT-X-PART-INF" => {
+                    outline.part_target_s = number(attribute(value, "PART-TARGET"))
+                }
+                "#EXT-X-SKIP" => segments = number(attribute(value, "SKIPPED-SEGMENTS")),
+                "#EXT-X-PART" => window.edge.within += 1,
+                END => window.has_ended = true,
+                "#EXTINF" => {}
+                _ if tag.starts_with('#') => continue,
+                _ => {
+                    segments = segments.saturating_add(1);
+                    outline.last_parts = std::mem::take(&mut window.edge.within);
+                    continue;
+                }
+            }
+            is_media = true;
+        }
+        window.edge.segment = window.first.saturating_add(segments);
+        is_media.then_some(outline)
+    }
+
+    /// Judges `_HLS_msn` and `_HLS_part`, as the specification's "Blocking Playlist Reload" does.
+    pub fn progress(&self, segment: u64, part: Option<u64>) -> Progress {
+        let Window { edge, has_ended, .. } = self.window;
+        let is_past_last_segment = |part| {
+            edge.segment.checked_sub(1) == Some(segment) && (1..=part).contains(&self.last_parts)
+        };
+        let wanted = match part {
+            Some(part) if is_past_last_segment(part) => Edge { segment: edge.segment, within: 0 },
+            _ => Edge { segment, within: part.unwrap_or(u64::MAX) },
+        };
+        let listed_parts = if wanted.segment == edge.segment { edge.within } else { 0 };
+        let parts_ahead = wanted.within as f64 + 1.0 - listed_parts as f64;
+        let advance_part_limit = 3.0 / self.part_target_s.clamp(0.0, 1.0);
+        if has_ended || wanted < edge {
+            Progress::Reached
+        } else if wanted.segment - edge.segment > 1
+            || part.is_some() && parts_ahead > advance_part_limit
+        {
+            Progress::TooFar
+        } else {
+            Progress::Coming
+        }
+    }
+}
+
+/// Whether it is a playlist of playlists.
+pub fn is_multivariant(text: &str) -> bool {
+    lines(text).is_some_and(|mut lines| lines.any(|line| split(line).0 == "#EXT-X-STREAM-INF"))
+}
+
+/// The same playlist, as that of a stream which is over.
+pub fn ended(text: &str) -> String {
+    format!("{}\n{END}\n", text.trim_end())
+}
+
+/// The playlist without its segments before `first`.
+pub fn starting_at(text: &str, first: u64) -> Option<String> {
+    let mut to_drop = first.checked_sub(Outline::of(text)?.window.first)?;
+    let (mut kept, mut discontinuities) = (String::new(), 0u64);
+    // A byte range with no offset follows the one before it, which may be dropped.
+    let mut range_end = 0u64;
+    for line in lines(text)? {
+        match split(line) {
+            // Only a playlist of no type may lose segments.
+            (SEQUENCE | "#EXT-X-PLAYLIST-TYPE", _) => {}
+            ("#EXT-X-SKIP", _) => return None,
+            (DISCONTINUITIES, count) => {
+                discontinuities = discontinuities.saturating_add(number(count))
+            }
+            (tag @ "#EXT-X-BYTERANGE", range) => {
+                let (length, offset) = range.split_once('@').unwrap_or((range, ""));
+                let offset = offset.parse().unwrap_or(range_end);
+                range_end = offset.saturating_add(number(length));
+                if to_drop == 0 {
+                    kept += &format!("{tag}:{length}@{offset}\n");
+                }
+            }
+            _ if to_drop == 0 => kept.extend([line, "\n"]),
+            ("#EXT-X-DISCONTINUITY", _) => discontinuities = discontinuities.saturating_add(1),
+            (tag, _) if outlasts_its_segment(tag) => kept.extend([line, "\n"]),
+            (tag, _) => to_drop -= u64::from(!tag.starts_with('#')),
+        }
+    }
+    Some(format!("#EXTM3U\n{SEQUENCE}:{first}\n{DISCONTINUITIES}:{discontinuities}\n{kept}"))
+}
+
+fn outlasts_its_segment(tag: &str) -> bool {
+    const NAMES: &str = "VERSION TARGETDURATION INDEPENDENT-SEGMENTS START DEFINE I-FRAMES-ONLY \
+                         PART-INF SERVER-CONTROL KEY MAP BITRATE ENDLIST";
+    tag.strip_prefix("#EXT-X-").is_some_and(|name| NAMES.split(' ').any(|it| it == name))
+}
+
+/// The lines after the first that are not blank, if this is a playlist.
+fn lines(text: &str) -> Option<impl Iterator<Item = &str>> {
+    let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
+    let mut lines = lines.filter(|line| !line.is_empty());
+    (lines.next()? == "#EXTM3U").then_some(lines)
+}
+
+fn split(line: &str) -> (&str, &str) {
+    line.split_once(':').unwrap_or((line, ""))
+}
+
+fn attribute<'a>(list: &'a str, name: &str) -> &'a str {
+    list.split(',').find_map(|it| it.trim().strip_prefix(name)?.strip_prefix('=')).unwrap_or("")
+}
+
+fn number<T: Default + std::str::FromStr>(text: &str) -> T {
+    text.trim().parse().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Progress::{Coming, Reached, TooFar};
+    use super::*;
+
+    const HEAD: &str = "#EXTM3U\r\n#EXT-X-TARGETDURATION:2\n#EXT-X-PART-INF:PART-TARGET=0.5\n\
+                        #EXT-X-MEDIA-SEQUENCE:7\n#EXTINF:2,\nhttp://cdn/7.ts\n";
+    const PART: &str = "#EXT-X-PART:DURATION=0.5,URI=\"p\"\n";
+
+    fn progress(parts_of_9: usize, segment: u64, part: Option<u64>) -> Progress {
+        let hint = "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"q\"\n";
+        let text = [HEAD, &PART.repeat(4), "#EXTINF:2,\n8.ts\n", &PART.repeat(parts_of_9), hint];
+        Outline::of(&text.concat()).unwrap().progress(segment, part)
+    }
+
+    #[test]
+    fn a_reload_blocks_until_its_segment_or_part_is_listed() {
+        for case @ (parts_of_9, segment, part, expected) in &[
+            (0, 0, None, Reached),
+            (0, 8, None, Reached),
+            (0, 8, Some(3), Reached),
+            (0, 7, Some(99), Reached),
+            // A part beyond a segment's last is the first of the next.
+            (0, 8, Some(4), Coming),
+            (1, 8, Some(99), Reached),
+            (2, 9, None, Coming),
+            (2, 9, Some(1), Reached),
+            (2, 9, Some(2), Coming),
+            (2, 9, Some(7), Coming),
+            (2, 9, Some(8), TooFar),
+            (2, 10, None, Coming),
+            (2, 10, Some(0), Coming),
+            (2, 11, None, TooFar),
+            (2, u64::MAX, Some(u64::MAX), TooFar),
+        ] {
+            assert_eq!(progress(*parts_of_9, *segment, *part), *expected, "{case:?}");
+        }
+        assert_eq!(Outline::of(&ended(HEAD)).unwrap().progress(99, None), Reached);
+    }
+
+    #[test]
+    fn only_a_media_playlist_has_an_outline() {
+        let multivariant = "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nlow.m3u8\n";
+        assert!(is_multivariant(multivariant) && !is_multivariant(HEAD));
+        assert_eq!([multivariant, "", "#EXTINF:2,\n1.ts"].map(Outline::of), [None; 3]);
+    }
+
+    #[test]
+    fn dropping_segments_keeps_what_the_others_inherit() {
+        let text = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-DISCONTINUITY-SEQUENCE:3\n\
+                    #EXT-X-MAP:URI=\"i\"\n#EXTINF:2,\n#EXT-X-BYTERANGE:5@1\na\n#EXT-X-DISCONTINUITY\n\
+                    #EXT-X-CUE-OUT:9\n#EXTINF:2,\n#EXT-X-BYTERANGE:6\na\n#EXTINF:1,\n#EXT-X-BYTERANGE:7\na\n";
+        assert_eq!(
+            starting_at(text, 2).unwrap(),
+            "#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:2\n#EXT-X-DISCONTINUITY-SEQUENCE:4\n#EXT-X-TARGETDURATION:2\n\
+             #EXT-X-MAP:URI=\"i\"\n#EXTINF:1,\n#EXT-X-BYTERANGE:7@12\na\n"
+        );
+    }
+}

@@ -1,0 +1,145 @@
+//! A token's PUT or DELETE under a redundant prefix. The voters decide it (`core/src/model/contest.rs`);
+//! this gives them a [`Summary`] to decide by, and turns a loss into a success with the winner's tag.
+//!
+//! A playlist can deserve to win and yet go back: it starts earlier than the stored one, or it is the
+//! last to end but was behind. The voters refuse it, and this puts a *merged* one in its place.
+
+use bytes::Bytes;
+use hyper::StatusCode;
+use hyper::header::{CONTENT_ENCODING, ETAG, HeaderValue};
+use md5_many::Md5State;
+use s3s::{S3Error, S3Result, s3_error};
+use shardwright_api::{
+    Attributes, Command, Condition, Content, Etag, Grantee, Key, Refusal, Service, TokenSerial,
+    is_playlist,
+};
+
+use super::hls::{self, Outline};
+use super::inputs::{Inputs, Outcome};
+use super::playlists::Whole;
+use super::summary::Summary;
+use crate::body::payload::Payload;
+use crate::object::stored;
+use crate::reply::error::from_service;
+use crate::reply::{self, Reply};
+use crate::request::Request;
+use crate::supported::Operation;
+
+const OUTCOME: &str = "x-shardwright-outcome";
+const DEFECT: &str = "x-shardwright-defect";
+
+pub struct Contender {
+    input: TokenSerial,
+    key: Key,
+}
+
+impl Contender {
+    /// Has the payload summed up, if this is such a write.
+    pub fn enter(
+        service: &dyn Service,
+        operation: &Operation,
+        request: &Request,
+        payload: &mut Payload,
+    ) -> S3Result<Option<Box<Contender>>> {
+        let (Operation::Put(key) | Operation::Delete(key), &Some(Grantee::Token(input))) =
+            (operation, &payload.grantee)
+        else {
+            return Ok(None);
+        };
+        if !service.bucket(&key.bucket).is_some_and(|config| config.modes.is_redundant(&key.key)) {
+            return Ok(None);
+        }
+        if let Operation::Put(_) = operation {
+            let headers = &request.head.headers;
+            if is_playlist(&key.key)
+                && headers.get(CONTENT_ENCODING).is_some_and(|it| it != "identity")
+            {
+                return Err(s3_error!(
+                    InvalidRequest,
+                    "a redundant encoder's playlist must be plain text"
+                ));
+            }
+            let memory = || payload.budgets().playlists.open(payload.connection());
+            payload.summary =
+                Some(Summary::new(&key.key, headers.contains_key(DEFECT), memory).into());
+        }
+        Ok(Some(Contender { input, key: key.clone() }.into()))
+    }
+
+    /// The answer to the write, given what an ordinary one would get.
+    pub async fn conclude(
+        &self,
+        service: &dyn Service,
+        inputs: &Inputs,
+        payload: &mut Payload<'_>,
+        mut answer: S3Result<Reply>,
+    ) -> S3Result<Reply> {
+        let (mut won, lost, status) = match payload.summary {
+            Some(_) => (Outcome::Won, Outcome::Duplicate, StatusCode::OK),
+            None => (Outcome::Deleted, Outcome::Kept, StatusCode::NO_CONTENT),
+        };
+        if let Some(Refusal::GoesBack { .. }) = answer.as_ref().err().and_then(refusal_in)
+            && let Some(merged) = self.merge(service, payload).await.transpose()
+        {
+            (won, answer) = (Outcome::Merged, merged);
+        }
+        let (outcome, mut reply) = match answer.as_ref().err().and_then(refusal_in) {
+            Some(Refusal::Duplicate { position, etag } | Refusal::GoesBack { position, etag }) => {
+                (lost, reply::at(position, tagged(status, etag)))
+            }
+            _ => (won, answer?),
+        };
+        inputs.count(self.input, &self.key.bucket, outcome, service.time().latest_ms);
+        if !matches!(outcome, Outcome::Won | Outcome::Deleted) {
+            reply.headers_mut().insert(OUTCOME, HeaderValue::from_static(outcome.name()));
+        }
+        Ok(reply)
+    }
+
+    /// Puts a playlist that has what is new in the encoder's, and does not go back. That is judged like
+    /// any other, so it does no harm if it comes late or twice.
+    async fn merge(
+        &self,
+        service: &dyn Service,
+        payload: &mut Payload<'_>,
+    ) -> S3Result<Option<Reply>> {
+        let (connection, pool) = (payload.connection(), &payload.budgets().playlists);
+        let held = Whole::read(service, connection, pool, &self.key).await?;
+        let texts = payload.summary.as_ref().and_then(|it| it.text()).zip(held.as_ref());
+        let merged = texts.and_then(|(own, held)| merged(own, str::from_utf8(&held.text).ok()?));
+        let Some((text, held)) = merged.zip(held) else { return Ok(None) };
+        let Some(Outline { window, .. }) = Outline::of(&text) else { return Ok(None) };
+
+        let mut md5 = Md5State::new();
+        md5.update(text.as_bytes());
+        let etag = Etag::of(md5.finalize());
+        let headers = stored::without_checksums(&held.info.attributes.headers)?;
+        let (key, attributes) = (self.key.clone(), Attributes { etag, headers });
+        let put = Command::Put { key, attributes, condition: Condition::Always };
+        let by = Grantee::Encoder(self.input, Content::Playlist(window).into());
+        let upload = service.upload_as(connection.client(), Some(text.len() as u64), payload.class);
+        let mut upload = upload.await.map_err(from_service)?;
+        upload.push(Bytes::from(text)).await.map_err(from_service)?;
+        let position = upload.finish(put.by(Some(by))).await.map_err(from_service)?;
+        Ok(Some(reply::at(position, tagged(StatusCode::OK, etag))))
+    }
+}
+
+fn merged(own_text: &str, held_text: &str) -> Option<String> {
+    let (own, held) = (Outline::of(own_text)?.window, Outline::of(held_text)?.window);
+    if own.edge >= held.edge {
+        hls::starting_at(own_text, held.first.max(own.first))
+    } else {
+        (own.has_ended && !held.has_ended).then(|| hls::ended(held_text))
+    }
+}
+
+fn refusal_in(error: &S3Error) -> Option<Refusal> {
+    error.source()?.downcast_ref().copied()
+}
+
+fn tagged(status: StatusCode, etag: Etag) -> Reply {
+    let mut reply = reply::empty(status);
+    reply.headers_mut().insert(ETAG, reply::quoted(etag));
+    reply
+}

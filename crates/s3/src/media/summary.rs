@@ -1,0 +1,87 @@
+//! Summing up a value as it arrives, into the [`Content`] by which the voters judge it.
+
+use std::time::Duration;
+
+use s3s::{S3Result, s3_error};
+use shardwright_api::{Content, is_playlist};
+
+use super::frames::Frames;
+use super::{MAX_PLAYLIST_BYTES, dash, hls};
+use crate::budget::pool::{Reservation, UNCOUNTED_BYTES};
+
+/// How long a segment that its encoder calls defective waits for a sound one to come first.
+const DEFECT_WAIT: Duration = Duration::from_millis(500);
+
+pub struct Summary {
+    reading: Reading,
+    is_defective: bool,
+    /// It is known once the value has ended.
+    pub content: Content,
+}
+
+enum Reading {
+    Segment(Frames),
+    Playlist { text: Vec<u8>, memory: Reservation },
+}
+
+impl Summary {
+    pub fn new(key: &str, is_defective: bool, memory: impl FnOnce() -> Reservation) -> Summary {
+        let reading = match is_playlist(key) {
+            true => Reading::Playlist { text: Vec::new(), memory: memory() },
+            false => Reading::Segment(Frames::default()),
+        };
+        Summary { reading, is_defective, content: Content::Unknown }
+    }
+
+    /// Takes the value's next bytes, or `None` at its end.
+    pub async fn note(&mut self, bytes: Option<&[u8]>) -> S3Result<()> {
+        match bytes {
+            Some(bytes) => self.update(bytes).await?,
+            None => self.end().await,
+        }
+        Ok(())
+    }
+
+    async fn update(&mut self, bytes: &[u8]) -> S3Result<()> {
+        match &mut self.reading {
+            Reading::Segment(frames) => frames.update(bytes),
+            Reading::Playlist { text, .. } if text.len() + bytes.len() > MAX_PLAYLIST_BYTES => {
+                return Err(s3_error!(
+                    EntityTooLarge,
+                    "a redundant encoder's playlist may have {MAX_PLAYLIST_BYTES} bytes"
+                ));
+            }
+            Reading::Playlist { text, memory } => {
+                if text.len() + bytes.len() > UNCOUNTED_BYTES {
+                    memory.await_client();
+                    memory.grow(bytes.len()).await?;
+                }
+                text.extend_from_slice(bytes);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns when the value may be committed.
+    async fn end(&mut self) {
+        let content = match &self.reading {
+            Reading::Segment(frames) => frames.count().map(Content::Frames),
+            Reading::Playlist { text, memory } => {
+                memory.await_server();
+                let text = String::from_utf8_lossy(text);
+                let window = hls::Outline::of(&text).map(|outline| outline.window);
+                window.or_else(|| dash::window(&text)).map(Content::Playlist)
+            }
+        };
+        self.content = content.unwrap_or_default();
+        if self.is_defective {
+            tokio::time::sleep(DEFECT_WAIT).await;
+        }
+    }
+
+    /// The value, if it is a playlist.
+    pub fn text(&self) -> Option<&str> {
+        let Reading::Playlist { text, .. } = &self.reading else { return None };
+        str::from_utf8(text).ok()
+    }
+}
