@@ -51,6 +51,7 @@ mod odd_requests;
 mod old_directories;
 mod operations;
 mod order;
+mod origin;
 mod outages;
 mod recovery;
 mod repeats;

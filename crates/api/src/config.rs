@@ -181,13 +181,28 @@ impl BucketConfig {
 
     /// The lifecycle rules that are in force for a key.
     pub fn rules_for(&self, key: &str) -> impl Iterator<Item = &LifecycleRule> {
-        self.lifecycle.iter().filter(move |rule| rule.is_enabled && key.starts_with(&rule.prefix))
+        self.lifecycle.iter().filter(move |rule| {
+            rule.is_enabled
+                && key.starts_with(&rule.prefix)
+                && key.ends_with(LifecycleRule::suffix_in(&rule.id))
+        })
     }
 
     /// When an object expires, and by which rule.
     pub fn expiry(&self, key: &str, modified_ms: u64) -> Option<(u64, &LifecycleRule)> {
         let ends = self.rules_for(key).filter_map(|r| Some((r.objects?.end_ms(modified_ms), r)));
         ends.min_by_key(|&(end_ms, _)| end_ms)
+    }
+}
+
+impl LifecycleRule {
+    /// A rule whose id has this concerns only the keys that end with the rest of the id. S3's filters
+    /// have no suffix, and a tool that edits the rules would drop an element that it does not know.
+    pub const SUFFIX_MARK: &str = ";suffix=";
+
+    /// The suffix that an id states, which is empty if it states none.
+    pub fn suffix_in(id: &str) -> &str {
+        id.split_once(Self::SUFFIX_MARK).map_or("", |(_, suffix)| suffix)
     }
 }
 

@@ -65,7 +65,7 @@ pub use error::{Error, Refusal, Result};
 pub use failover::{Failover, Retries};
 pub use forward::Forwarded;
 pub use leases::{Lease, Unfinished};
-pub use lifecycle::{Deadline, Expiry, Lifecycle};
+pub use lifecycle::{Deadline, Expiry, KeyFilter, Lifecycle};
 pub use listing::{ListOptions, Listed, Listing};
 pub use log::{Lines, LogLine, LogOp, LogQuery};
 pub use metadata::Metadata;

@@ -2,6 +2,7 @@
 
 use hyper::Method;
 use serde::Deserialize;
+use shardwright_api::LifecycleRule;
 
 use crate::request::{Effect, Request, Route};
 use crate::{Client, Error, Result};
@@ -16,6 +17,28 @@ pub struct Expiry {
     pub prefix: String,
     /// The age in seconds at which an object expires.
     pub after_s: u32,
+}
+
+/// The keys that a rule concerns. Either part may be empty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyFilter<'a> {
+    /// What they start with.
+    pub prefix: &'a str,
+    /// What they end with.
+    pub suffix: &'a str,
+}
+
+impl KeyFilter<'_> {
+    /// Whether every key of `other` is one of these.
+    pub fn includes(self, other: KeyFilter) -> bool {
+        other.prefix.starts_with(self.prefix) && other.suffix.ends_with(self.suffix)
+    }
+
+    /// Whether a key can match both.
+    pub fn overlaps(self, KeyFilter { prefix, suffix }: KeyFilter) -> bool {
+        (prefix.starts_with(self.prefix) || self.prefix.starts_with(prefix))
+            && (suffix.ends_with(self.suffix) || self.suffix.ends_with(suffix))
+    }
 }
 
 /// When a rule deletes an object.
@@ -61,6 +84,10 @@ struct FieldsXml {
 }
 
 impl Rule {
+    fn keys(&self) -> KeyFilter<'_> {
+        KeyFilter { prefix: &self.prefix, suffix: LifecycleRule::suffix_in(&self.id) }
+    }
+
     fn parse(xml: &str) -> Result<Rule> {
         let RuleXml { id, status, prefix, filter, expiration } =
             quick_xml::de::from_str(&format!("<Rule>{xml}</Rule>")).map_err(Error::malformed)?;
@@ -72,28 +99,31 @@ impl Rule {
 }
 
 impl Lifecycle {
-    /// The prefix and the deadline of each rule that deletes objects.
-    pub fn deadlines(&self) -> impl Iterator<Item = (&str, &Deadline)> {
-        self.0.iter().filter_map(|rule| Some((&*rule.prefix, rule.deadline.as_ref()?)))
+    /// The keys and the deadline of each rule that deletes objects.
+    pub fn deadlines(&self) -> impl Iterator<Item = (KeyFilter<'_>, &Deadline)> {
+        self.0.iter().filter_map(|rule| Some((rule.keys(), rule.deadline.as_ref()?)))
     }
 
-    /// Adds a rule. Only Shardwright counts it in seconds.
-    pub fn add(&mut self, Expiry { prefix, after_s }: &Expiry) {
-        let mut ids = (self.0.len() + 1..).map(|number| format!("{IN_SECONDS}{number}"));
+    /// Adds a rule. Only Shardwright counts it in seconds, and heeds its suffix.
+    pub fn add(&mut self, KeyFilter { prefix, suffix }: KeyFilter, after_s: u32) {
+        let mark = if suffix.is_empty() { "" } else { LifecycleRule::SUFFIX_MARK };
+        let mut ids =
+            (self.0.len() + 1..).map(|number| format!("{IN_SECONDS}{number}{mark}{suffix}"));
         let id = ids.find(|id| self.0.iter().all(|rule| rule.id != *id)).expect("they never end");
-        let escaped = quick_xml::escape::escape(prefix).replace('\r', "&#13;");
+        let [name, escaped] =
+            [&id, prefix].map(|it| quick_xml::escape::escape(it).replace('\r', "&#13;"));
         let xml = format!(
-            "<ID>{id}</ID><Status>Enabled</Status><Filter><Prefix>{escaped}</Prefix></Filter>\
+            "<ID>{name}</ID><Status>Enabled</Status><Filter><Prefix>{escaped}</Prefix></Filter>\
              <Expiration><Days>{after_s}</Days></Expiration>"
         );
-        let deadline = Some(Deadline::Age((*after_s).into()));
-        self.0.push(Rule { id, prefix: prefix.clone(), deadline, xml });
+        let deadline = Some(Deadline::Age(after_s.into()));
+        self.0.push(Rule { id, prefix: prefix.into(), deadline, xml });
     }
 
-    /// Removes the deadlines of exactly this prefix. A rule that also aborts uploads goes on doing so.
-    pub fn remove(&mut self, prefix: &str) {
+    /// Removes the deadlines of exactly these keys. A rule that also aborts uploads goes on doing so.
+    pub fn remove(&mut self, keys: KeyFilter) {
         self.0.retain_mut(|rule| {
-            if rule.prefix != prefix || rule.deadline.take().is_none() {
+            if rule.keys() != keys || rule.deadline.take().is_none() {
                 return true;
             }
             let (before, rest) = rule.xml.split_once("<Expiration>").unwrap_or_default();
@@ -119,7 +149,9 @@ impl<R: Route> Client<R> {
     /// Replaces all of a bucket's lifecycle rules.
     pub async fn set_expiries(&self, bucket: &str, expiries: &[Expiry]) -> Result<()> {
         let mut lifecycle = Lifecycle::default();
-        expiries.iter().for_each(|expiry| lifecycle.add(expiry));
+        for Expiry { prefix, after_s } in expiries {
+            lifecycle.add(KeyFilter { prefix, suffix: "" }, *after_s);
+        }
         self.route.exchange(&lifecycle.request(bucket)?.effect(Effect::Overwrite)).await.map(drop)
     }
 

@@ -252,6 +252,7 @@ fn is_transient(reply: &Reply) -> bool {
         StatusCode::NOT_IMPLEMENTED | StatusCode::INSUFFICIENT_STORAGE => false,
         status => {
             status.is_server_error()
+                && reply.field("Code") != "PlaylistStalled"
                 && !is_refusal(reply, Refusal::TooLate)
                 && !is_refusal(reply, Refusal::InDoubt)
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, future};
-use http::header::{CONTENT_LENGTH, CONTENT_RANGE, RANGE};
+use http::header::{CONTENT_LENGTH, CONTENT_RANGE, ETAG, RANGE};
 use http::request::Parts;
 use http::{HeaderValue, Method, StatusCode};
 use tokio::time::timeout;
@@ -54,6 +54,10 @@ pub fn stream(reply: Reply<Body>, servers: Arc<Servers>, head: Parts) -> Reply<P
 /// The position of the value that an answer has, and which of its bytes.
 fn part_in(reply: &Reply<Body>) -> Option<(HeaderValue, Range<u64>)> {
     let text = |name| reply.headers.get(name)?.to_str().ok();
+    // A playlist that the server has compressed has other bytes than the value.
+    if text(ETAG).is_some_and(|tag| tag.starts_with("W/")) {
+        return None;
+    }
     let start: u64 = match reply.status {
         StatusCode::OK => 0,
         _ => text(CONTENT_RANGE)?.strip_prefix("bytes ")?.split_once('-')?.0.parse().ok()?,

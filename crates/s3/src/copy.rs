@@ -23,6 +23,7 @@ use crate::auth::tenure;
 use crate::checksum::{Algorithm, Checksums, Verified};
 use crate::date;
 use crate::document::{self, Document};
+use crate::encoder::with_defaults;
 use crate::head::header;
 use crate::limits::Limits;
 use crate::multipart::Slot;
@@ -93,7 +94,7 @@ impl Copy {
         let asked = Algorithm::asked_by(request)?;
         let changes_more = asked.is_some() || request.contains_key("x-amz-storage-class");
         let headers = match header(request, "x-amz-metadata-directive")?.unwrap_or("COPY") {
-            "REPLACE" => stored::encode(request)?,
+            "REPLACE" => stored::encode(&with_defaults(&self.target.key, request))?,
             "COPY" if is_onto_itself && !changes_more => {
                 let hint = "a copy onto itself must set the metadata, checksum or storage class";
                 return Err(s3_error!(InvalidRequest, "{hint}"));

@@ -26,7 +26,7 @@ impl Value {
 
     /// The value that a command carries, if it carries one.
     pub fn carried_by(command: &Command) -> Option<Value> {
-        match command {
+        match command.plain() {
             Command::Put { attributes, .. } | Command::Append { attributes, .. } => {
                 Some(Value::of(attributes.etag))
             }

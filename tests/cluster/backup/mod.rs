@@ -13,7 +13,7 @@ use std::process::Command;
 use anyhow::ensure;
 use futures::future::try_join_all;
 use rustix::process::Signal;
-use shardwright_client::{Expiry, LogOp, LogQuery, Position};
+use shardwright_client::{Expiry, LogOp, LogQuery, Mode, Position};
 
 use crate::harness::backup::{self, PLACE, appends, assert_same_objects, empty_cluster};
 use crate::harness::mirror::{put_with_headers, tags, write_every_kind, write_odd_objects};
@@ -126,6 +126,9 @@ async fn an_empty_cluster_gets_every_object_append_and_setting_and_nothing_is_ov
     client.open_bucket(BUCKET, &["odd/".into()]).await.unwrap();
     client.set_expiries(BUCKET, &[Expiry { prefix: "a/".into(), after_s: 9999 }]).await.unwrap();
     client.set_wait("empty", 7).await.unwrap();
+    for mode in [Mode::Streamed(true), Mode::Redundant(true), Mode::Wait(Some(2))] {
+        client.set_mode("empty", "live/", mode).await.unwrap();
+    }
     assert!(ok(&source, &store, "run").await.contains("copied 1110 values"));
     assert!(ok(&source, &store, "run").await.contains("nothing has changed"));
     assert!(objects(&store, "data/").await.len() < 30, "small values are not batched");
@@ -138,7 +141,7 @@ async fn an_empty_cluster_gets_every_object_append_and_setting_and_nothing_is_ov
     assert_eq!(refusal(new.client().read_log(from_start).await), 410);
     let settings = ["policy", "lifecycle"].map(|it| format!("{BUCKET}?{it}"));
     let sums = ["summed", "summed-parts"].map(|it| format!("{BUCKET}/{it}?attributes"));
-    for target in [&settings[..], &sums, &["empty?wait".into()]].concat() {
+    for target in [&settings[..], &sums, &["empty?wait".into(), "empty?modes".into()]].concat() {
         let get = |at: &str| match Request::get(&format!("{at}/{target}")) {
             get if sums.contains(&target) => get.header("x-amz-object-attributes: Checksum"),
             get => get,

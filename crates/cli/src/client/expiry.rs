@@ -1,7 +1,7 @@
 //! `bucket expire` and `bucket keep`. A rule that could not do what it says is refused.
 
 use clap::Args;
-use shardwright_client::{Client, Deadline, Error, Expiry, Lifecycle, Result};
+use shardwright_client::{Client, Deadline, Error, Expiry, KeyFilter, Lifecycle, Result};
 
 use crate::terminal::printable;
 
@@ -12,6 +12,9 @@ pub struct Expire {
     /// Such as live/=90s, clips/=12h, or 7d for all keys. The units are s, m, h and d.
     #[arg(required = true, value_name = "[PREFIX=]AGE", value_parser = parse_expiry)]
     rules: Vec<Expiry>,
+    /// Only the keys that end with this, such as .m4s. May be repeated.
+    #[arg(long, value_parser = parse_suffix)]
+    suffix: Vec<String>,
     /// Remove all its other lifecycle rules.
     #[arg(long)]
     replace: bool,
@@ -21,22 +24,33 @@ pub struct Expire {
 pub struct Keep {
     /// The bucket's name.
     bucket: String,
-    /// Only the rule for exactly this prefix [default: all rules]
+    /// Only the rules for exactly this prefix [default: all rules]
     prefix: Option<String>,
+    /// Only the rule with exactly this suffix.
+    #[arg(long, value_parser = parse_suffix)]
+    suffix: Option<String>,
 }
+
+type Rule<'a> = (KeyFilter<'a>, &'a Deadline);
 
 impl Expire {
     /// Returns what to tell the user.
     pub async fn run(&self, client: &Client) -> Result<String> {
+        let mut rules = Vec::new();
+        for Expiry { prefix, after_s } in &self.rules {
+            let suffixes = self.suffix.iter().map(String::as_str);
+            let suffixes = suffixes.chain(self.suffix.is_empty().then_some(""));
+            rules.extend(suffixes.map(|suffix| (KeyFilter { prefix, suffix }, *after_s)));
+        }
         let edit = |lifecycle: &mut Lifecycle| {
             if self.replace {
                 *lifecycle = Lifecycle::default();
             }
-            self.rules.iter().for_each(|rule| lifecycle.remove(&rule.prefix));
-            self.rules.iter().for_each(|rule| lifecycle.add(rule));
-            self.rules.iter().try_for_each(|rule| {
-                check_lasts(lifecycle, &self.bucket, &rule.prefix, rule.after_s.into())?;
-                check_shortens_none(lifecycle, &self.bucket, rule)
+            rules.iter().for_each(|&(keys, _)| lifecycle.remove(keys));
+            rules.iter().for_each(|&(keys, after_s)| lifecycle.add(keys, after_s));
+            rules.iter().try_for_each(|&(keys, after_s)| {
+                check_lasts(lifecycle, &self.bucket, keys, after_s.into())?;
+                check_shortens_none(lifecycle, &self.bucket, keys, after_s.into())
             })
         };
         Ok(describe_all(&self.bucket, &client.edit_lifecycle(&self.bucket, edit).await?))
@@ -46,19 +60,24 @@ impl Expire {
 impl Keep {
     /// Returns what to tell the user.
     pub async fn run(&self, client: &Client) -> Result<String> {
+        let [prefix, suffix] = [&self.prefix, &self.suffix].map(|it| it.as_deref().unwrap_or(""));
+        let keys = KeyFilter { prefix, suffix };
         let edit = |lifecycle: &mut Lifecycle| {
-            let Some(prefix) = &self.prefix else {
+            if self.prefix.is_none() && self.suffix.is_none() {
                 *lifecycle = Lifecycle::default();
                 return Ok(());
-            };
+            }
+            let before = lifecycle.clone();
+            let is_named =
+                |it: &KeyFilter| it.prefix == prefix && ["", it.suffix].contains(&suffix);
+            let named = Vec::from_iter(before.deadlines().map(|rule| rule.0).filter(is_named));
             // A mistaken rule can be removed by its own prefix.
-            if lifecycle.deadlines().all(|(other, _)| other != prefix) {
+            if named.is_empty() {
                 check_prefix(prefix).map_err(|why| Error::Invalid(why.into()))?;
             }
-            lifecycle.remove(prefix);
-            let overlaps = |other: &str| prefix.starts_with(other) || other.starts_with(prefix);
-            match lifecycle.deadlines().find(|(other, _)| overlaps(other)) {
-                Some(rule) => Err(overruled(&self.bucket, prefix, rule)),
+            named.into_iter().for_each(|keys| lifecycle.remove(keys));
+            match lifecycle.deadlines().find(|(other, _)| other.overlaps(keys)) {
+                Some(rule) => Err(overruled(&self.bucket, keys, rule)),
                 None => Ok(()),
             }
         };
@@ -67,31 +86,40 @@ impl Keep {
 }
 
 /// The earliest rule counts, and not the one with the longest prefix, as a user might think.
-fn check_lasts(lifecycle: &Lifecycle, bucket: &str, prefix: &str, wanted_s: u64) -> Result<()> {
+fn check_lasts(lifecycle: &Lifecycle, bucket: &str, keys: KeyFilter, wanted_s: u64) -> Result<()> {
     // A date cuts any age short, for what is written just before it.
     let is_earlier = |deadline: &Deadline| !matches!(*deadline, Deadline::Age(s) if s >= wanted_s);
-    let mut wider = lifecycle.deadlines().filter(|(other, _)| prefix.starts_with(other));
+    let mut wider = lifecycle.deadlines().filter(|(other, _)| is_exception(keys, *other));
     wider
         .find(|(_, deadline)| is_earlier(deadline))
-        .map_or(Ok(()), |rule| Err(overruled(bucket, prefix, rule)))
+        .map_or(Ok(()), |rule| Err(overruled(bucket, keys, rule)))
 }
 
-fn check_shortens_none(lifecycle: &Lifecycle, bucket: &str, new: &Expiry) -> Result<()> {
-    let is_later =
-        |deadline: &Deadline| !matches!(*deadline, Deadline::Age(s) if s <= new.after_s.into());
-    let mut narrower = lifecycle.deadlines().filter(|(other, _)| other.starts_with(&new.prefix));
+fn check_shortens_none(
+    lifecycle: &Lifecycle,
+    bucket: &str,
+    keys: KeyFilter,
+    after_s: u64,
+) -> Result<()> {
+    let is_later = |deadline: &Deadline| !matches!(*deadline, Deadline::Age(s) if s <= after_s);
+    let mut narrower = lifecycle.deadlines().filter(|&(other, _)| is_exception(other, keys));
     let Some(rule) = narrower.find(|(_, deadline)| is_later(deadline)) else { return Ok(()) };
     Err(Error::Invalid(format!(
         "if {}, that cuts short the rule that {}; nothing was changed, so shorten or remove that rule",
-        describe(bucket, (&new.prefix, &Deadline::Age(new.after_s.into()))),
+        describe(bucket, (keys, &Deadline::Age(after_s))),
         describe(bucket, rule)
     )))
 }
 
-fn overruled(bucket: &str, prefix: &str, rule: (&str, &Deadline)) -> Error {
+/// Whether a user would expect the rule for `narrow` to hold in place of the one for `wide`.
+fn is_exception(narrow: KeyFilter, wide: KeyFilter) -> bool {
+    wide.includes(narrow) || wide.overlaps(narrow) && narrow.prefix.len() > wide.prefix.len()
+}
+
+fn overruled(bucket: &str, keys: KeyFilter, rule: Rule) -> Error {
     Error::Invalid(format!(
-        "{bucket}/{}* would not last that long, because {}; nothing was changed",
-        printable(prefix),
+        "{} would not last that long, because {}; nothing was changed",
+        pattern(bucket, keys),
         describe(bucket, rule)
     ))
 }
@@ -101,12 +129,16 @@ fn describe_all(bucket: &str, lifecycle: &Lifecycle) -> String {
     if lines.is_empty() { format!("nothing in {bucket} expires") } else { lines.join("\n") }
 }
 
-fn describe(bucket: &str, (prefix, deadline): (&str, &Deadline)) -> String {
-    let prefix = printable(prefix);
+fn describe(bucket: &str, (keys, deadline): Rule) -> String {
+    let keys = pattern(bucket, keys);
     match deadline {
-        Deadline::Age(seconds) => format!("{bucket}/{prefix}* expires after {seconds} s"),
-        Deadline::Date(date) => format!("{bucket}/{prefix}* expires at {date}"),
+        Deadline::Age(seconds) => format!("{keys} expires after {seconds} s"),
+        Deadline::Date(date) => format!("{keys} expires at {date}"),
     }
+}
+
+fn pattern(bucket: &str, KeyFilter { prefix, suffix }: KeyFilter) -> String {
+    format!("{bucket}/{}*{}", printable(prefix), printable(suffix))
 }
 
 pub fn check_prefix(prefix: &str) -> Result<(), &'static str> {
@@ -117,6 +149,15 @@ pub fn check_prefix(prefix: &str) -> Result<(), &'static str> {
         return Err("a prefix is what follows BUCKET/, as in live/seg-");
     }
     Ok(())
+}
+
+fn parse_suffix(text: &str) -> Result<String, &'static str> {
+    match text.is_empty() || text.contains(['*', '?', ',']) || text.trim() != text {
+        true => {
+            Err("a suffix has no wildcards and no list: give what the keys end with, as in .m4s")
+        }
+        false => Ok(text.into()),
+    }
 }
 
 fn parse_expiry(text: &str) -> Result<Expiry, &'static str> {

@@ -42,14 +42,14 @@ const MIN_RESCAN_MS: u64 = 500;
 impl ExpiryRule {
     fn table(&self) -> ByKey {
         match self.target {
-            ExpiryTarget::Object => ByKey::Objects,
+            ExpiryTarget::Object | ExpiryTarget::ObjectEndingIn(_) => ByKey::Objects,
             ExpiryTarget::Upload => ByKey::Uploads,
         }
     }
 
     fn life_in(&self, row: &[u8]) -> Result<Life> {
         let (start_ms, number, extents) = match self.target {
-            ExpiryTarget::Object => {
+            ExpiryTarget::Object | ExpiryTarget::ObjectEndingIn(_) => {
                 let Value { info, extents, .. } = rows::decode(row)?;
                 (info.modified_ms, info.position.0, extents.len())
             }
@@ -212,6 +212,10 @@ impl Search {
                 break;
             }
             found.rows += 1;
+            if matches!(&rule.target, ExpiryTarget::ObjectEndingIn(end) if !key.ends_with(end.as_bytes()))
+            {
+                continue;
+            }
             let life = rule.life_in(&row)?;
             if life.end_ms > now_ms {
                 first_end_ms = first_end_ms.min(life.end_ms);

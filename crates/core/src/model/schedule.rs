@@ -43,7 +43,11 @@ impl ExpiryRule {
         let config = catalog.configs.get(bucket).filter(|_| !is_paused);
         let rules = config.into_iter().flat_map(|config| &config.lifecycle);
         rules.filter(|rule| rule.is_enabled).flat_map(move |rule| {
-            [ExpiryTarget::Object, ExpiryTarget::Upload].into_iter().filter_map(move |target| {
+            let objects = match LifecycleRule::suffix_in(&rule.id) {
+                "" => ExpiryTarget::Object,
+                suffix => ExpiryTarget::ObjectEndingIn(suffix.into()),
+            };
+            [objects, ExpiryTarget::Upload].into_iter().filter_map(move |target| {
                 let lifetime = target.lifetime(rule)?;
                 Some(ExpiryRule {
                     bucket: bucket.into(),
@@ -61,19 +65,21 @@ impl ExpiryRule {
 }
 
 /// What a rule expires.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ExpiryTarget {
     /// An object. Its deletion takes a position.
     Object,
     /// An unfinished multipart upload.
     Upload,
+    /// An object whose key has this suffix.
+    ObjectEndingIn(String),
 }
 
 impl ExpiryTarget {
     /// The lifetime that a lifecycle rule gives to this kind of thing, if any.
-    pub fn lifetime(self, rule: &LifecycleRule) -> Option<Lifetime> {
+    pub fn lifetime(&self, rule: &LifecycleRule) -> Option<Lifetime> {
         match self {
-            ExpiryTarget::Object => rule.objects,
+            ExpiryTarget::Object | ExpiryTarget::ObjectEndingIn(_) => rule.objects,
             ExpiryTarget::Upload => rule.uploads,
         }
     }

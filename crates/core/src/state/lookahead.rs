@@ -34,7 +34,7 @@ impl Record {
             Record::Batch(batch) => {
                 batch.writes.iter().filter_map(|write| lookup(&write.action)).collect()
             }
-            Record::Expire(expiry) if expiry.rule.target == ExpiryTarget::Object => {
+            Record::Expire(expiry) if expiry.rule.target != ExpiryTarget::Upload => {
                 let row = |key| Lookup::Value(ByKey::Objects.start(&expiry.rule.bucket, key));
                 expiry.keys.iter().map(|(key, _)| row(key)).collect()
             }

@@ -179,7 +179,7 @@ fn an_old_upload_is_aborted_and_takes_no_position() {
     story.write_at(0, [step(Step::Begin { headers: Vec::new() }), put("k")]);
     story.write_at(1, [step(Step::Begin { headers: Vec::new() })]);
     let expiry = search.step(story.state.view(), MINUTE_MS, RUN_KEYS, 1).unwrap().unwrap();
-    assert_eq!((expiry.rule.target, expiry.keys.len()), (ExpiryTarget::Upload, 1));
+    assert_eq!((&expiry.rule.target, expiry.keys.len()), (&ExpiryTarget::Upload, 1));
     story.apply(Record::Expire(expiry));
     let aborts = story.write([1, 2].map(|upload| step(Step::Abort { upload })));
     assert_eq!(aborts, [Err(Refusal::NoSuchUpload), Ok(Position(2))]);

@@ -1,4 +1,4 @@
-//! Lifecycle rules, as S3 writes them. Only expiry by prefix and age is understood.
+//! Lifecycle rules, as S3 writes them. Only expiry by prefix, suffix and age is understood.
 //!
 //! S3 counts in days, but live video expires in seconds. So in a rule whose ID starts with
 //! `seconds:`, the numbers of days are seconds. Any S3 client can write such a rule and read it
@@ -103,6 +103,13 @@ fn rule_from_xml((rule, number): (dto::LifecycleRule, u32)) -> S3Result<Lifecycl
     let uploads = uploads.map(|abort| age(&id, abort.days_after_initiation)).transpose()?;
     if objects.is_none() && uploads.is_none() {
         return Err(s3_error!(InvalidRequest, "the rule {id:?} does nothing"));
+    }
+    let suffix = LifecycleRule::suffix_in(&id);
+    if id.contains(LifecycleRule::SUFFIX_MARK) && (suffix.is_empty() || uploads.is_some()) {
+        return Err(s3_error!(
+            InvalidRequest,
+            "a suffix must not be empty, and its rule can only expire objects"
+        ));
     }
     Ok(LifecycleRule { id, prefix, has_bare_prefix, is_enabled, objects, uploads })
 }

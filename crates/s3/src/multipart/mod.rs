@@ -24,6 +24,7 @@ use self::scheme::Scheme;
 use self::upload::{UploadOptions, document_for, part_number, perform, upload_id};
 use crate::body::payload::Payload;
 use crate::checksum::{Algorithm, Verified};
+use crate::encoder::with_defaults;
 use crate::object::stored;
 use crate::query::Query;
 use crate::reply::error::from_service;
@@ -68,7 +69,7 @@ async fn begin(
 ) -> S3Result<Reply> {
     let options = UploadOptions {
         scheme: Scheme::asked_by(request)?,
-        headers: stored::encode(&crate::encoder::with_defaults(&key.key, request))?,
+        headers: stored::encode(&with_defaults(&key.key, request))?,
     };
     let Position(upload) =
         perform(service, by, &key, Step::Begin { headers: options.encode() }).await?;

@@ -34,6 +34,7 @@ mod overload;
 mod overruled;
 mod quorums;
 mod recovery;
+mod redundant;
 mod relays;
 mod restarts;
 mod resumed;

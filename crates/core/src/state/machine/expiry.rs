@@ -46,7 +46,7 @@ impl Machine {
             let key = Key { bucket: bucket.clone(), key };
             let replays = self.replays_of(&Name::Key(key.clone()))?;
             match target {
-                ExpiryTarget::Object => {
+                ExpiryTarget::Object | ExpiryTarget::ObjectEndingIn(_) => {
                     let row = rows::object(&key);
                     let Some(Value { info, .. }) = self.buffer.get(&row)? else { continue };
                     let is_replaced = info.position != Position(number)

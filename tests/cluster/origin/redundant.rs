@@ -1,0 +1,175 @@
+//! Two encoders that publish the same channel.
+
+use std::cell::Cell;
+
+use futures::future::{join, join3};
+use shardwright_client::{LogOp, LogQuery};
+
+use super::{Answer, ENDLIST, get, open, playlist, run, send, to};
+use crate::harness::front::Front;
+use crate::harness::monitoring::watch;
+use crate::harness::{BUCKET, Cluster};
+
+const OUTCOME: &str = "x-shardwright-outcome";
+const POSITION: &str = "x-shardwright-position";
+
+struct Encoder {
+    address: String,
+    authorization: String,
+}
+
+impl Encoder {
+    async fn pair(cluster: &Cluster, addresses: [&str; 2]) -> [Encoder; 2] {
+        run(cluster, &format!("bucket ingest {BUCKET} live/ --redundant")).await;
+        let at = async |address: &str| {
+            let token =
+                run(cluster, &format!("token create --bucket {BUCKET} --prefix live/")).await;
+            Encoder {
+                address: address.into(),
+                authorization: format!("Authorization: Bearer {token}"),
+            }
+        };
+        let pair = [at(addresses[0]).await, at(addresses[1]).await];
+        open(cluster).await;
+        pair
+    }
+
+    async fn write(&self, method: &str, name: &str, body: impl AsRef<[u8]>) -> Answer {
+        let answer = send(to(&self.address, method, name).header(&self.authorization), body).await;
+        assert_eq!(answer.status, if method == "DELETE" { 204 } else { 200 }, "{answer:?}");
+        answer
+    }
+
+    /// The outcome of a put, which is empty if it has won.
+    async fn put(&self, name: &str, body: impl AsRef<[u8]>) -> String {
+        self.write("PUT", name, body).await.header(OUTCOME).into()
+    }
+}
+
+/// A transport stream with this many frames, each filled with one byte.
+fn segment(frames: usize, filler: u8) -> Vec<u8> {
+    [&[0x47, 0x41, 0, 0x10, 0, 0, 1, 0xe0][..], &[filler; 180]].concat().repeat(frames)
+}
+
+fn version(answer: &Answer) -> [&str; 2] {
+    [answer.header("etag"), answer.header(POSITION)]
+}
+
+fn listed(answer: &Answer) -> Vec<u64> {
+    answer.text().lines().filter_map(|line| line.strip_suffix(".ts")?.parse().ok()).collect()
+}
+
+#[tokio::test]
+async fn a_losers_answer_names_the_winner_and_the_metrics_count_both() {
+    let cluster = &Cluster::new(1).await;
+    let server = cluster.endpoint(0);
+    let [a, b] = Encoder::pair(cluster, [server; 2]).await;
+    let (first, second) = (a.write("PUT", "1.ts", "a").await, b.write("POST", "1.ts", "bb").await);
+    assert_eq!([first.header(OUTCOME), second.header(OUTCOME)], ["", "duplicate"]);
+    assert_eq!(version(&second), version(&first));
+    assert_eq!(a.write("DELETE", "1.ts", "").await.header(OUTCOME), "kept");
+    assert_eq!(get(server, "1.ts").await.text(), "a");
+    assert_eq!(b.write("DELETE", "1.ts", "").await.header(OUTCOME), "");
+    assert_eq!(get(server, "1.ts").await.status, 404);
+
+    let metrics = watch(cluster, 0, "metrics").await;
+    let credentials = cluster.client().credentials().await.unwrap();
+    for (token, wins) in credentials.iter().rev().zip([0, 1]) {
+        let labels = format!(r#"{{bucket="{BUCKET}",input="{}""#, token.id);
+        let won = format!(r#"shardwright_ingest_writes_total{labels},outcome="won"}} {wins}"#);
+        let last = format!("shardwright_ingest_last_write_timestamp_seconds{labels}}} 1");
+        assert!(metrics.contains(&won) && metrics.contains(&last), "{metrics}");
+    }
+}
+
+#[tokio::test]
+async fn a_defective_segment_is_stored_only_after_waiting_for_a_sound_one() {
+    let cluster = &Cluster::new(1).await;
+    let [a, _] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    let put = to(&a.address, "PUT", "1.ts").header(&a.authorization);
+    let began = std::time::Instant::now();
+    send(put.header("x-shardwright-defect: input-loss"), "slate").await.text();
+    assert!(began.elapsed().as_millis() >= 500);
+    assert_eq!(get(&a.address, "1.ts").await.text(), "slate");
+}
+
+#[tokio::test]
+async fn an_encoder_that_stops_leaves_no_stub_and_the_stream_ends_with_the_other() {
+    let cluster = &Cluster::new(3).await;
+    let [a, b] = Encoder::pair(cluster, [0, 1].map(|id| cluster.endpoint(id))).await;
+    let read = async |name| get(cluster.endpoint(2), name).await;
+    assert_eq!(a.put("a.m3u8", playlist(3..6, "")).await, "");
+    assert_eq!(b.put("a.m3u8", playlist(0..5, "")).await, "duplicate");
+    assert_eq!(b.put("a.m3u8", "").await, "duplicate");
+
+    assert_eq!(a.put("6.ts", segment(18, 1)).await, "");
+    assert_eq!(a.put("a.m3u8", playlist(4..7, ENDLIST)).await, "duplicate");
+    a.write("DELETE", "a.m3u8", "").await;
+    assert_eq!(read("a.m3u8").await.text(), playlist(3..6, ""));
+    assert_eq!(b.put("6.ts", segment(50, 2)).await, "");
+    assert_eq!(read("6.ts").await.body, segment(50, 2));
+
+    // Its window is longer, and would take the sequence number back.
+    let merged = b.write("PUT", "a.m3u8", playlist(1..7, "")).await;
+    let stored = read("a.m3u8").await;
+    assert_eq!((merged.header(OUTCOME), version(&merged)), ("merged", version(&stored)));
+    assert_eq!((listed(&stored), stored.header("cache-control")), (vec![3, 4, 5, 6], "max-age=1"));
+    assert!(stored.text().contains("#EXT-X-MEDIA-SEQUENCE:3\n"));
+
+    // The first comes back and gets ahead. Both are then stopped, and the one that is behind is last.
+    assert_eq!(a.put("a.m3u8", playlist(5..9, "")).await, "");
+    assert_eq!(a.put("a.m3u8", playlist(5..10, ENDLIST)).await, "duplicate");
+    assert_eq!(b.put("a.m3u8", playlist(2..8, ENDLIST)).await, "merged");
+    assert_eq!(read("a.m3u8").await.text(), playlist(5..9, ENDLIST));
+}
+
+#[tokio::test]
+async fn no_segment_is_missing_or_changes_when_an_encoder_and_two_leaders_fail() {
+    const SEGMENTS: u64 = 30;
+    let mut cluster = Cluster::new(5).await;
+    let front = Front::start(&cluster.site, "").await;
+    let [a, b] = Encoder::pair(&cluster, [&front.address; 2]).await;
+    let (newest, mut answers) = (Cell::new(0), Vec::new());
+    let publish = async |encoder: &Encoder, filler: u8, number: u64| {
+        let answer = encoder.write("PUT", &format!("{number}.ts"), segment(200, filler)).await;
+        encoder.put("a.m3u8", playlist(0..number + 1, "")).await;
+        let seen_before = newest.get().max(number);
+        let seen = *listed(&get(&front.address, "a.m3u8").await).last().unwrap();
+        assert!(seen >= seen_before, "the playlist went from {seen_before} to {seen}");
+        newest.set(seen.max(newest.get()));
+        (number, answer)
+    };
+    let stream = async |encoder, filler, numbers: std::ops::Range<u64>| {
+        let mut answers = Vec::new();
+        for number in numbers {
+            answers.push(publish(encoder, filler, number).await);
+        }
+        answers
+    };
+    let (of_a, of_b) = join(stream(&a, 1, 0..10), stream(&b, 2, 0..8)).await;
+    answers.extend(of_a.into_iter().chain(of_b));
+    // Encoder A dies after segment 21.
+    for (of_a, of_b, is_killed) in [(10..20, 8..20, true), (20..22, 20..SEGMENTS, false)] {
+        let (leader, start) = (cluster.leader().await, of_a.start);
+        let fault = async {
+            while newest.get() < start {
+                tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+            }
+            if is_killed { cluster.kill(&[leader]) } else { cluster.pause(&[leader]) }
+        };
+        let (of_a, of_b, ()) = join3(stream(&a, 1, of_a), stream(&b, 2, of_b), fault).await;
+        answers.extend(of_a.into_iter().chain(of_b));
+        if is_killed { cluster.start(&[leader]) } else { cluster.resume(&[leader]) }
+    }
+    cluster.recovered().await;
+
+    assert_eq!(listed(&get(&front.address, "a.m3u8").await), Vec::from_iter(0..SEGMENTS));
+    for (number, answer) in &answers {
+        let stored = get(&front.address, &format!("{number}.ts")).await;
+        assert_eq!(version(answer), version(&stored), "segment {number}");
+        assert!([1, 2].map(|filler| segment(200, filler)).contains(&stored.body));
+    }
+    let lines = cluster.client().read_log(LogQuery::from(1)).await.unwrap();
+    let puts = lines.into_iter().filter(|line| line.op == LogOp::Put).filter_map(|line| line.key);
+    assert_eq!(puts.filter(|key| key.ends_with(".ts")).count() as u64, SEGMENTS);
+}
