@@ -36,6 +36,20 @@ async fn the_example_cache_keeps_nothing_private_and_nothing_under_another_name(
         assert_eq!(get(name).await, (200, "genuine".into()));
     }
 
+    // A blocking reload reaches the origin, and never gets what the cache has for another part.
+    let playlist = |segments| {
+        format!("#EXTM3U\n#EXT-X-TARGETDURATION:600\n{}", "#EXTINF:2,\na\n".repeat(segments))
+    };
+    for segments in [1, 2] {
+        let put = Request::new("PUT", &format!("http://{origin}/video/live/a.m3u8"));
+        let put =
+            put.header("cache-control: max-age=3600").signed(&key).chunked(playlist(segments));
+        assert_eq!(put.send().await.0, 200);
+        let reload = format!("live/a.m3u8?viewer=1&_HLS_part=0&_HLS_msn={}", segments - 1);
+        assert_eq!(get(&reload).await, (200, playlist(segments)));
+        assert_eq!(get("live/a.m3u8?_HLS_msn=9").await.0, 400);
+    }
+
     let url = Request::get(&format!("http://{origin}/video/private")).presigned(&key, PATIENCE);
     Request::get(&url.replace(origin, &cache)).send().await;
     assert_eq!(get("private").await.0, 403);

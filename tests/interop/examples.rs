@@ -36,13 +36,15 @@ async fn live_video_loses_no_frame_when_the_leader_is_killed() {
     }
 }
 
-#[tokio::test]
-async fn a_browser_plays_without_a_stall_while_its_server_and_the_leader_are_killed() {
+/// Runs an example that plays in a browser, and returns its output.
+async fn play_in_browser(name: &str) -> String {
     let site = Site::new(5).await;
-    let hls_js =
-        concat!(env!("CARGO_TARGET_TMPDIR"), "/../hls/node_modules/hls.js/dist/hls.min.js");
-    let mut example = start(&site, "browser/run", |command| {
-        command.env("PORT", site.port().to_string()).env("TMPDIR", site.dir()).env("HLS_JS", hls_js)
+    let installed = |path| format!("{}/../{path}", env!("CARGO_TARGET_TMPDIR"));
+    let mut example = start(&site, name, |command| {
+        command.env("HLS_JS", installed("hls/node_modules/hls.js/dist/hls.min.js"));
+        command
+            .env("DASH_JS", installed("dash/node_modules/dashjs/dist/modern/umd/dash.all.min.js"));
+        command.env("PORT", site.port().to_string()).env("TMPDIR", site.dir())
     });
     // It plays for most of a minute, and has a deadline of its own for each step.
     let ends = async {
@@ -53,6 +55,22 @@ async fn a_browser_plays_without_a_stall_while_its_server_and_the_leader_are_kil
     timeout(5 * PATIENCE, ends).await.expect("the example hangs");
     let (status, output) = (example.exit().await, output(&site));
     assert!(status.success(), "{output}");
+    output
+}
+
+/// How far behind the players are depends on the machine, so that is only printed.
+#[tokio::test]
+async fn low_latency_players_go_on_and_no_frame_is_lost_when_an_encoder_and_the_leader_are_killed()
+{
+    let output = play_in_browser("low-latency/run").await;
+    for said in ["hls/ has every frame", "dash/ has every frame"] {
+        assert!(output.contains(said), "no `{said}` in:\n{output}");
+    }
+}
+
+#[tokio::test]
+async fn a_browser_plays_without_a_stall_while_its_server_and_the_leader_are_killed() {
+    let output = play_in_browser("browser/run").await;
     for said in ["and no stall", "live/init-stream0.m4s", "live/master.m3u8"] {
         assert!(output.contains(said), "no `{said}` in:\n{output}");
     }

@@ -19,6 +19,7 @@ mod mirror;
 mod monitoring;
 mod packages;
 mod presign;
+mod redundant;
 mod s3fs;
 mod shells;
 mod sync;

@@ -72,9 +72,9 @@ pub enum Ruling {
 
 impl Contest {
     /// The contest of a key that had no value before this put.
-    pub fn opened_by(input: TokenSerial, content: Content, now_ms: u64) -> Contest {
+    pub fn opened_by(input: TokenSerial, content: Content, key: &str, now_ms: u64) -> Contest {
         let mut contest = Contest { winner: Some(input), content, inputs: Vec::new() };
-        contest.enter(input, content, now_ms);
+        contest.enter(input, content, key, now_ms);
         contest
     }
 
@@ -93,12 +93,12 @@ impl Contest {
         if ruling == Ruling::Wins {
             (self.winner, self.content) = (Some(bid.input), content);
         }
-        self.enter(bid.input, content, now_ms);
+        self.enter(bid.input, content, key, now_ms);
         ruling
     }
 
-    fn enter(&mut self, token: TokenSerial, content: Content, at_ms: u64) {
-        let is_live = matches!(content, Content::Playlist(window) if !window.has_ended);
+    fn enter(&mut self, token: TokenSerial, content: Content, key: &str, at_ms: u64) {
+        let is_live = is_playlist(key) && !window_of(content).has_ended;
         let segment = window_of(self.content).edge.max(window_of(content).edge).segment;
         self.inputs.push(Input { token, heard: is_live.then_some(Heard { at_ms, segment }) });
         self.inputs.drain(..self.inputs.len().saturating_sub(MOST_INPUTS));

@@ -31,7 +31,9 @@ impl Machine {
     ) -> Answer<Option<Box<Contest>>> {
         let Some(bid) = bid else { return Ok(Ok(None)) };
         let Some(mut held) = self.buffer.get::<Value>(row)? else {
-            return Ok(Ok(bid.content.map(|it| Contest::opened_by(bid.input, it, time_ms).into())));
+            return Ok(Ok(bid
+                .content
+                .map(|it| Contest::opened_by(bid.input, it, &key.key, time_ms).into())));
         };
         if let Some(refusal) = condition.refusal(Some(&held.info)) {
             return Ok(Err(refusal));
