@@ -6,7 +6,6 @@
 mod dash;
 mod frames;
 mod hls;
-pub mod inputs;
 pub mod playlists;
 pub mod redundant;
 pub mod summary;

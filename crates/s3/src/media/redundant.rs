@@ -15,10 +15,10 @@ use shardwright_api::{
 };
 
 use super::hls::{self, Outline};
-use super::inputs::{Inputs, Outcome};
 use super::playlists::Whole;
 use super::summary::Summary;
 use crate::body::payload::Payload;
+use crate::monitor::inputs::{Inputs, Outcome};
 use crate::object::stored;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};

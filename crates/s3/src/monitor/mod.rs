@@ -5,6 +5,7 @@
 //! right as for the status.
 
 mod access_log;
+pub mod inputs;
 mod request_log;
 mod requests;
 
@@ -25,7 +26,7 @@ use subtle::ConstantTimeEq;
 
 pub use self::access_log::AccessLog;
 pub use self::request_log::{Entry, PendingLine, RequestLog};
-pub use self::requests::{Counted, Kind, Requests, registered};
+pub use self::requests::{Counted, Kind, Requests};
 use crate::auth::token;
 use crate::reply::{self, Reply};
 use crate::request::Request;

@@ -12,8 +12,8 @@ use s3s::{S3Error, S3ErrorCode};
 use shardwright_api::{Meter, RequestCounters};
 use tokio::time::Instant;
 
+use super::inputs::Inputs;
 use crate::head::RESERVED;
-use crate::media::inputs::Inputs;
 use crate::reply::Reply;
 use crate::request::Request;
 
@@ -178,7 +178,7 @@ impl Requests {
     }
 }
 
-pub fn registered<M: Collector + Clone + 'static>(
+pub(super) fn registered<M: Collector + Clone + 'static>(
     registry: &Registry,
     metric: prometheus::Result<M>,
 ) -> M {

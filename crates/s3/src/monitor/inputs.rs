@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use prometheus::{GaugeVec, IntCounterVec, Opts, Registry};
 use shardwright_api::{TokenSerial, token_id};
 
-use crate::monitor::registered;
+use super::requests::registered;
 
 /// Beyond this many, the input that has been silent for longest loses its series.
 const MOST_INPUTS: usize = 4096;

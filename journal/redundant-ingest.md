@@ -1,0 +1,47 @@
+# Redundant encoders, and blocking reloads
+
+## The problem
+
+With two ffmpegs 3 s apart, a playlist's newest segment went 0 1 0 2 1 3 2. Stopping one replaced a segment of 101,896 bytes with a stub of 36,284, and ended the stream.
+`If-None-Match: *` protects segments, but freezes the playlist. And `_HLS_msn` was ignored, so hls.js polled and stalled.
+
+## Where it is decided
+
+| option | |
+|---|---|
+| The gateway reads the key, and then puts it conditionally. | Two rounds for each write, retries whenever the encoders are in step, and nowhere to note that a loser is alive. |
+| A table of channels, with an owner for each. | A channel has no name but a guess from its path, and every write would depend on a row that other keys share. |
+| **A contest in each key's own row.** | Chosen. A decision needs that row and the catalog. A key elsewhere pays one byte in its row's encoding. |
+
+The voters never see bytes, so the gateway sends a summary with the write: a playlist's window, or a segment's frames. The voters decide whether the prefix is redundant.
+So a gateway with an old catalog cannot overwrite a winner: its playlist has no summary, and loses.
+A loser is a refusal that names the winner, and so frees its bytes, takes no position, and is remembered by its write id like any other.
+
+## The rules that were dropped
+
+None of these was measured. Each was given up for a case in which it fails.
+
+- **One owner, replaced after 1.5 target durations of silence.** The playlist then stands still for longer than a segment, where a low-latency viewer has a second of buffer.
+  Letting the furthest ahead win needs no timeout. The price is that playlists alternate between encoders, which must be locked anyway for their segments to.
+- **The first complete PUT always wins.** A stopped encoder's stub is a complete PUT. Between locked encoders it even comes first every time, since it ends early.
+  Size does not show a stub: in the test with ffmpeg, the stub is encoded at a far higher quality. Durations need the init segment's timescale. Frames can be counted from the segment alone, as it passes.
+- **A standby's deletes are ignored.** The owner's `-remove_at_exit` would still empty the other's window. So a key counts the inputs that have put it.
+- **Refusing every playlist that goes back, and no more.** After a restarted encoder has taken over, the one with the longer window would be locked out for a window's length, or for ever in an event playlist.
+  And of two encoders that stop together, the one behind could never end the stream. So the gateway merges those two cases, and the voters judge the result again.
+
+One wrong guess showed in the first test with real servers: only a playlist that could be parsed counted as a sign of life. One empty playlist from the spare then let the other end the stream.
+
+## Blocking reloads
+
+The playlist's edge could be stored at each put. But it is parsed when it is read, so that copies, uploads in parts and old objects work too, and ordinary writes pay nothing.
+A server keeps each version's outline and gzip in a cache of 32 MiB. The parser is our own, of a few tags: a library's would not keep unknown lines in place when a playlist is merged.
+
+Only viewers get gzip. Go's HTTP client asks for it unbidden, and an S3 client would then compare a weak tag with an MD5.
+
+nginx polls its cache's lock every 500 ms, which made 20 waiting readers take 313 ms instead of 60. With no lock it would collapse nothing. A lock that times out after 20 ms collapses prompt answers, and lets the others wait at the origin.
+[The figures](../docs/low-latency.md#delays) are with that.
+
+## Expiry by suffix
+
+S3's filters have no suffix. An element `<Suffix>` would be the plain way, but SDKs drop elements that they do not know. Reading the rules with boto3, adding one and writing them back would then widen the rule, and delete the init segments.
+A rule's ID survives that, as it does for `seconds:`, so the suffix is there.
