@@ -36,8 +36,17 @@ Only the destination has not gone back, so the evidence must be there. [`witness
 | **In the name of an unfinished upload.** | Chosen. It covers repeated values and deletes, which the notes did not. |
 
 Our own guide asks for a rule that aborts old uploads. Stopping whenever the mark is gone would stop every weekly mirror. So the state keeps the store's own date for its last mark, and the copy must have no younger object.
-That misses a lost delete, and a write within the same second as that mark. (Comparing whole dates stopped a sound mirror: objects have milliseconds, and uploads do not.) A destination that refuses uploads has no mark, nor has a copy that only earlier releases have written to.
+(Comparing whole dates stopped a sound mirror: objects have milliseconds, and uploads do not.) [Two cases remain](bug-mirror-without-a-mark.md).
+
+**A second reading** closed three holes.
+
+- *A store that refused uploads got only a warning.* It now gets the mark as an empty object. That is taken out at a clean stop, so that a finished copy equals its source, and the next run goes by its date.
+- *A key that could begin uploads but not list them* left one more for each batch, for good. That is just what Amazon's `PutObject` right gives. Now the first refusal ends the use of uploads for that run.
+- *A lost delete* leaves no younger object. So without its mark the whole copy is compared with the source. If the key had yet to be copied by the old state, nothing can show the delete, but nothing is destroyed either: the key is copied.
+
+The upload is visible, but holds no bytes and is in no listing of objects. Some stores refuse to delete a bucket until it is aborted. An object in every store would be seen by every reader, so the upload stays the first choice.
 
 **Cost.** Three small requests for each bucket and each batch of changes, of which a write waits for two, made together. Throughput has not been measured.
 
-**Tests.** `a_mirror_whose_state_has_gone_back_with_the_disks_destroys_no_lost_write`, `an_old_state_hides_no_repeated_value_in_another_kind_of_store_even_in_a_gap` and `an_aborted_mark_stops_the_mirror_only_if_its_state_is_old`.
+**Tests.** `a_mirror_whose_state_has_gone_back_with_the_disks_destroys_no_lost_write`, `an_old_state_hides_no_repeated_value_in_another_kind_of_store_even_in_a_gap`, `an_aborted_mark_hides_no_lost_delete`,
+`an_old_state_is_noticed_in_a_store_that_refuses_to_begin_list_or_abort_uploads` and `an_aborted_mark_stops_the_mirror_only_if_its_state_is_old`.

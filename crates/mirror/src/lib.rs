@@ -264,15 +264,22 @@ impl Mirror {
             stopped = stop => stopped,
         };
         let is_drained = workers.stop(STOP_TIMEOUT).await;
+        let mut is_renewed = false;
         let renew = async {
-            if !outcome.as_ref().is_err_and(|error| error.is::<Doubt>() || is_other_cluster(error))
-            {
-                let _ = sampler.renew_marks().await;
-            }
+            let is_doubt = |error: &anyhow::Error| error.is::<Doubt>() || is_other_cluster(error);
+            is_renewed =
+                !outcome.as_ref().is_err_and(is_doubt) && sampler.renew_marks().await.is_ok();
         };
         let _ = timeout(STOP_TIMEOUT, join(renew, sampler.destination.tidy_up())).await;
         let _ = timeout(MARK_TIMEOUT, sample::check_history(self, &sampler)).await;
         let saved = self.save(is_drained).await;
+        if let Some(witness) = self.shared.witness.get()
+            && is_renewed
+            && is_drained
+            && saved.is_ok()
+        {
+            let _ = timeout(STOP_TIMEOUT, witness.withdraw(&sampler)).await;
+        }
         match outcome {
             Ok(()) => saved,
             Err(error) => Err(stores.explain(error).await),
@@ -303,6 +310,7 @@ impl Mirror {
         let progress = self.schedule.lock().done().clone();
         let has_same_buckets = known.target.names == options.buckets;
         let mark = self.shared.guard.last_mark()?;
+        let mut witness = Witness::new(stores.source_cluster(), false);
         let check = async {
             let mark = stores.check_source(mark, &known, &progress).await?;
             match progress.followed {
@@ -314,9 +322,7 @@ impl Mirror {
             } else {
                 stores.check_beginning(options, &known, &Vec::from_iter(known.copies())).await?;
             }
-            Witness::new(stores.source_cluster(), false)
-                .check(&self.copier(&stores)?, &known)
-                .await?;
+            witness.check(self, &self.copier(&stores)?, &known).await?;
             anyhow::Ok(mark)
         };
         let checked = check.await;
@@ -332,8 +338,9 @@ impl Mirror {
             Ok(mark) => (!has_same_buckets || progress.followed.is_none(), mark),
         };
         self.shared.guard.begin(mark).await?;
-        let witness =
-            Witness::new(stores.source_cluster(), was_in_doubt || progress.followed.is_none());
+        if was_in_doubt || progress.followed.is_none() {
+            witness = Witness::new(stores.source_cluster(), true);
+        }
         self.shared.witness.get_or_init(|| witness);
         if is_afresh {
             *self.schedule.lock() = Schedule::new(Progress::default());

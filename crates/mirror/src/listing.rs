@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use shardwright_client::{Client, ListOptions, Listed, Result};
+use shardwright_client::{Client, ListOptions, Listed, Listing, Result};
 
 use crate::schedule::Approach;
+use crate::witness;
 
 /// One page of a bucket's listing.
 pub struct Page {
@@ -13,15 +14,16 @@ pub struct Page {
 }
 
 impl Page {
-    /// The first keys after `after`. A bucket that does not exist has none.
+    /// The first keys after `after`, but for marks. A bucket that does not exist has none.
     pub async fn read(client: &Client, bucket: &str, after: &str) -> Result<Page> {
         let start_after = (!after.is_empty()).then(|| after.to_owned());
         let mut options = ListOptions { start_after, ..ListOptions::default() };
         loop {
-            let listing = match client.list(bucket, &options).await {
+            let mut listing: Listing = match client.list(bucket, &options).await {
                 Err(error) if error.has_code("NoSuchBucket") => Default::default(),
                 listing => listing?,
             };
+            listing.objects.retain(|it| it.size > 0 || !it.key.starts_with(witness::PREFIX));
             // A versioned bucket can give an empty page in the middle of its keys.
             if listing.next.is_none() || !listing.objects.is_empty() {
                 return Ok(Page { objects: listing.objects, has_more: listing.next.is_some() });

@@ -45,6 +45,15 @@ async fn check_start(mirror: &Mirror, copier: &Copier, bucket: String) -> Result
     Ok(())
 }
 
+/// Checks every key of a bucket.
+pub async fn check_whole(mirror: &Mirror, copier: &Copier, bucket: String) -> Result<()> {
+    let mut cursor = Cursor { bucket, after: String::new() };
+    while let Some(after) = check_page(mirror, copier, &cursor).await?.end {
+        cursor.after = after;
+    }
+    Ok(())
+}
+
 /// Over time this goes through all keys. It stays at a page that is wrong, so later runs stop too.
 pub async fn check_next_page(mirror: &Mirror, copier: &Copier) -> Result<()> {
     check_history(mirror, copier).await?;

@@ -4,15 +4,18 @@
 //! bucket's copy is changed, it gets a [`Mark`] that covers the change. That is the name of an unfinished
 //! upload, which any store can hold, and which no reader of the copy sees. A mark is removed only when
 //! the source has shown that it continues from there, and a later one is in place.
+//!
+//! Where uploads are refused, the mark is an empty object. That is taken out when a run ends, and the
+//! next run then judges the copy as it does one whose mark has been aborted: by all of its keys.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use shardwright_client::{ClusterIdentity, Error, Mark, Position, Unfinished};
-use tracing::warn;
+use shardwright_client::{ClusterIdentity, Error, ListOptions, Mark, Position, Upload};
 
 use crate::copier::Copier;
 use crate::history::lacks_write;
@@ -20,8 +23,11 @@ use crate::listing::Page;
 use crate::schedule::Key;
 use crate::state::Known;
 use crate::stores::Doubt;
+use crate::{Mirror, sample};
 
-const PREFIX: &str = ".shardwright-mark-";
+pub const PREFIX: &str = ".shardwright-mark-";
+const LEAVING: &str = "leaving a mark in the copy";
+const LISTING: &str = "listing the copy's marks";
 const BUCKETS_AT_ONCE: usize = 16;
 
 /// For each copy, the store's own date of the latest mark that was seen there.
@@ -32,25 +38,57 @@ pub struct Witness {
     /// Whether this run takes the copies as they are, whatever history they have followed.
     is_afresh: bool,
     /// This run's last mark for each copy. Callers that wait together share the next.
-    left: Mutex<BTreeMap<String, Arc<tokio::sync::Mutex<Option<Mark>>>>>,
+    left: Mutex<BTreeMap<String, Arc<tokio::sync::Mutex<Left>>>>,
+    /// The copies that the store refused to list when the run began.
+    unchecked: Mutex<BTreeSet<String>>,
     pub dates: Mutex<Dates>,
+}
+
+#[derive(Default)]
+struct Left {
+    mark: Option<Mark>,
+    /// The store has refused to begin, list or abort an upload.
+    is_object: bool,
+}
+
+/// A mark as the store lists it.
+struct Found {
+    key: String,
+    date: String,
+    /// An object has none.
+    upload: Option<Upload>,
 }
 
 impl Witness {
     pub fn new(cluster: ClusterIdentity, is_afresh: bool) -> Witness {
-        Witness { cluster, is_afresh, left: Mutex::default(), dates: Mutex::default() }
+        let (left, unchecked, dates) = Default::default();
+        Witness { cluster, is_afresh, left, unchecked, dates }
     }
 
     /// Fails with a [`Doubt`] if a copy that has been begun has got further than the source.
-    pub async fn check(&self, copier: &Copier, known: &Known) -> Result<()> {
+    pub async fn check(&self, mirror: &Mirror, copier: &Copier, known: &Known) -> Result<()> {
         let check = async |bucket| {
             let Some(name) = known.target.copy_of(bucket) else { return Ok(()) };
-            match (list(copier, name).await?, known.marked.get(name)) {
-                (Some(found), Some(date)) if found.is_empty() => {
-                    check_unchanged(copier, known, (bucket, name), date).await
+            let (found, date) = (list(copier, name).await?, known.marked.get(name));
+            self.verify(copier, &found, |_| false).await?;
+            if let Some(date) = date.filter(|&date| found.iter().all(|it| it.date < *date)) {
+                let check = async {
+                    check_unchanged(copier, known, (bucket, name), date).await?;
+                    if mirror.options.copy_of(bucket) == Some(name) {
+                        sample::check_whole(mirror, copier, bucket.clone()).await?;
+                    }
+                    // Whatever this run writes is then younger than that date.
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                    anyhow::Ok(())
+                };
+                match check.await {
+                    Err(error) if matches!(error.downcast_ref(), Some(Error::Refused(_))) => {
+                        self.unchecked.lock().insert(name.clone());
+                    }
+                    checked => checked?,
                 }
-                (found, _) => self.verify(copier, &found.unwrap_or_default(), |_| false).await,
             }
+            Ok(())
         };
         let checks = stream::iter(known.buckets.keys()).map(check);
         checks.buffer_unordered(BUCKETS_AT_ONCE).try_collect().await
@@ -58,34 +96,49 @@ impl Witness {
 
     /// Gives a copy the latest confirmed mark, unless it has one that covers `position`.
     pub async fn cover(&self, copier: &Copier, name: &str, position: Position) -> Result<()> {
-        let left = self.left.lock().entry(name.into()).or_default().clone();
-        let mut left = left.lock().await;
-        if left.is_some_and(|left| left.position >= position) {
+        let turn = self.left.lock().entry(name.into()).or_default().clone();
+        let mut left = turn.lock().await;
+        if left.mark.is_some_and(|left| left.position >= position) {
             return Ok(());
         }
         let (destination, client) = (&copier.destination, &copier.destination.client);
+        if self.unchecked.lock().contains(name) {
+            if list(copier, name).await?.is_empty() {
+                let why = format!("{name} could not be checked when this run began: run it again");
+                return Err(Error::Invalid(why).into());
+            }
+            self.unchecked.lock().remove(name);
+        }
         let mark = copier.confirmed().context("the source has given no mark")?;
         let key = format!("{PREFIX}{}-{mark}", self.cluster);
-        let begin = destination.ask(|| client.begin_upload(name, &key, None));
-        let (begun, found) = tokio::join!(begin, list(copier, name));
-        let begun = unless_refused(begun).context("leaving a mark in the copy")?;
-        let (Some(begun), Some(found)) = (begun, found?) else {
-            if left.replace(mark).is_none() {
-                warn!("the destination refuses to begin or list uploads, so {name} gets no mark");
-            }
-            return Ok(());
-        };
+        let (mut begun, mut found) = (None, Vec::new());
+        if !left.is_object {
+            let begin = destination.ask(|| client.begin_upload(name, &key, None));
+            let (upload, listed) = tokio::join!(begin, uploads(copier, name));
+            begun = unless_refused(upload).context(LEAVING)?;
+            let listed = unless_refused(listed).context(LISTING)?;
+            left.is_object = begun.is_none() || listed.is_none();
+            found = listed.unwrap_or_default();
+        }
+        if left.is_object {
+            destination.ask(|| client.put(name, &key, "")).await.context(LEAVING)?;
+        }
+        if left.is_object || left.mark.is_none() {
+            found.extend(objects(copier, name).await.context(LISTING)?);
+        }
         // This process may itself have been resumed from a snapshot.
         let is_own =
-            |it: Mark| it == mark || left.map_or(self.is_afresh, |own| it.index <= own.index);
+            |it: Mark| it == mark || left.mark.map_or(self.is_afresh, |own| it.index <= own.index);
         self.verify(copier, &found, is_own).await?;
         self.note_date(name, &found);
-        *left = Some(mark);
+        left.mark = Some(mark);
         drop(left);
         // One that stays behind does no harm, and is found again.
+        found.retain(|it| if it.upload.is_some() { it.upload != begun } else { it.key != key });
         for old in &found {
-            if old.upload != begun {
-                let _ = client.abort_upload(&old.upload).await;
+            let removed = remove(copier, name, old).await;
+            if removed.is_err_and(|error| matches!(error.status(), Some(403 | 405 | 501))) {
+                turn.lock().await.is_object = true;
             }
         }
         Ok(())
@@ -96,21 +149,34 @@ impl Witness {
         let names = Vec::from_iter(self.left.lock().keys().cloned());
         let renew = async |name: String| {
             self.cover(copier, &name, Position::MAX).await?;
-            self.note_date(&name, &list(copier, &name).await?.unwrap_or_default());
+            self.note_date(&name, &list(copier, &name).await?);
             Ok(())
         };
         stream::iter(names).map(renew).buffer_unordered(BUCKETS_AT_ONCE).try_collect().await
     }
 
+    /// Takes out the marks that are objects. The state must have been saved since they were renewed.
+    pub async fn withdraw(&self, copier: &Copier) -> Result<()> {
+        let left = self.left.lock().clone();
+        for (name, left) in left {
+            if left.lock().await.is_object {
+                for found in objects(copier, &name).await? {
+                    remove(copier, &name, &found).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     async fn verify(
         &self,
         copier: &Copier,
-        found: &[Unfinished],
+        found: &[Found],
         is_own: impl Fn(Mark) -> bool,
     ) -> Result<()> {
         let prefix = format!("{PREFIX}{}-", self.cluster);
-        for Unfinished { upload, .. } in found {
-            let mark = upload.key.strip_prefix(&prefix).and_then(|it| it.parse::<Mark>().ok());
+        for Found { key, .. } in found {
+            let mark = key.strip_prefix(&prefix).and_then(|it| it.parse::<Mark>().ok());
             let Some(mark) = mark.filter(|&mark| !is_own(mark)) else { continue };
             // If the source has forgotten the pin, its leaders still tell.
             for mark in [mark, Mark { reader: None, ..mark }] {
@@ -125,17 +191,47 @@ impl Witness {
         Ok(())
     }
 
-    fn note_date(&self, name: &str, found: &[Unfinished]) {
-        let latest = found.iter().map(|it| it.initiated.clone()).max();
+    fn note_date(&self, name: &str, found: &[Found]) {
+        let latest = found.iter().map(|it| it.date.clone()).max();
         self.dates.lock().insert(name.into(), latest.unwrap_or_default());
     }
 }
 
-/// A copy's marks, unless the store refuses to list them.
-async fn list(copier: &Copier, name: &str) -> Result<Option<Vec<Unfinished>>> {
+/// Those of a copy's marks that the store agrees to list.
+async fn list(copier: &Copier, name: &str) -> Result<Vec<Found>> {
+    let mut found = Vec::new();
+    for listed in [uploads(copier, name).await, objects(copier, name).await] {
+        found.extend(unless_refused(listed).context(LISTING)?.unwrap_or_default());
+    }
+    Ok(found)
+}
+
+async fn uploads(copier: &Copier, name: &str) -> Result<Vec<Found>, Error> {
     let destination = &copier.destination;
-    let found = destination.ask(|| destination.client.unfinished(name, PREFIX)).await;
-    unless_refused(found).context("listing the copy's marks")
+    let listed = destination.ask(|| destination.client.unfinished(name, PREFIX)).await?.into_iter();
+    let found = listed.map(|it| Found {
+        key: it.upload.key.clone(),
+        date: it.initiated,
+        upload: Some(it.upload),
+    });
+    Ok(found.collect())
+}
+
+async fn objects(copier: &Copier, name: &str) -> Result<Vec<Found>, Error> {
+    let destination = &copier.destination;
+    let options = ListOptions { prefix: PREFIX.into(), ..ListOptions::default() };
+    let listed =
+        destination.ask(|| destination.client.list(name, &options)).await?.objects.into_iter();
+    let found = listed.map(|it| Found { key: it.key, date: it.last_modified, upload: None });
+    Ok(found.filter(|it| it.key.starts_with(PREFIX)).collect())
+}
+
+async fn remove(copier: &Copier, name: &str, mark: &Found) -> Result<(), Error> {
+    let client = &copier.destination.client;
+    match &mark.upload {
+        Some(upload) => client.abort_upload(upload).await.map(drop),
+        None => client.delete(name, &mark.key).await.map(drop),
+    }
 }
 
 fn unless_refused<T>(answer: Result<T, Error>) -> Result<Option<T>, Error> {

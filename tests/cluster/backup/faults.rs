@@ -280,7 +280,18 @@ async fn a_restore_mends_lost_values_and_a_head_names_those_that_it_lacks() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn deletes_make_room_in_a_full_cluster_although_a_run_needs_their_values() {
-    let mut source = Cluster::tuned(1, &[("capacity_bytes", 8 * MIB)]).await;
+    fill_during_a_run(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn deletes_make_room_in_several_full_sets_although_a_run_needs_their_values() {
+    fill_during_a_run(2).await;
+}
+
+async fn fill_during_a_run(sets: usize) {
+    let mut source = Cluster::formatted_sets(sets, 1).await;
+    source.tune(&source.all(), &[("capacity_bytes", 8 * MIB)]);
+    source.open().await;
     let (store, client) = (Cluster::new(1).await, source.client());
     let write = async |key: &str| client.put(BUCKET, key, Value::fresh(MIB).bytes()).await;
     for key in ["a", "b", "c"] {

@@ -5,15 +5,16 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::ensure;
+use futures::future::try_join_all;
 use rustix::process::Signal;
 use shardwright_client::{Client, History, Mark};
 
-use super::proxy::{Withheld, disguised, withholding};
+use super::proxy::{Withheld, disguised, refusal, serve, withholding};
 use super::{
     assert_copied, assert_holds, command, command_through, go_back, keep_disk, put, restart, value,
 };
 use crate::harness::mirror::{caught_up, start};
-use crate::harness::{BUCKET, Cluster, Shim, eventually, fails, files, succeeds};
+use crate::harness::{BUCKET, Cluster, Shim, eventually, expect_failure, fails, files, succeeds};
 
 const PIN: &str = "POST /shardwright/history";
 
@@ -321,11 +322,7 @@ async fn an_aborted_mark_stops_the_mirror_only_if_its_state_is_old() {
     let copy_and_abort = async |source: &Cluster, value| {
         put(source, "key", value).await;
         succeeds(&mut command(source, &copy, "--once")).await;
-        let marks = copy.client().unfinished(BUCKET, ".shardwright-mark").await.unwrap();
-        assert!(!marks.is_empty());
-        for mark in marks {
-            copy.client().abort_upload(&mark.upload).await.unwrap();
-        }
+        abort_marks(&copy).await;
     };
     copy_and_abort(&source, "first").await;
     copy_and_abort(&source, "second").await;
@@ -345,4 +342,86 @@ async fn an_aborted_mark_stops_the_mirror_only_if_its_state_is_old() {
     take_both_back(&mut source).await;
     assert!(fails(&mut command(&source, &copy, "--once")).await.contains("has been aborted"));
     assert_holds(&copy, "key=lost").await;
+}
+
+async fn abort_marks(copy: &Cluster) {
+    let marks = copy.client().unfinished(BUCKET, ".shardwright-mark").await.unwrap();
+    assert!(!marks.is_empty());
+    for mark in marks {
+        copy.client().abort_upload(&mark.upload).await.unwrap();
+    }
+}
+
+/// The key lies beyond the pages that any run samples.
+#[tokio::test]
+async fn an_aborted_mark_hides_no_lost_delete() {
+    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    let (client, keys) = (source.client(), Vec::from_iter((0..4001).map(|it| format!("{it:04}"))));
+    for keys in keys.chunks(100) {
+        try_join_all(keys.iter().map(|key| client.put(BUCKET, key, ""))).await.unwrap();
+    }
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    keep_both(&mut source).await;
+    for key in ["4000", "key"] {
+        source.client().delete(BUCKET, key).await.unwrap();
+    }
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    abort_marks(&copy).await;
+    take_both_back(&mut source).await;
+    let complaint = fails(&mut command(&source, &copy, "--once")).await;
+    assert!(complaint.contains("lacks \"4000\""), "{complaint}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_old_state_is_noticed_in_a_store_that_refuses_to_begin_list_or_abort_uploads() {
+    for method in ["POST", "GET", "DELETE"] {
+        let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+        let server = copy.endpoint(0).to_owned();
+        let store =
+            serve(move |request| {
+                let (server, line) = (server.clone(), request.head.lines().next().unwrap());
+                let is_refused = line.starts_with(method) && line.contains("upload");
+                async move {
+                    if is_refused { refusal(403) } else { disguised(request.send(&server).await) }
+                }
+            })
+            .await;
+        let mut once = command_through(&source, (&store, &copy), "--once");
+        for value in ["first", "second"] {
+            put(&source, "key", value).await;
+            succeeds(&mut once).await;
+        }
+        keep_both(&mut source).await;
+        put(&source, "key", "lost").await;
+        succeeds(&mut once).await;
+        assert_copied(&source, &copy).await;
+        take_both_back(&mut source).await;
+        assert!(fails(&mut once).await.contains("--start-over"), "{method}");
+        assert_holds(&copy, "key=lost").await;
+        let uploads = copy.client().unfinished(BUCKET, ".shardwright-mark").await.unwrap();
+        assert!(uploads.len() <= 6, "{method}: {uploads:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_old_state_is_noticed_although_only_an_earlier_release_has_written_the_copy() {
+    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    let copy_without_mark = async |source: &Cluster, value| {
+        put(source, "key", value).await;
+        succeeds(&mut command(source, &copy, "--once")).await;
+        abort_marks(&copy).await;
+        let path = source.site.path("mirror/progress.json");
+        fs::write(&path, fs::read_to_string(&path).unwrap().replace("marked", "unknown")).unwrap();
+    };
+    copy_without_mark(&source, "first").await;
+    keep_both(&mut source).await;
+    copy_without_mark(&source, "lost").await;
+    take_both_back(&mut source).await;
+    command(&source, &copy, "--once").output().unwrap();
+    let verdict = async {
+        let held = value(&copy, "key").await;
+        ensure!(held.as_deref() == Some("lost"), "the copy holds {held:?}");
+        Ok(())
+    };
+    expect_failure("mirror-without-a-mark", "older", verdict.await);
 }
