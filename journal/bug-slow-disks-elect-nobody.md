@@ -11,7 +11,10 @@ A timeout that doubles with each failed term was rejected by reading: twelve lea
 **A second cause** (`SCENARIO=5:1`). Pre-votes and their grants queued behind unrelated writes of 800 ms, which undid the turns of 40 ms, so three survivors split the vote term after term.
 A voter whose syncs are slow now sends both at once, unless its present write has taken over twice as long as usual.
 
-**What is left.** A voter that has just started has not timed two syncs, and may waste a term or two. With 800 ms for every disk operation, a write in the simulator still waits up to 16 s.
+**Two more causes** showed when the ticks were shifted by microseconds. The voters' allowances ended together, so all stood at once; they now keep their turns.
+And a voter judged its disk by two *finished* syncs. If the disks had only just become slow, a candidate gave up during its own first sync, and two terms went by. The longest write since the term began now counts too, finished or not.
+
+**What is left.** With 800 ms for every disk operation, a write in the simulator still waits up to 16 s.
 On real servers, a write and a read after the freeze take up to 8 s with syncs of 400 ms, and 13 s with 800 ms. The read is 2 s of the former, where `16c6663` took under 0.1 s. That has not been traced.
 
 **The test.** `quorums_change_in_time_though_every_disk_is_slow`, in which all ten seeds failed before.

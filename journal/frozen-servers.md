@@ -12,7 +12,7 @@ In the logs of a wait of 1.80 s, there was a new leader 1.67 s after the freeze.
 | option | |
 |---|---|
 | **On three, give up on a leader that does not even ping after 0.34 s and four round trips.** | That is a heartbeat and the 0.24 s that a leader gives its followers. Safety does not rest on it. A leader that stalls for so long now loses its office. |
-| Shorten a tick by the lateness of the last, up to half. | Built, but held back: it shifts the simulator's schedules, and so exposes [two failures](suspects.md#left-open-with-format-11) that must be fixed first. A pause still counts for no more. A notice's 40 ticks take at least 770 ms, which is the lease and a tenth. |
+| **Shorten a tick by the lateness of the last, up to half.** | A pause still counts for no more. A notice's 40 ticks take at least 770 ms, which is the lease and a tenth. |
 | Count the silence before the election as notice. | It would save 0.25 s more, but is unsafe, by reading. A member that is resumed from a snapshot taken during a silence does not know that its later self has since renewed the other's lease. |
 | Warn a peer as soon as it falls silent. | Only a later term ends a warning. So after any hiccup, the next freeze would cost 5 s. |
 | A shorter lease and notice. | A survivor that stalls for longer than the lease waits 5 s, which would happen more often. |
@@ -20,7 +20,7 @@ In the logs of a wait of 1.80 s, there was a new leader 1.67 s after the freeze.
 ## Figures
 
 The slowest PUT through a front, in seconds, for each fault. PUTs began 20 times a second, 10 on 25 servers, or 3 with 16 MB. All shared three cores of a machine with a load of 90, on tmpfs.
-The old build was a release, and the new one had debug assertions. It had both of the first two options, which were not timed apart: by arithmetic, the first saves 0.26 s, and only for the leader of three.
+The old build was a release, and the new one had debug assertions. The two changes were not timed apart: by arithmetic, the first saves 0.26 s, and only for the leader of three.
 
 | servers | size | fault | before | after |
 |---|---|---|---|---|

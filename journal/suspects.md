@@ -209,7 +209,6 @@ None of these has a test. They were found by reading, unless a row says that it 
 | area | suspect |
 |---|---|
 | encoders | Seen once in five freezes, and not traced: with the leader of 25 newly started servers on three cores frozen, writes through `front` [waited up to 2.4 s](frozen-servers.md). Through nginx, with three servers, they took up to 21 s. |
-| schedules | Seen, with Raft's ticks shifted by microseconds: `quorums_change_in_time_though_every_disk_is_slow` took five terms to elect, and no write for 20 s. Perhaps the voters lose their turns while they allow for slow syncs. `a_search_passes_over_a_relay_that_has_twice_had_to_be_left` went back to that relay. |
 | backups | The client holds all keys in memory. [Five other suspects](backups.md#five-suspects) have been settled, with tests. |
 | recovery | A list in `revocations/` that is put back from an older copy, or deleted and then begun again by its server, is trusted. A fork that halted an earlier release, and is settled by hand after the upgrade, suspends nothing. |
 | full voters | **Seen:** the scenario of deletes that must be committed together gets `LogFull` in 1 of 240 seeds, and still does 20 s later. A follower with a reserve of 512 KiB had 257 kB free, and neither wrote its checkpoint nor compacted. Which write did not fit is unknown. |

@@ -36,6 +36,7 @@ pub(super) const EVERY_SIZE: [(usize, u64); 3] = [(3, 20), (5, 20), (25, 2)];
 
 /// Plays a scenario on sets of several sizes. It tries every seed, and says how each failed. With
 /// `SCENARIO=5:7` in the environment it plays only seed 7 on 5 servers, and prints all that happens.
+/// With `SCENARIO_SEEDS=200` it plays that many seeds of each size.
 pub(super) fn run_on_sizes<F>(
     sizes: &[(usize, u64)],
     settings: Settings,
@@ -56,7 +57,9 @@ pub(super) fn play_all<F>(
 {
     let chosen = std::env::var("SCENARIO").ok();
     let mut failures = Vec::new();
-    for (servers, seed) in sizes.iter().flat_map(|&(n, seeds)| (0..seeds).map(move |i| (n, i))) {
+    let count = std::env::var("SCENARIO_SEEDS").ok().map(|it| it.parse().expect("a number"));
+    let runs = |&(servers, seeds)| (0..count.unwrap_or(seeds)).map(move |seed| (servers, seed));
+    for (servers, seed) in sizes.iter().flat_map(runs) {
         let name = format!("{servers}:{seed}");
         if chosen.as_ref().is_none_or(|chosen| *chosen == name) {
             trace::begin(chosen.is_some());

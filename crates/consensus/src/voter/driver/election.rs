@@ -20,7 +20,7 @@ use shardwright_runtime::context::Context;
 
 use crate::voter::library::{HEARTBEAT_TICKS, RaftNode};
 
-/// Raft's unit of time. A late tick is not made up for, so a pause does not look like a timeout.
+/// Raft's unit of time. At most half a tick is made up for, so a pause does not look like a timeout.
 pub(super) const TICK: Duration = Duration::from_millis(20);
 
 /// The time between one server's turn and the next one's.
@@ -52,12 +52,26 @@ pub(super) struct Election {
     hold_back: usize,
     /// Ticks that must still pass before this server hands over again.
     hand_over_delay: usize,
-    /// How long a vote takes, if all disks are as slow as this one. It is 0 on a quick disk.
-    slow_vote_ticks: usize,
-    /// The ticks that are left of that, in which this server does not stand either.
-    allowance: usize,
-    /// The last term in which that was allowed for, and whether it was for a pre-vote.
+    /// How long this voter's syncs have been taking.
+    sync_ticks: usize,
+    /// While there is one, this server does not stand either, if its disk is slow.
+    allowance: Option<Allowance>,
+    /// The last term in which one began, and whether it was for a pre-vote.
     allowed_for: (u64, bool),
+}
+
+/// The time that an election has had for its syncs.
+#[derive(Default)]
+struct Allowance {
+    ticks: usize,
+    /// This voter's longest write in that time. The disks may only just have become slow.
+    longest_write_ticks: usize,
+}
+
+/// How long a vote takes, if every sync takes this long. It is 0 on quick disks.
+fn slow_vote_ticks(sync_ticks: usize) -> usize {
+    let is_slow = 2 * sync_ticks > HOLD_BACK_TICKS;
+    if is_slow { LONGEST_VOTE_TICKS.min(SYNCS_PER_VOTE * sync_ticks) } else { 0 }
 }
 
 impl Election {
@@ -66,18 +80,15 @@ impl Election {
             context,
             hold_back: 0,
             hand_over_delay: 0,
-            slow_vote_ticks: 0,
-            allowance: 0,
+            sync_ticks: 0,
+            allowance: None,
             allowed_for: (0, false),
         }
     }
 
     /// Notes how long this voter's syncs take at present.
     pub(super) fn expect_syncs_of(&mut self, ticks: usize) {
-        let is_slow = 2 * ticks > HOLD_BACK_TICKS;
-        self.slow_vote_ticks =
-            if is_slow { LONGEST_VOTE_TICKS.min(SYNCS_PER_VOTE * ticks) } else { 0 };
-        self.allowance = self.allowance.min(self.slow_vote_ticks);
+        self.sync_ticks = ticks;
     }
 
     /// Whether a message should overtake this voter's slow writes. Pre-votes that waited for those
@@ -85,7 +96,7 @@ impl Election {
     pub(super) fn is_urgent(&self, message: &Message) -> bool {
         use MessageType::{MsgRequestPreVote, MsgRequestPreVoteResponse};
         let is_pre_vote = matches!(message.msg_type, MsgRequestPreVote | MsgRequestPreVoteResponse);
-        self.slow_vote_ticks > 0 && is_pre_vote && !message.reject
+        slow_vote_ticks(self.sync_ticks) > 0 && is_pre_vote && !message.reject
     }
 
     /// Leaves an election time for its syncs. If every disk is slow, each candidate would otherwise be
@@ -94,21 +105,36 @@ impl Election {
     fn allow_for_syncs(&mut self, term: u64, is_pre_vote: bool) {
         if (term, is_pre_vote) > self.allowed_for {
             self.allowed_for = (term, is_pre_vote);
-            self.allowance = self.slow_vote_ticks;
+            self.allowance = Some(Allowance::default());
         }
     }
 
-    /// Ticks Raft, with our timeout in place of the one that it drew from ambient randomness.
-    pub(super) fn tick(&mut self, raft: &mut RaftNode, may_stand: bool) {
+    /// Lets a tick pass, and returns whether an election may still be waiting for syncs.
+    fn tick_allowance(&mut self, raft: &RaftNode, write_ticks: usize) -> bool {
+        self.allowance.take_if(|_| raft.leader().is_some() && !raft.is_election_overdue());
+        let Some(Allowance { ticks, longest_write_ticks }) = &mut self.allowance else {
+            return false;
+        };
+        *ticks += 1;
+        *longest_write_ticks = write_ticks.max(*longest_write_ticks);
+        *ticks < slow_vote_ticks(self.sync_ticks.max(*longest_write_ticks))
+    }
+
+    /// Ticks Raft, with our timeout in place of the one that it drew from ambient randomness. The
+    /// log's present write has taken `write_ticks` so far.
+    pub(super) fn tick(&mut self, raft: &mut RaftNode, may_stand: bool, write_ticks: usize) {
         self.hold_back = self.hold_back.saturating_sub(1);
         self.hand_over_delay = self.hand_over_delay.saturating_sub(1);
         self.allow_for_syncs(raft.term(), false);
         if let Some(leader) = self.frozen_leader_of_three(raft) {
             self.lost(raft, leader);
         }
-        let has_leader = raft.leader().is_some() && !raft.is_election_overdue();
-        self.allowance = if has_leader { 0 } else { self.allowance.saturating_sub(1) };
-        let holds_back = self.hold_back > 0 || self.allowance > 0;
+        let awaits_syncs = self.tick_allowance(raft, write_ticks);
+        // The voters' allowances end together, and all would then stand at once.
+        if awaits_syncs {
+            self.keep_turn(raft);
+        }
+        let holds_back = self.hold_back > 0 || awaits_syncs;
         let due = !raft.is_leader() && raft.election_elapsed() + 1 >= raft.election_timeout();
 
         let wait = if due && may_stand && is_able(raft) && !holds_back {

@@ -174,8 +174,12 @@ impl Driver {
         let ticker = self.shared.clone();
         let is_tick_pending = self.is_tick_pending.clone();
         self.shared.context.env.spawn(async move {
+            let (env, mut pause) = (&ticker.context.env, TICK);
             loop {
-                ticker.context.env.sleep(TICK).await;
+                let due = env.now() + pause;
+                env.sleep(pause).await;
+                // On a busy machine every wake is a little late, and a failover would add up sixty.
+                pause = TICK - env.since(due).min(TICK / 2);
                 // At most one tick is queued. If ticks piled up behind a stalled thread, its peers
                 // would seem to have been silent.
                 if !is_tick_pending.swap(true, Ordering::Relaxed) {
@@ -307,7 +311,7 @@ impl Driver {
             let may_stand = self.recovery.may_stand(state)
                 && !awaits_election
                 && !self.history.is_abandoned(&self.raft);
-            self.election.tick(&mut self.raft, may_stand);
+            self.election.tick(&mut self.raft, may_stand, self.persistence.present_write_ticks());
         }
         if self.ticks % RECOVERY_TICKS == 1 {
             self.follow_choice();

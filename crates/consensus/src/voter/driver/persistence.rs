@@ -45,6 +45,11 @@ impl Persistence {
         self.write_ticks[1].min(self.write_ticks[2])
     }
 
+    /// How long the present write has taken so far.
+    pub(super) fn present_write_ticks(&self) -> usize {
+        self.write_ticks[0]
+    }
+
     /// Whether the present write has taken far longer than those before it, so the disk may hang.
     pub(super) fn is_write_overdue(&self) -> bool {
         self.write_ticks[0] > 2 * self.sync_ticks()
