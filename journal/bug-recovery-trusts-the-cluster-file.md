@@ -17,4 +17,7 @@ The two former signs are deleted: a note that `key revoke` left in the file, and
 
 **Costs.** On several machines, programs with the operator's old key wait for `key confirm`, like all others. A revocation that was refused is listed too, and causes a needless new key.
 
-**Tests.** `a_key_that_was_revoked_elsewhere_does_not_come_back_through_the_cluster_file`, `without_every_servers_list_of_revocations_the_operators_key_waits_to_be_confirmed`.
+**A second look** found that a deleted list was begun again by its server, and then trusted. Now `lists-begun` names the servers that have had one, and a list that is begun again says that it is incomplete.
+A whole directory that is put back from a snapshot cannot be noticed: every byte that the command can read is then the same as if it had been stopped at the snapshot, when the key was good. A plain start from it revives the key just as well.
+
+**Tests.** `lists_of_revocations_that_were_deleted_and_begun_again_prove_nothing`, `a_key_that_a_restore_revoked_does_not_come_back_through_the_cluster_file`, `a_key_that_was_revoked_elsewhere_does_not_come_back_through_the_cluster_file`, `without_every_servers_list_of_revocations_the_operators_key_waits_to_be_confirmed`.

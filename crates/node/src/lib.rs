@@ -36,7 +36,7 @@ mod stream;
 mod telemetry;
 mod write;
 
-pub use shardwright_runtime::divergence::{DIVERGED, HALTED};
+pub use shardwright_runtime::divergence::vet_kept_history;
 pub use shardwright_runtime::identity::Identity;
 pub use shardwright_runtime::settings::Settings;
 pub use shardwright_runtime::stop::Stop;

@@ -14,10 +14,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_core::flaws::Flaw;
-use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::ids::{Owner, ServerId};
 use shardwright_core::model::lineage::{Lineage, Relation};
 use shardwright_core::recovery::choice::Choice;
 use shardwright_core::recovery::disaster::predates;
+use shardwright_env::Disk;
+use shardwright_store::{StoreError, note};
 
 use crate::context::Context;
 use crate::notes;
@@ -26,9 +28,8 @@ use crate::stop::Stop;
 
 /// The file in the data directory that holds the evidence.
 pub const DIVERGED: &str = "diverged";
-/// An empty note beside it, by which the next run can tell that the evidence was removed by hand.
-pub const HALTED: &str = "halted";
-/// The file that holds the least term of a voter that has ever halted.
+/// The file that holds the least term of a voter that has ever halted. A flag follows that until
+/// [`vet_kept_history`] has passed, so nobody can remove the flag and keep the term.
 pub const ERA: &str = "era";
 /// The file that holds the [`Choice`] of a voter that has ever halted.
 pub const CHOICE: &str = "choice";
@@ -69,6 +70,22 @@ pub fn is_known(context: &Context) -> bool {
     context.peers.is_halted() || context.peers.halted_peer().is_some()
 }
 
+/// Whether a voter may start. If an operator has removed the evidence of a fork, `is_safe` decides
+/// that, until it has agreed once.
+pub fn vet_kept_history(
+    disk: &dyn Disk,
+    owner: Owner,
+    is_safe: impl FnOnce() -> bool,
+) -> Result<bool, StoreError> {
+    match note::load::<(u64, bool)>(disk, owner, ERA) {
+        Ok(Some(_)) if disk.stamp(DIVERGED).is_ok() => Ok(true),
+        Ok(Some((term, _))) if is_safe() => note::save(disk, owner, ERA, &term).map(|()| true),
+        Ok(Some(_)) => Ok(false),
+        Ok(None) | Err(StoreError::Damaged(_)) => Ok(true),
+        Err(error) => Err(error),
+    }
+}
+
 /// Halts again if an earlier run halted, and returns whether it did. It blocks on the disk.
 pub fn recall(context: &Context) -> Result<bool, Stop> {
     context.startup_status.least_term.set(notes::recall(context, ERA)?.unwrap_or(0));
@@ -94,8 +111,7 @@ pub async fn publish(context: Arc<Context>) -> Result<(), Stop> {
         context.peers.show_divergence(&divergence);
         if !is_saved {
             is_saved = notes::save_note(&context, DIVERGED, Divergence::clone(&divergence)).await?
-                && notes::save_note(&context, HALTED, ()).await?
-                && notes::save_note(&context, ERA, choice.least_term).await?
+                && notes::save_note(&context, ERA, (choice.least_term, true)).await?
                 && notes::save_note(&context, CHOICE, choice).await?;
             context.has_recorded_divergence.set(true);
         }

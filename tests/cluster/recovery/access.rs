@@ -1,6 +1,7 @@
 //! `cluster recover` cannot know which keys, tokens and public buckets the lost history had withdrawn.
 
 use anyhow::ensure;
+use shardwright_api::{Access, BackupChange};
 use shardwright_client::{
     ClusterFile, Config, CredentialKind, Expiry, Grant, NewCredential, Right,
 };
@@ -258,6 +259,42 @@ async fn without_every_servers_list_of_revocations_the_operators_key_waits_to_be
     assert_eq!(with_key(&cluster, &founder).await, 403);
     run(&cluster, &format!("key confirm {}", founder.access_key)).await;
     assert_eq!(with_key(&cluster, &founder).await, 200);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lists_of_revocations_that_were_deleted_and_begun_again_prove_nothing() {
+    let mut cluster = with_object().await;
+    let founder = cluster.credentials();
+    leave_behind(&mut cluster).await;
+    admin_key(&cluster).await;
+    cluster.client().revoke_credential(&founder.access_key).await.unwrap();
+
+    cluster.kill(&[1, 2]);
+    let lists = [1, 2].map(|id| cluster.site.path(&format!("revocations/{id}")));
+    lists.iter().for_each(|list| std::fs::remove_file(list).unwrap());
+    cluster.start(&[1, 2]);
+    for list in lists {
+        let is_begun = async || {
+            ensure!(std::fs::read_to_string(&list)?.contains("asked to revoke"), "it is empty");
+            Ok(())
+        };
+        eventually("a new list", is_begun).await;
+    }
+    recover_from_the_first(&mut cluster, "--yes").await;
+    is_refused(&cluster, &founder).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_that_a_restore_revoked_does_not_come_back_through_the_cluster_file() {
+    let mut cluster = with_object().await;
+    let founder = cluster.credentials();
+    leave_behind(&mut cluster).await;
+    admin_key(&cluster).await;
+    let access = Access { retired: [founder.access_key.clone()].into(), ..Access::default() };
+    cluster.client().change_for_backup(&BackupChange::Merge(access)).await.unwrap();
+
+    recover_from_the_first(&mut cluster, "--yes").await;
+    is_refused(&cluster, &founder).await.unwrap();
 }
 
 pub(super) async fn is_refused(cluster: &Cluster, revoked: &Config) -> anyhow::Result<()> {

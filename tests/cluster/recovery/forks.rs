@@ -428,6 +428,10 @@ async fn a_founding_key_that_the_abandoned_history_revoked_stays_revoked() {
 
     fork.choose(&HOLDERS, None).await;
     let cluster = &mut fork.cluster;
+    // An operator may tidy away whatever else the halt has left, short of the new era itself.
+    for name in ["halted", "choice"] {
+        _ = fs::remove_file(cluster.data_dir(HOLDERS[0]).join(name));
+    }
     let refusal = fails(&mut cluster.command("node", HOLDERS[0])).await;
     assert!(refusal.contains("cluster recover --from"), "{refusal}");
     let options = format!("--yes --from {}", HOLDERS[0]);

@@ -139,7 +139,7 @@ async fn serve(
     (0..).zip(&config.voters).for_each(|(id, address)| mesh.introduce(ServerId(id), address));
     let DataDir { disk, index } = with_retries(async || DataDir::lock(config)).await?;
     disks.add(&disk);
-    revocations::check_kept_history(config)?;
+    revocations::check_kept_history(config, &*disk)?;
     if let Err(error) = revocations::begin(config) {
         warn!("cannot list revocations, so a recovery would need a new admin key: {error:#}");
     }

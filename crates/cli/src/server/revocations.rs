@@ -10,13 +10,16 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use shardwright_core::model::ids::ServerId;
-use shardwright_node::{DIVERGED, HALTED};
+use shardwright_env::Disk;
+use shardwright_node::vet_kept_history;
 
 use super::cluster::directory::Directory;
 use super::config::Config;
-use crate::files;
 
 const LISTS: &str = "revocations";
+/// The file that names the servers which have begun a list, so that a deleted list is missed.
+const BEGUN: &str = "lists-begun";
+const INCOMPLETE: &str = "# An earlier list of this server's was deleted.";
 
 /// The cluster's directory, if it holds this server's data.
 fn home(config: &Config) -> Option<Directory> {
@@ -49,9 +52,18 @@ fn append(path: &Path, line: &str, may_create: bool) -> io::Result<()> {
 pub fn begin(config: &Config) -> Result<()> {
     let Some(dir) = home(config) else { return Ok(()) };
     let (path, heading) = (list_path(&dir, config.id), heading(config)?);
-    if !fs::read_to_string(&path).is_ok_and(|list| has_line(&list, &heading)) {
+    let (begun, id) = (dir.path().join(BEGUN), config.id.to_string());
+    let has_begun = fs::read_to_string(&begun).is_ok_and(|ids| has_line(&ids, &id));
+    let list = fs::read_to_string(&path).unwrap_or_default();
+    if !has_line(&list, &heading) {
         fs::create_dir_all(dir.path().join(LISTS))?;
+        if has_begun && list.is_empty() {
+            append(&path, INCOMPLETE, true)?;
+        }
         append(&path, &heading, true)?;
+    }
+    if !has_begun {
+        append(&begun, &id, true)?;
     }
     Ok(())
 }
@@ -75,7 +87,7 @@ pub fn rule_out(any: &Config, key: &str) -> bool {
         let last_set = dir.last_server()?.unwrap_or_default().set(shape);
         for id in (0..=u16::MAX).map(ServerId).take_while(|id| id.set(shape) <= last_set) {
             let list = fs::read_to_string(list_path(&dir, id))?;
-            ensure!(!has_line(&list, &format!("{key:?}")));
+            ensure!(!has_line(&list, &format!("{key:?}")) && !has_line(&list, INCOMPLETE));
             if dir.config_path(id).exists() {
                 let config = Config::load(&dir.config_path(id))?;
                 ensure!(config.data_dir.parent() == any.data_dir.parent());
@@ -89,16 +101,13 @@ pub fn rule_out(any: &Config, key: &str) -> bool {
 
 /// Lets a voter go on after a fork that was settled by removing files. The voters then suspend all
 /// access but the founding key's, so the other side must not have revoked that one.
-pub fn check_kept_history(config: &Config) -> Result<()> {
-    let halted = config.data_dir.join(HALTED);
-    if !halted.exists() || config.data_dir.join(DIVERGED).exists() {
-        return Ok(());
-    }
+pub fn check_kept_history(config: &Config, disk: &dyn Disk) -> Result<()> {
+    let is_safe = || rule_out(config, &config.access_key);
     ensure!(
-        rule_out(config, &config.access_key),
+        vet_kept_history(disk, config.identity()?.owner(), is_safe)?,
         "the cluster's history had diverged, and either side may have revoked the founding key; choose \
          a side with `shardwright cluster recover --from ID` (see \"The history has diverged\" in \
          docs/operations.md)"
     );
-    files::remove(&halted)
+    Ok(())
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use shardwright_core::model::ids::{Generation, Owner};
 use shardwright_env::Disk;
 use shardwright_runtime::context::{Context, on_disk};
-use shardwright_runtime::divergence::{CHOICE, DIVERGED, ERA, HALTED};
+use shardwright_runtime::divergence::{CHOICE, DIVERGED, ERA};
 use shardwright_runtime::stop::Stop;
 use shardwright_store::{StoreError, note};
 
@@ -45,7 +45,7 @@ pub(super) fn known(disk: &dyn Disk, owner: Owner) -> Result<Generation, Stop> {
 pub(super) fn enter(disk: &dyn Disk, owner: Owner, generation: Generation) -> Result<(), Stop> {
     let Note { known, entered } = load(disk, owner)?;
     if entered < generation {
-        [FOLLOWED, ERA, CHOICE, HALTED].into_iter().try_for_each(|name| remove(disk, name))?;
+        [FOLLOWED, ERA, CHOICE].into_iter().try_for_each(|name| remove(disk, name))?;
         set_aside(disk, &[DIVERGED], entered)?;
         let note = Note { known: known.max(generation), entered: generation };
         note::save(disk, owner, NOTE, &note)?;
