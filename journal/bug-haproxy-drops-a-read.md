@@ -16,3 +16,5 @@ With three stand-in servers, one killed about a second after it froze, 1 to 5 of
 A GET of 100 kB now takes 9 ms of HAProxy's processor, where it took 4, with buffers of 16 MiB on a busy machine.
 
 **Test.** `haproxy_repeats_the_reads_that_are_connecting_when_a_frozen_server_dies`. The test with ffmpeg no longer excuses a dropped read.
+
+**A second look.** Forty viewers on kept connections made 6,782 GETs, HEADs and reads of ranges from five real servers. One was frozen and woken, and two were frozen and killed. All answers were right, and the slowest took 1.4 s.

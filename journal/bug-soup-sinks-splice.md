@@ -1,7 +1,5 @@
 # Two `souphttpclientsink`s on one key spliced their streams
 
-**This is open** for sinks that share a token and an address.
-
 **How it showed.** With buffers of one size, the key held the first buffer of one sink and the rest of the other.
 
 **Cause.** Only a piece's offset was checked. Version 1.22 opens a new connection for each piece, and returns no cookie, so nothing names its stream.
@@ -14,9 +12,16 @@
 
 **What holds now.** A piece continues only a value from the same token and address. If two streams of one sender have reached its offset, it gets 412.
 
-**What is left.** The pieces A0, B0, A1 look just like A0, B0, B1, where A has ended and B is its restart. So no rule both lets every restart go on and refuses every splice. We refuse for a minute after A's last piece.
-The mark keeps 16 sizes, and is lost if somebody else writes or deletes the key in between.
-
 **Probing.** A token that may write may also read, so `Content-Range` tells it nothing new. But the lookup skipped a GET's last check, so a token that had just been revoked could learn the size of a later value. It now makes that check.
 
 **Tests.** `two_of_gstreamers_sinks_on_one_key_do_not_splice_their_streams`, and `a_piece_of_a_stream_tells_nothing_of_a_value_that_was_put_after_its_token_was_revoked`.
+
+**A copy carried the mark to another key,** where the same sender's next piece then continued the copy. The mark now covers the key (`a_sink_does_not_continue_a_stream_that_was_copied_over_its_own`).
+
+## What no rule can do
+
+Take any history in which a piece of sink A is added to the value of a later sink B. Both have one token and address, or the mark refuses it, and the piece begins at the value's size.
+Now let A end before B starts, and let B's input go on with that piece's bytes. B then sends the same request, byte for byte, on a new connection, at the same time. That is a pipeline that is run twice, which must work.
+A server sees nothing but the requests, so it answers both histories alike. So every rule that refuses a splice refuses a restart, and one that refuses all splices must remember for ever each size at which a stream has stopped, in keys that are deleted too.
+
+We refuse where the earlier sink may well be alive: for a minute after its last piece, for 16 streams, and until somebody else writes or deletes the key. The expected failure sent `a`, a delete, `A` and `b`. Its twin, with `B` for `b`, must succeed, and has replaced it.

@@ -4,7 +4,7 @@ use shardwright_client::LogQuery;
 use tokio::io::AsyncReadExt;
 
 use crate::harness::front::send_to;
-use crate::harness::{BUCKET, Up, expect_failure};
+use crate::harness::{BUCKET, Up};
 
 const SOUP_SINK: &str = "User-Agent: GStreamer souphttpclientsink libsoup/3.2.3";
 
@@ -92,17 +92,34 @@ async fn two_of_gstreamers_sinks_on_one_key_do_not_splice_their_streams() {
 }
 
 #[tokio::test]
-async fn two_sinks_of_one_sender_do_not_splice_their_streams_around_a_delete() {
+async fn after_a_delete_a_sink_starts_again_and_no_other_senders_stream_goes_on() {
     let up = Up::new(1, "").await;
     let token = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
-    let send = async |piece| send_piece(&up, 0, "live/key", &token, 1, piece).await;
-    assert!(send('a').await.starts_with("HTTP/1.1 200"));
-    up.client().delete(BUCKET, "live/key").await.unwrap();
-    assert!(send('A').await.starts_with("HTTP/1.1 200"));
-    send('b').await;
-    let stored = up.client().get(BUCKET, "live/key").await.unwrap().unwrap().bytes;
-    let verdict = if stored == "A" { Ok(()) } else { Err(anyhow::anyhow!("it holds {stored:?}")) };
-    expect_failure("soup-sinks-splice", "Ab", verdict);
+    let send = async |host, piece| send_piece(&up, 0, "live/key", &token, host, piece).await;
+    for host in [2, 1] {
+        assert!(send(host, 'a').await.starts_with("HTTP/1.1 200"));
+        up.client().delete(BUCKET, "live/key").await.unwrap();
+        assert!(send(host, 'b').await.starts_with("HTTP/1.1 404"));
+    }
+    assert!(send(1, 'A').await.starts_with("HTTP/1.1 200"));
+    assert!(send(2, 'b').await.starts_with("HTTP/1.1 412"));
+    assert!(send(1, 'B').await.starts_with("HTTP/1.1 200"));
+    assert_eq!(up.client().get(BUCKET, "live/key").await.unwrap().unwrap().bytes, "AB");
+}
+
+#[tokio::test]
+async fn a_sink_does_not_continue_a_stream_that_was_copied_over_its_own() {
+    let up = Up::new(1, "").await;
+    let token = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
+    let send = async |key, piece| send_piece(&up, 0, key, &token, 1, piece).await;
+    assert!(send("live/own", 'a').await.starts_with("HTTP/1.1 200"));
+    assert!(send("live/other", 'A').await.starts_with("HTTP/1.1 200"));
+    let copy = (up.request("PUT", 0, &format!("/{BUCKET}/live/own")))
+        .header(&format!("Authorization: Bearer {token}"))
+        .header(&format!("x-amz-copy-source: /{BUCKET}/live/other"));
+    assert_eq!(copy.send().await.0, 200);
+    assert!(send("live/own", 'b').await.starts_with("HTTP/1.1 412"));
+    assert_eq!(up.client().get(BUCKET, "live/own").await.unwrap().unwrap().bytes, "A");
 }
 
 /// Sends one byte of the stream `abc` or `ABC`, and returns the answer.

@@ -94,7 +94,7 @@ pub async fn make_whole(
     body: &mut RawBody,
 ) -> S3Result<()> {
     headers.remove(CONTENT_RANGE);
-    let fresh = Mark::new(headers, body.connection.client_address());
+    let fresh = Mark::new(&key, headers, body.connection.client_address());
     let (bucket, name) = (key.bucket.clone(), Name::Key(key));
     let found = match start {
         0 => service.head(&name).await.map(|info| (info, None)),

@@ -8,7 +8,7 @@ use std::net::IpAddr;
 
 use hyper::HeaderMap;
 use sha2::{Digest, Sha256};
-use shardwright_api::Info;
+use shardwright_api::{Info, Key};
 
 use crate::auth::token;
 use crate::object::stored;
@@ -27,9 +27,11 @@ pub struct Mark {
 }
 
 impl Mark {
-    /// The mark of a request's sender. The token keeps readers from finding out the address.
-    pub fn new(headers: &HeaderMap, peer: IpAddr) -> Mark {
+    /// The mark of a request's sender. The token keeps readers from finding out the address. The key
+    /// keeps a copy of the value, which has its metadata, from passing for another key's stream.
+    pub fn new(key: &Key, headers: &HeaderMap, peer: IpAddr) -> Mark {
         let mut hash = Sha256::new_with_prefix(&*token::presented(headers).unwrap_or_default());
+        hash.update(serde_json::json!([key.bucket, key.key]).to_string());
         // The proxy need not be trusted, since the token could replace the value anyway.
         match headers.get_all("x-forwarded-for").iter().next_back() {
             Some(address) => hash.update(address),
