@@ -255,7 +255,6 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [The restore could store an object that it had not read in full](bug-restore-takes-a-short-range.md)
 - [The restore passed over lost writes if its state had gone back too](bug-restore-trusts-old-state.md)
 - [The mirror destroyed lost writes if its state had gone back too](bug-mirror-trusts-old-state.md)
-- [A copy without a mark can hide that the mirror's state has gone back](bug-mirror-without-a-mark.md) (open)
 - [An old state directory can still hide a lost write](bug-mirror-old-state-hides-a-write.md)
 - [The mirror stopped if only some buckets of its copy had ETags of their own](bug-mirror-stops-for-one-buckets-etags.md)
 - [The mirror stopped if only some objects of a bucket had ETags of their own](bug-mirror-stops-for-one-objects-etag.md)

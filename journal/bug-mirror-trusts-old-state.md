@@ -36,13 +36,19 @@ Only the destination has not gone back, so the evidence must be there. [`witness
 | **In the name of an unfinished upload.** | Chosen. It covers repeated values and deletes, which the notes did not. |
 
 Our own guide asks for a rule that aborts old uploads. Stopping whenever the mark is gone would stop every weekly mirror. So the state keeps the store's own date for its last mark, and the copy must have no younger object.
-(Comparing whole dates stopped a sound mirror: objects have milliseconds, and uploads do not.) [Two cases remain](bug-mirror-without-a-mark.md).
+(Comparing whole dates stopped a sound mirror: objects have milliseconds, and uploads do not.)
 
 **A second reading** closed three holes.
 
 - *A store that refused uploads got only a warning.* It now gets the mark as an empty object. That is taken out at a clean stop, so that a finished copy equals its source, and the next run goes by its date.
 - *A key that could begin uploads but not list them* left one more for each batch, for good. That is just what Amazon's `PutObject` right gives. Now the first refusal ends the use of uploads for that run.
 - *A lost delete* leaves no younger object. So without its mark the whole copy is compared with the source. If the key had yet to be copied by the old state, nothing can show the delete, but nothing is destroyed either: the key is copied.
+
+**A copy that only earlier releases wrote** has no mark, and stopping for that would stop every upgrade. Their trail has a last stage, though, so the first run stops if the copy has a later object that differs from the source's (`unmarked.rs`,
+`an_old_state_is_noticed_although_only_an_earlier_release_has_written_the_copy`).
+
+**What nothing can show.** Let the mark be gone, the source's log trimmed, and the lost write's date within the precision of the last date that the state knows: a second, or 20 minutes for an earlier release's in a store of another kind.
+A sound mirror that copied a value then, which the source has overwritten since, leaves the same copy, state and source. An earlier release's notes could tell the two apart for the keys that they still have; we do not read those.
 
 The upload is visible, but holds no bytes and is in no listing of objects. Some stores refuse to delete a bucket until it is aborted. An object in every store would be seen by every reader, so the upload stays the first choice.
 

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardwright_client::{Client, Mark};
 use tokio::sync::Mutex;
@@ -54,15 +55,18 @@ impl Guard {
 
     /// The last mark of earlier runs. There is none if they were of a version that took none.
     pub fn last_mark(&self) -> Result<Option<Mark>> {
-        for path in [NAME].iter().chain(&OLD_NAMES).map(|name| self.dir.join(name)) {
+        Ok(self.lines()?.pop().map(|Line { mark }| mark))
+    }
+
+    /// The lines of this kind that earlier runs have left, oldest first.
+    pub fn lines<T: DeserializeOwned>(&self) -> Result<Vec<T>> {
+        let mut lines = Vec::new();
+        for path in [NAME].iter().chain(&OLD_NAMES).rev().map(|name| self.dir.join(name)) {
             let bytes = if_found(fs::read(&path));
             let bytes = bytes.with_context(|| format!("cannot read {}", path.display()))?;
-            let mut lines = bytes.rsplit(|&byte| byte == b'\n');
-            if let Some(Line { mark }) = lines.find_map(|line| serde_json::from_slice(line).ok()) {
-                return Ok(Some(mark));
-            }
+            lines.extend(bytes.split(|&byte| byte == b'\n').flat_map(serde_json::from_slice::<T>));
         }
-        Ok(None)
+        Ok(lines)
     }
 
     /// Begins to follow the history that continues from `mark`, or else whichever the source has.

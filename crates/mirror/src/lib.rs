@@ -30,6 +30,7 @@ mod schedule;
 mod state;
 mod stores;
 mod unanswered;
+mod unmarked;
 mod witness;
 mod workers;
 

@@ -23,7 +23,7 @@ use crate::listing::Page;
 use crate::schedule::Key;
 use crate::state::Known;
 use crate::stores::Doubt;
-use crate::{Mirror, sample};
+use crate::{Mirror, sample, unmarked};
 
 pub const PREFIX: &str = ".shardwright-mark-";
 const LEAVING: &str = "leaving a mark in the copy";
@@ -67,26 +67,32 @@ impl Witness {
 
     /// Fails with a [`Doubt`] if a copy that has been begun has got further than the source.
     pub async fn check(&self, mirror: &Mirror, copier: &Copier, known: &Known) -> Result<()> {
-        let check = async |bucket| {
+        let trail = mirror.shared.guard.lines()?;
+        let is_listing = mirror.schedule.lock().done().listing.is_some();
+        let check = async |bucket: &String| {
             let Some(name) = known.target.copy_of(bucket) else { return Ok(()) };
             let (found, date) = (list(copier, name).await?, known.marked.get(name));
             self.verify(copier, &found, |_| false).await?;
-            if let Some(date) = date.filter(|&date| found.iter().all(|it| it.date < *date)) {
-                let check = async {
+            let check = async {
+                let Some(date) = date else {
+                    return unmarked::check(copier, (known, is_listing), &trail, (bucket, name))
+                        .await;
+                };
+                if found.iter().all(|it| it.date < *date) {
                     check_unchanged(copier, known, (bucket, name), date).await?;
                     if mirror.options.copy_of(bucket) == Some(name) {
                         sample::check_whole(mirror, copier, bucket.clone()).await?;
                     }
                     // Whatever this run writes is then younger than that date.
                     tokio::time::sleep(Duration::from_secs(1)).await;
-                    anyhow::Ok(())
-                };
-                match check.await {
-                    Err(error) if matches!(error.downcast_ref(), Some(Error::Refused(_))) => {
-                        self.unchecked.lock().insert(name.clone());
-                    }
-                    checked => checked?,
                 }
+                Ok(())
+            };
+            match check.await {
+                Err(error) if matches!(error.downcast_ref(), Some(Error::Refused(_))) => {
+                    self.unchecked.lock().insert(name.clone());
+                }
+                checked => checked?,
             }
             Ok(())
         };

@@ -2,7 +2,7 @@
 //! that would give it away.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::ensure;
 use futures::future::try_join_all;
@@ -14,7 +14,7 @@ use super::{
     assert_copied, assert_holds, command, command_through, go_back, keep_disk, put, restart, value,
 };
 use crate::harness::mirror::{caught_up, start};
-use crate::harness::{BUCKET, Cluster, Shim, eventually, expect_failure, fails, files, succeeds};
+use crate::harness::{BUCKET, Cluster, Shim, eventually, fails, files, succeeds};
 
 const PIN: &str = "POST /shardwright/history";
 
@@ -412,16 +412,21 @@ async fn an_old_state_is_noticed_although_only_an_earlier_release_has_written_th
         abort_marks(&copy).await;
         let path = source.site.path("mirror/progress.json");
         fs::write(&path, fs::read_to_string(&path).unwrap().replace("marked", "unknown")).unwrap();
+        let line = fs::read_to_string(source.site.path("mirror/mark")).unwrap();
+        let end = async |it: &Cluster| it.client().history(None).await.unwrap().mark.position;
+        let stage = serde_json::json!({"stage": {
+            "complete": end(source).await,
+            "position": end(&copy).await,
+            "time_s": UNIX_EPOCH.elapsed().unwrap().as_secs(),
+        }});
+        forget_marks(source);
+        fs::write(source.site.path("mirror/trail"), format!("{line}\n{stage}\n")).unwrap();
     };
     copy_without_mark(&source, "first").await;
     keep_both(&mut source).await;
     copy_without_mark(&source, "lost").await;
     take_both_back(&mut source).await;
-    command(&source, &copy, "--once").output().unwrap();
-    let verdict = async {
-        let held = value(&copy, "key").await;
-        ensure!(held.as_deref() == Some("lost"), "the copy holds {held:?}");
-        Ok(())
-    };
-    expect_failure("mirror-without-a-mark", "older", verdict.await);
+    let complaint = fails(&mut command(&source, &copy, "--once")).await;
+    assert!(complaint.contains("may be old copies"), "{complaint}");
+    assert_holds(&copy, "key=lost").await;
 }
