@@ -22,6 +22,7 @@ import restore_drills  # noqa: F401
 import sandbox
 import security_drills  # noqa: F401
 import server_drills  # noqa: F401
+import stream_drills  # noqa: F401
 import upkeep_drills  # noqa: F401
 import workload
 from drill import PLANS, READ_S, Drill

@@ -13,6 +13,7 @@ import feature_checks
 import live_checks
 import restart_checks
 import restore_checks
+import stream_checks
 import upkeep_checks
 import video_checks
 from client import authorization
@@ -22,7 +23,10 @@ from values import digest, value
 
 SIZE = 100
 EXPIRY = {"prefix": "brief/", "seconds": 4}
-PARTS = (feature_checks, bulk_checks, aimed_checks, restart_checks, upkeep_checks, live_checks, drive_checks, drill_checks, encoder_checks, restore_checks, video_checks)
+PARTS = (
+    feature_checks, bulk_checks, aimed_checks, restart_checks, upkeep_checks, live_checks, drive_checks,
+    drill_checks, encoder_checks, restore_checks, stream_checks, video_checks,
+)  # fmt: skip
 FEATURES = [check.__name__ for part in PARTS for check in part.CHECKS]
 
 
