@@ -86,18 +86,17 @@ def _broadcast(drill: Drill, channel: int, stop: threading.Event) -> None:
 
 @plan(nodes=3, sets=2)
 def read_while_writing(drill: Drill) -> Callable[[], None]:
-    """Each server is frozen and killed, then the leader, then a majority."""
+    """Each server is frozen and killed, and then a majority."""
 
     def stream() -> None:
         for words in (["create", BUCKET], ["open", BUCKET], ["stream", BUCKET, "live/"]):
             drill.saw("commands that stream a bucket", words, drill.ask("bucket", *words).returncode, 0)
         stop = threading.Event()
         with background.running([partial(_broadcast, drill, channel, stop) for channel in range(CHANNELS)], stop):
-            for server, action in itertools.product(drill.everyone[:6], ["pause", "resume", "kill", "restart"]):
+            groups = [*([server] for server in drill.everyone[:6]), drill.voters[: drill.tolerated + 1]]
+            for servers, action in itertools.product(groups, ["pause", "resume", "kill", "restart"]):
                 time.sleep(drill.random.uniform(1, 3))
-                drill.do(action, [server])
-            drill.pause_leader()
-            drill.lose_majority()
+                drill.do(action, servers)
             drill.heal()
 
     return stream

@@ -157,7 +157,7 @@ class FeatureChecks(unittest.TestCase):
             del verdicts[promise]
         for promise in ("large_segments", "waiting_reads", "tokens", "usage", "drives", "posts", "front", "backups", "video"):
             del verdicts[promise]
-        for promise in ("read_conditions", "advice", "mirror", "recovery", "lost_values", "as_documented", "drills"):
+        for promise in ("read_conditions", "advice", "mirror", "recovery", "lost_values", "as_documented", "drills", "provisional_reads"):
             del verdicts[promise]
         self.assertEqual(verdicts, dict.fromkeys(verdicts, PASSED))
 

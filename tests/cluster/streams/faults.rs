@@ -83,7 +83,7 @@ async fn a_redundant_encoder_that_loses_breaks_its_viewers_unless_the_winner_has
         second.send(winner).await;
         assert_eq!(second.finish().await, 200);
         first.send(b"aaa").await;
-        first.finish().await;
+        assert_eq!(first.finish().await, 200);
         match winner {
             b"AAAaaa" => _ = join_all(viewers.into_iter().map(|it| it.ends_with(b"aaa"))).await,
             _ => all_break(viewers, b"aaa").await,

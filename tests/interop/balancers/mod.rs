@@ -3,6 +3,7 @@
 
 mod cluster;
 mod scripted;
+mod streams;
 
 use std::fs;
 use std::process::Command;

@@ -138,12 +138,12 @@ fn wanted(span: Option<Span>) -> Option<Wanted> {
     }
 }
 
+/// It omits `Accept-Ranges`, with which ffmpeg would read to the end before it played the first frame.
 fn describe(wanted: Wanted, reply: &mut Reply) {
     let headers = reply.headers_mut();
     headers.insert(PROVISIONAL, HeaderValue::from_static("true"));
     // nginx would otherwise hold the end of each chunk back until a buffer is full.
     headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
-    headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
     if wanted == Wanted::ALL {
         return;
     }

@@ -1,7 +1,10 @@
 //! `shardwright cluster balancer`: the configuration of a load balancer for this cluster.
 //!
 //! The two templates beside this file explain their own choices. In them, `{name}` stands for a
-//! value, and a line with `{endpoint}` is repeated for each server.
+//! value, and a line with `{endpoint}` is repeated for each server. One with `{streamed}` is repeated
+//! for each streamed prefix.
+
+mod streamed;
 
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, SocketAddr};
@@ -47,6 +50,10 @@ pub struct Args {
     /// The largest write that HAProxy can send again. It costs this much memory for each request.
     #[arg(long, value_name = "BYTES", default_value = "16M", value_parser = parse_bytes)]
     largest_segment: usize,
+    /// Receive uploads whole even under streamed prefixes. They can then be sent again if a server
+    /// dies, but viewers get no chunk before the last.
+    #[arg(long)]
+    buffer_streams: bool,
     #[command(flatten)]
     connect: Connect,
 }
@@ -63,7 +70,12 @@ pub async fn run(args: Args) -> Result<()> {
         cluster.nodes.retain(|node| SetId(node.set) != SetId::FIRST);
     }
     ensure!(!cluster.nodes.is_empty(), "cluster.json lists no server that holds values");
-    Ok(io::stdout().write_all(render(&args, &cluster)?.as_bytes())?)
+    let text = render(&args, &cluster)?;
+    let paths = streamed::paths(&cluster).await;
+    if !args.buffer_streams {
+        streamed::warn(&paths);
+    }
+    Ok(io::stdout().write_all(streamed::repeat_for(&text, &paths).as_bytes())?)
 }
 
 /// Whether the first set takes no values. Only a running cluster knows whether it has been drained,
@@ -130,6 +142,7 @@ fn render(args: &Args, cluster: &ClusterFile) -> Result<String> {
         .replace("{carrier}", &carrier_address(listen).to_string())
         .replace("{read_carrier}", &carrier_address(carrier_address(listen)).to_string())
         .replace("{buffer_bytes}", &buffer_bytes.to_string())
+        .replace("{passes}", if args.buffer_streams { "0" } else { "1" })
         .replace("{media}", MEDIA_SUFFIXES)
         .replace("{zone_kib}", &zone_kib.to_string())
         .replace("{s}", if cluster.https { "s" } else { "" })

@@ -1,0 +1,44 @@
+//! Segments that are read while they are being put, with a balancer on both paths.
+
+use super::{Balancer, Program, with_each_program};
+use crate::harness::streams::{Broadcast, Viewer};
+use crate::harness::{BUCKET, Cluster, Request, eventually, shardwright, succeeds};
+
+with_each_program!(chunks_pass_at_once_both_ways_and_only_a_commit_ends_a_viewer_cleanly);
+
+async fn chunks_pass_at_once_both_ways_and_only_a_commit_ends_a_viewer_cleanly(program: Program) {
+    let cluster = Cluster::new(3).await;
+    let run = async |words: &str, last: &str| {
+        succeeds(shardwright(words).arg(last).arg("--cluster").arg(cluster.site.dir())).await
+    };
+    run("bucket open", BUCKET).await;
+    for prefix in ["live.1/", "odd \"'; #$x{s}\\ é/", &"é".repeat(512)] {
+        run(&format!("bucket stream {BUCKET}"), prefix).await;
+    }
+    let token = run(&format!("token create --bucket {BUCKET} --prefix"), "live.1/").await;
+    for id in cluster.all() {
+        eventually("a current catalog", async || Ok(cluster.at(id).buckets().await?)).await;
+    }
+    let balancer = Balancer::start(program, &cluster.site, 3, "").await;
+    let begin = async |key: &str| {
+        let mut put = Broadcast::begin(&balancer.address, token.trim(), key, "").await;
+        put.send(b"one").await;
+        let url = balancer.url(&format!("/{BUCKET}/{key}"));
+        let mut viewer = Viewer::following(Request::get(&url)).await;
+        viewer.receives(b"one").await;
+        put.send(b"two").await;
+        viewer.receives(b"two").await;
+        (put, viewer)
+    };
+
+    // ffmpeg hangs up after its last byte.
+    let (mut put, viewer) = begin("live.1/1.m4s").await;
+    put.send(b"three").await;
+    put.send(b"").await;
+    drop(put);
+    viewer.ends_with(b"three").await;
+
+    let (put, viewer) = begin("live.1/2.m4s").await;
+    drop(put);
+    viewer.breaks_within(b"").await;
+}
