@@ -21,6 +21,9 @@ use crate::reply::{self, Reply};
 use crate::virtual_hosts;
 use crate::{checksum, encoder};
 
+/// By this header an encoder says that its segment is flawed.
+pub const DEFECT: &str = "x-shardwright-defect";
+
 pub async fn put(
     service: &dyn Service,
     key: Key,
@@ -29,7 +32,10 @@ pub async fn put(
 ) -> S3Result<Reply> {
     let condition = conditions::of_write(request)?;
     let headers = stored::encode(&encoder::with_defaults(&key.key, request))?;
-    provisional::offer(service, &key, &headers, &condition, payload);
+    // Nobody should follow such a segment, and a sound rival must not wait for it.
+    if !request.contains_key(DEFECT) {
+        provisional::offer(service, &key, &headers, &condition, payload);
+    }
     let (upload, verified) = payload.upload(service).await?;
     let attributes = stored::attributes(headers, &verified);
     let put = Command::Put { key, attributes, condition };
