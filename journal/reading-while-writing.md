@@ -34,3 +34,4 @@ Only the chosen ones were built. The others were judged on paper.
 
 ## Figures
 
+`benchmarks/chunk-delay` measures the delays.
