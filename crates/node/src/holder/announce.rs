@@ -13,6 +13,7 @@ use shardwright_core::flaws::Flaw;
 use shardwright_core::model::effect::Effect;
 use shardwright_core::model::record::Record;
 use shardwright_core::model::watermarks::Watermarks;
+use shardwright_core::policy::health::Work;
 use shardwright_core::prune::planner::PrunePlanner;
 use shardwright_runtime::stop::Stop;
 
@@ -44,6 +45,16 @@ impl Holder {
             planner.doubt_acknowledgements();
         }
         doubts
+    }
+
+    /// Whether writes should do without this server, which has been out of contact. One that counted on
+    /// it now would have to be ordered a second time, after the retraction.
+    pub(super) fn is_best_left_out(&self, planner: &mut PrunePlanner<Stores>) -> bool {
+        let (identity, peers) = (self.context.identity, &self.context.peers);
+        let others = identity.peers().filter(|&peer| peers.can_do(peer, Work::Necessary));
+        self.pass_on_doubts(planner) > 0
+            && planner.is_retracting()
+            && others.count() >= identity.shape.threshold()
     }
 
     /// The Raft index of this incarnation's last retraction, unless it has been superseded.

@@ -259,6 +259,11 @@ impl<S: LocalShares> PrunePlanner<S> {
         }
     }
 
+    /// Whether a retraction is due or under way, which would void whatever is acknowledged now.
+    pub fn is_retracting(&self) -> bool {
+        self.acknowledgements != Acknowledgements::Sound
+    }
+
     /// Returns whether the server must propose a retraction now, and if so notes that it has begun.
     pub fn begin_retraction(&mut self) -> bool {
         let is_due = self.acknowledgements == Acknowledgements::Doubtful;
@@ -446,7 +451,7 @@ impl<S: LocalShares> PrunePlanner<S> {
     /// Whether this server still counts as one of the tolerated failures.
     pub fn is_recovering(&self) -> bool {
         let mut owed = self.short.through(self.owed_through);
-        self.acknowledgements != Acknowledgements::Sound
+        self.is_retracting()
             || self.losses_under_way > 0
             || owed.any(|(serial, held)| !flaw_excuses(&self.set_view, serial, held))
     }
