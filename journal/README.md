@@ -165,6 +165,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A voter that goes back for a moment could fork the history, or lose a write](bug-brief-resumption-forks.md)
 - [With one server down, a short freeze of the rest was a long outage](bug-short-freeze-is-a-long-outage.md)
 - [If every disk was slow, nobody was elected](bug-slow-disks-elect-nobody.md)
+- [A relay that was refusing one lane passed its probes](bug-half-reachable-relay-kept.md)
 - [A leader counted on a dead incarnation, and stood again and again](bug-dead-incarnation-widens-quorum.md)
 - [Each naming waited 5 s again for a voter that was known to be faulty](bug-namings-wait-for-known-faults.md)
 - [A snapshot's source that only pinged held up a bare majority](bug-silent-source-stalls-majority.md)

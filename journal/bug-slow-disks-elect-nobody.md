@@ -14,7 +14,11 @@ A voter whose syncs are slow now sends both at once, unless its present write ha
 **Two more causes** showed when the ticks were shifted by microseconds. The voters' allowances ended together, so all stood at once; they now keep their turns.
 And a voter judged its disk by two *finished* syncs. If the disks had only just become slow, a candidate gave up during its own first sync, and two terms went by. The longest write since the term began now counts too, finished or not.
 
-**What is left.** With 800 ms for every disk operation, a write in the simulator still waits up to 16 s.
+**The last cause was not in the election.** Five of 40 seeds on five servers still failed, all as the frozen servers came back. Each of those retracts its acknowledgements, which took up to 13 s to be ordered.
+Meanwhile it took shares, so writes counted on it, were refused after the retraction, and had no time to be ordered again within their 8 s. Two such servers spoiled two attempts.
+A server that has been out of contact now refuses clients' shares until it has retracted, if a majority of others can take them. A restarted one still takes them, since every start retracts.
+
+**What is left.** With 800 ms for every disk operation and `SCENARIO_SEEDS=40`, 10 of 960 waits are 12 to 14 s, and the rest under 8 s. An attempt that misses its 8 s is followed by one of 5.
 On real servers, a write and a read after the freeze take up to 8 s with syncs of 400 ms, and 13 s with 800 ms. The read is 2 s of the former, where `16c6663` took under 0.1 s. That has not been traced.
 
 **The test.** `quorums_change_in_time_though_every_disk_is_slow`, in which all ten seeds failed before.

@@ -37,3 +37,6 @@ The old build was a release, and the new one had debug assertions. The two chang
 | | | leader killed | | 0.07 |
 
 The 2.43 came seconds after the cluster had started, and its logs were not kept.
+
+Starved voters tick slowly, since only half a tick is made up for. In [the overloaded run with 12 down](checking-the-promises.md#the-check-of-187fbd4), two voters took 16 s to recover.
+The others took from 3 to 9 s to report the missing leader, and an inquiry cannot begin before all 13 know of it. We have left that: a voter that counted the time in which it did not run would blame its peers for it.

@@ -328,8 +328,8 @@ impl Uplink {
                 || Request::Relay(RelayRequest::Probe { followed: self.followed(), stale });
             let on = |lane| self.context.peers.call(voter, lane, request());
             // Requests use both lanes, and one lane's connection can fail while the other's works.
-            let (reply, _) = tokio::join!(on(Lane::Order), on(Lane::Background));
-            (voter, reply)
+            let (reply, other) = tokio::join!(on(Lane::Order), on(Lane::Background));
+            (voter, if matches!(other, Reply::Relay(_)) { reply } else { other })
         };
         let mut replies = voters.into_iter().map(probe).collect::<FuturesUnordered<_>>();
         let mut found = Vec::new();
