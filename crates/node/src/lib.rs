@@ -6,6 +6,7 @@
 //! | a read | `read/mod.rs` |
 //! | a read of an upload | `stream/mod.rs` |
 //! | a prune | `holder/prune.rs` |
+//! | a repair | `repair/mod.rs` |
 //! | a start | `startup/mod.rs` |
 //! | a rejoin | `startup/rejoin.rs` |
 //!
@@ -28,6 +29,7 @@ mod links;
 mod maintenance;
 mod node;
 mod read;
+mod repair;
 mod server;
 mod service;
 mod shutdown;

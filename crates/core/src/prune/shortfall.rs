@@ -121,6 +121,12 @@ impl Shortfall {
         self.groups.values().any(|group| group.serials.get(serial).is_some())
     }
 
+    /// The rank of a pack that is repaired out of turn.
+    pub(crate) fn rank_of(&self, serial: Serial) -> Option<RepairRank> {
+        let (&group_key, _) = self.groups.iter().find(|it| it.1.serials.get(serial).is_some())?;
+        Some(RepairRank { margin: 0, group_key, serial })
+    }
+
     pub(crate) fn count(&self, loss: Loss) -> u64 {
         let groups = self.groups.iter().filter(|(group_key, _)| group_key.loss == Some(loss));
         groups.map(|(_, group)| group.packs).sum()

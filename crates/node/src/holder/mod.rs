@@ -8,7 +8,7 @@
 //! - [`announce`] tells the other servers, through the log, what this one holds.
 //! - [`prune`] drops the layers above each pack's floor, and the shares of dead packs on which
 //!   no download has [`leases`].
-//! - [`repair`] fetches the shares that are missing, and [`scrub`] finds those that are damaged.
+//! - [`needs`] lists the shares that are missing, and [`scrub`] finds those that are damaged.
 //! - [`miscoded`] keeps track of the shares that pass their checksums but are wrong.
 //! - [`inventory`] and [`lost`] find the packs and the values that cannot be rebuilt.
 //! - [`stores`] makes flash and drives look like one store. [`drives`] keeps the drives in use,
@@ -30,11 +30,11 @@ mod leases;
 mod lost;
 mod migrate;
 mod miscoded;
+mod needs;
 mod opening;
 mod prune;
 mod prune_ahead;
 mod queue;
-mod repair;
 mod rivals;
 mod scrub;
 mod sparse;
@@ -71,6 +71,7 @@ use self::drives::Mounts;
 use self::intake::Intake;
 use self::label::Label;
 pub(crate) use self::lost::LossSearch;
+pub(crate) use self::needs::bytes_wanted;
 pub(crate) use self::sparse::SparsePacks;
 use self::stores::{Store, Stores};
 
@@ -105,7 +106,7 @@ pub(crate) struct Holder {
     compaction: Mutex<sparse::Compaction>,
     /// When the log last grew by a write or a pack.
     last_write: Mutex<Moment>,
-    pace: Mutex<repair::RepairRate>,
+    pace: Mutex<needs::RepairRate>,
     patience: Mutex<Patience>,
     /// The bytes of all the shares that have been queued for a disk.
     taken_bytes: AtomicU64,
@@ -182,11 +183,6 @@ impl Holder {
             holder.await_table(current.applied).await;
             holder.planner.lock().caught_up();
             holder.caught_up.store(true, Ordering::Relaxed);
-            let (repairer, its_order) = (holder.clone(), order.clone());
-            holder.env().spawn(async move {
-                repairer.await_drives().await;
-                repair::run(repairer, its_order).await;
-            });
             announce::run(holder, order).await;
         });
     }
@@ -354,8 +350,7 @@ impl Holder {
         for Backlog { held, level, packs, pack_bytes } in planner.backlog(repair_level) {
             let mean_len = (pack_bytes / packs) as u32;
             status.repair_packs += packs;
-            status.repair_bytes +=
-                packs * repair::bytes_wanted(&self.context.code, mean_len, held, level);
+            status.repair_bytes += packs * bytes_wanted(&self.context.code, mean_len, held, level);
         }
         status.repair_seconds = self.pace.lock().seconds_left(
             self.env().now(),
@@ -408,7 +403,7 @@ impl Holder {
     }
 
     /// Whether no client has written for 2 s, so that background work may run at full speed.
-    fn is_quiet(&self) -> bool {
+    pub(crate) fn is_quiet(&self) -> bool {
         self.env().since(*self.last_write.lock()) >= QUIET
     }
 

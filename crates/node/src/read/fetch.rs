@@ -63,7 +63,7 @@ pub(crate) struct Reader {
     /// The memory for downloads' lists of chunks.
     pub(super) lists: Budget,
     pub(super) leases: Leases,
-    pub(super) rebuilds: Budget,
+    pub(crate) rebuilds: Budget,
     pub(super) decodes: Budget,
     /// A moving average of the time that a fragment takes to come.
     usual_wait: MovingAverage,

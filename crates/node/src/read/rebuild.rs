@@ -3,26 +3,17 @@
 //! A volume is read a few columns at a time, into one buffer. Each step is as large as the read of an
 //! ordinary pack, so it needs no larger frames, queues or timeouts, and a hedge repeats only that step.
 
-use std::ops::RangeInclusive;
-use std::sync::Arc;
-
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use md5::{Digest, Md5};
-use shardwright_api::Checksummed;
-use shardwright_core::bit_flips::Site;
 use shardwright_core::model::contents::{self, LiveExtent, MAX_TABLE_BYTES, Table};
 use shardwright_core::model::ids::PackId;
 use shardwright_core::model::rows::{Extent, Hash, MAX_VOLUME_BYTES, Pack};
-use shardwright_env::{Lane, MAX_FRAME_BYTES, Rank};
-use shardwright_erasure::Level;
-use shardwright_runtime::rpc::message::Reply;
-use shardwright_runtime::rpc::peers::Responder;
+use shardwright_env::{Lane, Rank};
 
 use super::Reader;
 use super::miscoded::NotFound;
 use super::stripe::{Stripe, StripeRead, TooFew};
-use crate::coding;
 
 /// The memory for packs that are being decoded for other servers' repairs: two volumes.
 pub(super) const REBUILD_BYTES: u64 = 2 * MAX_VOLUME_BYTES as u64;
@@ -124,43 +115,9 @@ impl Reader {
         Ok(bytes.into())
     }
 
-    /// Decodes a pack, and answers with some layers of the asker's share of it.
-    pub(crate) fn rebuild_for(
-        self: &Arc<Self>,
-        id: PackId,
-        pack: Pack,
-        layers: RangeInclusive<Level>,
-        responder: Responder,
-    ) {
-        let (reader, context, server) = (self.clone(), self.context.clone(), responder.asker);
-        let shape = context.identity.shape;
-        let level = *layers.end();
-        let is_valid = pack.is_valid(shape) && !layers.is_empty() && level <= shape.faults();
-        if !is_valid || context.code.share_len(pack.len as usize, level) > MAX_FRAME_BYTES / 2 {
-            return responder.reply(Reply::Refused);
-        }
-        self.context.env.spawn(async move {
-            let rebuild = async {
-                let _memory = reader.rebuilds.reserve(pack.len.into()).await.ok()?;
-                let bytes = reader.read_in_background(&pack.extent(server.set(shape), id)).await?;
-                let code = move || {
-                    let bytes = Site::Repair.expose(bytes);
-                    let whole = Checksummed { bytes, checksum: pack.checksum };
-                    let wanted = (server.place(shape), layers);
-                    let mut share = coding::seal_share(&context, id, &whole, wanted)?;
-                    // A plain fragment would keep the whole pack in memory while it waits to be sent.
-                    share[0].bytes = Bytes::copy_from_slice(&share[0].bytes);
-                    Some(Reply::Rebuild(share))
-                };
-                reader.compute(pack.len, code).await
-            };
-            responder.reply_after(rebuild.map(|reply| reply.unwrap_or(Reply::Refused))).await;
-        });
-    }
-
     /// Runs coding or checksumming of a pack. For a volume that takes tens of milliseconds, so it
     /// is kept off the threads that serve clients.
-    pub(super) async fn compute<T: Send + 'static>(
+    pub(crate) async fn compute<T: Send + 'static>(
         &self,
         len: u32,
         work: impl FnOnce() -> T + Send + 'static,

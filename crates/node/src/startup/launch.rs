@@ -21,6 +21,7 @@ use crate::maintenance::addresses::{self, Moves};
 use crate::maintenance::rescue::Rescue;
 use crate::maintenance::{compactor, cross_check, expiry, miscoded, overruled, replays, tasks};
 use crate::read::{Reader, Waiting};
+use crate::repair::Repairer;
 use crate::server::Server;
 use crate::stream::Streaming;
 use crate::telemetry::heartbeat;
@@ -72,6 +73,7 @@ pub(crate) async fn launch(
         context: context.clone(),
         incarnation,
         relay: order.voter().map(|voter| Relay::new(context, voter)),
+        repairer: Repairer::start(context, &order, &holder, &reader),
         holder,
         gateway: Gateway::start(context, &order, &reader),
         streaming: Streaming::start(context, &order, &reader, keyring_cache),

@@ -15,7 +15,7 @@
 //!    snapshot (`consensus/src/voter/snapshot`). When it has caught up, one joint change of membership
 //!    replaces the old incarnation with it. `core/src/model/membership.rs` decides each step, and
 //!    `consensus/src/voter/driver/leading.rs` proposes it.
-//! 7. The holder fetches its share of every pack (`holder/repair.rs`). Until it has them all, the
+//! 7. The holder fetches its share of every pack (`repair/mod.rs`). Until it has them all, the
 //!    server is `recovering`, and counts as one of the F failures.
 
 use std::sync::Arc;

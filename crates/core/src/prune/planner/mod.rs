@@ -418,13 +418,19 @@ impl<S: LocalShares> PrunePlanner<S> {
         limit: usize,
     ) -> Vec<RepairTask> {
         let ranks = self.short.most_urgent(&self.set_view, absent, serving, through, limit);
-        let want = |rank: RepairRank| {
-            let (id, pack) = self.row(rank.serial);
-            let held = rank.group_key.held;
-            let level = self.floor(&pack).min(absent);
-            (held < Some(level)).then_some(RepairTask { id, pack, held, level, rank })
-        };
-        ranks.into_iter().filter_map(want).collect()
+        ranks.into_iter().filter_map(|rank| self.task_at(rank, absent)).collect()
+    }
+
+    /// The task for one pack, if it is in the [`PrunePlanner::backlog`].
+    pub fn task(&self, id: PackId, absent: Level) -> Option<RepairTask> {
+        self.task_at(self.short.rank_of(self.packs.get(id)?.serial)?, absent)
+    }
+
+    fn task_at(&self, rank: RepairRank, absent: Level) -> Option<RepairTask> {
+        let (id, pack) = self.row(rank.serial);
+        let held = rank.group_key.held;
+        let level = self.floor(&pack).min(absent);
+        (held < Some(level)).then_some(RepairTask { id, pack, held, level, rank })
     }
 
     /// Notes that a pack could not be rebuilt, and why if that is known. Such packs are retried in

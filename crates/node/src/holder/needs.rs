@@ -1,0 +1,184 @@
+//! What this server lacks, for [repair](crate::repair) to fetch, and how long that will take.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use shardwright_consensus::order::Order;
+use shardwright_core::model::ids::{PackId, Serial};
+use shardwright_core::policy::health::Work;
+use shardwright_core::policy::room::Purpose;
+use shardwright_core::prune::planner::RepairTask;
+use shardwright_env::Moment;
+use shardwright_erasure::{Code, Level};
+use shardwright_runtime::context::Context;
+use shardwright_runtime::rpc::message::{MAX_LISTED_PACKS, Reply};
+use shardwright_store::Delivery;
+use tokio::sync::oneshot;
+
+use super::{Holder, LOADING_POLL};
+use crate::repair::{ROUND_PACKS, ROUND_TIME};
+
+/// The pause between two steps of forgiving, which hold the planner's lock.
+const FORGIVING_PAUSE: Duration = Duration::from_millis(10);
+
+pub(crate) fn bytes_wanted(code: &Code, pack_len: u32, held: Option<Level>, level: Level) -> u64 {
+    let share = |level| code.share_len(pack_len as usize, level) as u64;
+    share(level) - held.map_or(0, share)
+}
+
+/// The recent rate of repair, for telling how long the rest will take.
+#[derive(Default)]
+pub(super) struct RepairRate {
+    sample: (Moment, u64),
+    bytes_per_s: u64,
+}
+
+impl RepairRate {
+    pub(super) fn seconds_left(
+        &mut self,
+        now: Moment,
+        done_bytes: u64,
+        left_bytes: u64,
+    ) -> Option<u64> {
+        let elapsed_ms = now.saturating_sub(self.sample.0).as_millis() as u64;
+        if elapsed_ms >= 1000 {
+            let latest = (done_bytes - self.sample.1) * 1000 / elapsed_ms;
+            let earlier = if self.bytes_per_s == 0 { latest } else { self.bytes_per_s };
+            *self = RepairRate { sample: (now, done_bytes), bytes_per_s: (earlier + latest) / 2 };
+        }
+        (left_bytes > 0 && self.bytes_per_s > 0).then(|| left_bytes.div_ceil(self.bytes_per_s))
+    }
+}
+
+impl Holder {
+    pub(crate) fn last_serial(&self) -> Serial {
+        self.planner.lock().set_view().set.last_serial
+    }
+
+    /// After a start a server owes every pack. One that has no room for the `next` would then be
+    /// `recovering` for ever, although the others hold enough of what it has missed.
+    pub(crate) async fn forgive_if_full(&self, next: Option<&RepairTask>) {
+        let Context { code, identity, .. } = &*self.context;
+        let bytes = next.map_or(0, |want| bytes_wanted(code, want.pack.len, want.held, want.level));
+        if !self.has_room_after(0, Purpose::Upkeep, bytes) {
+            while self.planner.lock().forgive(identity.me.place(identity.shape)) {
+                self.env().sleep(FORGIVING_PAUSE).await;
+            }
+        }
+    }
+
+    /// Raises the level of repair if the other servers take too long to make the present one a cover.
+    /// A server that is short of room takes on nobody's part.
+    pub(crate) fn wait_for_others(&self, is_waiting: bool) {
+        let oldest = {
+            let level = self.repair_level();
+            self.planner.lock().oldest_waiting(level)
+        };
+        let has_room = self.headroom().admits(Purpose::Write);
+        let (now, newest) = (self.env().now(), self.last_serial());
+        match is_waiting {
+            true => self.patience.lock().has_kept_up(now, oldest.filter(|_| has_room), newest),
+            false => self.patience.lock().is_behind(),
+        }
+    }
+
+    /// Whether to put off repairing packs younger than [`YOUNG`]. That is done only while clients
+    /// write and no server is down.
+    pub(crate) fn may_leave_young(&self) -> bool {
+        let is_anyone_down = self.context.peers.set_health().absent(Purpose::Upkeep) > 0;
+        !self.is_quiet() && !is_anyone_down && !self.planner.lock().is_recovering()
+    }
+
+    /// A slow server puts off its repairs, to leave its disk to clients. It may stay slow for ever,
+    /// so it does repair while clients are quiet, or while it is recovering and so counts as one of
+    /// the F failures.
+    fn is_deferring_repairs(&self) -> bool {
+        !self.context.peers.can_do(self.context.identity.me, Work::Optional)
+            && !self.is_quiet()
+            && !self.planner.lock().is_recovering()
+    }
+
+    pub(crate) fn most_urgent(&self, known: Serial) -> Vec<RepairTask> {
+        if !self.headroom().admits(Purpose::Upkeep) || self.is_deferring_repairs() {
+            return Vec::new();
+        }
+        let identity = self.context.identity;
+        let serving: Vec<_> = identity
+            .set()
+            .servers(identity.shape)
+            .map(|server| self.context.peers.can_do(server, Work::Necessary))
+            .collect();
+        let level = self.repair_level();
+        self.planner.lock().most_urgent(level, &serving, known, ROUND_PACKS)
+    }
+
+    /// Postpones the packs that have failed before and still cannot be rebuilt, and returns them.
+    pub(crate) async fn postpone_lost(
+        &self,
+        order: &Order,
+        wants: &[RepairTask],
+    ) -> BTreeSet<PackId> {
+        let failed: Vec<_> = wants.iter().filter(|want| want.has_failed()).collect();
+        let started = self.env().now();
+        let mut postponed = BTreeSet::new();
+        for wants in failed.chunks(MAX_LISTED_PACKS) {
+            let ids: Vec<_> = wants.iter().map(|want| want.id).collect();
+            let time_left = ROUND_TIME.saturating_sub(self.env().since(started));
+            let lost = self.env().timeout(time_left, self.find_lost(order, &ids)).await;
+            let mut planner = self.planner.lock();
+            for want in wants {
+                // Without an answer, as when there is no leader, the last verdict stands.
+                let loss = lost.as_ref().map_or(want.loss(), |lost| Some(lost.get(&want.id)?.loss));
+                if loss.is_some() {
+                    planner.postpone(want, loss);
+                    postponed.insert(want.id);
+                }
+            }
+        }
+        postponed
+    }
+
+    /// Waits until the planner knows what is missing.
+    pub(crate) async fn until_needs_are_known(&self) {
+        while !self.caught_up.load(Ordering::Relaxed) {
+            self.env().sleep(LOADING_POLL).await;
+        }
+        self.await_drives().await;
+    }
+
+    /// Whether this server counts as one of the F failures, for lack of some shares.
+    pub(crate) fn owes_shares(&self) -> bool {
+        self.planner.lock().is_recovering()
+    }
+
+    /// What is to be fetched of a pack now, if anything.
+    pub(crate) fn need_of(&self, id: PackId) -> Option<RepairTask> {
+        let level = self.repair_level();
+        self.planner.lock().task(id, level)
+    }
+
+    /// Has a pack wait its turn among those that have failed.
+    pub(crate) fn postpone(&self, want: &RepairTask) {
+        self.planner.lock().postpone(want, None);
+    }
+
+    /// The first layer to fetch. A share lies on one disk, so if that has no room for `bytes` more, all
+    /// its layers go to another.
+    pub(crate) fn first_layer_of(&self, want: &RepairTask, bytes: u64) -> Level {
+        want.held.filter(|_| self.can_extend(want.id, bytes)).map_or(0, |held| held + 1)
+    }
+
+    pub(crate) fn has_room_to_repair(&self, coming_bytes: u64, bytes: u64) -> bool {
+        self.has_room_after(coming_bytes, Purpose::Upkeep, bytes)
+    }
+
+    /// Stores layers of which `bytes` were lacking, and returns the level that is then held.
+    pub(crate) async fn store_repaired(&self, delivery: Delivery, bytes: u64) -> Option<Level> {
+        let (done, stored) = oneshot::channel();
+        self.accept_share(delivery, Purpose::Upkeep, |reply| drop(done.send(reply)));
+        let Ok(Reply::Store(level)) = stored.await else { return None };
+        self.repaired_bytes.fetch_add(bytes, Ordering::Relaxed);
+        level
+    }
+}
