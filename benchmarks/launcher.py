@@ -21,6 +21,7 @@ import os
 import re
 import shutil
 import signal
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -52,6 +53,15 @@ def report(**figures):
     """Prints one run as a line of JSON."""
     rounded = {name: round(value, 3) if isinstance(value, float) else value for name, value in figures.items()}
     print(json.dumps(rounded), flush=True)
+
+
+def print_table(runs: dict[str, dict[str, list[float]]]) -> None:
+    """Prints each figure's runs, by side, and the ratios of the medians to that of the side `new`."""
+    for figure, sides in runs.items():
+        cells = [f"{side} " + " ".join(f"{it:.{int(it < 100)}f}" for it in values) for side, values in sides.items()]
+        medians = {side: statistics.median(values) for side, values in sides.items()}
+        ratios = [f"new/{side} {medians['new'] / it:.2f}" for side, it in medians.items() if side != "new" and it]
+        print(f"{figure}:", "; ".join(cells + ratios))
 
 
 def wait_for(what, probe, timeout_s=600, pause_s=0.05):
