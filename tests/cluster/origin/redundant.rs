@@ -83,6 +83,25 @@ async fn a_losers_answer_names_the_winner_and_the_metrics_count_both() {
 }
 
 #[tokio::test]
+async fn no_input_takes_back_a_playlist_or_a_manifest_that_was_put_by_other_means() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    let hls: fn(u64) -> String = |end| playlist(0..end, "");
+    let dash = |end| {
+        format!("<MPD type='dynamic'><SegmentTimeline><S d='2' r='{end}'/></SegmentTimeline></MPD>")
+    };
+    for (name, up_to) in [("a.m3u8", hls), ("a.mpd", dash)] {
+        cluster.client().put(BUCKET, &format!("live/{name}"), up_to(5)).await.unwrap();
+        for (encoder, end, outcome, stored) in
+            [(&b, 4, "duplicate", 5), (&a, 6, "", 6), (&b, 5, "duplicate", 6), (&b, 7, "", 7)]
+        {
+            assert_eq!(encoder.put(name, up_to(end)).await, outcome, "{name} up to {end}");
+            assert_eq!(get(&a.address, name).await.text(), up_to(stored));
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_defective_segment_is_stored_only_after_waiting_for_a_sound_one() {
     let cluster = &Cluster::new(1).await;
     let [a, _] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;

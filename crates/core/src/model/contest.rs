@@ -65,7 +65,7 @@ pub enum Ruling {
     Wins,
     /// The key keeps its value.
     Loses,
-    /// It is a playlist that would win, but that would take the key's start or edge back. Its gateway
+    /// It is a playlist that would win, but that could take the key's start or edge back. Its gateway
     /// can make one that does not.
     NeedsMerging,
 }
@@ -86,8 +86,15 @@ impl Contest {
         };
         // An input that names its own value means to replace it. Some send a segment in many such puts.
         let amends = matches!(condition, Condition::Matches(_)) && self.winner == Some(bid.input);
+        // A playlist that a key or a restore has put, or that is older than the mode, has no summary. The
+        // gateway must compare the two itself, and say which version it has seen.
+        let is_blind = matches!((self.content, content), (Content::Unknown, Content::Playlist(_)))
+            && !matches!(condition, Condition::Unchanged(_));
         let ruling = match is_playlist(key) {
-            true => self.judge_playlist(bid.input, window_of(content), now_ms),
+            true => match self.judge_playlist(bid.input, window_of(content), now_ms) {
+                Ruling::Wins if is_blind => Ruling::NeedsMerging,
+                ruling => ruling,
+            },
             false => Ruling::wins_if(amends || is_stub_of(self.content, content)),
         };
         if ruling == Ruling::Wins {

@@ -3,9 +3,12 @@
 //! It goes line by line, so that every tag which it does not know stays as its encoder wrote it.
 
 use shardwright_api::{Edge, Window};
+use time::format_description::well_known::{Iso8601, Rfc3339};
+use time::{Duration, OffsetDateTime};
 
 const SEQUENCE: &str = "#EXT-X-MEDIA-SEQUENCE";
 const DISCONTINUITIES: &str = "#EXT-X-DISCONTINUITY-SEQUENCE";
+const DATE: &str = "#EXT-X-PROGRAM-DATE-TIME";
 const END: &str = "#EXT-X-ENDLIST";
 
 /// What a media playlist lists.
@@ -95,6 +98,8 @@ pub fn starting_at(text: &str, first: u64) -> Option<String> {
     let (mut kept, mut discontinuities) = (String::new(), 0u64);
     // A byte range with no offset follows the one before it, which may be dropped.
     let mut range_end = 0u64;
+    // So does the time of a segment with no date.
+    let mut date = None;
     for line in lines(text)? {
         match split(line) {
             // Only a playlist of no type may lose segments.
@@ -110,6 +115,19 @@ pub fn starting_at(text: &str, first: u64) -> Option<String> {
                 if to_drop == 0 {
                     kept += &format!("{tag}:{length}@{offset}\n");
                 }
+            }
+            (DATE, text) if to_drop > 0 => {
+                date = OffsetDateTime::parse(text, &Iso8601::DEFAULT).ok()
+            }
+            ("#EXTINF", info) if to_drop > 0 => {
+                let seconds: f64 = number(info.split(',').next()?);
+                date = date.and_then(|it| it.checked_add(Duration::checked_seconds_f64(seconds)?));
+            }
+            (tag @ (DATE | "#EXTINF" | "#EXT-X-PART"), _) if to_drop == 0 => {
+                if let Some(date) = date.take().filter(|_| tag != DATE) {
+                    kept += &format!("{DATE}:{}\n", date.format(&Rfc3339).ok()?);
+                }
+                kept.extend([line, "\n"]);
             }
             _ if to_drop == 0 => kept.extend([line, "\n"]),
             ("#EXT-X-DISCONTINUITY", _) => discontinuities = discontinuities.saturating_add(1),
@@ -190,6 +208,16 @@ mod tests {
         let multivariant = "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nlow.m3u8\n";
         assert!(is_multivariant(multivariant) && !is_multivariant(HEAD));
         assert_eq!([multivariant, "", "#EXTINF:2,\n1.ts"].map(Outline::of), [None; 3]);
+    }
+
+    #[test]
+    fn the_date_of_a_dropped_segment_is_carried_forward() {
+        let text = format!(
+            "#EXTM3U\n{DATE}:2027-01-01T10:00:59.000+0100\n{}",
+            "#EXTINF:2.5,\na\n".repeat(2)
+        );
+        let tail = format!(":0\n{DATE}:2027-01-01T10:01:01.5+01:00\n#EXTINF:2.5,\na\n");
+        assert!(starting_at(&text, 1).unwrap().ends_with(&tail));
     }
 
     #[test]

@@ -35,7 +35,9 @@ const CACHE_BYTES: u64 = 32 << 20;
 const ENTRY_BYTES: usize = 256;
 /// A smaller playlist fits in one packet anyway.
 const LEAST_GZIP_BYTES: usize = 1024;
-/// A larger one would hold up the other requests of its thread while it is compressed.
+/// The cache might not keep a larger result, which each reader would then make again.
+const MOST_GZIP_BYTES: usize = 1 << 20;
+/// A larger playlist would hold up the other requests of its thread while it is compressed.
 const MOST_INLINE_BYTES: usize = 64 << 10;
 /// A blocking reload gives up after this many target durations.
 const TARGET_DURATIONS: u32 = 3;
@@ -185,7 +187,7 @@ impl Digest {
         let outline = Outline::of(&text);
         let window = outline.map(|it| it.window).or_else(|| super::dash::window(&text));
         let is_settled = window.map_or_else(|| hls::is_multivariant(&text), |it| it.has_ended);
-        Digest { outline, is_settled, gzip }
+        Digest { outline, is_settled, gzip: gzip.filter(|it: &Bytes| it.len() <= MOST_GZIP_BYTES) }
     }
 
     /// Succeeds if this version answers a blocking reload, or if none was asked for.
@@ -206,25 +208,25 @@ impl Digest {
 }
 
 impl Whole {
-    /// What a key holds now, unless that is too large for a playlist.
+    /// What a key holds now. Its text is empty if it is too large for a playlist.
     pub async fn read(
         service: &dyn Service,
         connection: &Arc<Connection>,
         pool: &Arc<Pool>,
         key: &Key,
-    ) -> S3Result<Option<Whole>> {
-        let download = service.get(connection.client(), &Name::Key(key.clone()), None).await;
-        match download.map_err(from_service)? {
-            download if fits(&download.info) => {
-                Whole::of(download, pool.open(connection)).await.map(Some)
-            }
-            _ => Ok(None),
-        }
+    ) -> S3Result<Whole> {
+        let (name, select) =
+            (Name::Key(key.clone()), |it: &Info| 0..if fits(it) { it.size } else { 0 });
+        let download = service.get_selected(connection.client(), &name, &select).await;
+        Whole::of(download.map_err(from_service)?, pool.open(connection)).await
     }
 
-    async fn of(Download { info, mut body, .. }: Download, memory: Reservation) -> S3Result<Whole> {
-        reserve(&memory, info.size as usize).await?;
-        let mut text = Vec::with_capacity(info.size as usize);
+    async fn of(
+        Download { info, range, mut body }: Download,
+        memory: Reservation,
+    ) -> S3Result<Whole> {
+        reserve(&memory, range.end as usize).await?;
+        let mut text = Vec::with_capacity(range.end as usize);
         while let Some(piece) = body.try_next().await.map_err(from_service)? {
             text.extend_from_slice(&piece);
         }

@@ -16,10 +16,11 @@ use shardwright_api::{
 
 use super::hls::{self, Outline};
 use super::playlists::Whole;
-use super::summary::Summary;
+use super::summary::{Summary, window_of};
 use crate::body::payload::Payload;
+use crate::encoder::with_defaults;
 use crate::monitor::inputs::{Inputs, Outcome};
-use crate::object::stored;
+use crate::object::{conditions, stored};
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
@@ -27,10 +28,14 @@ use crate::supported::Operation;
 
 const OUTCOME: &str = "x-shardwright-outcome";
 const DEFECT: &str = "x-shardwright-defect";
+const MERGE_ATTEMPTS: usize = 3;
 
 pub struct Contender {
     input: TokenSerial,
     key: Key,
+    /// A playlist's stored headers and its condition, which a merged one has too.
+    headers: Vec<u8>,
+    condition: Condition,
 }
 
 impl Contender {
@@ -49,8 +54,18 @@ impl Contender {
         if !service.bucket(&key.bucket).is_some_and(|config| config.modes.is_redundant(&key.key)) {
             return Ok(None);
         }
+        let mut contender = Contender {
+            input,
+            key: key.clone(),
+            headers: Vec::new(),
+            condition: Condition::Always,
+        };
         if let Operation::Put(_) = operation {
             let headers = &request.head.headers;
+            if is_playlist(&key.key) {
+                contender.headers = stored::encode(&with_defaults(&key.key, headers))?;
+                contender.condition = conditions::of_write(headers)?;
+            }
             if is_playlist(&key.key)
                 && headers.get(CONTENT_ENCODING).is_some_and(|it| it != "identity")
             {
@@ -63,7 +78,7 @@ impl Contender {
             payload.summary =
                 Some(Summary::new(&key.key, headers.contains_key(DEFECT), memory).into());
         }
-        Ok(Some(Contender { input, key: key.clone() }.into()))
+        Ok(Some(contender.into()))
     }
 
     /// The answer to the write, given what an ordinary one would get.
@@ -78,10 +93,12 @@ impl Contender {
             Some(_) => (Outcome::Won, Outcome::Duplicate, StatusCode::OK),
             None => (Outcome::Deleted, Outcome::Kept, StatusCode::NO_CONTENT),
         };
-        if let Some(Refusal::GoesBack { .. }) = answer.as_ref().err().and_then(refusal_in)
-            && let Some(merged) = self.merge(service, payload).await.transpose()
-        {
-            (won, answer) = (Outcome::Merged, merged);
+        if let Some(Refusal::GoesBack { .. }) = answer.as_ref().err().and_then(refusal_in) {
+            match self.merge_persistently(service, payload).await {
+                Ok(Some((outcome, reply))) => (won, answer) = (outcome, Ok(reply)),
+                Ok(None) => {}
+                Err(error) => answer = Err(error),
+            }
         }
         let (outcome, mut reply) = match answer.as_ref().err().and_then(refusal_in) {
             Some(Refusal::Duplicate { position, etag } | Refusal::GoesBack { position, etag }) => {
@@ -102,35 +119,58 @@ impl Contender {
         &self,
         service: &dyn Service,
         payload: &mut Payload<'_>,
-    ) -> S3Result<Option<Reply>> {
+    ) -> S3Result<Option<(Outcome, Reply)>> {
         let (connection, pool) = (payload.connection(), &payload.budgets().playlists);
+        let Some(own) = payload.summary.as_ref().and_then(|it| it.text()) else { return Ok(None) };
         let held = Whole::read(service, connection, pool, &self.key).await?;
-        let texts = payload.summary.as_ref().and_then(|it| it.text()).zip(held.as_ref());
-        let merged = texts.and_then(|(own, held)| merged(own, str::from_utf8(&held.text).ok()?));
-        let Some((text, held)) = merged.zip(held) else { return Ok(None) };
-        let Some(Outline { window, .. }) = Outline::of(&text) else { return Ok(None) };
+        if let Some(refusal) = self.condition.refusal(Some(&held.info)) {
+            return Err(from_service(refusal.into()));
+        }
+        let Some(text) = merged(own, &held.text) else { return Ok(None) };
+        let Some(window) = window_of(&text) else { return Ok(None) };
+        let outcome = if text == own { Outcome::Won } else { Outcome::Merged };
 
         let mut md5 = Md5State::new();
-        md5.update(text.as_bytes());
+        md5.update(&text);
         let etag = Etag::of(md5.finalize());
-        let headers = stored::without_checksums(&held.info.attributes.headers)?;
-        let (key, attributes) = (self.key.clone(), Attributes { etag, headers });
-        let put = Command::Put { key, attributes, condition: Condition::Always };
+        let attributes = Attributes { etag, headers: self.headers.clone() };
+        let condition = Condition::Unchanged(held.info.position);
+        let put = Command::Put { key: self.key.clone(), attributes, condition };
         let by = Grantee::Encoder(self.input, Content::Playlist(window).into());
         let upload = service.upload_as(connection.client(), Some(text.len() as u64), payload.class);
         let mut upload = upload.await.map_err(from_service)?;
         upload.push(Bytes::from(text)).await.map_err(from_service)?;
         let position = upload.finish(put.by(Some(by))).await.map_err(from_service)?;
-        Ok(Some(reply::at(position, tagged(StatusCode::OK, etag))))
+        Ok(Some((outcome, reply::at(position, tagged(StatusCode::OK, etag)))))
+    }
+
+    /// Merges again if the other encoder has written meanwhile.
+    async fn merge_persistently(
+        &self,
+        service: &dyn Service,
+        payload: &mut Payload<'_>,
+    ) -> S3Result<Option<(Outcome, Reply)>> {
+        for _ in 0..MERGE_ATTEMPTS {
+            match self.merge(service, payload).await {
+                Err(error) if refusal_in(&error) == Some(Refusal::ConditionFailed) => {}
+                Err(error) if refusal_in(&error) == Some(Refusal::NoSuchKey) => break,
+                merged => return merged,
+            }
+        }
+        Ok(None)
     }
 }
 
-fn merged(own_text: &str, held_text: &str) -> Option<String> {
-    let (own, held) = (Outline::of(own_text)?.window, Outline::of(held_text)?.window);
-    if own.edge >= held.edge {
-        hls::starting_at(own_text, held.first.max(own.first))
+fn merged(own_text: &[u8], held_text: &[u8]) -> Option<Vec<u8>> {
+    let (own, held) = (window_of(own_text)?, window_of(held_text).unwrap_or_default());
+    if own.edge < held.edge {
+        let held_text =
+            str::from_utf8(held_text).ok().filter(|_| own.has_ended && !held.has_ended)?;
+        Outline::of(held_text).map(|_| hls::ended(held_text).into())
+    } else if own.first < held.first {
+        hls::starting_at(str::from_utf8(own_text).ok()?, held.first).map(Into::into)
     } else {
-        (own.has_ended && !held.has_ended).then(|| hls::ended(held_text))
+        Some(own_text.into())
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use s3s::{S3Result, s3_error};
-use shardwright_api::{Content, is_playlist};
+use shardwright_api::{Content, Window, is_playlist};
 
 use super::frames::Frames;
 use super::{MAX_PLAYLIST_BYTES, dash, hls};
@@ -22,6 +22,12 @@ pub struct Summary {
 enum Reading {
     Segment(Frames),
     Playlist { text: Vec<u8>, memory: Reservation },
+}
+
+/// What a playlist or a manifest lists.
+pub fn window_of(text: &[u8]) -> Option<Window> {
+    let text = String::from_utf8_lossy(text);
+    hls::Outline::of(&text).map(|outline| outline.window).or_else(|| dash::window(&text))
 }
 
 impl Summary {
@@ -68,9 +74,7 @@ impl Summary {
             Reading::Segment(frames) => frames.count().map(Content::Frames),
             Reading::Playlist { text, memory } => {
                 memory.await_server();
-                let text = String::from_utf8_lossy(text);
-                let window = hls::Outline::of(&text).map(|outline| outline.window);
-                window.or_else(|| dash::window(&text)).map(Content::Playlist)
+                window_of(text).map(Content::Playlist)
             }
         };
         self.content = content.unwrap_or_default();
@@ -80,8 +84,8 @@ impl Summary {
     }
 
     /// The value, if it is a playlist.
-    pub fn text(&self) -> Option<&str> {
+    pub fn text(&self) -> Option<&[u8]> {
         let Reading::Playlist { text, .. } = &self.reading else { return None };
-        str::from_utf8(text).ok()
+        Some(text)
     }
 }
