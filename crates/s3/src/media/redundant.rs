@@ -20,14 +20,13 @@ use super::summary::{Summary, window_of};
 use crate::body::payload::Payload;
 use crate::encoder::with_defaults;
 use crate::monitor::inputs::{Inputs, Outcome};
-use crate::object::{conditions, stored};
+use crate::object::{DEFECT, conditions, stored};
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
 use crate::supported::Operation;
 
 const OUTCOME: &str = "x-shardwright-outcome";
-const DEFECT: &str = "x-shardwright-defect";
 const MERGE_ATTEMPTS: usize = 3;
 
 pub struct Contender {
