@@ -34,4 +34,16 @@ Only the chosen ones were built. The others were judged on paper.
 
 ## Figures
 
-`benchmarks/chunk-delay` measures the delays.
+`benchmarks/chunk-delay` times 3,000 deliveries of chunks of 50 kB, to viewers that wait at other servers, 2 ms apart. These runs had three cores, which compilers were using too, the tests' build, tmpfs and no huge pages. Each cell is the median and p99, in ms.
+
+| servers | `live` beside it | all chunks | a segment's first | later ones |
+|---|---|---|---|---|
+| 5 | 23 MB/s, half of the 47 that a search had just found | 3.3, 39 | 18, 48 | 3.1, 14 |
+| 5 | the same | 3.2, 28 | 16, 33 | 3.0, 14 |
+| 5 | the same | 3.2, 27 | 15, 39 | 3.1, 12 |
+| 25 | none | 5.0, 35 | 24, 49 | 4.6, 17 |
+| 2 × 5 | 50 MB/s | 10, 232 | 107, 351 | 9.1, 58 |
+| 25 | 25 MB/s | 38, 796 | 447, 1,120 | 31, 600 |
+
+The last two miss the aim. Their peaks were not measured, but their cores were saturated: the script's own timer was 15 and 41 ms late at p99.
+First chunks are a tenth of all, so the overall p99 is that of a linearizable read, and it is that which must get faster.
