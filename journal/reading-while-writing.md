@@ -28,6 +28,7 @@ Only the chosen ones were built. The others were judged on paper.
 - **HAProxy held each chunk for 432 ms** at the median, over its hops, against 2 ms with `option http-no-delay`. nginx took 1.5 ms and the front 2 ms. Those are single runs with three servers and chunks of 5 kB.
 - **ffmpeg 5.1 asks for `bytes=0-`.** Against a mock server, a 206 with `/*` made it say "moov atom not found". A 200 with `Accept-Ranges` made it read all of a 4 s segment before its first frame, against 0.2 s without. The first version sent that header.
 - **Our own ordering held playlists back.** Servers and fronts made a playlist wait for the segments that it names, which for byte-range parts is the whole segment.
+- **An upload that waits for its commit is silent too.** The rule that ends a frozen loser's stream at first ignored that, and could have taken a slow write's own value for its rival's.
 - **A stalled reader kept 2 KiB of the budget,** through its tape's fixed cost, until its test waited for the gauge to reach 0.
 - **A wrong guess:** a p99 of 50 ms on idle servers looked like delayed acknowledgements. It was the allocator's huge pages: on this virtual machine the first touch of one took 20 ms at the median, and up to 162 ms.
   Later chunks had a p99 of 21 to 114 ms in five runs with them, and of 15 and 16 ms in two without.

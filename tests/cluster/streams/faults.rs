@@ -1,7 +1,11 @@
 //! What viewers get when an upload fails or loses: a broken transfer, and never a short or mixed value.
 
+use std::pin::pin;
+use std::time::Duration;
+
 use futures::future::join_all;
 use tokio::io::AsyncReadExt;
+use tokio::time::timeout;
 
 use super::Origin;
 use crate::harness::front::{Front, send_to};
@@ -76,17 +80,25 @@ async fn a_redundant_encoder_that_loses_breaks_its_viewers_unless_the_winner_has
     let origin = &Origin::of_three().await;
     origin.run(&format!("bucket ingest {BUCKET} live/ --redundant")).await;
     let spare = origin.run(&format!("token create --bucket {BUCKET} --prefix live")).await;
-    for (key, winner) in [("live/a.m4s", b"AAAaaa"), ("live/b.m4s", b"AAAbbb")] {
-        let mut first = origin.put(0, key, b"AAA").await;
-        let viewers = origin.viewers(&[0, 2], key, b"AAA").await;
+    let own = &[b'a'; 10_000];
+    for (key, winner) in [("live/a.m4s", own), ("live/b.m4s", &[b'b'; 10_000])] {
+        let mut first = origin.put(0, key, b"a").await;
+        let viewers = origin.viewers(&[0, 2], key, b"a").await;
         let mut second = Broadcast::begin(origin.cluster.endpoint(1), &spare, key, "").await;
         second.send(winner).await;
-        assert_eq!(second.finish().await, 200);
-        first.send(b"aaa").await;
-        assert_eq!(first.finish().await, 200);
-        match winner {
-            b"AAAaaa" => _ = join_all(viewers.into_iter().map(|it| it.ends_with(b"aaa"))).await,
-            _ => all_break(viewers, b"aaa").await,
+        // An upload that had fallen silent would lose its viewers as soon as its rival had won.
+        let (mut won, mut unsent) = (pin!(second.finish()), &own[1..]);
+        let status = loop {
+            first.send(unsent.split_off(..1).unwrap()).await;
+            if let Ok(status) = timeout(Duration::from_millis(20), &mut won).await {
+                break status;
+            }
+        };
+        first.send(unsent).await;
+        assert_eq!((status, first.finish().await), (200, 200));
+        match winner == own {
+            true => _ = join_all(viewers.into_iter().map(|it| it.ends_with(&own[1..]))).await,
+            false => all_break(viewers, own).await,
         }
     }
 }

@@ -124,9 +124,12 @@ impl Announcer {
         while tape.is_open() {
             self.announce(flow);
             let len = tape.peek(|state| state.len);
+            // One that is whole may be waiting for its own commit.
+            let is_silent = || tape.peek(|state| state.len == len && !state.is_whole);
             let closed = async {
                 // Readers should not wait for a frozen encoder, once its rival has won.
-                if flow == Flow::Stalled && needs_absence && self.key_exists().await {
+                if flow == Flow::Stalled && needs_absence && self.key_exists().await && is_silent()
+                {
                     tape.end(StreamEnd::Broken);
                 }
                 tape.wait(|state| (!state.is_open()).then_some(())).await
@@ -135,7 +138,7 @@ impl Announcer {
             if isolation.is_cut_off() {
                 tape.end(StreamEnd::Broken);
             }
-            flow = if tape.peek(|state| state.len) > len { Flow::Arriving } else { Flow::Stalled };
+            flow = if is_silent() { Flow::Stalled } else { Flow::Arriving };
         }
         self.announce(Flow::Over);
         tape.wait(|state| state.end).await;
