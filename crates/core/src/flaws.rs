@@ -71,6 +71,8 @@ pub enum Flaw {
     TrustCachedValue,
     /// A restart believes the cached bytes of a file of shares, though their sync may have failed.
     TrustCache,
+    /// A direct write of shares is taken to be durable without a sync.
+    TrustDirectWrites,
     /// One copy of a share is dropped because the index in memory has another, which is not read.
     TrustSecondCopy,
     /// A restarted voter takes part in Raft at once.
@@ -212,7 +214,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 65] = [
+    pub const ALL: [Flaw; 66] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -241,6 +243,7 @@ impl Flaw {
         Flaw::TrustMover,
         Flaw::TrustCachedValue,
         Flaw::TrustCache,
+        Flaw::TrustDirectWrites,
         Flaw::TrustSecondCopy,
         Flaw::SkipRecovery,
         Flaw::InquireAlone,

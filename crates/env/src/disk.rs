@@ -7,6 +7,9 @@
 use std::io;
 use std::sync::Arc;
 
+/// A [direct write](File::write_direct) ends at a multiple of this.
+pub const DIRECT_BLOCK_BYTES: u64 = 4096;
+
 /// One server's data directory. Paths are relative to it and use `/`; its own path is `""`.
 pub trait Disk: Send + Sync + 'static {
     /// Creates an empty file, in place of any that has the name.
@@ -37,6 +40,10 @@ pub trait Disk: Send + Sync + 'static {
     fn sync_dir(&self, path: &str) -> io::Result<()>;
     /// The size and the free space of the file system.
     fn space(&self) -> io::Result<Space>;
+    /// Whether [`File::write_direct`] is worth using here. This does no I/O.
+    fn takes_direct_writes(&self) -> bool {
+        true
+    }
     /// Reserves the directory that is now at a path, for as long as this lives. It fails with
     /// [`io::ErrorKind::ResourceBusy`] if another `Disk` has reserved it, by whatever path.
     fn claim_dir(&self, _path: &str) -> io::Result<()> {
@@ -67,6 +74,11 @@ pub trait File: Send + Sync + 'static {
     }
     /// Writes all of `parts`, end to end. After an error, any prefix of them may be there.
     fn write_at(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()>;
+    /// Like [`File::write_at`], but leaves nothing in the page cache if it can, and goes on with zeros
+    /// to the end of a [block](DIRECT_BLOCK_BYTES). The bytes still need a sync.
+    fn write_direct(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+        self.write_at(offset, &padded(offset, parts))
+    }
     /// Truncates the file to `len` bytes.
     fn truncate(&self, len: u64) -> io::Result<()>;
     /// Makes its bytes and length durable. After an error, what was not yet durable may never
@@ -88,6 +100,13 @@ pub trait File: Send + Sync + 'static {
     /// the device, or will be after a sync. So recovery calls it before it reads a file whose last
     /// sync may have failed.
     fn drop_cache(&self) -> io::Result<()>;
+}
+
+/// The parts of a direct write at `offset`, and the zeros that follow them.
+pub fn padded<'a>(offset: u64, parts: &[&'a [u8]]) -> Vec<&'a [u8]> {
+    let end = offset + parts.iter().map(|part| part.len() as u64).sum::<u64>();
+    let zeros = (end.next_multiple_of(DIRECT_BLOCK_BYTES) - end) as usize;
+    [parts, &[&[0; DIRECT_BLOCK_BYTES as usize][..zeros]]].concat()
 }
 
 /// The cause of a sync's error if the bytes are durable, but the file's name does not lead to them.

@@ -17,7 +17,7 @@ mod runtime;
 mod tokio_runtime;
 
 pub use cpu_pressure::CpuPressure;
-pub use disk::{Disk, Displaced, File, Space, Stamp};
+pub use disk::{DIRECT_BLOCK_BYTES, Disk, Displaced, File, Space, Stamp, padded};
 pub use link_queue::{Class, LinkQueue, Rank, Transfer};
 #[cfg(any(test, feature = "memory"))]
 pub use memory::{DiskImage, MemoryDisk, ReadFault};

@@ -83,6 +83,8 @@ pub struct Settings {
     /// The lowest rate at which the scrub reads stored bytes back to verify their checksums. 0
     /// turns the scrub off.
     pub scrub_bytes_per_s: u64,
+    /// While shares arrive faster than this, they are written past the page cache. 0 turns that off.
+    pub direct_bytes_per_s: u64,
     /// The bytes of packs that are being rebuilt for this server at once. A quarter of this applies
     /// while clients write.
     pub repair_window_bytes: u64,
@@ -225,6 +227,7 @@ impl Default for Settings {
             capacity_bytes: 0,
             reserve_bytes: 1024 * MIB,
             scrub_bytes_per_s: 4 * MIB,
+            direct_bytes_per_s: 8 * MIB,
             repair_window_bytes: 32 * MIB,
             merge_after_ms: 3_600_000,
             history_bytes: 1024 * MIB,
@@ -290,6 +293,7 @@ impl Settings {
         "capacity_bytes",
         "reserve_bytes",
         "scrub_bytes_per_s",
+        "direct_bytes_per_s",
         "repair_window_bytes",
         "merge_after_ms",
         "history_bytes",
@@ -344,6 +348,7 @@ impl Settings {
             ("capacity_bytes", self.capacity_bytes, 0, EIB),
             ("reserve_bytes", self.reserve_bytes, 0, EIB),
             ("scrub_bytes_per_s", self.scrub_bytes_per_s, 0, TIB),
+            ("direct_bytes_per_s", self.direct_bytes_per_s, 0, TIB),
             ("merge_after_ms", self.merge_after_ms, 0, CENTURY_MS),
             ("history_bytes", self.history_bytes, 4096, EIB),
             ("idempotency_keys", self.idempotency_keys, PROMISED_IDEMPOTENCY_KEYS, 1 << 40),

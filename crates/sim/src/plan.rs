@@ -231,6 +231,7 @@ fn settings(rng: &mut SimRng) -> Settings {
         recent_bytes: rng.pick(&[0, 4000, 1 << 20]),
         stream_memory_bytes: log_memory_bytes * 16,
         segment_bytes: rng.pick(&[1024, 4096, 16_384]),
+        direct_bytes_per_s: log_memory_bytes / 20,
         directory_segments: rng.pick(&[2, 6, 1024]),
         repair_window_bytes: rng.pick(&[1, 1 << 20]),
         compaction_idle_ms: rng.pick(&[0, 0, 500, 5000]),

@@ -210,6 +210,11 @@ fn trusting_a_cached_value_is_caught() {
 }
 
 #[test]
+fn leaving_a_direct_write_unsynced_is_caught() {
+    is_caught(Flaw::TrustDirectWrites, "not durable");
+}
+
+#[test]
 fn believing_the_cache_after_a_failed_sync_is_caught() {
     is_caught_by(Schedule::FailedSyncs, Flaw::TrustCache, "not durable");
 }

@@ -46,6 +46,9 @@ const VOLUME_DIVISOR: u64 = 8;
 const SHARE_OVERHEAD_BYTES: u64 = 512;
 /// How often an idle server looks at its free space.
 const SPACE_INTERVAL: Duration = Duration::from_millis(500);
+/// How often a busy one does, while it has this much more than plenty. Otherwise it looks after each write.
+const AMPLE_INTERVAL: Duration = Duration::from_millis(100);
+const AMPLE_BYTES: u64 = 1 << 30;
 /// For how long compaction avoids a server whose file system has refused a share.
 pub(super) const REFUSAL_MEMORY: Duration = Duration::from_secs(15);
 
@@ -70,6 +73,15 @@ struct Measurement {
     limit: Limit,
     /// The size of the share store at that measurement.
     store_bytes: u64,
+    at: Moment,
+}
+
+impl Measurement {
+    /// Whether it is so recent, and left so much room, that another could change no decision.
+    fn will_do(&self, now: Moment, store_bytes: u64) -> bool {
+        let margin_bytes = store_bytes.saturating_sub(self.store_bytes) + AMPLE_BYTES;
+        now < self.at + AMPLE_INTERVAL && self.limit.after(margin_bytes).room() == Room::Plenty
+    }
 }
 
 /// Where a share comes from, as far as that decides which disk it goes to.
@@ -304,7 +316,10 @@ impl Holder {
         history::stamp(self, &self.shares.flash);
         let (packs, senders) = sift(&self.shares.flash, &mut deliveries).refuse(senders);
         let stored = match append(&self.shares.flash, &deliveries) {
-            Ok(()) => true,
+            Ok(()) => {
+                self.keep_young(&deliveries);
+                true
+            }
             Err(StoreError::Full) => false,
             Err(error) => return Err(Stop::Fatal(error.to_string())),
         };
@@ -317,9 +332,11 @@ impl Holder {
         if !deliveries.is_empty() {
             *self.intake.refused_at.lock() = (!stored).then(|| self.env().now());
         }
-        let store_bytes = self.shares.flash.usage().disk_bytes;
-        let limit = measure(&self.context, &*self.context.disk)?;
-        *self.intake.disk.lock() = Measurement { limit, store_bytes };
+        let (store_bytes, at) = (self.shares.flash.usage().disk_bytes, self.env().now());
+        if deliveries.is_empty() || !stored || !self.intake.disk.lock().will_do(at, store_bytes) {
+            let limit = measure(&self.context, &*self.context.disk)?;
+            *self.intake.disk.lock() = Measurement { limit, store_bytes, at };
+        }
         Ok(())
     }
 
@@ -361,6 +378,7 @@ pub(super) async fn run(holder: Arc<Holder>) -> Result<(), Stop> {
         let started = holder.env().now();
         *intake.writing_since.lock() = Some(started);
         let has_shares = !arrivals.0.is_empty();
+        holder.gauge(&arrivals.0);
         let write = move || writer.append_and_sync(arrivals, ShareStore::append);
         holder.context.disk_watch.during(holder.env(), holder.env().blocking(write)).await?;
         *intake.writing_since.lock() = None;

@@ -101,6 +101,7 @@ impl Holder {
             let limit = self.context.settings.request_timeout();
             let outcome = self.env().timeout(limit, store.run(self.env(), correct)).await;
             if let Some(Ok(Correction::Replaced)) = outcome {
+                self.young.lock().forget(pack);
                 tracing::warn!(%pack, "a share was miscoded, and has been replaced");
                 self.damaged_shares.fetch_add(1, Ordering::Relaxed);
             }

@@ -4,7 +4,7 @@
 //! decides what to prune and what to repair, and the modules here carry that out:
 //!
 //! - [`intake`] syncs the shares that gateways send, and [`Holder::serve_fragment`] reads them
-//!   back.
+//!   back. Under heavy load it finds the newest in [`young`].
 //! - [`announce`] tells the other servers, through the log, what this one holds.
 //! - [`prune`] drops the layers above each pack's floor, and the shares of dead packs on which
 //!   no download has [`leases`].
@@ -39,6 +39,7 @@ mod rivals;
 mod scrub;
 mod sparse;
 mod stores;
+mod young;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -91,6 +92,7 @@ pub(crate) struct Holder {
     mounts: Mounts,
     planner: Mutex<PrunePlanner<Stores>>,
     intake: Intake,
+    young: Mutex<young::Young>,
     accused: miscoded::Accused,
     reads: Arc<Semaphore>,
     read_threads: Arc<Semaphore>,
@@ -138,6 +140,7 @@ impl Holder {
             mounts: Mounts::default(),
             planner: Mutex::new(planner),
             intake: Intake::new(context),
+            young: Mutex::default(),
             accused: miscoded::Accused::default(),
             reads: Arc::new(Semaphore::new(READS_IN_FLIGHT)),
             read_threads: Arc::new(Semaphore::new(READ_THREADS)),
@@ -222,8 +225,9 @@ impl Holder {
 
     /// Serves a reader a range of this server's layer 0 of a pack.
     pub(crate) fn serve_fragment(&self, pack: PackId, range: Range<usize>, responder: Responder) {
-        // What was written lately is still in the page cache, and not worth waking a thread for.
-        if let Ok(Some(blocks)) = self.shares.flash.read_cached(pack, 0, range.clone()) {
+        // What was written lately is still in memory, and not worth waking a thread for.
+        let cached = || self.shares.flash.read_cached(pack, 0, range.clone()).ok()?;
+        if let Some(blocks) = self.read_young(pack, range.clone()).or_else(cached) {
             return answer(&self.context, responder, Some(Reply::Fragment(blocks)));
         }
         match self.shares.holding(pack) {

@@ -43,7 +43,7 @@ const STEP_PAUSE: Duration = Duration::from_millis(1);
 const RECLAIM_INTERVAL: Duration = Duration::from_millis(250);
 /// Under load, the store copies shares to free space only once a quarter of it is waste. The bound
 /// on disk use allows less than that. So while waste exceeds 1/32 of the held bytes, segments are
-/// emptied at a steady 16 MiB/s.
+/// emptied at a steady 16 MiB/s, and those that are nearly dead at once. Their files are then reused.
 const STEADY_WASTE_DIVISOR: u64 = 32;
 const STEADY_BYTES_PER_S: u64 = 16 << 20;
 /// The load on a server is measured over this long.
@@ -153,7 +153,8 @@ pub(super) async fn reclaim(holder: &Holder, store: &Store) -> StoreError {
         let absent = holder.context.peers.set_health().absent(Purpose::Upkeep);
         store.shares().set_frugal(compaction::is_tight(holder.context.identity.shape, absent));
         let usage = store.shares().usage();
-        let is_steady_due = env.since(last_steady) >= steady_pause
+        let is_steady_due = (env.since(last_steady) >= steady_pause
+            || store.shares().has_nearly_dead_segment())
             && usage.waste_bytes > usage.held_bytes / STEADY_WASTE_DIVISOR + 4 * segment_bytes;
         if is_steady_due {
             last_steady = env.now();

@@ -1,5 +1,6 @@
 //! A data directory on a real file system. [`open_files`] keeps its files under their names.
 
+mod direct;
 mod open_files;
 mod rescue;
 #[cfg(test)]
@@ -17,19 +18,28 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustix::buffer::spare_capacity;
 use rustix::io::{pread, pwritev, retry_on_intr};
-use shardwright_env::{Disk, File, Space, Stamp};
+use shardwright_env::{Disk, File, Space, Stamp, padded};
 
+use self::direct::{Buffer, Direct};
 use self::open_files::{FileId, OpenFile, OpenFiles, id_of};
 
 /// The most parts that one `pwritev` takes.
 const MAX_PARTS: usize = 1024;
 const SAVE_PAUSE: Duration = Duration::from_millis(250);
+const NOT_DIRECTLY: [ErrorKind; 3] =
+    [ErrorKind::InvalidInput, ErrorKind::UnexpectedEof, ErrorKind::OutOfMemory];
+/// tmpfs refuses `RWF_NOWAIT`, although its reads never block.
+const TMPFS_MAGIC: i128 = 0x0102_1994;
+/// ext4 and XFS, which are known to keep direct and cached calls coherent.
+const DIRECT_MAGICS: [i128; 2] = [0xef53, 0x5846_5342];
 
 /// A data directory, locked against other processes for as long as this lives.
 pub struct OsDisk {
     files: Arc<OpenFiles>,
     locked: fs::File,
     is_in_memory: bool,
+    takes_direct_writes: bool,
+    buffer: Arc<Buffer>,
     /// The directories in it that are locked too, by path.
     claimed: Mutex<BTreeMap<String, (FileId, fs::File)>>,
 }
@@ -71,7 +81,15 @@ impl OsDisk {
         let root = std::path::absolute(dir)?;
         let pinned = is_pinned.then_some(id_of(&locked.metadata()?));
         let files = Arc::new(OpenFiles::new(&root, pinned));
-        Ok(OsDisk { files, is_in_memory: is_tmpfs(&locked), locked, claimed: Mutex::default() })
+        let kind = rustix::fs::fstatfs(&locked).map_or(0, |stat| i128::from(stat.f_type));
+        Ok(OsDisk {
+            files,
+            is_in_memory: kind == TMPFS_MAGIC,
+            takes_direct_writes: DIRECT_MAGICS.contains(&kind),
+            buffer: Arc::default(),
+            locked,
+            claimed: Mutex::default(),
+        })
     }
 
     fn file(&self, path: &str, creates: bool) -> io::Result<Arc<dyn File>> {
@@ -79,6 +97,7 @@ impl OsDisk {
             open: self.files.open(path, creates)?,
             files: self.files.clone(),
             has_written: AtomicBool::new(false),
+            buffer: self.buffer.clone(),
             is_in_memory: self.is_in_memory,
         }))
     }
@@ -100,12 +119,6 @@ fn lock(dir: &Path, rival: &str) -> io::Result<fs::File> {
             Err(io::Error::new(ErrorKind::ResourceBusy, message))
         }
     }
-}
-
-/// Whether the directory is on tmpfs, which refuses `RWF_NOWAIT` although its reads never block.
-fn is_tmpfs(dir: &fs::File) -> bool {
-    const TMPFS_MAGIC: i128 = 0x0102_1994;
-    rustix::fs::fstatfs(dir).is_ok_and(|stat| i128::from(stat.f_type) == TMPFS_MAGIC)
 }
 
 /// Linux says so from 5.8 on. Otherwise only a directory of another file system can be recognised.
@@ -195,6 +208,10 @@ impl Disk for OsDisk {
         Ok(Space { total_bytes: bytes(stat.f_blocks), free_bytes: bytes(stat.f_bavail) })
     }
 
+    fn takes_direct_writes(&self) -> bool {
+        self.takes_direct_writes
+    }
+
     fn claim_dir(&self, path: &str) -> io::Result<()> {
         let dir = self.files.locate(path)?;
         let id = id_of(&fs::metadata(&dir)?);
@@ -228,15 +245,38 @@ struct OsFile {
     open: Arc<OpenFile>,
     files: Arc<OpenFiles>,
     has_written: AtomicBool,
+    buffer: Arc<Buffer>,
     is_in_memory: bool,
 }
 
 impl OsFile {
-    fn begin_writing(&self) {
+    /// A change of manner waits for the reads that are under way in the other.
+    fn begin_writing(&self, is_direct: bool) {
+        if self.open.descriptor.read().direct.is_some() != is_direct {
+            let mut file = self.open.descriptor.write();
+            file.direct = is_direct.then(|| Direct::reopen(&file).ok()).flatten();
+        }
         if !self.has_written.swap(true, Ordering::Relaxed) {
             self.open.writers.fetch_add(1, Ordering::Relaxed);
         }
     }
+}
+
+/// Writes all of `parts`, and returns where they end.
+fn write_all(file: &fs::File, mut offset: u64, parts: &[&[u8]]) -> io::Result<u64> {
+    let parts = parts.iter().filter(|part| !part.is_empty());
+    let mut slices: Vec<_> = parts.map(|part| IoSlice::new(part)).collect();
+    let mut left = &mut slices[..];
+    while !left.is_empty() {
+        let some = &left[..left.len().min(MAX_PARTS)];
+        let written = retry_on_intr(|| pwritev(file, some, offset))?;
+        if written == 0 {
+            return Err(ErrorKind::WriteZero.into());
+        }
+        offset += written as u64;
+        IoSlice::advance_slices(&mut left, written);
+    }
+    Ok(offset)
 }
 
 impl Drop for OsFile {
@@ -251,10 +291,13 @@ impl File for OsFile {
     }
 
     fn read_at(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        let file = self.open.descriptor.read();
+        if let Some(direct) = &file.direct {
+            return direct.read(offset, len);
+        }
         // Reading into spare capacity saves zeroing it first. One call nearly always does it all.
         let mut bytes = Vec::with_capacity(len);
-        let file = self.open.descriptor.read();
-        let got = retry_on_intr(|| pread(&*file, spare_capacity(&mut bytes), offset))?.min(len);
+        let got = retry_on_intr(|| pread(&**file, spare_capacity(&mut bytes), offset))?.min(len);
         bytes.resize(len, 0);
         file.read_exact_at(&mut bytes[got..], offset + got as u64)?;
         Ok(bytes)
@@ -266,37 +309,42 @@ impl File for OsFile {
         if self.is_in_memory {
             return self.read_at(offset, len).map_err(|_| ErrorKind::WouldBlock.into());
         }
-        let file = self.open.descriptor.try_read().ok_or(ErrorKind::WouldBlock)?;
+        let file = self.open.descriptor.try_read().filter(|file| file.direct.is_none());
+        let file = file.ok_or(ErrorKind::WouldBlock)?;
         let mut bytes = vec![0; len];
         let parts = &mut [io::IoSliceMut::new(&mut bytes)];
         // Any real fault will show again in the blocking read that follows.
-        match preadv2(&*file, parts, offset, ReadWriteFlags::NOWAIT) {
+        match preadv2(&**file, parts, offset, ReadWriteFlags::NOWAIT) {
             Ok(got) if got == len => Ok(bytes),
             _ => Err(ErrorKind::WouldBlock.into()),
         }
     }
 
-    fn write_at(&self, mut offset: u64, parts: &[&[u8]]) -> io::Result<()> {
-        self.begin_writing();
-        let (file, start) = (self.open.descriptor.read(), offset);
-        let parts = parts.iter().filter(|part| !part.is_empty());
-        let mut slices: Vec<_> = parts.map(|part| IoSlice::new(part)).collect();
-        let mut left = &mut slices[..];
-        while !left.is_empty() {
-            let some = &left[..left.len().min(MAX_PARTS)];
-            let written = retry_on_intr(|| pwritev(&*file, some, offset))?;
-            if written == 0 {
-                return Err(ErrorKind::WriteZero.into());
-            }
-            offset += written as u64;
-            IoSlice::advance_slices(&mut left, written);
-        }
-        *self.open.last_write.lock() = start..offset;
+    fn write_at(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+        self.begin_writing(false);
+        let file = self.open.descriptor.read();
+        *self.open.last_write.lock() = offset..write_all(&file, offset, parts)?;
         Ok(())
     }
 
+    fn write_direct(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+        self.begin_writing(true);
+        if let Some(direct) = &self.open.descriptor.read().direct {
+            match direct.write(&self.buffer, offset, parts) {
+                // The device needs larger blocks, or the file has been cut. Neither is a failure of the disk.
+                Err(error) if NOT_DIRECTLY.contains(&error.kind()) => {}
+                written => {
+                    let len: usize = parts.iter().map(|part| part.len()).sum();
+                    *self.open.last_write.lock() = offset..offset + len as u64;
+                    return written;
+                }
+            }
+        }
+        self.write_at(offset, &padded(offset, parts))
+    }
+
     fn truncate(&self, len: u64) -> io::Result<()> {
-        self.begin_writing();
+        self.begin_writing(false);
         self.open.descriptor.read().set_len(len)
     }
 
@@ -320,7 +368,7 @@ impl File for OsFile {
     /// the error may be killed before it can act, so the next one has to drop them.
     fn drop_cache(&self) -> io::Result<()> {
         #[cfg(target_os = "linux")]
-        rustix::fs::fadvise(&*self.open.descriptor.read(), 0, None, rustix::fs::Advice::DontNeed)?;
+        rustix::fs::fadvise(&**self.open.descriptor.read(), 0, None, rustix::fs::Advice::DontNeed)?;
         Ok(())
     }
 }

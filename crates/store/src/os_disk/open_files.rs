@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -20,6 +20,7 @@ use parking_lot::{Condvar, Mutex, RwLock};
 use rustix::io::Errno;
 use shardwright_env::Displaced;
 
+use super::direct::Direct;
 use super::rescue::{self, Claim};
 
 /// A copy that began before a file's last write may be renamed over it after it has been closed. So
@@ -61,8 +62,28 @@ struct Table {
     stranded: Vec<(Arc<OpenFile>, String)>,
 }
 
+/// A file's descriptor, and its second one while it is being written directly.
+pub struct Descriptor {
+    file: fs::File,
+    pub direct: Option<Direct>,
+}
+
+impl From<fs::File> for Descriptor {
+    fn from(file: fs::File) -> Descriptor {
+        Descriptor { file, direct: None }
+    }
+}
+
+impl Deref for Descriptor {
+    type Target = fs::File;
+
+    fn deref(&self) -> &fs::File {
+        &self.file
+    }
+}
+
 pub struct OpenFile {
-    pub descriptor: RwLock<fs::File>,
+    pub descriptor: RwLock<Descriptor>,
     /// How many handles have written to it, and may again.
     pub writers: AtomicUsize,
     pub last_write: Mutex<Range<u64>>,
@@ -123,7 +144,7 @@ impl OpenFiles {
             return Ok(same.clone());
         }
         let file = Arc::new(OpenFile {
-            descriptor: RwLock::new(descriptor),
+            descriptor: RwLock::new(descriptor.into()),
             writers: AtomicUsize::new(0),
             last_write: Mutex::default(),
             state: Mutex::new(State {
@@ -242,7 +263,7 @@ impl OpenFiles {
     fn making_room<T>(
         &self,
         file: &OpenFile,
-        descriptor: &mut fs::File,
+        descriptor: &mut Descriptor,
         copy: impl Fn(&fs::File) -> io::Result<T>,
     ) -> io::Result<T> {
         let outcome = copy(descriptor);
@@ -262,7 +283,7 @@ impl OpenFiles {
         let mut state = file.state.lock();
         (state.id, state.is_in_memory) = (id, true);
         drop(state);
-        *descriptor = in_memory;
+        *descriptor = in_memory.into();
         copy(descriptor)
     }
 
@@ -329,7 +350,7 @@ impl OpenFiles {
         let mut state = file.state.lock();
         (state.id, state.is_in_memory) = (id, false);
         drop(state);
-        *descriptor = named;
+        *descriptor = named.into();
         self.unstrand(file);
         Ok(())
     }

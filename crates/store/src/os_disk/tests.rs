@@ -205,3 +205,53 @@ fn a_mount_point_counts_as_a_link() {
     let root = OsDisk::peek(Path::new("/")).unwrap();
     assert!(root.is_link("proc").unwrap() && !root.is_link("proc/self/task").unwrap());
 }
+
+#[test]
+fn direct_and_cached_writes_make_the_same_file_in_any_order() {
+    use rand::{Rng, RngCore, SeedableRng};
+    let (dir, mut rng) = (tempfile::tempdir().unwrap(), rand::rngs::SmallRng::seed_from_u64(1));
+    let disk = OsDisk::open(dir.path()).unwrap();
+    let (file, reader) = (disk.create("file").unwrap(), disk.open("file").unwrap());
+    let (mut model, mut size) = (Vec::new(), 0);
+    for turn in 0..100 {
+        let start = model.len();
+        let to_edge = 4096 - start % 4096;
+        let lens = [1, 300, to_edge, 70_000, (2 << 20) - 4096 + to_edge, 5_000_000];
+        let mut bytes = vec![0; lens[if turn < 12 { turn % 6 } else { rng.random_range(0..4) }]];
+        rng.fill_bytes(&mut bytes);
+        model.extend(&bytes);
+        let (parts, end) = (Vec::from_iter(bytes.chunks(33_333)), model.len() as u64);
+        if turn < 6 || rng.random_ratio(3, 4) {
+            file.write_direct(start as u64, &parts).unwrap();
+            size = end.next_multiple_of(4096);
+        } else {
+            file.write_at(start as u64, &parts).unwrap();
+            size = end.max(size);
+        }
+        if rng.random_ratio(1, 8) {
+            model.truncate(start + 1);
+            size = model.len() as u64;
+            file.truncate(size).unwrap();
+        }
+        let from = start.saturating_sub(rng.random_range(0..9000));
+        assert!(reader.read_at(from as u64, model.len() - from).unwrap() == model[from..]);
+        assert_eq!(reader.read_at(size - 1, 2).unwrap_err().kind(), ErrorKind::UnexpectedEof);
+    }
+    model.resize(size as usize, 0);
+    assert!(fs::read(dir.path().join("file")).unwrap() == model);
+}
+
+#[test]
+fn direct_writes_follow_a_file_that_is_replaced_by_its_copy() {
+    let dir = tempfile::tempdir().unwrap();
+    let [path, copy] = ["file", "copy"].map(|name| dir.path().join(name));
+    let file = OsDisk::open(dir.path()).unwrap().create("file").unwrap();
+    file.write_direct(0, &[b"one "]).unwrap();
+    fs::copy(&path, &copy).unwrap();
+    fs::rename(&copy, &path).unwrap();
+    for (offset, word) in [(4, b"two "), (8, b"more")] {
+        file.write_direct(offset, &[word]).unwrap();
+        file.sync().unwrap();
+    }
+    assert!(fs::read(path).unwrap().starts_with(b"one two more\0"));
+}

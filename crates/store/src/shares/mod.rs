@@ -41,7 +41,7 @@ mod space;
 mod writer;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -170,6 +170,7 @@ pub struct ShareStore {
     damaged_layers: AtomicU64,
     /// The last sequence number that an append of volumes has taken. It may not be durable yet.
     taken_number: AtomicU64,
+    is_streaming: AtomicBool,
 }
 
 impl ShareStore {
@@ -216,6 +217,7 @@ impl ShareStore {
             index: Mutex::new(index),
             damaged_layers: AtomicU64::new(0),
             taken_number: AtomicU64::new(0),
+            is_streaming: AtomicBool::new(false),
         };
         store.take_back_all(step)?;
         Ok(store)
@@ -253,6 +255,21 @@ impl ShareStore {
             let progress = self.next_number(&writer);
             writer.commit(self, &new_layers, progress, |index, _, entry| index.add(entry))
         })
+    }
+
+    /// Says whether shares arrive so fast that appends should leave the page cache alone, and the scrub
+    /// the newest segments. No I/O.
+    pub fn set_streaming(&self, is_streaming: bool) {
+        self.is_streaming.store(is_streaming, Ordering::Relaxed);
+    }
+
+    fn is_streaming(&self) -> bool {
+        self.is_streaming.load(Ordering::Relaxed)
+    }
+
+    /// Whether what is appended now will not be in the page cache. No I/O.
+    pub fn writes_directly(&self) -> bool {
+        self.is_streaming() && self.files.disk.takes_direct_writes()
     }
 
     /// Like [`ShareStore::append`], for shares of volumes. They have a writer of their own, so

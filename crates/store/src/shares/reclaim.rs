@@ -57,6 +57,11 @@ impl ShareStore {
         self.reclaim_with(Effort::Steady)
     }
 
+    /// Whether [`ShareStore::reclaim_steadily`] could free a segment by copying very little. No I/O.
+    pub fn has_nearly_dead_segment(&self) -> bool {
+        self.index.lock().space.has_nearly_dead()
+    }
+
     /// Sets whether thorough reclaiming goes on until almost no waste is left. No I/O.
     pub fn set_frugal(&self, is_frugal: bool) {
         self.index.lock().space.is_frugal = is_frugal;

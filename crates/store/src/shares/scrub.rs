@@ -14,7 +14,7 @@ use super::ShareStore;
 use super::files::Files;
 use super::names::{Directory, Kind, Name};
 use super::segment::{LayerEntry, SegmentId};
-use super::space::SpaceAccounting;
+use super::space::{SpaceAccounting, YOUNG_SEGMENTS};
 use crate::{Result, StoreError};
 
 /// The position is saved after this many segments' worth of bytes, so a restart repeats at most
@@ -66,12 +66,14 @@ impl Scrubber {
         Scrubber { segment, last, saved, last_number, ..Scrubber::default() }
     }
 
-    /// Moves on to the next segment, and returns false at the end of a round.
-    fn advance(&mut self, space: &SpaceAccounting, last_number: u64) -> bool {
+    /// Moves on to the next segment, and returns false at the end of a round. That leaves the `young`
+    /// newest segments to the next round, since most of their packs will be dead by then.
+    fn advance(&mut self, space: &SpaceAccounting, last_number: u64, young: u32) -> bool {
         if self.segment == SegmentId::default() {
             (self.last, self.last_number) = (space.last_id(), last_number);
         }
         let next = space.segment_after(self.segment).filter(|&next| next <= self.last);
+        let next = next.filter(|next| space.last_id().0 - next.0 >= young);
         self.segment = next.unwrap_or_default();
         next.is_some()
     }
@@ -127,11 +129,12 @@ impl ShareStore {
     }
 
     fn scrub_some(&self, scrubber: &mut Scrubber, bytes: u64) -> Result<u64> {
+        let young = if self.is_streaming() { YOUNG_SEGMENTS } else { 0 };
         let mut checked_bytes = 0;
         while checked_bytes < bytes {
             let last_number = self.files.last_number();
             if scrubber.to_check.is_empty()
-                && !scrubber.advance(&self.index.lock().space, last_number)
+                && !scrubber.advance(&self.index.lock().space, last_number, young)
             {
                 self.unless_failed(|| scrubber.end_round(&self.files))?;
                 self.unless_failed(|| self.mark.lock().restore(&self.files))?;

@@ -8,7 +8,7 @@
 //! Nothing is aligned or padded. Layers lie outside the frames, and keep the checksums that they
 //! arrived with. A footer is written only after everything before it is durable, so a restart
 //! trusts a valid footer and reads nothing else. Without one, the batches are scanned and every
-//! layer is verified.
+//! layer is verified. The last batch may be followed by zeros that fill up the block of a direct write.
 
 use std::io;
 use std::ops::Range;
@@ -18,7 +18,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardwright_core::model::ids::{Owner, PackId};
 use shardwright_core::model::seal::{BLOCK_BYTES, Corrupt, Label, Sealed};
-use shardwright_env::File;
+use shardwright_env::{DIRECT_BLOCK_BYTES, File};
 use shardwright_erasure::Level;
 
 use super::history::HistoryStamp;
@@ -188,6 +188,10 @@ impl Segment {
         self.file.write_at(offset, parts).map_err(|error| StoreError::io(&self.path(), error))
     }
 
+    pub fn write_direct(&self, offset: u64, parts: &[&[u8]]) -> Result<()> {
+        self.file.write_direct(offset, parts).map_err(|error| StoreError::io(&self.path(), error))
+    }
+
     pub fn truncate(&self, size: u64) -> Result<()> {
         let failed = |error| StoreError::Failed(format!("cutting {}: {error}", self.path()));
         self.file.truncate(size).map_err(failed)
@@ -293,6 +297,10 @@ impl Segment {
                 clean &= listing.entries.len() == listed;
                 all.extend(listing);
                 offset = end;
+            } else if offset.next_multiple_of(DIRECT_BLOCK_BYTES) == size
+                && rest.iter().all(|&it| it == 0)
+            {
+                break;
             } else {
                 let skip = frame::find(&rest[1..], self.place(offset + 1));
                 offset += 1 + skip.unwrap_or(rest.len()) as u64;

@@ -39,11 +39,14 @@ const MAX_SPARES: usize = 2;
 const SPARE_GROWTH_DIVISOR: u64 = 2;
 /// A pack is short-lived if it is deleted before this many segments have been created after its
 /// own.
-const YOUNG_SEGMENTS: u32 = 12;
+pub const YOUNG_SEGMENTS: u32 = 12;
 /// For every 3 bytes of short-lived packs, 1 byte of upper layers may share layer 0's file, which
 /// saves an fsync. Pruning those layers then leaves at most a third of [`YOUNG_SEGMENTS`] as waste,
 /// which is what [`OPEN_SEGMENTS`] allows.
 const COLOCATE_DIVISOR: u64 = 3;
+
+/// A segment is nearly dead if at most this fraction of it is held.
+const NEARLY_DEAD_DIVISOR: u64 = 8;
 
 /// A dead segment's file, kept so that a new segment can overwrite it.
 #[derive(Clone, Copy, Debug)]
@@ -66,7 +69,7 @@ pub struct Account {
     must_remove: bool,
     /// A read of it has failed.
     pub suspect: bool,
-    /// The bytes of a reused file beyond `size`, which are left over from its previous segment.
+    /// The bytes of its file beyond `size`: those of a previous segment, or the zeros of a direct write.
     pub stale_bytes: u64,
     held_entries: u32,
     /// While this is above 0, the file is neither removed nor reused. The `quarantine` module pins
@@ -207,6 +210,13 @@ impl SpaceAccounting {
         });
     }
 
+    /// Notes that zeros have been written beyond a segment's size.
+    pub fn pad(&mut self, id: SegmentId, bytes: u64) {
+        if self.account(id).is_some_and(|account| account.stale_bytes < bytes) {
+            self.update(id, |account| account.stale_bytes = bytes);
+        }
+    }
+
     /// Notes that a segment's file has been truncated, so that it has no stale bytes.
     pub fn trim(&mut self, id: SegmentId) {
         self.update(id, |account| account.stale_bytes = 0);
@@ -320,6 +330,11 @@ impl SpaceAccounting {
         let worst = wasteful.find(|&id| effort == Effort::Thorough || is_closed(id));
         let is_worth_it = self.wastes_too_much(effort != Effort::Light);
         worst.filter(|_| is_worth_it).or(self.evacuating.first().copied())
+    }
+
+    pub fn has_nearly_dead(&self) -> bool {
+        let worst = self.next_to_evacuate(Effort::Steady).and_then(|id| self.account(id));
+        worst.is_some_and(|it| it.forgotten_bytes >= it.size - it.size / NEARLY_DEAD_DIVISOR)
     }
 
     fn wastes_too_much(&self, thorough: bool) -> bool {

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::model::ids::PackId;
 use shardwright_core::model::seal::Sealed;
+use shardwright_env::DIRECT_BLOCK_BYTES;
 use shardwright_erasure::Level;
 
 use super::ShareStore;
@@ -47,6 +48,7 @@ struct Batch {
     numbers: Vec<usize>,
     listing: Listing,
     end: u64,
+    is_direct: bool,
 }
 
 impl Writer {
@@ -79,9 +81,12 @@ impl Writer {
         };
 
         let mut index = store.index.lock();
-        for Batch { stream, numbers, listing, end } in batches {
+        for Batch { stream, numbers, listing, end, is_direct } in batches {
             let open = self.streams[stream].as_mut().expect("a batch has a segment");
             index.space.grow(open.segment.id, end, &listing);
+            if is_direct {
+                index.space.pad(open.segment.id, end.next_multiple_of(DIRECT_BLOCK_BYTES) - end);
+            }
             for (&number, &entry) in numbers.iter().zip(&listing.entries) {
                 enter(&mut index, number, entry);
             }
@@ -99,7 +104,7 @@ impl Writer {
         self.close_if(store, |open| {
             let account = store.index.lock().space.account(open.segment.id);
             account.is_some_and(|it| it.evacuating)
-                || open.size >= store.options.segment_bytes && open.covers_its_file(store)
+                || open.size >= store.options.segment_bytes && open.footer_offset(store).is_some()
         })
     }
 
@@ -115,10 +120,11 @@ impl Writer {
     ) -> Result<()> {
         for stream in &mut self.streams {
             if let Some(open) = stream.take_if(|open| is_due(open)) {
-                if !open.covers_its_file(store) {
-                    open.cut(store)?;
-                }
-                let size = open.segment.write_footer(open.size, &open.listing)?;
+                let offset = match open.footer_offset(store) {
+                    Some(offset) => offset,
+                    None => open.cut(store).map(|()| open.size)?,
+                };
+                let size = open.segment.write_footer(offset, &open.listing)?;
                 let mut index = store.index.lock();
                 index.space.trim(open.segment.id);
                 index.space.close(open.segment.id, size);
@@ -153,14 +159,19 @@ impl Writer {
         progress: u64,
     ) -> Result<Vec<Batch>> {
         let mut batches = Vec::new();
+        let is_direct = progress > 0 && store.writes_directly();
         let history = store.index.lock().stamps.current;
         let history = history.filter(|_| !Flaw::LeaveSharesUnstamped.is_planted());
         for (stream, numbers) in route(store, new_layers, progress).into_iter().enumerate() {
             if !numbers.is_empty() {
                 let chosen = numbers.iter().map(|&number| &new_layers[number]);
-                let (listing, end) = self.open(store, stream)?.write(chosen, progress, history)?;
-                batches.push(Batch { stream, numbers, listing, end });
+                let open = self.open(store, stream)?;
+                let (listing, end) = open.write(chosen, progress, history, is_direct)?;
+                batches.push(Batch { stream, numbers, listing, end, is_direct });
             }
+        }
+        if Flaw::TrustDirectWrites.is_planted() && is_direct {
+            return Ok(batches);
         }
         let written = || batches.iter().flat_map(|batch| &self.streams[batch.stream]);
         written().try_for_each(|open| open.segment.sync())?;
@@ -212,11 +223,16 @@ impl OpenSegment {
         Ok(OpenSegment { segment, size: 0, listing: Listing::default() })
     }
 
-    /// Whether a footer written now would overwrite the last of a reused file's old bytes.
-    fn covers_its_file(&self, store: &ShareStore) -> bool {
+    /// Where a footer can go so that it ends the file: after the batches if it overwrites all that
+    /// follows them, or else after the zeros of a direct write.
+    fn footer_offset(&self, store: &ShareStore) -> Option<u64> {
         let account = store.index.lock().space.account(self.segment.id);
         let stale_bytes = account.map_or(0, |it| it.stale_bytes);
-        stale_bytes == 0 || stale_bytes <= self.segment.footer_bytes(&self.listing)
+        if stale_bytes == 0 || stale_bytes <= self.segment.footer_bytes(&self.listing) {
+            return Some(self.size);
+        }
+        Some(self.size + stale_bytes)
+            .filter(|&end| end == self.size.next_multiple_of(DIRECT_BLOCK_BYTES))
     }
 
     fn trim(&self, store: &ShareStore) -> Result<()> {
@@ -231,12 +247,13 @@ impl OpenSegment {
         Ok(())
     }
 
-    /// Writes a batch, straight from the callers' buffers. Returns its listing and its end.
+    /// Writes a batch. Returns its listing and its end.
     fn write<'a>(
         &self,
         new_layers: impl Iterator<Item = &'a NewLayer<'a>>,
         progress: u64,
         history: Option<HistoryStamp>,
+        is_direct: bool,
     ) -> Result<(Listing, u64)> {
         let narrow = |bytes: u64| u32::try_from(bytes).expect("a batch is under 4 GiB");
         let mut entries = Vec::new();
@@ -253,7 +270,9 @@ impl OpenSegment {
         let (frame, listing) =
             self.segment.batch_frame(self.size, Listing { progress, entries, history });
         parts[0] = &frame;
-        self.segment.write(self.size, &parts)?;
-        Ok((listing, self.size + frame.len() as u64 + body_bytes))
+        let end = self.size + frame.len() as u64 + body_bytes;
+        let write = if is_direct { Segment::write_direct } else { Segment::write };
+        write(&self.segment, self.size, &parts)?;
+        Ok((listing, end))
     }
 }

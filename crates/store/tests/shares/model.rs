@@ -178,21 +178,29 @@ fn nor_does_any_with_many_directories_and_hints() {
 
 #[test]
 fn no_fault_loses_a_promised_layer_or_shows_a_torn_one() {
-    run_seeds(false);
+    run_seeds(false, false);
 }
 
 #[test]
 fn nor_does_any_among_appends_of_volumes() {
-    run_seeds(true);
+    run_seeds(true, false);
 }
 
-fn run_seeds(has_volumes: bool) {
+#[test]
+fn nor_does_any_among_direct_appends() {
+    run_seeds(false, true);
+}
+
+fn run_seeds(has_volumes: bool, streams: bool) {
     for seed in 0..400 {
         println!("seed {seed}");
         let disk = MemoryDisk::new(seed);
         let (rng, store) = (SmallRng::seed_from_u64(seed), open(&disk));
         let mut run = Run { rng, disk, store, levels: BTreeMap::new(), progress: 0, has_volumes };
-        (0..300).for_each(|_| run.step());
+        for turn in 0..300 {
+            run.store.set_streaming(streams && turn % 40 < 30);
+            run.step();
+        }
 
         run.disk.kill();
         run.disk.set_capacity(None);
