@@ -82,5 +82,5 @@ The second file system is a fresh ext4 with default options, on a loop device wi
 
 **The runs in brackets collapsed:** the cluster fell behind, and requests failed after 10 s. That happened in 9 of 24 runs and with every setting,
 so we leave them out of the comparison. On the first file system it was always the first run after the machine had done something else.
-We have not found the cause. With no loop device on the machine, the same load did not collapse in three runs of `d793cbaf` or three of `80c4248`: their put p99 was 98 to 111 ms
+We did not find the cause then; it was most likely [cold memory](cold-memory.md). With no loop device on the machine, the same load did not collapse in three runs of `d793cbaf` or three of `80c4248`: their put p99 was 98 to 111 ms
 and 95 to 141, while the disk took 850 MB/s. So we suspect the work that the other file system left behind, but a cluster that falls behind for that reason is still slow to recover.
