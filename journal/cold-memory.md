@@ -1,7 +1,7 @@
 # Cold memory, and writing past the page cache
 
-**What holds now.** The heap has no huge pages. While shares arrive at over 8 MiB/s, a server on ext4 or XFS writes them with `O_DIRECT`,
-and keeps in its own memory the fragments that readers are asking for. Both remove ways to fall seconds behind, whose cause was not the disk.
+**What holds now.** The allocator keeps freed memory for 30 s. While shares arrive at over 8 MiB/s, a server on ext4 or XFS writes them with `O_DIRECT`,
+and keeps in its own memory the fragments that readers are asking for. Both spare it new pages, which can make it fall seconds behind while the disk is well.
 
 ## The problem
 
@@ -36,7 +36,17 @@ The backlog then grows the heap, late shares are sent again at higher levels, an
 | with huge pages | 10 | 1,714 | 261 |
 | without | 78 | 0 | 128 |
 
-We had [seen this with 250 servers](ten-sets.md#huge-pages), and taken it for the cost of zeroing. `cluster up` no longer treats servers beyond the 50th differently.
+We had [seen this with 250 servers](ten-sets.md#huge-pages), and taken it for the cost of zeroing. So we turned huge pages off, and that was premature. On an idle machine of 32 cores, the servers of `4496ffd1` took these cores, with these median puts in ms:
+
+| | tmpfs, 500 MB/s | disk, 350 MB/s |
+|---|---|---|
+| huge pages, purged after 1 s | 19.6, 49 | 16.8, 161 |
+| no huge pages | 21.3, 129 | 17.6, 56 |
+| no huge pages, purged after 30 s | 20.9, 56 | 17.3, 54 |
+| **huge pages, purged after 30 s** | 20.0, 47 | 16.6, 51 |
+
+That is the third of three runs. In the other two the host stole much CPU time, and every setting collapsed. Small pages cost 3 to 8% and prevented nothing there, so huge pages stay, and only the delay has changed.
+A server still touches its heap once, in its first seconds of load. Where cores are scarce and the host is slow, `MIMALLOC_ALLOW_THP=0` avoids that stall.
 
 ## Ways to append
 

@@ -6,6 +6,13 @@ use std::process::ExitCode;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// How long freed memory is kept. The allocator's own second is shorter than the pause between two bursts
+/// of live video, and on a virtual machine new pages can be very slow: see `journal/cold-memory.md`.
+const PURGE_DELAY_MS: std::ffi::c_long = 30_000;
+
 fn main() -> ExitCode {
+    if std::env::var_os("MIMALLOC_PURGE_DELAY").is_none() {
+        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+    }
     shardwright_cli::main()
 }

@@ -41,8 +41,8 @@ impl Young {
     fn count(&mut self, now: Moment, bytes: u64, bytes_per_s: u64) -> bool {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.counted_at, now));
         let allowed_bytes = (bytes_per_s as f64 * elapsed.as_secs_f64()) as u64;
-        let left_bytes = self.excess_bytes.saturating_sub(allowed_bytes);
-        self.excess_bytes = (left_bytes + bytes).min(2 * bytes_per_s);
+        let left_bytes = self.excess_bytes.min(2 * bytes_per_s).saturating_sub(allowed_bytes);
+        self.excess_bytes = left_bytes + bytes;
         self.is_streaming = left_bytes > if self.is_streaming { 0 } else { bytes_per_s };
         self.is_streaming
     }

@@ -38,16 +38,9 @@ impl Buffer {
 }
 
 fn map_huge_page() -> io::Result<MmapMut> {
-    let mut map = MmapMut::map_anon(2 * BUFFER_BYTES)?;
-    // The allocator has turned huge pages off for the whole process.
+    let map = MmapMut::map_anon(2 * BUFFER_BYTES)?;
     #[cfg(target_os = "linux")]
-    if let Ok(were_off) = rustix::thread::transparent_huge_pages_are_disabled() {
-        _ = rustix::thread::disable_transparent_huge_pages(false);
-        _ = map.advise(memmap2::Advice::HugePage);
-        let start = map.as_ptr().align_offset(BUFFER_BYTES);
-        map[start] = 1;
-        _ = rustix::thread::disable_transparent_huge_pages(were_off);
-    }
+    let _ = map.advise(memmap2::Advice::HugePage);
     Ok(map)
 }
 
