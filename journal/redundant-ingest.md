@@ -42,6 +42,9 @@ Only viewers get gzip. Go's HTTP client asks for it unbidden, and an S3 client w
 nginx polls its cache's lock every 500 ms, which made 20 waiting readers take 313 ms instead of 60. With no lock it would collapse nothing. A lock that times out after 20 ms collapses prompt answers, and lets the others wait at the origin.
 [The figures](../docs/low-latency.md#delays) are with that.
 
+Through a front, the HLS playlists of ffmpeg's DASH muxer came 1 to 3 s late, depending on the directory's name. A server that also had the next segment's upload held the playlist back for that,
+until the front tried another server. A front orders playlists itself, so now it says so, and the server does not wait.
+
 ## Expiry by suffix
 
 S3's filters have no suffix. An element `<Suffix>` would be the plain way, but SDKs drop elements that they do not know. Reading the rules with boto3, adding one and writing them back would then widen the rule, and delete the init segments.

@@ -129,6 +129,7 @@ impl Gateway {
     }
 
     async fn store(&self, mut head: Parts, tape: &Tape, place: &Place) -> Reply {
+        head.headers.insert(proxying::ORDERED_HEADER, HeaderValue::from_static("true"));
         // An id is dated when its upload begins, so the servers may find that of a long one too old.
         // A playlist's date must stay, since it says which version is the newest.
         let mut may_renew = !is_playlist(place.path());

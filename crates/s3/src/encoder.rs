@@ -33,6 +33,9 @@ use crate::head::{self, RESERVED};
 use crate::query;
 use crate::reply::Reply;
 
+/// By this a front says that it has held a playlist back for the segments that it names. Any other that is
+/// under way here may take a whole segment's time to arrive, and is not waited for.
+pub const ORDERED_HEADER: &str = "shardwright-ordered";
 /// A playlist changes with every segment. One second still lets a cache shield the cluster.
 const PLAYLIST_CACHING: &str = "max-age=1";
 /// Segments are cached for an hour and not for ever, since an encoder that restarts may reuse a
@@ -128,6 +131,8 @@ impl Encoders {
         let token = Sha256::digest(&request.headers()[AUTHORIZATION]).into();
         // This comes before routing, which will refuse a path that does not decode.
         let path = query::decode(request.uri().path()).unwrap_or_default().into_owned();
+        let is_ordered = request.headers().contains_key(ORDERED_HEADER);
+        let is_growing: IsGrowing = if is_ordered { &|_| true } else { is_growing };
         let turn = arrival.take_turn();
         self.writes.lock().insert((token, turn.number), (path.clone(), watch::Sender::new(())));
         let _entry = QueueEntry(self, arrival, (token, turn.number));

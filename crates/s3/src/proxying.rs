@@ -14,6 +14,7 @@ use crate::auth::sigv4::Signature;
 pub use crate::auth::token::{CHALLENGE, awaits_challenge};
 pub use crate::connections::CloseSignal;
 pub use crate::conversation::{BUFFER_BYTES as MAX_HEAD_BYTES, MAX_HEADERS};
+pub use crate::encoder::ORDERED_HEADER;
 use crate::head::RESERVED;
 pub use crate::host::{Host, Link};
 pub use crate::redact::without_secrets;
