@@ -16,3 +16,5 @@ A new read was refused after 250 ms in the one queue, or a second in the other. 
 **Cost.** Under overload, one read on each server may wait for the request timeout before it gets its 503.
 
 **Test.** In the simulator, `a_lone_read_is_not_refused_for_what_is_read_ahead_for_stalled_clients`.
+
+**A second look.** Eight runs of the cluster test at once passed on a machine at a load of 100. Of ten on one core of that machine, two passed, and eight lost their majority during the opening PUT of 24 MiB, before any read. None got `SlowDown`.

@@ -38,3 +38,6 @@ Voters that have no room even for a delete write no record, and one that has non
 ## Tests
 
 `a_write_that_only_an_overruled_voter_has_logged_is_saved_and_reported`, and in the simulator `an_overruled_voter_that_crashes_as_its_log_is_truncated_still_saves_the_write`, `truncating_a_log_whose_tail_is_not_saved_is_caught`, `an_overruled_voter_saves_the_acknowledged_write_that_an_old_disk_has_lost` and `freeing_the_shares_of_an_overruled_voter_is_caught`.
+
+A second look ran the first of these three times on a crowded machine, and read the paths of an append, a snapshot and a start, each of which saves before it truncates.
+Three servers were also cut off and frozen in turn, twelve times, under `live`. No request failed or was wrong, but no batch was replaced either, so only the simulator has crashed a voter at that moment.
