@@ -4,6 +4,7 @@
 //! no unbiased `select!`, no `tokio::sync::watch` (it wakes in a random order), no iteration over a
 //! randomly seeded hash map.
 
+use std::any::{Any, TypeId};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -28,12 +29,17 @@ pub trait Runtime: Send + Sync + 'static {
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     /// Runs a task until it ends or the process does.
     fn spawn(&self, task: BoxFuture<'static, ()>);
-    /// Like [`Runtime::spawn`], but on a thread that runs nothing else, if the runtime has threads.
-    fn spawn_alone(&self, _name: &str, task: BoxFuture<'static, ()>) {
+    /// Like [`Runtime::spawn`], for a task that must not wait behind many others.
+    fn spawn_urgent(&self, task: BoxFuture<'static, ()>) {
         self.spawn(task);
     }
     /// Runs work that waits for the disk, where it holds up no task.
     fn spawn_blocking(&self, work: Work);
+    /// The same, for work that comes from one place in the code, and so may take as long as the last
+    /// of its `kind` did.
+    fn spawn_blocking_like(&self, _kind: TypeId, work: Work) {
+        self.spawn_blocking(work);
+    }
     /// The same, for work that waits only for the drive at this path. A simulator can then make one
     /// drive hang.
     fn spawn_blocking_on(&self, _drive: &str, work: Work) {
@@ -80,7 +86,7 @@ impl Env {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let (done, result) = oneshot::channel();
-        self.0.spawn_blocking(Box::new(move || drop(done.send(work()))));
+        self.0.spawn_blocking_like(work.type_id(), Box::new(move || drop(done.send(work()))));
         result_of(result).await
     }
 

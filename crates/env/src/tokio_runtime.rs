@@ -2,28 +2,31 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this is the real clock")]
 
+use std::any::TypeId;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, thread};
 
-use futures::future::{BoxFuture, select};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use shardwright_loops::Loops;
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
 
 use crate::cpu_pressure::parse_total_wait;
 use crate::{Moment, Runtime, Work};
 
-/// Tokio's tasks and timers, and the machine's clocks and randomness.
+/// The event loops, Tokio's timers, and the machine's clocks and randomness.
 pub struct TokioRuntime {
     handle: Handle,
+    /// Without these, Tokio runs the tasks too.
+    loops: Option<Loops>,
     started: Instant,
 }
 
 impl TokioRuntime {
     /// The Tokio runtime that the caller runs in.
     pub fn current() -> TokioRuntime {
-        TokioRuntime { handle: Handle::current(), started: Instant::now() }
+        TokioRuntime { handle: Handle::current(), loops: Loops::current(), started: Instant::now() }
     }
 }
 
@@ -41,20 +44,24 @@ impl Runtime for TokioRuntime {
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.handle.spawn(task);
+        match &self.loops {
+            Some(loops) => loops.spawn(task),
+            None => drop(self.handle.spawn(task)),
+        }
     }
 
-    fn spawn_alone(&self, name: &str, task: BoxFuture<'static, ()>) {
-        // At shutdown Tokio drops its tasks before its timers. Dropping this task ends the thread,
-        // before the thread can use a timer that is gone.
-        let (running, ended) = oneshot::channel::<()>();
-        self.handle.spawn(async move {
-            let _running = running;
-            std::future::pending::<()>().await;
-        });
-        let handle = self.handle.clone();
-        let run = move || drop(handle.block_on(select(ended, task)));
-        thread::Builder::new().name(name.into()).spawn(run).expect("a thread can be started");
+    fn spawn_urgent(&self, task: BoxFuture<'static, ()>) {
+        match &self.loops {
+            Some(loops) => loops.spawn_urgent(task),
+            None => self.spawn(task),
+        }
+    }
+
+    fn spawn_blocking_like(&self, kind: TypeId, work: Work) {
+        match &self.loops {
+            Some(loops) => loops.spawn_blocking(kind, work),
+            None => self.spawn_blocking(work),
+        }
     }
 
     fn spawn_blocking(&self, work: Work) {

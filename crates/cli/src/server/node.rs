@@ -1,18 +1,19 @@
 //! `shardwright node`: one server, wired to real sockets, files and clocks.
 
-use std::mem::ManuallyDrop;
+use std::num::NonZero;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{env, io};
+use std::{env, io, thread};
 
 use anyhow::{Context, Result, bail};
 use futures::FutureExt;
 use shardwright_api::Service;
 use shardwright_core::model::ids::ServerId;
 use shardwright_env::{Env, TokioRuntime};
+use shardwright_loops::{Loops, hosted};
 use shardwright_net::Mesh;
 use shardwright_node::{Node, Stop, Surroundings};
 use tokio::sync::oneshot;
@@ -78,14 +79,10 @@ pub fn run(args: Args) -> Result<()> {
     file_system::objection(&config).into_iter().for_each(|why| warn!("{why}"));
     process::prepare();
 
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    if let Some(threads) = config.threads {
-        runtime.worker_threads(threads.get());
-    }
-    // Dropping it would wait for disk writes that may never end.
-    let runtime = ManuallyDrop::new(runtime.enable_all().build()?);
+    let cores = thread::available_parallelism().unwrap_or(NonZero::<usize>::MIN);
+    let loops = Loops::start(config.threads.unwrap_or(cores))?;
     let disks = Arc::new(OpenDisks::default());
-    let ending = runtime.block_on(serve(&args.config, &config, mesh_options, &disks));
+    let ending = loops.block_on(serve(&args.config, &config, mesh_options, &disks));
     disks.guard_names();
     match ending? {
         None => Ok(()),
@@ -166,7 +163,8 @@ async fn serve(
         Box::pin(metrics::gather(node, mesh, certificates))
     });
     let (close, closed) = oneshot::channel();
-    let mut s3 = tokio::spawn(serve_clients(s3_port, node.clone(), s3_options, limits, closed));
+    let s3 = serve_clients(s3_port, node.clone(), s3_options, limits, closed);
+    let mut s3 = tokio::spawn(hosted(s3));
     info!(id = %config.id, s3 = config.s3_listen, peers = config.peer_listen, "listening");
 
     tokio::select! {

@@ -108,8 +108,7 @@ impl Voter {
         let applies = apply::start(&shared, incarnation, machine, observer, &watches, &lookahead);
         let id = raft_id(context.identity.me, incarnation);
         let driver = Driver::new(&shared, id, recovered, archived, writes, applies, &lookahead);
-        // Even a cached lookup can wait for a lock, so none shares Raft's thread.
-        context.env.spawn_alone("raft", Box::pin(context.vital(driver.run(inbox))));
+        context.env.spawn_urgent(Box::pin(context.vital(driver.run(inbox))));
         context.spawn_vital(snapshot::run(shared.clone(), reads.clone()));
         context.spawn_vital(copied::run(shared.clone()));
         context.spawn_vital(snapshot_source.clone().run());

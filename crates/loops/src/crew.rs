@@ -1,0 +1,155 @@
+//! The queue of jobs, and the rules for waking threads.
+//!
+//! A thread is running jobs, polling the reactor, or asleep. At least one is always awake. While a job
+//! is queued, some thread is running or has been woken.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+use std::time::{Duration, Instant};
+
+use async_task::Runnable;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+use crate::watchdog::Load;
+
+/// Another thread is called when work has waited this long.
+pub(crate) const PATIENCE: Duration = Duration::from_millis(1);
+/// The same, while the server needs more than one core anyway.
+const BUSY_PATIENCE: Duration = Duration::from_micros(30);
+/// An urgent task waits for at most this many others. It waits at all so that it finds a batch.
+const URGENT_PLACE: usize = 32;
+
+thread_local! {
+    pub(crate) static ROLE: Cell<Role> = const { Cell::new(Role::Stranger) };
+}
+
+/// What a thread is doing for the loops.
+#[derive(Clone, Copy)]
+pub(crate) enum Role {
+    Stranger,
+    Running,
+    Polling,
+}
+
+pub(crate) enum Job {
+    Task(Runnable),
+    DiskWork(Box<dyn FnOnce() + Send>),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Urgency {
+    Usual,
+    Urgent,
+}
+
+pub(crate) struct Crew {
+    pub state: Mutex<State>,
+    /// Wakes the watchdog when it must become alert.
+    pub alarm: Condvar,
+}
+
+pub(crate) struct State {
+    /// Each job with the time at which it was queued.
+    pub queue: VecDeque<(Instant, Job)>,
+    threads: usize,
+    /// The threads that are asleep. The last has the warmest cache, and is woken first.
+    pub sleepers: Vec<Arc<Condvar>>,
+    pub is_polled: bool,
+    /// Ends the poll, unless that has been done already.
+    pub poller: Option<Waker>,
+    pub polled_at: Instant,
+    /// A thread has been woken and has not yet arrived.
+    pub is_help_coming: bool,
+    /// A loop is doing disk work. Only one at a time may, so a disk that hangs takes only one.
+    pub has_disk_work: bool,
+    /// When a thread last came for work.
+    pub turned_at: Instant,
+    pub load: Load,
+}
+
+impl Crew {
+    pub fn new(threads: usize) -> Crew {
+        let now = Instant::now();
+        let state = State {
+            queue: VecDeque::new(),
+            threads,
+            sleepers: Vec::new(),
+            is_polled: false,
+            poller: None,
+            polled_at: now,
+            is_help_coming: false,
+            has_disk_work: false,
+            turned_at: now,
+            load: Load::new(now),
+        };
+        Crew { state: Mutex::new(state), alarm: Condvar::new() }
+    }
+
+    /// Queues a job, and wakes a thread only if none will soon come for it.
+    pub fn push(&self, urgency: Urgency, job: Job) {
+        let now = Instant::now();
+        let mut state = self.state.lock();
+        match urgency {
+            Urgency::Urgent if state.queue.len() > URGENT_PLACE => {
+                state.queue.insert(URGENT_PLACE, (now, job))
+            }
+            _ => state.queue.push_back((now, job)),
+        }
+        let is_late = now > state.turned_at + state.patience();
+        let needs_help = match ROLE.get() {
+            Role::Stranger => state.is_polled || is_late,
+            Role::Running => is_late,
+            Role::Polling => false,
+        };
+        if needs_help {
+            call_for_help(state);
+        }
+    }
+
+    /// Ready once there is a job.
+    pub fn poll_for_job(&self, waker: &Waker) -> Poll<()> {
+        let mut state = self.state.lock();
+        if !state.queue.is_empty() {
+            return Poll::Ready(());
+        }
+        state.poller = Some(waker.clone());
+        Poll::Pending
+    }
+
+    /// The reactor calls this before and after it sleeps. A wake-up costs no system call then, as it
+    /// would while the reactor is announcing events.
+    pub fn end_poll_if_needed(&self) {
+        let state = self.state.lock();
+        if !state.queue.is_empty() {
+            call_for_help(state);
+        }
+    }
+}
+
+impl State {
+    fn awake(&self) -> usize {
+        self.threads + 1 - self.sleepers.len()
+    }
+
+    pub fn patience(&self) -> Duration {
+        if self.load.is_heavy() { BUSY_PATIENCE } else { PATIENCE }
+    }
+}
+
+/// Wakes the thread that is polling, or else one that is asleep, if the limit allows.
+pub(crate) fn call_for_help(mut state: MutexGuard<State>) {
+    if state.is_polled {
+        let poller = state.poller.take();
+        drop(state);
+        poller.into_iter().for_each(Waker::wake);
+    } else if !state.is_help_coming
+        && state.awake() < state.threads + usize::from(state.has_disk_work)
+        && let Some(sleeper) = state.sleepers.pop()
+    {
+        state.is_help_coming = true;
+        drop(state);
+        sleeper.notify_one();
+    }
+}

@@ -1,0 +1,139 @@
+//! A server's scheduler: one event loop, and more only while work waits.
+//!
+//! Most of a server's tasks run for a few microseconds, which is less than it costs to wake a thread.
+//! Tokio's scheduler wakes one whenever two tasks are ready. Here all tasks share one queue, which
+//! one thread runs between two looks at its sockets. It calls for another when a task has waited too
+//! long, so a busy server still uses all its cores. See journal/event-loops.md.
+//!
+//! Tokio still provides the sockets, the timers and the threads for long disk work.
+//!
+//! - `crew` is the queue, and the rules for waking threads.
+//! - `worker` is the loop, and `watchdog` calls for another thread when it is stuck.
+//! - `forecast` tells which disk work is so short that a loop had better do it itself.
+
+mod crew;
+mod forecast;
+#[cfg(test)]
+mod tests;
+mod watchdog;
+mod worker;
+
+use std::any::TypeId;
+use std::cell::RefCell;
+use std::io;
+use std::num::NonZero;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::thread;
+
+use async_task::Task;
+use tokio::runtime::{Builder, Runtime};
+
+use self::crew::{Crew, Job, Urgency};
+use self::forecast::Forecast;
+
+type Hosted<T> = Pin<Box<dyn Future<Output = T> + Send>>;
+
+thread_local! {
+    static CURRENT: RefCell<Option<Loops>> = const { RefCell::new(None) };
+}
+
+/// The threads that run a server's tasks. They last as long as the process.
+#[derive(Clone)]
+pub struct Loops(Arc<Shared>);
+
+struct Shared {
+    crew: Arc<Crew>,
+    /// Whichever thread has nothing to do waits in this for sockets and timers.
+    reactor: Runtime,
+    forecast: Forecast,
+}
+
+impl Loops {
+    /// Starts loops that run at most `threads` tasks at once.
+    pub fn start(threads: NonZero<usize>) -> io::Result<Loops> {
+        let crew = Arc::new(Crew::new(threads.get()));
+        let hook = || {
+            let crew = crew.clone();
+            move || crew.end_poll_if_needed()
+        };
+        let mut reactor = Builder::new_current_thread();
+        reactor.enable_all().thread_name("disk").on_thread_park(hook()).on_thread_unpark(hook());
+        let (reactor, forecast) = (reactor.build()?, Forecast::default());
+        let loops = Loops(Arc::new(Shared { crew: crew.clone(), reactor, forecast }));
+        // The extra thread stands in for one that is doing disk work.
+        for _ in 0..=threads.get() {
+            let loops = loops.clone();
+            thread::Builder::new().name("loop".into()).spawn(move || {
+                CURRENT.set(Some(loops.clone()));
+                worker::run(&loops.0)
+            })?;
+        }
+        thread::Builder::new().name("watchdog".into()).spawn(move || watchdog::run(&crew))?;
+        Ok(loops)
+    }
+
+    /// The loops that the caller runs on, if any.
+    pub fn current() -> Option<Loops> {
+        CURRENT.with_borrow(Clone::clone)
+    }
+
+    /// Runs a future on the calling thread, with these loops as the current ones.
+    pub fn block_on<F: Future>(&self, future: F) -> F::Output {
+        let outer = CURRENT.replace(Some(self.clone()));
+        let output = self.0.reactor.handle().block_on(future);
+        CURRENT.set(outer);
+        output
+    }
+
+    /// Runs a task until it ends.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.begin(Urgency::Usual, task).detach();
+    }
+
+    /// The same, for a task that must not wait behind a long queue.
+    pub fn spawn_urgent(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.begin(Urgency::Urgent, task).detach();
+    }
+
+    /// Runs work that may wait for the disk. If work of its `kind` has lately been short, a loop does
+    /// it, and is replaced within milliseconds if this one is not.
+    pub fn spawn_blocking(&self, kind: TypeId, work: impl FnOnce() + Send + 'static) {
+        let shared = self.0.clone();
+        let work = move || shared.forecast.time(kind, work);
+        if self.0.forecast.is_short(kind) {
+            self.0.crew.push(Urgency::Usual, Job::DiskWork(Box::new(work)));
+        } else {
+            self.0.reactor.spawn_blocking(work);
+        }
+    }
+
+    fn begin<F>(&self, urgency: Urgency, future: F) -> Task<F::Output>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let crew = self.0.crew.clone();
+        let schedule = move |task| crew.push(urgency, Job::Task(task));
+        let (runnable, task) = async_task::spawn(future, schedule);
+        runnable.schedule();
+        task
+    }
+}
+
+/// Moves a future to the current loops, if there are any, for code that keeps its tasks in Tokio's
+/// `JoinSet`. A task of Tokio's own would run only inside the reactor, and so on one core. Dropping
+/// the result cancels the future.
+pub fn hosted<F: Future<Output: Send> + Send + 'static>(future: F) -> Hosted<F::Output> {
+    hosted_on(Loops::current().as_ref(), future)
+}
+
+/// The same, for given loops.
+pub fn hosted_on<F>(loops: Option<&Loops>, future: F) -> Hosted<F::Output>
+where
+    F: Future<Output: Send> + Send + 'static,
+{
+    match loops {
+        Some(loops) => Box::pin(loops.begin(Urgency::Usual, future)),
+        None => Box::pin(future),
+    }
+}

@@ -1,0 +1,102 @@
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Barrier, mpsc};
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+use super::*;
+
+fn start(threads: usize) -> Loops {
+    Loops::start(NonZero::new(threads).unwrap()).unwrap()
+}
+
+#[test]
+fn tasks_that_never_yield_get_all_of_the_threads() {
+    let (loops, together) = (start(4), Arc::new(Barrier::new(5)));
+    for _ in 0..4 {
+        let together = together.clone();
+        loops.spawn(async move { _ = together.wait() });
+    }
+    together.wait();
+}
+
+#[test]
+fn short_disk_work_moves_to_the_loop_and_stops_no_task_when_it_then_hangs() {
+    let (loops, kind) = (start(1), TypeId::of::<()>());
+    let (places, place) = mpsc::channel();
+    let is_hung = Arc::new(AtomicBool::new(false));
+    let has_ended = is_hung.clone();
+    loops.spawn(async move {
+        while !has_ended.load(SeqCst) {
+            tokio::task::yield_now().await;
+        }
+    });
+    let hang_on_a_loop = move || {
+        let is_on_loop = Loops::current().is_some();
+        _ = places.send(is_on_loop);
+        if is_on_loop {
+            Barrier::new(2).wait();
+        }
+    };
+    while !is_hung.load(SeqCst) {
+        loops.spawn_blocking(kind, hang_on_a_loop.clone());
+        is_hung.store(place.recv().unwrap(), SeqCst);
+    }
+    for _ in 0..10 {
+        loops.spawn_blocking(kind, hang_on_a_loop.clone());
+        assert!(!place.recv().unwrap(), "a second loop waits for the disk");
+        loops.block_on(async { hosted(sleep(Duration::from_millis(1))).await });
+    }
+}
+
+#[test]
+fn no_wake_up_from_another_thread_is_left_to_the_watchdog() {
+    let loops = start(3);
+    // Each that was would take up to 100 ms, and so this would not end.
+    let call = || (0..20_000).for_each(|n| assert_eq!(loops.block_on(echo(n)), n));
+    thread::scope(|scope| (0..2).for_each(|_| _ = scope.spawn(call)));
+}
+
+async fn echo(number: u32) -> u32 {
+    hosted(async move { number }).await
+}
+
+#[test]
+fn timers_fire_beside_a_task_that_is_always_ready() {
+    let (loops, has_fired) = (start(1), Arc::new(AtomicBool::new(false)));
+    let has_ended = has_fired.clone();
+    loops.spawn(async move {
+        while !has_ended.load(SeqCst) {
+            tokio::task::consume_budget().await;
+        }
+    });
+    loops.block_on(async { hosted(sleep(Duration::from_millis(5))).await });
+    assert!(!has_fired.swap(true, SeqCst));
+}
+
+#[test]
+fn an_urgent_task_passes_a_long_queue() {
+    let (loops, done) = (start(1), Arc::new(AtomicUsize::new(0)));
+    let (seen, passed) = mpsc::channel();
+    loops.clone().spawn(async move {
+        for done in std::iter::repeat_n(done.clone(), 1000) {
+            loops.spawn(async move { _ = done.fetch_add(1, SeqCst) });
+        }
+        loops.spawn_urgent(async move { seen.send(done.load(SeqCst)).unwrap() });
+    });
+    assert_eq!(passed.recv(), Ok(32));
+}
+
+#[test]
+fn aborting_its_host_drops_a_hosted_future() {
+    start(2).block_on(async {
+        let (held, dropped) = oneshot::channel::<()>();
+        let host = tokio::spawn(hosted(async move {
+            let _held = held;
+            std::future::pending::<()>().await
+        }));
+        host.abort();
+        assert!(dropped.await.is_err());
+    });
+}
