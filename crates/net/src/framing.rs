@@ -2,7 +2,7 @@
 //! `0xffff_ffff` is a close marker, which asks the other end to close too.
 
 use std::collections::VecDeque;
-use std::io::{self, IoSlice, Write};
+use std::io::{self, IoSlice};
 use std::iter;
 
 use bytes::Bytes;
@@ -49,13 +49,16 @@ pub(crate) struct Encoder {
 
 impl Encoder {
     /// Offers all the frames in one call, so that small ones share TLS records, and returns the
-    /// memory that this freed.
-    pub fn write_to(&mut self, out: &mut impl Write) -> io::Result<usize> {
+    /// memory that this freed. `write` returns how many bytes it took.
+    pub fn write_with(
+        &mut self,
+        write: impl FnOnce(&mut [IoSlice]) -> io::Result<usize>,
+    ) -> io::Result<usize> {
         let slices = self.frames.iter().flat_map(Outgoing::slices);
         let mut slices: Vec<IoSlice> = slices.map(IoSlice::new).collect();
         let mut unwritten = &mut slices[..];
         IoSlice::advance_slices(&mut unwritten, self.written_bytes);
-        self.written_bytes += out.write_vectored(unwritten)?;
+        self.written_bytes += write(unwritten)?;
 
         let mut freed_bytes = 0;
         while let Some(frame) = self.frames.pop_front_if(|f| f.wire_bytes() <= self.written_bytes) {
@@ -115,6 +118,8 @@ fn take<'a>(input: &mut &'a [u8], at_most: usize) -> &'a [u8] {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+
     use rand::prelude::*;
 
     use super::*;
@@ -126,7 +131,7 @@ mod tests {
         let mut stream = Vec::new();
         while !encoder.frames.is_empty() {
             let mut step = io::Cursor::new(vec![0; step_bytes].into_boxed_slice());
-            encoder.write_to(&mut step).unwrap();
+            encoder.write_with(|slices| step.write_vectored(slices)).unwrap();
             stream.extend(&step.get_ref()[..step.position() as usize]);
         }
         stream

@@ -14,10 +14,12 @@ mod connection;
 mod delay;
 mod expiry;
 mod framing;
+mod handshake;
 mod https_authority;
 mod link;
 mod links;
 mod mesh;
+mod records;
 mod tls;
 mod twins;
 

@@ -13,17 +13,18 @@ use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::{Acceptor, WebPkiClientVerifier};
-use rustls::{AlertDescription, ClientConfig, RootCertStore, ServerConfig};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{AlertDescription, ClientConfig, ClientConnection, RootCertStore, ServerConfig};
 use shardwright_core::model::ids::ServerId;
 use shardwright_env::Lane;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
-use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 use crate::authority::certified_name;
 use crate::cert_versions::{CertVersions, PeerCert, RevocationVerifier};
 use crate::expiry::IssueTime;
+use crate::handshake::{read_hello, refuse, shake_hands};
+use crate::records::{self, Decrypter, Encrypter};
 use crate::{Credentials, Error, Expiry};
 
 /// Every lane, each at the index `lane as usize`.
@@ -47,7 +48,9 @@ pub(crate) enum Refusal {
 /// A socket whose handshake is done.
 pub(crate) struct Secured {
     pub socket: TcpStream,
-    pub tls: rustls::Connection,
+    pub encrypter: Encrypter,
+    pub decrypter: Decrypter,
+    pub dialled_here: bool,
     pub peer_cert: PeerCert,
     pub credentials: CredentialWatch,
 }
@@ -64,7 +67,7 @@ pub(crate) struct Tls {
 /// All that is derived from a server's credentials.
 struct Configs {
     credentials: Credentials,
-    connector: TlsConnector,
+    client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     verifier: Arc<WebPkiServerVerifier>,
     /// The time as of which certificates are judged.
@@ -75,6 +78,8 @@ struct Configs {
 pub(crate) struct CredentialWatch {
     at_handshake: Arc<Configs>,
     latest: watch::Receiver<Arc<Configs>>,
+    /// The certificates that the peer showed in the handshake.
+    peer_chain: Vec<CertificateDer<'static>>,
 }
 
 impl Configs {
@@ -119,6 +124,7 @@ impl Configs {
             .with_client_auth_cert(vec![cert.clone()], key.clone_key())
             .map_err(bad("the server's key"))?;
         client.resumption = Resumption::disabled();
+        client.enable_secret_extraction = true;
 
         let mut server = ServerConfig::builder_with_details(provider, clock)
             .with_protocol_versions(&[&rustls::version::TLS13])
@@ -128,10 +134,11 @@ impl Configs {
             .map_err(bad("the server's key"))?;
         server.alpn_protocols = LANES.map(protocol).into();
         server.send_tls13_tickets = 0;
+        server.enable_secret_extraction = true;
 
         Ok(Configs {
             credentials: credentials.clone(),
-            connector: Arc::new(client).into(),
+            client: Arc::new(client),
             server: Arc::new(server),
             verifier: of_servers,
             issued_at,
@@ -149,10 +156,10 @@ impl CredentialWatch {
     }
 
     /// Fails if the certificate that `peer` showed in the handshake would be refused now.
-    pub fn verify_again(&self, peer: ServerId, tls: &rustls::CommonState) -> io::Result<()> {
+    pub fn verify_again(&self, peer: ServerId) -> io::Result<()> {
         let latest = self.latest.borrow().clone();
-        let chain = tls.peer_certificates().and_then(<[_]>::split_first);
-        let (cert, rest) = chain.expect("the verifiers demand a certificate");
+        let (cert, rest) =
+            self.peer_chain.split_first().expect("the verifiers demand a certificate");
         let name = server_name(peer);
         let verdict = latest.verifier.verify_server_cert(cert, rest, &name, &[], latest.issued_at);
         verdict.map(drop).map_err(io::Error::other)
@@ -189,42 +196,50 @@ impl Tls {
     fn watch(&self) -> CredentialWatch {
         let mut latest = self.configs.subscribe();
         let at_handshake = latest.borrow_and_update().clone();
-        CredentialWatch { at_handshake, latest }
+        CredentialWatch { at_handshake, latest, peer_chain: Vec::new() }
     }
 
     /// Succeeds only if `peer` itself answers.
     pub async fn connect(
         &self,
-        socket: TcpStream,
+        mut socket: TcpStream,
         peer: ServerId,
         lane: Lane,
     ) -> Result<Secured, Refusal> {
         let credentials = self.watch();
-        let connector = credentials.at_handshake.connector.with_alpn(vec![protocol(lane)]);
-        let stream = connector.connect(server_name(peer), socket).await.map_err(|error| {
+        let (config, protocols) = (credentials.at_handshake.client.clone(), vec![protocol(lane)]);
+        let tls = ClientConnection::new_with_alpn(config, server_name(peer), protocols);
+        let mut tls = tls.map_err(io::Error::other)?.into();
+        shake_hands(&mut socket, &mut tls).await.map_err(|error| {
             let alert = rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol);
             let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
             if cause == Some(&alert) { Refusal::OurVersion } else { error.into() }
-        });
-        let (socket, tls) = stream?.into_inner();
+        })?;
         agreed_lane(&tls)?;
-        Ok(self.secure(socket, tls.into(), credentials)?)
+        Ok(self.secure(socket, tls, credentials)?)
     }
 
     /// Succeeds only if a server of this cluster is calling, and says which.
-    pub async fn accept(&self, socket: TcpStream) -> Result<(ServerId, Lane, Secured), Refusal> {
-        let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+    pub async fn accept(
+        &self,
+        mut socket: TcpStream,
+    ) -> Result<(ServerId, Lane, Secured), Refusal> {
+        let hello = read_hello(&mut socket).await?;
         let offered = hello.client_hello().alpn().into_iter().flatten().filter_map(version);
         let nearest = offered.min_by_key(|offered| offered.abs_diff(VERSION));
         let credentials = self.watch();
         let config = credentials.at_handshake.server.clone();
-        let stream = hello.into_stream(config).await.map_err(|error| match nearest {
-            Some(theirs) if theirs != VERSION => Refusal::TheirVersion(theirs),
-            _ => error.into(),
-        });
-        let (socket, tls) = stream?.into_inner();
+        let mut tls = match hello.into_connection(config) {
+            Ok(tls) => tls.into(),
+            Err(failure) => {
+                let error = refuse(&mut socket, failure).await;
+                let other_version = nearest.filter(|&theirs| theirs != VERSION);
+                return Err(other_version.map_or(error.into(), Refusal::TheirVersion));
+            }
+        };
+        shake_hands(&mut socket, &mut tls).await?;
         let lane = agreed_lane(&tls)?;
-        let secured = self.secure(socket, tls.into(), credentials)?;
+        let secured = self.secure(socket, tls, credentials)?;
         Ok((secured.peer_cert.server, lane, secured))
     }
 
@@ -233,14 +248,18 @@ impl Tls {
         &self,
         socket: TcpStream,
         tls: rustls::Connection,
-        credentials: CredentialWatch,
+        mut credentials: CredentialWatch,
     ) -> io::Result<Secured> {
-        let cert = tls.peer_certificates().and_then(<[_]>::first);
-        match self.cert_versions.admit(cert.expect("the verifiers demand a certificate")) {
-            None => Err(io::Error::other("the certificate names no server")),
-            Some(peer_cert) if peer_cert.is_outdated() => Err(replaced()),
-            Some(peer_cert) => Ok(Secured { socket, tls, peer_cert, credentials }),
-        }
+        credentials.peer_chain = tls.peer_certificates().unwrap_or_default().to_vec();
+        let cert = credentials.peer_chain.first().expect("the verifiers demand a certificate");
+        let peer_cert = match self.cert_versions.admit(cert) {
+            None => return Err(io::Error::other("the certificate names no server")),
+            Some(peer_cert) if peer_cert.is_outdated() => return Err(replaced()),
+            Some(peer_cert) => peer_cert,
+        };
+        let dialled_here = matches!(tls, rustls::Connection::Client(_));
+        let (encrypter, decrypter) = records::take_over(tls).map_err(io::Error::other)?;
+        Ok(Secured { socket, encrypter, decrypter, dialled_here, peer_cert, credentials })
     }
 }
 
@@ -273,13 +292,8 @@ fn server_name(server: ServerId) -> ServerName<'static> {
 }
 
 fn provider() -> CryptoProvider {
-    // AES-128 comes first because it is faster: it takes 10 rounds, where the default AES-256 takes
-    // 14.
-    let cipher_suites = vec![
-        aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
-        aws_lc_rs::cipher_suite::TLS13_AES_256_GCM_SHA384,
-        aws_lc_rs::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
-    ];
+    // Every TLS 1.3 has this suite. It takes 10 rounds, where the default AES-256 takes 14.
+    let cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
     CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() }
 }
 

@@ -4,13 +4,15 @@
 //! address. Both ends of such a call send a random number that is their process's own, which tells a
 //! twin from the server itself. Silence proves nothing: behind NAT a machine may not reach itself.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, IoSlice};
 use std::time::{Duration, Instant};
 
 use rustls::crypto::aws_lc_rs;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::sync::watch;
 
+use crate::handshake::read_record;
+use crate::records::{Content, MAX_RECORD_BYTES};
 use crate::tls::Secured;
 
 type Nonce = [u8; 16];
@@ -53,29 +55,20 @@ impl Twins {
 
     /// Exchanges the numbers. A machine that replaces this one, or that it replaces, is no twin.
     pub async fn meet(&self, secured: Secured) -> io::Result<Namesake> {
-        let Secured { mut socket, mut tls, peer_cert, .. } = secured;
+        let Secured { mut socket, mut encrypter, mut decrypter, peer_cert, .. } = secured;
         if peer_cert.number != self.cert_version {
             return Err(ErrorKind::PermissionDenied.into());
         }
-        let mut wire = Vec::new();
-        tls.writer().write_all(&self.nonce)?;
-        while tls.wants_write() {
-            tls.write_tls(&mut wire)?;
-        }
-        socket.write_all(&wire).await?;
+        let mut buffer = vec![0; MAX_RECORD_BYTES];
+        let mut writer = encrypter.writer(&mut buffer);
+        writer.write(&mut [IoSlice::new(&self.nonce)])?;
+        socket.write_all(writer.finish()).await?;
 
-        let (mut theirs, mut buffer) = (Nonce::default(), [0; 256]);
-        loop {
-            let state = tls.process_new_packets().map_err(io::Error::other)?;
-            if state.plaintext_bytes_to_read() >= theirs.len() {
-                break;
-            }
-            let len = socket.read(&mut buffer).await?;
-            if tls.read_tls(&mut &buffer[..len])? == 0 {
-                return Err(ErrorKind::UnexpectedEof.into());
-            }
+        let mut record = read_record(&mut socket).await?;
+        match decrypter.next(&mut &mut record[..]).map_err(io::Error::other)? {
+            Some(Content::Data(theirs)) if theirs == self.nonce => Ok(Namesake::Itself),
+            Some(Content::Data(theirs)) if theirs.len() == self.nonce.len() => Ok(Namesake::Twin),
+            _ => Err(ErrorKind::InvalidData.into()),
         }
-        tls.reader().read_exact(&mut theirs)?;
-        Ok(if theirs == self.nonce { Namesake::Itself } else { Namesake::Twin })
     }
 }

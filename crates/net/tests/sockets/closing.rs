@@ -16,7 +16,7 @@ use crate::harness::*;
 const FAR: ServerId = ServerId(999);
 
 const IMPATIENT: Limits =
-    Limits { connections: 100, idle: Duration::from_millis(3), handshakes: 256 };
+    Limits { connections: 100, idle: Duration::from_millis(3), handshakes: 256, records: u64::MAX };
 
 #[tokio::test]
 async fn idle_links_go_away_except_within_the_set() {
@@ -131,4 +131,29 @@ async fn the_least_recently_used_connection_outside_the_set_makes_room() {
     until(|| callers.iter().map(|caller| caller.mesh.connections()).eq([1, 1, 0, 1])).await;
     until(|| a.mesh.connections() == 3).await;
     assert!(a.has_heard_nothing() && callers.iter().all(Server::has_heard_nothing));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn closes_for_fresh_keys_that_race_with_frames_lose_nothing() {
+    chatter(2, Limits { records: 20, idle: Duration::from_millis(50), ..Limits::default() }).await;
+}
+
+#[tokio::test]
+async fn the_dialler_takes_fresh_keys_whichever_end_has_worn_them() {
+    let cluster = Cluster::new();
+    let limits = Limits { records: 20, ..Limits::default() };
+    let mut a = Server::start(Options { limits, ..cluster.options(A) }).await;
+    let mut b = Server::start(Options { limits, ..cluster.options(B) }).await;
+    let frame = Bytes::from(vec![1; 21 << 14]);
+    for answer in [false, true] {
+        let request = if answer { Bytes::new() } else { frame.clone() };
+        assert!(a.send(B, Lane::Write, request.clone()));
+        assert!(b.next().await == Event::Frame(A, Lane::Write, request));
+        if answer {
+            assert!(b.send(A, Lane::Write, frame.clone()));
+            assert!(a.next().await == Event::Frame(B, Lane::Write, frame.clone()));
+        }
+        until(|| a.mesh.connections() + b.mesh.connections() == 0).await;
+    }
+    assert!(a.has_heard_nothing() && b.has_heard_nothing());
 }
