@@ -1,7 +1,7 @@
 # The cost of a byte, and of a wake-up
 
-**What holds now.** Nothing that this entry tried is in the code. Our own handling of TLS records, and waking threads less often,
-were both built, measured and removed. Release builds use no link-time optimisation. The CPU was saved elsewhere, by
+**What holds now.** Our own handling of TLS records, and waking threads less often, were both built, measured and removed.
+The first has [come back](event-loops.md#tls-records-in-place). Release builds use no link-time optimisation. The CPU was saved elsewhere, by
 [batching rounds of Raft](beat.md).
 
 ## The problem
