@@ -75,12 +75,22 @@ impl Limiter {
         if permit.place.try_grow(weight(bytes)) {
             return Ok(permit);
         }
-        let timeout = self.state.lock().queue_timeout(client, self.context.env.now());
-        if self.within(timeout, client, permit.place.grow(weight(bytes))).await.is_none() {
-            self.state.lock().note_shed(client, self.context.env.now());
-            return Err(Error::Overloaded);
-        }
+        self.unless_shed(1, client, pin!(permit.place.grow(weight(bytes)))).await?;
         Ok(permit)
+    }
+
+    /// Awaits a client's admission, for `patience` times as long as a request may queue just now.
+    pub(super) async fn unless_shed<T>(
+        &self,
+        patience: u32,
+        client: Client,
+        admission: impl Future<Output = T> + Unpin,
+    ) -> Result<T> {
+        let timeout = self.state.lock().queue_timeout(client, self.context.env.now());
+        self.within(timeout * patience, client, admission).await.ok_or_else(|| {
+            self.state.lock().note_shed(client, self.context.env.now());
+            Error::Overloaded
+        })
     }
 
     /// Awaits a client's admission for `timeout`. If one other principal is to blame for that wait,
@@ -89,11 +99,10 @@ impl Limiter {
         &self,
         timeout: Duration,
         client: Client,
-        admission: impl Future<Output = T>,
+        mut admission: impl Future<Output = T> + Unpin,
     ) -> Option<T> {
         let Context { env, settings, .. } = &*self.context;
-        let mut admission = pin!(admission);
-        match env.timeout(timeout, admission.as_mut()).await {
+        match env.timeout(timeout, &mut admission).await {
             None if self.in_flight.is_crowded_out(client) => {
                 env.timeout(settings.request_timeout().saturating_sub(timeout), admission).await
             }
@@ -107,7 +116,8 @@ impl Limiter {
         has_room.then(|| self.force(Client::default(), bytes))
     }
 
-    pub(super) async fn wait_for(self: &Arc<Self>, client: Client, bytes: usize) -> Permit {
+    /// Admits a request, however long it must queue.
+    pub(crate) async fn wait_for(self: &Arc<Self>, client: Client, bytes: usize) -> Permit {
         let mut permit = self.empty(client);
         permit.place.grow(weight(bytes)).await;
         permit
