@@ -1,5 +1,6 @@
 //! Bounding the time of a request, and explaining to its client why it could not be served.
 
+use futures::FutureExt;
 use itertools::Itertools;
 use shardwright_api::{Error, RoomFor};
 use shardwright_core::model::ids::ServerId;
@@ -14,14 +15,14 @@ const CUT_OFF: &str = "no majority: this server has lost contact with most of th
 const LAGGING: &str = "this server is catching up with the others";
 
 /// Gives `work` as long as a request may take, unless this server turns out to be cut off.
-pub async fn in_time<T>(
+pub fn in_time<T>(
     context: &Context,
     order: &Order,
     work: impl Future<Output = Result<T, Error>>,
-) -> Result<T, Error> {
+) -> impl Future<Output = Result<T, Error>> {
     let limit = context.settings.request_timeout();
-    let done = context.isolation.timeout(&context.env, limit, work).await;
-    done.unwrap_or_else(|| Err(timed_out(context, Some(order))))
+    let done = context.isolation.timeout(&context.env, limit, work);
+    done.map(|done| done.unwrap_or_else(|| Err(timed_out(context, Some(order)))))
 }
 
 /// The error for a request that ran out of time, with the most likely cause.

@@ -10,6 +10,8 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures_lite::future::or;
 use shardwright_env::Env;
 use tokio::sync::Notify;
 
@@ -76,13 +78,15 @@ impl Isolation {
 
     /// The result of `work`, unless it takes longer than `limit`, or this server is found to be cut
     /// off.
-    pub async fn timeout<F: Future>(
+    ///
+    /// As an `async fn` it would hold `work` twice, and each caller's future would double in size.
+    pub fn timeout<F: Future>(
         &self,
         env: &Env,
         limit: Duration,
         work: F,
-    ) -> Option<F::Output> {
-        let give_up = async {
+    ) -> impl Future<Output = Option<F::Output>> {
+        let give_up = async move {
             let deadline = env.now() + limit;
             env.sleep(SLOW_REQUEST.min(limit)).await;
             if self.slow_requests.fetch_add(1, Ordering::Relaxed) == 0 {
@@ -91,11 +95,8 @@ impl Isolation {
             let _counted = SlowRequest(self);
             let verdict = self.is_cut_off.wait(|&is_cut_off| is_cut_off.then_some(()));
             env.timeout(deadline.saturating_sub(env.now()), verdict).await;
+            None
         };
-        tokio::select! {
-            biased;
-            output = work => Some(output),
-            () = give_up => None,
-        }
+        or(work.map(Some), give_up)
     }
 }

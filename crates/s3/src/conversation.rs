@@ -19,9 +19,9 @@ use hyper::body::{Body, Frame, SizeHint};
 use hyper::header::CONTENT_LENGTH;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep};
 
 use crate::arrivals::Arrivals;
 use crate::connections::{CloseSignal, Connection};
@@ -37,6 +37,9 @@ use crate::suspension::{Pause, Suspension};
 /// The largest single read, which also bounds a request's headers. A connection keeps about twice
 /// this while a request arrives.
 pub const BUFFER_BYTES: usize = 32 << 10;
+/// `hyper` yields after each piece of a body, and a segment would then queue behind all other tasks
+/// dozens of times. This many pieces take about 0.3 ms.
+const PIECES_IN_TURN: usize = 5;
 /// Room for all that a value may keep, and for the headers that write it and sign for that.
 pub const MAX_HEADERS: usize = shardwright_api::MAX_STORED_HEADERS + 28;
 
@@ -125,14 +128,17 @@ impl Host for Router {
             None => Either::Right(answer(request)),
         };
         let mut socket = suspension.wrap(Silenced::new(socket, silence));
+        // Postponing a timer costs far less than setting a new one.
+        let mut timer = pin!(sleep(header_timeout));
         let outcome = loop {
+            timer.as_mut().reset(Instant::now() + header_timeout);
             let has_request = tokio::select! {
                 biased;
-                read = timeout(header_timeout, socket.await_bytes()) => match read {
-                    Ok(Ok(has_bytes)) => has_bytes,
-                    Ok(Err(error)) => break Err(error),
-                    Err(_) => break Err(io::ErrorKind::TimedOut.into()),
+                read = socket.await_bytes() => match read {
+                    Ok(has_bytes) => has_bytes,
+                    Err(error) => break Err(error),
                 },
+                () = &mut timer => break Err(io::ErrorKind::TimedOut.into()),
                 () = close_signal.wait_until_due(connection) => false,
             };
             if !has_request {
@@ -141,24 +147,40 @@ impl Host for Router {
             // Boxed, so that the future of a suspended connection does not include `hyper`'s state.
             let mut serving = Box::new(
                 http1::Builder::new()
-                    .timer(TokioTimer::new())
-                    .header_read_timeout(header_timeout)
+                    .header_read_timeout(None)
                     .max_buf_size(BUFFER_BYTES)
                     .max_headers(MAX_HEADERS)
                     .serve_connection(TokioIo::new(&mut socket), service_fn(answer_or_resume)),
             );
             let pause = {
                 let mut due = pin!(close_signal.wait_until_due(connection).fuse());
-                let mut stall = None;
-                let mut poll_pause = |_: &mut Context| {
+                let (mut stall, mut awaited_head) = (None, false);
+                let mut poll_pause = |cx: &mut Context| {
+                    let awaits_head = suspension.awaits_head(connection);
+                    if !std::mem::replace(&mut awaited_head, awaits_head) && awaits_head {
+                        timer.as_mut().reset(Instant::now() + header_timeout);
+                    }
+                    if awaits_head && timer.as_mut().poll(cx).is_ready() {
+                        return Poll::Ready(Pause::LateHead);
+                    }
                     let count = || router.budgets.stalls.count(connection);
                     stall = suspension.is_stalled().then(|| stall.take().unwrap_or_else(count));
                     suspension.poll_pause(connection)
                 };
                 loop {
+                    let serve = poll_fn(|cx| {
+                        let mut polled = serving.poll_unpin(cx);
+                        for _ in 1..PIECES_IN_TURN {
+                            if polled.is_ready() || !suspension.take_more_input() {
+                                break;
+                            }
+                            polled = serving.poll_unpin(cx);
+                        }
+                        polled
+                    });
                     tokio::select! {
                         biased;
-                        outcome = &mut *serving => break Err(outcome),
+                        outcome = serve => break Err(outcome),
                         pause = poll_fn(&mut poll_pause) => break Ok(pause),
                         () = &mut due => Pin::new(&mut *serving).graceful_shutdown(),
                     }
@@ -168,6 +190,7 @@ impl Host for Router {
             socket.put_back(buffered);
             match pause {
                 Ok(Pause::Idle) => {}
+                Ok(Pause::LateHead) => break Err(io::ErrorKind::TimedOut.into()),
                 Ok(Pause::Read(read)) => {
                     if !suspension.wait(read, &mut socket).await {
                         break Ok(());

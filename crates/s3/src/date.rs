@@ -2,10 +2,10 @@
 
 use std::time::SystemTime;
 
+use time::PrimitiveDateTime;
 use time::format_description::BorrowedFormatItem;
 use time::macros::format_description;
 use time::parsing::Parsed;
-use time::{OffsetDateTime, PrimitiveDateTime};
 
 /// The form that is sent: `Sun, 06 Nov 1994 08:49:37 GMT`.
 const CURRENT: &[BorrowedFormatItem] = format_description!(
@@ -20,9 +20,9 @@ const ASCTIME: &[BorrowedFormatItem] = format_description!(
     "[weekday repr:short] [month repr:short] [day padding:space] [hour]:[minute]:[second] [year]"
 );
 
-/// Writes a time, which must lie before the year 10000.
+/// Writes a time, which must lie in the years from 1970 to 9999.
 pub fn format(time: SystemTime) -> String {
-    OffsetDateTime::from(time).format(CURRENT).expect("a time has every part of the format")
+    httpdate::fmt_http_date(time)
 }
 
 /// Reads a date in any of the three forms. It must be in 1970 or later, and name the right weekday.

@@ -15,7 +15,7 @@ use hyper::header::EXPECT;
 use s3s::{S3Result, s3_error};
 use sha2::{Digest, Sha256};
 use shardwright_api::fair::Permit;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, Sleep, sleep_until, timeout};
 
 use crate::budget::Budgets;
 use crate::limits::Limits;
@@ -46,6 +46,8 @@ pub struct RawBody {
     place: Option<Permit>,
     /// Any other body has this, from the first wait for the client.
     stall: Option<Reservation>,
+    /// One timer serves all pieces, since postponing it costs far less than setting a new one.
+    stall_timer: Option<Pin<Box<Sleep>>>,
     recheck: Option<Recheck>,
 }
 
@@ -80,6 +82,7 @@ impl RawBody {
             held_memory: None,
             place: None,
             stall: None,
+            stall_timer: None,
             recheck: None,
         }
     }
@@ -154,7 +157,14 @@ impl RawBody {
             }
             polled
         });
-        let frame = timeout(self.limits.stall_timeout, frame).await;
+        let deadline = Instant::now() + self.limits.stall_timeout;
+        let timer = self.stall_timer.get_or_insert_with(|| Box::pin(sleep_until(deadline)));
+        timer.as_mut().reset(deadline);
+        let frame = tokio::select! {
+            biased;
+            frame = frame => Ok(frame),
+            () = timer => Err(()),
+        };
         if self.body.is_end_stream() || !matches!(frame, Ok(Some(Ok(_)))) {
             (self.place, self.stall) = (None, None);
         }

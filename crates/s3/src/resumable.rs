@@ -16,9 +16,11 @@ use crate::stream::{Unread, write_only_vectors};
 /// The most that is read of a request before `hyper` has it. Most heads fit.
 const FIRST_READ_BYTES: usize = 4 << 10;
 
-/// What a [`Resumable`] knows of `hyper`'s writes.
+/// What a [`Resumable`] knows of `hyper`'s writes, and of its reads.
 #[derive(Default)]
 pub struct Output {
+    /// Whether its last read was a long one, so that more is probably waiting.
+    pub has_more_input: AtomicBool,
     /// Whether `hyper` may still hold a part of an answer, which dropping it would lose, or is closing
     /// the connection.
     pub is_writing: AtomicBool,
@@ -74,10 +76,12 @@ impl<S: AsyncRead + Unpin> AsyncRead for Resumable<'_, S> {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if self.unread.fill(buffer) {
-            return Poll::Ready(Ok(()));
+        if !self.unread.fill(buffer) {
+            ready!(Pin::new(&mut self.socket).poll_read(cx, buffer))?;
         }
-        Pin::new(&mut self.socket).poll_read(cx, buffer)
+        let has_more = buffer.filled().len() >= FIRST_READ_BYTES;
+        self.output.has_more_input.store(has_more, Ordering::Relaxed);
+        Poll::Ready(Ok(()))
     }
 }
 

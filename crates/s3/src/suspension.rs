@@ -25,6 +25,8 @@ use crate::resumable::{Output, Resumable};
 /// Why `hyper` is dropped.
 pub enum Pause<'a> {
     Idle,
+    /// The request's head has not arrived in time.
+    LateHead,
     Read(WaitingRead<'a>),
     /// With its head, which has not been sent yet.
     Download(Vec<u8>, Download),
@@ -105,6 +107,17 @@ impl<'a> Suspension<'a> {
         self.has_request.store(false, Ordering::Relaxed);
         self.has_replied.store(false, Ordering::Relaxed);
         Poll::Ready(pause)
+    }
+
+    /// Whether `hyper` has read a long piece since the last call.
+    pub fn take_more_input(&self) -> bool {
+        self.output.has_more_input.swap(false, Ordering::Relaxed)
+    }
+
+    /// Whether `hyper` waits for a head. That may follow an answer which is being held back.
+    pub fn awaits_head(&self, connection: &Connection) -> bool {
+        !self.has_request.load(Ordering::Relaxed)
+            || connection.is_answered() && !self.output.is_writing.load(Ordering::Relaxed)
     }
 
     /// Whether `hyper` waits for its client to send the rest of a head, or to read an answer.

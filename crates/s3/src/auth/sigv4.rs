@@ -7,7 +7,7 @@
 use std::borrow::Cow;
 use std::collections::HashMap;
 
-use hex_simd::AsciiCase;
+use hex_simd::{AsOut, AsciiCase};
 use hmac::{Hmac, KeyInit, Mac};
 use hyper::HeaderMap;
 use hyper::header::AUTHORIZATION;
@@ -265,8 +265,9 @@ impl<'a> Signature<'a> {
     fn covers(&self, key: &SigningKey, request: &Request, body: &str) -> bool {
         let Request { head, path, query, .. } = request;
         let covers_target = |path: &str, query: &str| {
-            let request = hex(&self.hash_request(head, path, query, body));
-            signs(key, &[ALGORITHM, &self.time, self.scope, &request], self.hex)
+            let digits = &mut [0; 64];
+            let request = hex_in(digits, &self.hash_request(head, path, query, body));
+            signs(key, &[ALGORITHM, &self.time, self.scope, request], self.hex)
         };
         let escaped = |text| Cow::from(escape(text, ESCAPED));
         let mut pairs: Vec<_> = query
@@ -368,7 +369,10 @@ fn is_version_2(query: &Query) -> bool {
 }
 
 fn signs(key: &SigningKey, lines: &[&str], signature: &str) -> bool {
-    let expected = hex(&key.clone().chain_update(lines.join("\n")).finalize().into_bytes());
+    let first = key.clone().chain_update(lines[0]);
+    let mac = lines[1..].iter().fold(first, |mac, line| mac.chain_update("\n").chain_update(line));
+    let digits = &mut [0; 64];
+    let expected = hex_in(digits, &mac.finalize().into_bytes());
     expected.as_bytes().ct_eq(signature.as_bytes()).into()
 }
 
@@ -390,6 +394,10 @@ fn split_credential(credential: &str) -> Option<(&str, &str)> {
 
 fn hex(bytes: &[u8]) -> String {
     hex_simd::encode_to_string(bytes, AsciiCase::Lower)
+}
+
+fn hex_in<'a>(digits: &'a mut [u8], bytes: &[u8]) -> &'a str {
+    hex_simd::encode_as_str(bytes, digits.as_out(), AsciiCase::Lower)
 }
 
 fn mismatch() -> S3Error {

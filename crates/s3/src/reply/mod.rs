@@ -8,9 +8,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use http_body_util::StreamBody;
-use hyper::StatusCode;
 use hyper::body::Frame;
 use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue};
+use hyper::{HeaderMap, StatusCode};
 use s3s::{Body, S3ErrorCode, S3Result};
 use serde::Serialize;
 use shardwright_api::{Etag, Position};
@@ -19,6 +19,8 @@ use crate::date;
 
 pub type Reply = hyper::Response<Body>;
 
+/// The answer to a plain GET has no more than this.
+const USUAL_HEADERS: usize = 12;
 pub const POSITION: HeaderName = HeaderName::from_static("x-shardwright-position");
 pub const REQUEST_ID: HeaderName = HeaderName::from_static("x-amz-request-id");
 
@@ -55,12 +57,13 @@ impl Finding {
 }
 
 pub fn new_request_id() -> String {
-    format!("{:016X}", rand::random::<u64>())
+    hex_simd::encode_to_string(rand::random::<u64>().to_be_bytes(), hex_simd::AsciiCase::Upper)
 }
 
 pub fn empty(status: StatusCode) -> Reply {
     let mut reply = Reply::new(Body::empty());
     *reply.status_mut() = status;
+    *reply.headers_mut() = HeaderMap::with_capacity(USUAL_HEADERS);
     reply
 }
 
@@ -101,7 +104,8 @@ pub fn text(text: String) -> HeaderValue {
 }
 
 pub fn quoted(etag: Etag) -> HeaderValue {
-    let mut quoted = String::with_capacity(40);
+    // Spare capacity would cost another allocation.
+    let mut quoted = String::with_capacity(34);
     write!(quoted, "\"{etag}\"").expect("a string takes any text");
     text(quoted)
 }
