@@ -81,6 +81,13 @@ impl Node {
         })
     }
 
+    /// Gives the cache as much of `memory_bytes` as a process of this size has to spare.
+    pub fn fit_memory(&self, resident_bytes: u64) {
+        if let Some(server) = self.server.get() {
+            server.reader.cache.fit(resident_bytes);
+        }
+    }
+
     /// This server's metrics, read from memory without contacting any peer.
     pub fn metrics(&self) -> Vec<MetricFamily> {
         metrics::of_server(&self.context, self.server.get().as_deref())

@@ -60,6 +60,9 @@ pub struct Settings {
     /// Admission control's target. While the requests in flight would take longer than this to
     /// finish, a new one queues for at most this long, and then gets `SlowDown`.
     pub queue_delay_ms: u64,
+    /// The memory of the whole server. The command line's crate sets the next five in proportion to
+    /// it, unless they are given.
+    pub memory_bytes: u64,
     /// The memory for uploads. Beyond half of it, stalled uploads store what they have so far.
     /// Beyond all of it, writes get `SlowDown`.
     pub write_memory_bytes: u64,
@@ -219,6 +222,7 @@ impl Default for Settings {
             stop_timeout_ms: 10_000,
             link_mbit: 0,
             queue_delay_ms: 250,
+            memory_bytes: 1024 * MIB,
             write_memory_bytes: 96 * MIB,
             read_memory_bytes: 128 * MIB,
             cache_bytes: 192 * MIB,
@@ -285,6 +289,7 @@ impl Settings {
         "stop_timeout_ms",
         "link_mbit",
         "queue_delay_ms",
+        "memory_bytes",
         "write_memory_bytes",
         "read_memory_bytes",
         "cache_bytes",
@@ -311,6 +316,7 @@ impl Settings {
             ("stop_notice_ms", self.stop_notice_ms, 0, 3_600_000),
             ("stop_timeout_ms", self.stop_timeout_ms, 0, 3_600_000),
             ("silence_limit_ms", self.silence_limit_ms, 1000, 3_600_000),
+            ("memory_bytes", self.memory_bytes, 512 * MIB, 4 * TIB),
             ("link_mbit", self.link_mbit, 0, 10_000_000),
             ("pack_bytes", self.pack_bytes, 64, MAX_PACK_BYTES.into()),
             ("pack_wait_ms", self.pack_wait_ms, 0, 60_000),

@@ -162,6 +162,8 @@ impl DataDir {
         let path = &config.data_dir;
         let disk = OsDisk::open(path).with_context(|| format!("cannot use {}", path.display()))?;
         let disk = Arc::new(disk);
-        Ok(DataDir { index: Arc::new(LsmDir::new(disk.clone(), config.identity()?.owner())), disk })
+        let mut index = LsmDir::new(disk.clone(), config.identity()?.owner());
+        index.sizes = super::memory::index_sizes(&config.settings()?);
+        Ok(DataDir { index: Arc::new(index), disk })
     }
 }

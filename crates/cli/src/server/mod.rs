@@ -10,6 +10,7 @@ pub mod drives;
 mod file_system;
 pub mod front;
 mod logging;
+mod memory;
 mod metrics;
 pub mod move_data;
 pub mod node;

@@ -155,6 +155,7 @@ async fn serve(
     };
     let node = Node::start(config.identity()?, config.settings()?, surroundings);
     mesh.start(node.clone());
+    tokio::spawn(super::memory::watch(node.clone(), config.settings()?.memory_bytes));
     let certificates = Certificates::new(mesh.clone(), s3_options.https.clone());
     tokio::spawn(certificates.clone().keep_current(config.tls.clone()));
     let watched = (node.clone(), mesh.clone(), certificates);

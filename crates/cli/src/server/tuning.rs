@@ -34,7 +34,8 @@ fn parse(tuning: &Table, are_retired: bool) -> Result<Settings> {
     for (key, value) in &mut tuning {
         *value = plain(key, value)?;
     }
-    let settings: Settings = tuning.try_into()?;
+    let mut settings: Settings = tuning.clone().try_into()?;
+    super::memory::divide(&mut settings, &tuning);
     settings.check().map_err(|why| anyhow!(why))?;
     Ok(settings)
 }

@@ -18,6 +18,7 @@ use shardwright_core::model::ids::PackId;
 use shardwright_core::model::rows::Extent;
 use shardwright_core::model::seal::{checksum, extend_checksum};
 use shardwright_runtime::context::Context;
+use shardwright_runtime::settings::Settings;
 
 use super::fetch::Fetched;
 use crate::coding::report_memory_error;
@@ -30,6 +31,10 @@ const SHARDS: usize = 4;
 const BYTES_PER_MISS: u64 = 64 << 10;
 /// The bytes under one checksum, so that a short range is checked without the whole value.
 const STEP_BYTES: usize = 64 << 10;
+
+/// The cache leaves an eighth of the server's memory free for bursts. But it keeps an eighth of its own
+/// size in any case, since a crowd on one key would take more memory without it.
+const SPARE_DIVISOR: u64 = 8;
 
 /// An extent's pack, offset, length and checksum. With all four in the key, a peer's wrong request
 /// cannot poison the entry for a correct one.
@@ -71,7 +76,7 @@ impl Weighter<Key, Entry> for ByLength {
     }
 }
 
-pub(super) struct Cache {
+pub(crate) struct Cache {
     context: Arc<Context>,
     values: quick_cache::sync::Cache<Key, Entry, ByLength, BuildHasherDefault<DefaultHasher>>,
     /// The checksums of values that were missed. Each has one slot, and displaces what was there.
@@ -111,6 +116,17 @@ impl Cache {
         report_memory_error(&self.context, "a cached value");
         self.values.remove(&key(extent));
         None
+    }
+
+    /// Shrinks or grows to what the rest of a process of this size leaves.
+    pub(crate) fn fit(&self, resident_bytes: u64) {
+        let Settings { memory_bytes, cache_bytes, .. } = self.context.settings;
+        let others_bytes = resident_bytes.saturating_sub(self.bytes());
+        let left_bytes = memory_bytes.saturating_sub(others_bytes + memory_bytes / SPARE_DIVISOR);
+        let bytes = left_bytes.clamp(cache_bytes / SPARE_DIVISOR, cache_bytes);
+        if bytes.next_multiple_of(SHARDS as u64) != self.values.capacity() {
+            self.values.set_capacity(bytes);
+        }
     }
 
     pub(super) fn bytes(&self) -> u64 {

@@ -79,7 +79,7 @@ impl Remaining {
             } else {
                 reader.source_of(value)
             },
-            chunks: VecDeque::new(),
+            chunks: VecDeque::with_capacity(1),
             lease: reader.lease(wanted.end - wanted.start),
             unlisted: wanted,
             memory: None,
@@ -176,7 +176,7 @@ impl Remaining {
         value: &Value,
         mut start: u64,
     ) -> bool {
-        let (position, source) = (value.info.position, self.source);
+        let position = value.info.position;
         for (number, &extent) in value.extents.iter().enumerate() {
             let held = start..start + u64::from(extent.len);
             start = held.end;
@@ -187,6 +187,10 @@ impl Remaining {
             self.unlisted.start = held.start + range.end;
             self.lease.push(&extent);
             let (name, range) = (name.clone(), range.start as usize..range.end as usize);
+            let source = self.source;
+            if let Source::Value { is_first, .. } = &mut self.source {
+                *is_first = false;
+            }
             self.chunks.push_back(Chunk { name, position, number, extent, range, source });
         }
         true

@@ -33,9 +33,11 @@ use super::leases::Leases;
 use super::miscoded::Suspicions;
 use super::read_ahead::{BufferHandle, ReadAhead};
 use super::rebuild::REBUILD_BYTES;
+use super::recent::UnpacedLink;
 use super::stripe::{Stripe, StripeRead, TooFew};
 use super::verify::Verified;
 use crate::admission::Limiter;
+use crate::write::Recent;
 
 /// The minimum time to wait for the servers that have been asked, once no others are left to ask.
 const MIN_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -51,7 +53,10 @@ const BYTE_TIME: Duration = Duration::from_nanos(20);
 pub(crate) struct Reader {
     pub(super) context: Arc<Context>,
     pub(super) order: Order,
-    pub(super) cache: Cache,
+    pub(crate) cache: Cache,
+    /// What this server has just written.
+    pub(crate) recent: Recent,
+    pub(super) unpaced_link: UnpacedLink,
     pub(super) verified: Verified,
     pub(crate) suspicions: Suspicions,
     pub(super) searches: Searches,
@@ -78,8 +83,9 @@ pub(super) type Fetched = Result<Option<Vec<Bytes>>>;
 #[derive(Clone, Copy)]
 pub(super) enum Source {
     /// A whole extent of a video segment or a smaller value, which may be cached. If the value is
-    /// new, its `gateway` still has it in memory.
-    Value { gateway: Option<ServerId> },
+    /// new, its `gateway` still has it in memory. Only the read of a download's first extent is
+    /// shed, since a refusal of a later one would waste that.
+    Value { gateway: Option<ServerId>, is_first: bool },
     /// A part of an extent, or an extent of a large value. It is read from its fragments and not
     /// cached.
     Fragments,
@@ -89,6 +95,8 @@ impl Reader {
     pub(crate) fn new(context: Arc<Context>, order: Order) -> Reader {
         Reader {
             cache: Cache::new(context.clone()),
+            recent: Recent::new(context.settings.recent_bytes),
+            unpaced_link: UnpacedLink::default(),
             verified: Verified::new(&context.env),
             suspicions: Suspicions::default(),
             searches: Searches::new(&context.env),
@@ -132,7 +140,8 @@ impl Reader {
         assert!(range.end <= extent.len as usize, "a read stays inside its extent");
         let bytes = self.bytes_to_fetch(extent, &range);
         let memory = self.read_ahead.reserve(client, bytes as u64).await?;
-        if let Some(bytes) = self.cache.get(extent, range.clone()) {
+        let own = self.own_recent(extent, source);
+        if let Some(bytes) = own.or_else(|| self.cache.get(extent, range.clone())) {
             self.context.counters.cache_hits.inc();
             // Copy a short range. A slice would keep the whole value in memory, uncounted, after
             // its eviction.
@@ -156,15 +165,21 @@ impl Reader {
     ) -> Result<Option<BufferHandle>> {
         let (len, fetched_bytes) = (range.len(), self.bytes_to_fetch(extent, &range));
         self.limiter.fit_link();
-        let _permit = self.limiter.admit(client, fetched_bytes).await?.start();
+        let permit = match source {
+            Source::Value { is_first: false, .. } => {
+                self.limiter.wait_for(client, fetched_bytes).await
+            }
+            _ => self.limiter.admit(client, fetched_bytes).await?,
+        };
+        let _permit = permit.start();
         self.context.hedges.earn(fetched_bytes as u64);
         let pieces = match source {
             Source::Fragments => self.fetch_from_set(extent, range, rank).await?,
-            Source::Value { gateway } if self.is_worth_caching(extent, gateway) => {
+            Source::Value { gateway, .. } if self.is_worth_caching(extent, gateway) => {
                 let fetch = self.fetch_value(extent, gateway, rank);
                 self.cache.get_or_fetch(extent, fetch).await?.map(|value| vec![value])
             }
-            Source::Value { gateway } => self.fetch_value(extent, gateway, rank).await?,
+            Source::Value { gateway, .. } => self.fetch_value(extent, gateway, rank).await?,
         };
         let Some(pieces) = pieces else { return Ok(None) };
         let read_bytes: usize = pieces.iter().map(Bytes::len).sum();

@@ -2,16 +2,18 @@
 //!
 //! That takes one message, where the fragments take K. But all of a value's readers then load one
 //! server's link, whereas fragments spread the same bytes over K links. So another gateway is asked
-//! only for small values, and it refuses while its link is busy. The reader then fetches the
+//! only for values that its link sends quickly, and it refuses while its link is busy. The reader then fetches the
 //! fragments.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::rows::{Extent, Value};
 use shardwright_core::model::seal::checksum;
-use shardwright_env::{Lane, Rank};
+use shardwright_env::{Lane, Moment, Rank};
+use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Reply, Request};
 use shardwright_runtime::rpc::peers::Responder;
 
@@ -20,13 +22,34 @@ use super::fetch::Source;
 
 /// Readers ask for values up to this old. Keeping older ones would only take memory.
 pub(crate) const RECENT: Duration = Duration::from_millis(2500);
-/// A value of more than 1/4 of `pack_bytes` is not read from another gateway.
+/// A value of more than `pack_bytes` is not read from another gateway. Nor is one of more than 1/4 of
+/// that, if the link is known to be slower than [`FAST_BYTES_PER_S`].
 const LARGEST_PART: u64 = 4;
+const FAST_BYTES_PER_S: u64 = 500_000_000;
 /// A gateway is busy if its outbound link has this much queue delay.
 const BUSY: Duration = Duration::from_millis(15);
 /// Even a busy gateway sends a value of up to this size, since its fragments would take many
 /// messages.
 const ALWAYS_BYTES: usize = 128 << 10;
+
+/// A link that is too fast to be paced has no queue to look at. So its backlog of recent values is
+/// estimated, at a byte each nanosecond.
+#[derive(Default)]
+pub(super) struct UnpacedLink {
+    busy_until: Mutex<Moment>,
+}
+
+impl UnpacedLink {
+    /// Counts bytes that are about to be sent, unless the link is busy.
+    fn try_send(&self, bytes: usize, now: Moment) -> bool {
+        let mut busy_until = self.busy_until.lock();
+        let has_room = *busy_until <= now + BUSY;
+        if has_room {
+            *busy_until = now.max(*busy_until) + Duration::from_nanos(bytes as u64);
+        }
+        has_room
+    }
+}
 
 impl Reader {
     /// How to read a value's extents, where the whole of one is wanted.
@@ -34,7 +57,7 @@ impl Reader {
         if value.info.size > self.context.settings.video_segment_bytes() {
             return Source::Fragments;
         }
-        Source::Value { gateway: self.is_recent(value).then_some(value.gateway) }
+        Source::Value { gateway: self.is_recent(value).then_some(value.gateway), is_first: true }
     }
 
     /// Whether to ask a value's gateway for it. Clock skew can cause a wasted request, but no wrong
@@ -42,13 +65,25 @@ impl Reader {
     fn is_recent(&self, Value { info, gateway, .. }: &Value) -> bool {
         let context = &self.context;
         let is_worth_asking = || {
-            info.size <= context.settings.pack_bytes / LARGEST_PART
+            let rate = context.peers.outbound.bytes_per_s().unwrap_or(u64::MAX);
+            let parts = if rate < FAST_BYTES_PER_S { LARGEST_PART } else { 1 };
+            info.size <= context.settings.pack_bytes / parts
                 && !self.order.would_delay_leader(context, *gateway, info.size as usize)
                 && context.peers.reserve_for_optional_work(*gateway)
         };
         Duration::from_millis(context.peers.time().latest_ms.saturating_sub(info.modified_ms))
             < RECENT
             && (*gateway == context.identity.me || is_worth_asking())
+    }
+
+    /// A whole extent that this server has just written, verified and not copied.
+    pub(super) fn own_recent(&self, extent: &Extent, source: Source) -> Option<Bytes> {
+        let me = self.context.identity.me;
+        if !matches!(source, Source::Value { gateway, .. } if gateway == Some(me)) {
+            return None;
+        }
+        let bytes = self.recent.get(extent.pack, &(extent.offset..extent.offset + extent.len))?;
+        (checksum(&bytes) == extent.checksum).then_some(bytes)
     }
 
     /// Asks a gateway for a whole extent, and verifies it.
@@ -72,11 +107,30 @@ impl Reader {
     /// Answers a request for recent bytes with those that this server has, if any.
     pub(crate) fn serve_recent(&self, bytes: Option<Bytes>, responder: Responder) {
         let is_reader = responder.lane == Lane::Read && responder.asker != self.context.identity.me;
-        let is_busy = || is_reader && self.context.peers.outbound.queue_delay() > BUSY;
+        let Context { env, peers, .. } = &*self.context;
+        let is_busy = |bytes| match peers.outbound.is_paced() {
+            true => peers.outbound.queue_delay() > BUSY,
+            false => !self.unpaced_link.try_send(bytes, env.now()),
+        };
         responder.reply(match bytes {
-            Some(bytes) if bytes.len() > ALWAYS_BYTES && is_busy() => Reply::Busy,
+            Some(bytes) if is_reader && bytes.len() > ALWAYS_BYTES && is_busy(bytes.len()) => {
+                Reply::Busy
+            }
             Some(bytes) => Reply::Recent(bytes),
             None => Reply::Refused,
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crowd_is_sent_to_the_fragments_until_an_unpaced_link_has_caught_up() {
+        let link = UnpacedLink::default();
+        let served =
+            |ms| (0..100).filter(|_| link.try_send(1_000_000, Duration::from_millis(ms))).count();
+        assert_eq!([1000, 1005, 2000].map(served), [16, 5, 16]);
     }
 }

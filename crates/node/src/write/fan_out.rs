@@ -58,7 +58,7 @@ impl Gateway {
         let sources = self.sources(dispersal);
         let plan = FanOutPlan { len: bytes.len() as u32, checksum, level, sources };
         // Keep the pack, so that this server need not fetch its parts back.
-        self.recent.add(pack, 0, bytes.clone(), context.env.now());
+        self.reader.recent.add(pack, 0, bytes.clone(), context.env.now());
         let send_part = |(source, Range { start, end })| {
             let bytes = bytes.slice(start as usize..end as usize);
             context.peers.call(source, Lane::Write, Request::FanOutPart { pack, start, bytes })

@@ -13,7 +13,7 @@ use shardwright_env::Moment;
 
 use crate::read::RECENT;
 
-pub(super) struct Recent {
+pub(crate) struct Recent {
     limit_bytes: u64,
     packs: Mutex<Packs>,
 }
@@ -27,12 +27,12 @@ struct Packs {
 }
 
 impl Recent {
-    pub(super) fn new(limit_bytes: u64) -> Recent {
+    pub(crate) fn new(limit_bytes: u64) -> Recent {
         Recent { limit_bytes, packs: Mutex::default() }
     }
 
     /// Caches a range of a pack, in place of any that starts at the same offset.
-    pub(super) fn add(&self, id: PackId, start: u32, run: Bytes, now: Moment) {
+    pub(crate) fn add(&self, id: PackId, start: u32, run: Bytes, now: Moment) {
         let Packs { by_id, by_age, bytes } = &mut *self.packs.lock();
         *bytes += run.len() as u64;
         match by_id.insert((id, start), run) {
@@ -46,7 +46,7 @@ impl Recent {
         }
     }
 
-    pub(super) fn get(&self, id: PackId, range: &Range<u32>) -> Option<Bytes> {
+    pub(crate) fn get(&self, id: PackId, range: &Range<u32>) -> Option<Bytes> {
         let packs = self.packs.lock();
         let mut runs = packs.by_id.range((id, 0)..=(id, range.start)).rev();
         runs.find_map(|(&(_, start), run)| {

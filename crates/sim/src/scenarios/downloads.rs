@@ -244,13 +244,13 @@ fn a_download_that_pauses_for_under_a_minute_outlives_its_value() {
     });
 }
 
-fn read_memory_bytes(node: &Node) -> u64 {
+pub(super) fn memory_bytes(node: &Node, purpose: &str) -> u64 {
     let families = node.metrics();
     let uses = families.iter().filter(|family| family.name().ends_with("_memory_bytes"));
-    let reads = uses
+    let found = uses
         .flat_map(|family| family.get_metric())
-        .find(|metric| metric.get_label().iter().any(|label| label.value() == "reads"));
-    reads.expect("there is such a gauge").get_gauge().get_value() as u64
+        .find(|metric| metric.get_label().iter().any(|label| label.value() == purpose));
+    found.expect("there is such a gauge").get_gauge().get_value() as u64
 }
 
 /// A voter begins to fetch the value that it knows while it asks whether that is the current one.
@@ -277,7 +277,7 @@ fn an_early_fetch_of_a_replaced_value_gives_up_its_memory_before_the_right_one_i
             cluster.sleep(Duration::from_millis(50)).await;
             cluster.network.stall(&[]);
             loop {
-                let held_bytes = read_memory_bytes(&reader);
+                let held_bytes = memory_bytes(&reader, "reads");
                 assert!(held_bytes < 2 * SIZE, "it holds {held_bytes} bytes");
                 cluster.sleep(Duration::from_micros(100)).await;
             }

@@ -27,6 +27,7 @@ mod late_mounts;
 mod later_selves;
 mod links;
 mod lost_shares;
+mod memory;
 mod miscoded;
 mod old_directories;
 mod old_disks;

@@ -1,0 +1,110 @@
+//! Keeping a server within `memory_bytes`.
+//!
+//! The budgets are in proportion to that setting. They are seldom all full, and the allocator takes
+//! more than they count, so the cache of values has only as much as the process can spare.
+
+use std::fs;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_node::{Node, Settings};
+use shardwright_store::IndexSizes;
+use toml::Table;
+
+const GIB: u64 = 1 << 30;
+const INTERVAL: Duration = Duration::from_millis(250);
+
+/// Sets the budgets that `given` leaves out. If it leaves out `memory_bytes`, that grows by whatever
+/// it adds to the budgets.
+pub fn divide(settings: &mut Settings, given: &Table) {
+    let mut usual = Settings::default();
+    let (total_bytes, mut added_bytes) = (settings.memory_bytes, 0_u64);
+    let pairs = budgets(settings).into_iter().zip(budgets(&mut usual));
+    for ((key, bytes, most_bytes), (_, &mut usual_bytes, _)) in pairs {
+        if given.contains_key(key) {
+            added_bytes += most_bytes.min(*bytes).saturating_sub(usual_bytes);
+        } else {
+            *bytes = scaled(usual_bytes, total_bytes).min(most_bytes);
+        }
+    }
+    if !given.contains_key("memory_bytes") {
+        settings.memory_bytes += added_bytes;
+    }
+}
+
+/// Each budget's key, its size, and the most that it may be.
+fn budgets(settings: &mut Settings) -> [(&'static str, &mut u64, u64); 7] {
+    [
+        ("write_memory_bytes", &mut settings.write_memory_bytes, u32::MAX.into()),
+        ("read_memory_bytes", &mut settings.read_memory_bytes, u32::MAX.into()),
+        ("cache_bytes", &mut settings.cache_bytes, 1024 * GIB),
+        ("recent_bytes", &mut settings.recent_bytes, 1024 * GIB),
+        ("stream_memory_bytes", &mut settings.stream_memory_bytes, 1024 * GIB),
+        // More of these would only fill the other servers' queues, and slow a restart.
+        ("dispersal_bytes", &mut settings.dispersal_bytes, Settings::default().dispersal_bytes),
+        ("log_memory_bytes", &mut settings.log_memory_bytes, Settings::default().log_memory_bytes),
+    ]
+}
+
+/// The index's sizes, with caches in proportion to the memory.
+pub fn index_sizes(settings: &Settings) -> IndexSizes {
+    let mut sizes = IndexSizes::default();
+    let IndexSizes { section_cache_bytes, block_cache_bytes, filter_cache_bytes, .. } = &mut sizes;
+    for bytes in [section_cache_bytes, block_cache_bytes, filter_cache_bytes] {
+        *bytes = scaled(*bytes, settings.memory_bytes);
+    }
+    sizes
+}
+
+fn scaled(usual_bytes: u64, total_bytes: u64) -> u64 {
+    let usual_total_bytes = u128::from(Settings::default().memory_bytes);
+    (u128::from(usual_bytes) * u128::from(total_bytes) / usual_total_bytes) as u64
+}
+
+/// Keeps telling a server how much memory its process has, and warns whenever that has become too much.
+pub async fn watch(node: Arc<Node>, memory_bytes: u64) {
+    let mut worst_bytes = memory_bytes;
+    loop {
+        let resident_bytes = resident_bytes().unwrap_or(0);
+        node.fit_memory(resident_bytes);
+        if resident_bytes > worst_bytes {
+            tracing::warn!(resident_bytes, "this server needs more memory than memory_bytes");
+            worst_bytes = resident_bytes + resident_bytes / 4;
+        }
+        tokio::time::sleep(INTERVAL).await;
+    }
+}
+
+fn resident_bytes() -> Option<u64> {
+    let status = fs::read_to_string("/proc/self/status").ok()?;
+    let kib = status.split_once("VmRSS:")?.1.split_whitespace().next()?;
+    Some(kib.parse::<u64>().ok()? << 10)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::server::tuning;
+
+    fn read(text: &str) -> anyhow::Result<[u64; 3]> {
+        let it = tuning::settings(&text.parse().unwrap())?;
+        Ok([it.memory_bytes, it.write_memory_bytes, it.cache_bytes].map(|bytes| bytes >> 20))
+    }
+
+    #[test]
+    fn the_budgets_follow_the_one_setting_unless_they_are_given() {
+        assert_eq!(tuning::settings(&Table::new()).unwrap(), Settings::default());
+        assert_eq!(read("memory_bytes = '512 MiB'").unwrap(), [512, 48, 96]);
+        assert_eq!(read("memory_bytes = '1 TiB'").unwrap(), [1 << 20, 4095, 192 << 10]);
+        assert_eq!(read("memory_bytes = '4 GiB'\ncache_bytes = 0").unwrap(), [4096, 384, 0]);
+        assert_eq!(read("cache_bytes = '2 GiB'").unwrap(), [2880, 96, 2048]);
+    }
+
+    #[test]
+    fn an_impossible_amount_is_refused_by_its_own_name() {
+        for bytes in [0, 1 << 20, i64::MAX] {
+            let error = read(&format!("memory_bytes = {bytes}")).unwrap_err().to_string();
+            assert!(error.starts_with("memory_bytes is"), "{error}");
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! Scenarios of values that are read from memory: their gateway's, or a cache.
+
+use futures::TryStreamExt;
+use shardwright_api::{Key, Name, Service};
+use shardwright_env::Lane;
+use shardwright_node::Settings;
+
+use super::admission::put;
+use super::downloads::memory_bytes;
+use super::lasting::{end_disk_stalls, run};
+use crate::check;
+use crate::client::PERMANENT_BUCKET;
+use crate::cluster::Cluster;
+use crate::history::Value;
+use crate::network::Link;
+
+async fn assert_is_read(cluster: &Cluster, reader: usize, value: Value) {
+    let node = cluster.process(reader).expect("it runs").1;
+    let name = Name::Key(Key { bucket: PERMANENT_BUCKET.into(), key: value.seed.to_string() });
+    let download = node.get(Default::default(), &name, None).await.unwrap();
+    let pieces: Vec<_> = download.body.try_collect().await.unwrap();
+    assert!(pieces.concat() == value.bytes());
+}
+
+#[test]
+fn on_fast_links_a_new_segment_of_several_packs_is_read_from_its_gateway_alone() {
+    const VALUE: Value = Value { seed: 1, size: 60_000 };
+    let settings = Settings { pack_bytes: 64 << 10, link_mbit: 10_000, ..Settings::default() };
+    run(7, settings, |cluster| async move {
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        put(&cluster, 0, VALUE, false).await.unwrap();
+        let links = (2..7).map(|to| Link { from: 1, to, lane: Lane::Read });
+        cluster.network.cut(&Vec::from_iter(links));
+        for reader in [1, 0, 0, 0] {
+            assert_is_read(&cluster, reader, VALUE).await;
+        }
+        let gateway = cluster.process(0).expect("it runs").1;
+        assert_eq!(memory_bytes(&gateway, "cache"), 0, "the gateway keeps a second copy");
+    });
+}
+
+#[test]
+fn the_cache_makes_way_while_its_process_is_short_of_memory() {
+    const CACHE_BYTES: u64 = 256 << 10;
+    let settings = Settings { cache_bytes: CACHE_BYTES, recent_bytes: 0, ..Settings::default() };
+    run(3, settings, |cluster| async move {
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        let node = cluster.process(0).expect("it runs").1;
+        let value = |seed| Value { seed, size: 4000 };
+        for seed in 0..24 {
+            put(&cluster, 0, value(seed), false).await.unwrap();
+        }
+        for percent in [80, 90, 80] {
+            node.fit_memory(cluster.settings.memory_bytes * percent / 100);
+            for twice in 0..48 {
+                assert_is_read(&cluster, 0, value(twice / 2)).await;
+            }
+            let bytes = memory_bytes(&node, "cache");
+            assert!(
+                bytes > 0 && (bytes <= CACHE_BYTES / 8) == (percent == 90),
+                "{bytes} at {percent}%"
+            );
+        }
+    });
+}
