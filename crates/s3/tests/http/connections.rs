@@ -43,6 +43,19 @@ fn stalled_headers_time_out() {
 }
 
 #[test]
+fn a_head_that_trickles_in_behind_a_held_answer_times_out() {
+    let server = Server::within(Limits { header_timeout: 4 * MOMENT, ..patient() });
+    let mut slow = server.connect();
+    let write = "DELETE /pail/a HTTP/1.1\r\nauthorization: Bearer false\r\n\r\n";
+    slow.write(format!("{write}GET / HTTP/1.1\r\ncookie: {}", "c".repeat(20_000)).as_bytes());
+    let has_hung_up = |_| {
+        sleep(Duration::from_millis(10));
+        slow.0.get_mut().write_all(b"c").is_err()
+    };
+    assert!((0..6000).any(has_hung_up));
+}
+
+#[test]
 fn a_client_that_stops_reading_loses_its_place() {
     let server = Server::within(Limits { stall_timeout: 4 * MOMENT, ..Limits::default() });
     let value = vec![7; 48 << 20];
