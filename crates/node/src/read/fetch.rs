@@ -36,8 +36,8 @@ use super::rebuild::REBUILD_BYTES;
 use super::recent::UnpacedLink;
 use super::stripe::{Stripe, StripeRead, TooFew};
 use super::verify::Verified;
+use super::written::Recent;
 use crate::admission::Limiter;
-use crate::write::Recent;
 
 /// The minimum time to wait for the servers that have been asked, once no others are left to ask.
 const MIN_REPLY_TIMEOUT: Duration = Duration::from_secs(1);

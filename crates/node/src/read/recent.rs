@@ -21,7 +21,7 @@ use super::Reader;
 use super::fetch::Source;
 
 /// Readers ask for values up to this old. Keeping older ones would only take memory.
-pub(crate) const RECENT: Duration = Duration::from_millis(2500);
+pub(super) const RECENT: Duration = Duration::from_millis(2500);
 /// A value of more than `pack_bytes` is not read from another gateway. Nor is one of more than 1/4 of
 /// that, if the link is known to be slower than [`FAST_BYTES_PER_S`].
 const LARGEST_PART: u64 = 4;

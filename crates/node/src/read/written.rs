@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use shardwright_core::model::ids::PackId;
 use shardwright_env::Moment;
 
-use crate::read::RECENT;
+use super::recent::RECENT;
 
 pub(crate) struct Recent {
     limit_bytes: u64,
