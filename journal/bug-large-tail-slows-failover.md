@@ -1,6 +1,6 @@
-# With megabytes uncommitted on slow links, a failover can take over a minute
+# With megabytes uncommitted on slow links, a failover could take over a minute
 
-**This is open.** It breaks the 20 s of promise 4, and loses nothing.
+**What holds now.** A leader has at most 512 KiB uncommitted, plus what it has committed in about the last half second, plus one record (`core/src/voting/window.rs`). The bug broke the 20 s of promise 4, and lost nothing.
 
 **How it shows.** In the simulator, the leader of nine dies during a burst of deletes with keys of 1,000 bytes, which reach only one follower. Each server's link then carries 1 MB/s.
 The table has the seconds until the next write, for six seeds. A run was ended after a minute.
@@ -13,15 +13,17 @@ The table has the seconds until the next write, for six seeds. A run was ended a
 
 **The cause** has three parts.
 
-- A leader may have 16 MiB uncommitted, however slow the links are. A successor that inherits them commits nothing until F others have them too. At 1 MB/s, 20 s are enough for four copies of 5 MB, or twelve of 1.7 MB.
+- A leader could have 16 MiB uncommitted, however slow the links are. A successor that inherits them commits nothing until F others have them too. At 1 MB/s, 20 s are enough for four copies of 5 MB, or twelve of 1.7 MB.
   That was always so, but a follower without those entries usually won. The canvass now finds them, and cannot tell that they were never acknowledged.
 - Each voter that canvasses fetches the whole tail from its holder, and asks again every second although it may be on its way. Up to 376 MB were sent in one failover.
 - The simulated link has one queue, and these servers had not measured it. So pings wait behind the tails, and the voters take each other for dead. We have not tried real servers, whose lanes are separate connections.
 
 **What was tried.** Asking only once a minute sends fewer copies, and still misses the limit. It is also unsafe: a restarted voter's inquiry goes on without a tail that has not come by its deadline, so one lost message could cost a write.
-Keeping proposals out of the log while 512 KiB are uncommitted made the test's three seeds pass. It has not been adopted: its cost in throughput is unmeasured, and so is whether a tail of 10,000 writes still fits.
-A fix must limit the uncommitted entries to what the slowest links can carry in a few seconds, and hand a tail over in pieces that are acknowledged.
+Keeping proposals out of the log while 512 KiB are uncommitted made the test's three seeds pass. But by arithmetic a fixed limit would bound the log at 5 MB/s where a commit takes 100 ms.
+So the limit grows with what the links have just carried, as TCP's window does.
 
-**Cost.** None, since nothing has changed.
+**Cost.** After a rest, a burst of 4 MB of keys takes about three commits instead of one.
 
-**The test.** `megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links` is an expected failure.
+**What is left.** If links that were carrying over 10 MB/s of entries slow to 1 MB/s just as the leader dies, the tail is as large as before.
+
+**The test.** `megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links`.

@@ -99,6 +99,8 @@ pub enum Flaw {
     OverlookLapse,
     /// A leader's read index is its own commit index, whatever its followers have acknowledged.
     TrustOwnCommits,
+    /// A poll ends with the leader's answer alone.
+    PollLeaderAlone,
     /// A voter says nothing of its log until it can answer an inquiry in full.
     KeepCommitsQuiet,
     /// A voter whose log is a copy gives up on silent voters, like any other.
@@ -214,7 +216,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 66] = [
+    pub const ALL: [Flaw; 67] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -256,6 +258,7 @@ impl Flaw {
         Flaw::IgnoreWarning,
         Flaw::OverlookLapse,
         Flaw::TrustOwnCommits,
+        Flaw::PollLeaderAlone,
         Flaw::KeepCommitsQuiet,
         Flaw::TrustCopiedLog,
         Flaw::LeaveSharesUnstamped,

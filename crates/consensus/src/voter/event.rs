@@ -9,6 +9,7 @@ use shardwright_core::model::index::Staged;
 use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::membership::RaftId;
 use shardwright_core::recovery::restart;
+use shardwright_core::voting::poll::Standing;
 use shardwright_runtime::rpc::message::Commit;
 use shardwright_runtime::rpc::peers::Responder;
 use shardwright_store::archive::{ArchiveFile, Bookmark};
@@ -38,6 +39,19 @@ pub(super) enum Event {
     /// This follower wants to be told of each commit at once.
     WantCommits(ServerId),
     ReadIndex(Responder),
+    /// This server's reads want a read index. The sender is dropped if no poll will give one.
+    BeginPoll(oneshot::Sender<u64>),
+    /// A follower polls this voter.
+    Poll {
+        from: ServerId,
+        number: u64,
+    },
+    /// A voter has answered a poll.
+    Polled {
+        from: ServerId,
+        number: u64,
+        standing: Standing,
+    },
     /// The ordering connection to this peer has broken.
     Lost(ServerId),
     /// This many more of the writer's jobs are durable.

@@ -7,7 +7,7 @@
 //! 2. The [`writer`] makes the driver's [`log`] durable.
 //! 3. The applier ([`apply`]) applies committed entries to the index, and publishes each new state.
 //!
-//! Beside them, [`reads`] gets read indexes from the leader, [`watches`] reports puts to waiting
+//! Beside them, [`reads`] gets read indexes, [`watches`] reports puts to waiting
 //! reads, [`snapshot`] copies the index for a voter that is too far behind, and [`disk_budget`]
 //! measures the room for it all. The tasks see each other only through [`shared`].
 
@@ -51,6 +51,7 @@ use shardwright_core::state::abandon::Interest;
 use shardwright_core::state::query::{AnyQuery, Query, Reach};
 use shardwright_core::state::read::State;
 use shardwright_core::voting::disk_budget::may_use_last_room;
+use shardwright_core::voting::poll::Standing;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{
     Commit, Notice, RaftMessage, SnapshotRequest, WatchRequest,
@@ -397,6 +398,16 @@ impl Voter {
     /// Answers with a read index, if this server leads.
     pub fn confirm_read(&self, responder: Responder) {
         self.shared.offer(Event::ReadIndex(responder));
+    }
+
+    /// Answers a follower's poll.
+    pub fn answer_poll(&self, from: ServerId, number: u64) {
+        self.shared.offer(Event::Poll { from, number });
+    }
+
+    /// Takes a voter's answer to a poll.
+    pub fn take_standing(&self, from: ServerId, number: u64, standing: Standing) {
+        self.shared.offer(Event::Polled { from, number, standing });
     }
 
     /// Takes a Raft message. It is dropped if it is malformed.

@@ -1,4 +1,5 @@
-//! Getting a state that is current: ask the leader for a read index, and wait until it is applied.
+//! Getting a state that is current: poll the voters or ask the leader for a read index, and
+//! wait until it is applied.
 //!
 //! A [`ReadQueue`] decides which reads share a request. This file sends the requests.
 
@@ -7,21 +8,28 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardwright_core::state::read::State;
-use shardwright_core::voting::reads::ReadQueue;
+use shardwright_core::voting::poll::Demand;
+use shardwright_core::voting::reads::{self, Next, ReadQueue};
 use shardwright_env::Lane;
 use shardwright_runtime::rpc::message::{Reply, Request};
 use tokio::sync::{Notify, oneshot};
 
+use super::driver::spacing;
+use super::event::Event;
 use super::shared::Shared;
 
 /// After a refusal, wait this long before asking again, so as not to flood a server that has just
 /// lost its leadership.
 const REFUSAL_WAIT: Duration = Duration::from_millis(20);
+/// The leader is asked too, if a poll takes this much longer than two round trips.
+const POLL_GRACE: Duration = Duration::from_millis(3);
 
 pub(super) struct Reads {
     shared: Arc<Shared>,
     queue: Mutex<ReadQueue<oneshot::Sender<State>>>,
-    arrived: Notify,
+    demand: Mutex<Demand>,
+    /// A read needs a request, or a request has ended.
+    changed: Notify,
 }
 
 impl Reads {
@@ -29,7 +37,8 @@ impl Reads {
         Arc::new(Reads {
             shared: shared.clone(),
             queue: Mutex::new(ReadQueue::new(shared.context.settings.request_timeout() / 2)),
-            arrived: Notify::new(),
+            demand: Mutex::default(),
+            changed: Notify::new(),
         })
     }
 
@@ -37,8 +46,9 @@ impl Reads {
     pub(super) async fn current(&self) -> State {
         loop {
             let (sender, state) = oneshot::channel();
-            self.queue.lock().push(sender);
-            self.arrived.notify_one();
+            if self.queue.lock().push(sender) {
+                self.changed.notify_one();
+            }
             if let Ok(state) = state.await {
                 return state;
             }
@@ -46,6 +56,26 @@ impl Reads {
     }
 
     async fn read_index(&self) -> Option<u64> {
+        let context = &self.shared.context;
+        let follows = self.shared.leader().is_some_and(|leader| leader != context.identity.me);
+        if !follows || !self.demand.lock().allows_poll(context.identity.shape, context.env.now()) {
+            return self.ask_leader().await;
+        }
+        let (sender, mut polled) = oneshot::channel();
+        self.shared.offer(Event::BeginPoll(sender));
+        let patience = context.peers.round_trip_to_majority() * 2 + POLL_GRACE;
+        match context.env.timeout(patience, &mut polled).await {
+            Some(Ok(index)) => Some(index),
+            Some(Err(_)) => self.ask_leader().await,
+            None => tokio::select! {
+                biased;
+                Ok(index) = polled => Some(index),
+                index = self.ask_leader() => index,
+            },
+        }
+    }
+
+    async fn ask_leader(&self) -> Option<u64> {
         let (leader, deposed) = self.shared.await_leader().await;
         let reply = self.shared.context.peers.call(leader, Lane::Order, Request::ReadIndex);
         tokio::select! {
@@ -63,29 +93,37 @@ impl Reads {
     }
 
     pub(super) async fn run(self: Arc<Self>) {
-        let env = &self.shared.context.env;
+        let context = &self.shared.context;
+        let env = &context.env;
         loop {
-            let request = self.queue.lock().begin_request(|read| !read.is_closed());
-            let Some(timeout) = request else {
-                self.arrived.notified().await;
-                continue;
-            };
-            let asked_at = env.now();
-            let had_leader = self.shared.leader().is_some();
-            match env.timeout(timeout, self.read_index()).await {
-                Some(Some(index)) => {
-                    let reads = self.queue.lock().answered(env.since(asked_at));
-                    env.spawn(answer(self.shared.clone(), index, reads));
-                }
-                None if had_leader => self.queue.lock().timed_out(),
-                None | Some(None) => self.queue.lock().found_no_leader(),
+            let gap = spacing::read_period(context);
+            let next = self.queue.lock().next(env.now(), gap, |read| !read.is_closed());
+            match next {
+                Next::Send(request) => env.spawn(self.clone().request(request)),
+                Next::Wait(time) => _ = env.timeout(time, self.changed.notified()).await,
+                Next::Rest => self.changed.notified().await,
             }
         }
+    }
+
+    async fn request(self: Arc<Self>, request: reads::Request) {
+        let env = &self.shared.context.env;
+        let had_leader = self.shared.leader().is_some();
+        match env.timeout(request.timeout, self.read_index()).await {
+            Some(Some(index)) => {
+                let reads = self.queue.lock().answered(request, env.now());
+                self.changed.notify_one();
+                return answer(&self.shared, index, reads).await;
+            }
+            None if had_leader => self.queue.lock().timed_out(request),
+            None | Some(None) => self.queue.lock().found_no_leader(request),
+        }
+        self.changed.notify_one();
     }
 }
 
 /// Gives the reads a state once this server has applied up to their read index.
-async fn answer(shared: Arc<Shared>, index: u64, reads: Vec<oneshot::Sender<State>>) {
+async fn answer(shared: &Shared, index: u64, reads: Vec<oneshot::Sender<State>>) {
     let applied = shared.state.wait(|state| (state.meta.applied >= index).then(|| state.clone()));
     // On a server that is far behind, these tasks must not pile up. Dropping the reads makes those
     // that are still wanted ask again.

@@ -20,7 +20,7 @@ pub const LAG: Duration = Duration::from_millis(240);
 /// How long a bare majority gives notice to the voters that it leaves out.
 pub const NOTICE: Duration = Duration::from_millis(800);
 /// A voter whose news of a majority is older than this [may have been left out](super::attendance).
-pub const LEASE: Duration = Duration::from_millis(700);
+pub const LEASE: Duration = Duration::from_millis(680);
 
 /// The outage when the voters restart beside one that pings and never answers, each of `faults`
 /// leaders in turn falls silent as it wins, and the bare majority that is left must be named.
@@ -32,5 +32,5 @@ pub const fn longest_outage(faults: u32) -> Duration {
 }
 
 const _: () = assert!(longest_outage(12).as_millis() < PROMISE.as_millis());
-// The margin covers a first tick that comes early, and clocks whose rates differ by a tenth.
-const _: () = assert!(LEASE.as_millis() * 8 <= NOTICE.as_millis() * 7);
+// The margin covers 50 ms of ticks that come early, and clocks whose rates differ by a tenth.
+const _: () = assert!(LEASE.as_millis() * 11 / 10 + 50 <= NOTICE.as_millis());

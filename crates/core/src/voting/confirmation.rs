@@ -51,7 +51,7 @@ use crate::recovery::tail::LogEnd;
 const ROUNDS_IN_FLIGHT: usize = 2;
 /// A round is late at this tick of its life. A tick is 20 ms, so that is after 20 to 40 ms.
 const LATE_TICKS: u32 = 2;
-/// At most this many requests wait for a round. Each server has only one, plus its retries.
+/// At most this many requests wait for a round. Each server has only a few, plus its retries.
 pub const MAX_WAITING: usize = 4096;
 
 /// One voter's part in confirming leadership, as a leader and as a follower. `R` is whatever
@@ -115,6 +115,11 @@ impl Stamp {
     /// In an echo, the last entry of this term that the follower has, if only in memory.
     pub fn received(self) -> u64 {
         self.receipt.received
+    }
+
+    /// In an echo, the last entry of this term that the follower may have acknowledged as durable.
+    pub fn acknowledged(self) -> u64 {
+        self.receipt.acknowledged
     }
 
     fn next(self, now: Duration, entries: &[Bytes]) -> Stamp {

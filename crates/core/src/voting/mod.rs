@@ -8,10 +8,12 @@
 //! | module | the question that it answers |
 //! |---|---|
 //! | [`reads`] | Which reads may use a read index that the leader has sent? |
+//! | [`poll`] | When may a follower work out a read index for itself? |
 //! | [`confirmation`] | When may the leader give out a read index, or append an entry? |
 //! | [`messages`] | Which of a peer's messages may reach Raft, and in what form? |
 //! | [`disk_budget`] | Which writes must be refused as the voters' disks fill? |
 //! | [`pacing`] | How fast may the leader's log grow while disks are nearly full? |
+//! | [`window`] | How much may the leader have uncommitted? |
 //! | [`backpressure`] | When must a follower drop entries, or a leader resign, for its own disk's sake? |
 //! | [`headway`] | When must a leader that commits nothing give way? |
 //! | [`renewal`] | When must a leader stand again, for another quorum? |
@@ -24,6 +26,8 @@ pub mod disk_budget;
 pub mod headway;
 pub mod messages;
 pub mod pacing;
+pub mod poll;
 pub mod raft;
 pub mod reads;
 pub mod renewal;
+pub mod window;

@@ -4,67 +4,119 @@
 //! leader's answer covers every write that was acknowledged before the request reached it
 //! ([`confirmation`](super::confirmation)), and so every write that was acknowledged before the
 //! read began. A read that arrives while a request is in flight waits for the next one, since a
-//! write may have been acknowledged in between.
+//! write may have been acknowledged in between. So that it need not wait for that answer as well, a
+//! few requests overlap, evenly spaced.
 //!
 //! The caller serves the reads once it has applied the log up to that index. Time decides only when
 //! a request is repeated, so no clock can make a read stale.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// The shortest wait for an answer before a request is repeated.
 const MIN_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_IN_FLIGHT: usize = 3;
 
 /// The reads on one voter that have no read index yet. `R` is whatever resumes a read.
 pub struct ReadQueue<R> {
-    /// The reads that arrived after the latest request was sent.
-    queued: Vec<R>,
-    /// The reads that the answer to the latest request may serve.
-    requested: Vec<R>,
-    /// How long to wait for that answer. It follows the time that answers take, or else over a slow
+    /// Each read, with the number of the first request that may serve it.
+    reads: VecDeque<(u64, R)>,
+    next_number: u64,
+    in_flight: Vec<Request>,
+    /// How long the last answer took.
+    elapsed: Duration,
+    /// How long to wait for an answer. It follows the time that answers take, or else over a slow
     /// link every one would come too late.
     timeout: Duration,
     max_timeout: Duration,
+}
+
+/// A request for a read index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Request {
+    number: u64,
+    sent_at: Duration,
+    /// How long to wait for its answer.
+    pub timeout: Duration,
+}
+
+/// What the caller must do next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Next {
+    /// Send this request, and report how it ends.
+    Send(Request),
+    /// Ask again after this long, or when a request has ended.
+    Wait(Duration),
+    /// Ask again when a read has been added, or a request has ended.
+    Rest,
 }
 
 impl<R> ReadQueue<R> {
     /// An empty queue. A request is repeated within `max_timeout`, or 500 ms if that is longer.
     pub fn new(max_timeout: Duration) -> ReadQueue<R> {
         ReadQueue {
-            queued: Vec::new(),
-            requested: Vec::new(),
+            reads: VecDeque::new(),
+            next_number: 0,
+            in_flight: Vec::new(),
+            elapsed: Duration::ZERO,
             timeout: MIN_TIMEOUT,
             max_timeout: max_timeout.max(MIN_TIMEOUT),
         }
     }
 
-    /// Adds a read that has just begun.
-    pub fn push(&mut self, read: R) {
-        self.queued.push(read);
+    /// Adds a read that has just begun. Returns whether it is the first to need the next request.
+    pub fn push(&mut self, read: R) -> bool {
+        let is_first = self.reads.back().is_none_or(|&(first, _)| first < self.next_number);
+        self.reads.push_back((self.next_number, read));
+        is_first
     }
 
-    /// Begins a request for all the reads that are still wanted, unless there are none. Returns how
-    /// long to wait for its answer. The caller must ignore the answers to all earlier requests.
-    pub fn begin_request(&mut self, is_wanted: impl Fn(&R) -> bool) -> Option<Duration> {
-        self.requested.append(&mut self.queued);
-        self.requested.retain(is_wanted);
-        (!self.requested.is_empty()).then_some(self.timeout)
+    /// Begins a request, if a read that is still wanted needs one. Requests that overlap are at least
+    /// `least_gap` apart.
+    pub fn next(
+        &mut self,
+        now: Duration,
+        least_gap: Duration,
+        is_wanted: impl Fn(&R) -> bool,
+    ) -> Next {
+        self.reads.retain(|(_, read)| is_wanted(read));
+        let Some(&(needed, _)) = self.reads.back() else { return Next::Rest };
+        if let Some(latest) = self.in_flight.last() {
+            if latest.number >= needed || self.in_flight.len() == MAX_IN_FLIGHT {
+                return Next::Rest;
+            }
+            let due = latest.sent_at + least_gap.max(self.elapsed / MAX_IN_FLIGHT as u32);
+            if now < due {
+                return Next::Wait(due - now);
+            }
+        }
+        let request = Request { number: self.next_number, sent_at: now, timeout: self.timeout };
+        self.next_number += 1;
+        self.in_flight.push(request);
+        Next::Send(request)
     }
 
-    /// Notes that the request was answered after `elapsed`. Returns the reads that may use the
-    /// answer.
-    pub fn answered(&mut self, elapsed: Duration) -> Vec<R> {
-        self.timeout = (elapsed * 2).clamp(MIN_TIMEOUT, self.max_timeout);
-        std::mem::take(&mut self.requested)
+    /// Notes that a request has been answered. Returns the reads that may use the answer.
+    pub fn answered(&mut self, request: Request, now: Duration) -> Vec<R> {
+        self.elapsed = now.saturating_sub(request.sent_at);
+        self.timeout = (self.elapsed * 2).clamp(MIN_TIMEOUT, self.max_timeout);
+        self.in_flight.retain(|other| other.number > request.number);
+        let served = self.reads.partition_point(|&(first, _)| first <= request.number);
+        self.reads.drain(..served).map(|(_, read)| read).collect()
     }
 
-    /// Notes that a leader left the request unanswered. The next one waits twice as long.
-    pub fn timed_out(&mut self) {
-        self.timeout = self.max_timeout.min(self.timeout * 2);
+    /// Notes that a leader left a request unanswered. The next one waits twice as long.
+    pub fn timed_out(&mut self, request: Request) {
+        self.give_up(request, self.max_timeout.min(request.timeout * 2));
     }
 
-    /// Notes that the request failed for lack of a leader, which says nothing about the link's
-    /// speed.
-    pub fn found_no_leader(&mut self) {
-        self.timeout = MIN_TIMEOUT;
+    /// Notes that a request failed for lack of a leader, which says nothing about the link's speed.
+    pub fn found_no_leader(&mut self, request: Request) {
+        self.give_up(request, MIN_TIMEOUT);
+    }
+
+    fn give_up(&mut self, request: Request, next_timeout: Duration) {
+        self.in_flight.retain(|&other| other != request);
+        self.timeout = next_timeout;
     }
 }

@@ -83,6 +83,15 @@ fn overlook_lapse() {
 fn trust_own_commits() {
     shardwright_core::flaws::plant(Some(Flaw::TrustOwnCommits));
     assert!(later_selves::mishaps(3, false).any(|mishap| mishap == Mishap::StaleRead));
+    assert!(crate::polls::read_indexes(3, 1).contains(&1));
+}
+
+#[test]
+fn poll_too_few() {
+    for flaw in [Flaw::PollLeaderAlone, Flaw::TrustBareMajority] {
+        shardwright_core::flaws::plant(Some(flaw));
+        assert!(crate::polls::read_indexes(5, 1).contains(&1), "{flaw:?}");
+    }
 }
 
 #[test]

@@ -1,21 +1,33 @@
 use std::time::Duration;
 
-use shardwright_core::voting::reads::ReadQueue;
+use shardwright_core::voting::reads::{Next, ReadQueue, Request};
+
+const NOW: Duration = Duration::ZERO;
 
 fn queue() -> ReadQueue<&'static str> {
     ReadQueue::new(Duration::from_secs(3))
+}
+
+fn send(queue: &mut ReadQueue<&str>) -> Request {
+    match queue.next(NOW, Duration::ZERO, |&read| read != "cancelled") {
+        Next::Send(request) => request,
+        other => panic!("no request is sent: {other:?}"),
+    }
 }
 
 #[test]
 fn a_read_never_uses_the_answer_to_a_request_that_was_sent_before_it_began() {
     let mut queue = queue();
     queue.push("early");
-    queue.begin_request(|_| true).unwrap();
+    let first = send(&mut queue);
     queue.push("late");
-    assert_eq!(queue.answered(Duration::ZERO), ["early"]);
-    queue.begin_request(|_| true).unwrap();
-    assert_eq!(queue.answered(Duration::ZERO), ["late"]);
-    assert_eq!(queue.begin_request(|_| true), None);
+    let second = send(&mut queue);
+    queue.push("last");
+    assert_eq!(queue.answered(first, NOW), ["early"]);
+    assert_eq!(queue.answered(second, NOW), ["late"]);
+    let third = send(&mut queue);
+    assert_eq!(queue.answered(third, NOW), ["last"]);
+    assert_eq!(queue.next(NOW, Duration::ZERO, |_| true), Next::Rest);
 }
 
 #[test]
@@ -23,23 +35,45 @@ fn a_repeated_request_serves_all_the_reads_that_are_still_wanted() {
     let mut queue = queue();
     queue.push("first");
     queue.push("cancelled");
-    queue.begin_request(|_| true).unwrap();
+    let lost = send(&mut queue);
     queue.push("second");
-    queue.timed_out();
-    queue.begin_request(|&read| read != "cancelled").unwrap();
-    assert_eq!(queue.answered(Duration::ZERO), ["first", "second"]);
+    queue.timed_out(lost);
+    let repeated = send(&mut queue);
+    assert_eq!(queue.answered(repeated, NOW), ["first", "second"]);
+}
+
+#[test]
+fn three_requests_overlap_with_gaps_and_a_later_one_makes_up_for_those_that_are_lost() {
+    let (mut queue, gap) = (queue(), Duration::from_millis(2));
+    let sent = ["a", "b", "c"].map(|read| {
+        assert!(queue.push(read));
+        if read != "a" {
+            assert_eq!(queue.next(NOW, gap, |_| true), Next::Wait(gap));
+        }
+        send(&mut queue)
+    });
+    assert!(queue.push("d") && !queue.push("e"));
+    assert_eq!(queue.next(gap, gap, |_| true), Next::Rest);
+    assert_eq!(queue.answered(sent[2], gap), ["a", "b", "c"]);
+    assert!(queue.answered(sent[0], gap).is_empty());
+    let last = send(&mut queue);
+    assert_eq!(queue.answered(last, gap), ["d", "e"]);
 }
 
 #[test]
 fn the_timeout_follows_the_time_that_answers_take() {
     let mut queue = queue();
-    let mut timeout_ms_after = |event: &dyn Fn(&mut ReadQueue<&str>)| {
-        event(&mut queue);
+    queue.push("read");
+    let mut request = send(&mut queue);
+    let mut timeout_ms_after = |event: &dyn Fn(&mut ReadQueue<&'static str>, Request)| {
+        event(&mut queue, request);
         queue.push("read");
-        queue.begin_request(|_| true).unwrap().as_millis()
+        request = send(&mut queue);
+        request.timeout.as_millis()
     };
-    assert_eq!([(); 4].map(|()| timeout_ms_after(&|it| it.timed_out())), [1000, 2000, 3000, 3000]);
-    assert_eq!(timeout_ms_after(&|it| it.found_no_leader()), 500);
-    assert_eq!(timeout_ms_after(&|it| drop(it.answered(Duration::from_millis(700)))), 1400);
-    assert_eq!(timeout_ms_after(&|it| drop(it.answered(Duration::from_millis(1)))), 500);
+    let ms = Duration::from_millis;
+    assert_eq!([(); 4].map(|()| timeout_ms_after(&ReadQueue::timed_out)), [1000, 2000, 3000, 3000]);
+    assert_eq!(timeout_ms_after(&ReadQueue::found_no_leader), 500);
+    assert_eq!(timeout_ms_after(&|it, request| drop(it.answered(request, ms(700)))), 1400);
+    assert_eq!(timeout_ms_after(&|it, request| drop(it.answered(request, ms(1)))), 500);
 }

@@ -34,6 +34,7 @@ mod old_disks;
 mod overload;
 mod overruled;
 mod quorums;
+mod read_rounds;
 mod recovery;
 mod redundant;
 mod relays;

@@ -10,7 +10,7 @@ use shardwright_node::Settings;
 use shardwright_store::births;
 
 use super::lasting::{end_disk_stalls, follower, run_on_sizes};
-use super::{expect_failure, until};
+use super::until;
 use crate::check::{self, MAJORITY_LIMIT};
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
@@ -21,30 +21,28 @@ use crate::rng::SimRng;
 /// The leader dies with up to 4 MB of entries that only one follower has.
 #[test]
 fn megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links() {
-    expect_failure("large-tail-slows-failover", "no progress in time", || {
-        run_on_sizes(&[(9, 3)], Settings::default(), async |cluster: Arc<Cluster>| {
-            check::recovers(&cluster).await;
-            end_disk_stalls(&cluster);
-            let leader = cluster.leader().expect("a leader");
-            let behind = Vec::from_iter((2..9).map(|step| (leader + step) % 9));
-            let mut rng = cluster.world.with_rng(SimRng::fork);
-            let deletes = join_all((0..4000).map(|_| {
-                // Random letters keep the entries from being compressed to nothing.
-                let key = (0..1000).map(|_| char::from(b'a' + rng.below(26) as u8)).collect();
-                let key = Key { bucket: PERMANENT_BUCKET.into(), key };
-                let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
-                let mut client = Client::prompt(&cluster);
-                async move { client.ask(leader, delete, Duration::from_millis(400)).await }
-            }));
-            let cut = async {
-                cluster.sleep(Duration::from_millis(1)).await;
-                cluster.network.cut(&one_way(&[leader], &behind));
-            };
-            join(deletes, cut).await;
-            cluster.stop(leader, End::Kill);
-            cluster.network.limit_links(1_000_000);
-            check::writes_within(&cluster, &behind[..1], MAJORITY_LIMIT).await;
-        });
+    run_on_sizes(&[(9, 3)], Settings::default(), async |cluster: Arc<Cluster>| {
+        check::recovers(&cluster).await;
+        end_disk_stalls(&cluster);
+        let leader = cluster.leader().expect("a leader");
+        let behind = Vec::from_iter((2..9).map(|step| (leader + step) % 9));
+        let mut rng = cluster.world.with_rng(SimRng::fork);
+        let deletes = join_all((0..4000).map(|_| {
+            // Random letters keep the entries from being compressed to nothing.
+            let key = (0..1000).map(|_| char::from(b'a' + rng.below(26) as u8)).collect();
+            let key = Key { bucket: PERMANENT_BUCKET.into(), key };
+            let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
+            let mut client = Client::prompt(&cluster);
+            async move { client.ask(leader, delete, Duration::from_millis(400)).await }
+        }));
+        let cut = async {
+            cluster.sleep(Duration::from_millis(1)).await;
+            cluster.network.cut(&one_way(&[leader], &behind));
+        };
+        join(deletes, cut).await;
+        cluster.stop(leader, End::Kill);
+        cluster.network.limit_links(1_000_000);
+        check::writes_within(&cluster, &behind[..1], MAJORITY_LIMIT).await;
     });
 }
 

@@ -18,6 +18,7 @@ use shardwright_core::model::record::Record;
 use shardwright_core::policy::room::Room;
 use shardwright_core::recovery::tail::LogEnd;
 use shardwright_core::voting::raft::{RaftView, Replication};
+use shardwright_core::voting::window::Window;
 use shardwright_env::Moment;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Commit, Notice, Reply};
@@ -34,7 +35,7 @@ use crate::voter::watches::COMMIT_LEASE;
 /// While this many rounds of proposals are uncommitted, the next waits for one of them or for a
 /// tick.
 const ROUNDS_IN_FLIGHT: usize = 2;
-/// A round of reads alone writes nothing and asks fewer voters, so its interval is a tenth as long.
+/// While there are few writes, the interval between rounds of reads is a tenth as long.
 const READ_INTERVAL_DIVISOR: u32 = 10;
 /// A round with this many writes is already cheap for each, so it does not wait for the interval.
 /// Otherwise the interval would cap the throughput of clients that wait for each answer.
@@ -61,11 +62,9 @@ pub(super) struct Leading {
     staging: Staging,
     /// Whether proposals have waited for a tick, and so go with the next round.
     is_overdue: bool,
-    /// The last index of each uncommitted round, and the servers that wait for it.
-    rounds: VecDeque<(u64, BTreeSet<ServerId>)>,
-    /// Spaces all rounds while there are many writes, so that reads share the writes' rounds.
+    rounds: VecDeque<Uncommitted>,
+    window: Window,
     write_spacing: RoundSpacing,
-    /// Spaces rounds of reads while there are few writes.
     read_spacing: RoundSpacing,
     /// The commit index that everyone has been told.
     announced: u64,
@@ -85,6 +84,13 @@ pub(super) struct Leading {
     recent_commit: u64,
 }
 
+/// A round whose entries are in the log.
+struct Uncommitted {
+    last_index: u64,
+    bytes: u64,
+    waiters: BTreeSet<ServerId>,
+}
+
 impl Leading {
     pub(super) fn new(context: &Context) -> Leading {
         Leading {
@@ -99,6 +105,7 @@ impl Leading {
             staging: Staging::default(),
             is_overdue: false,
             rounds: VecDeque::new(),
+            window: Window::default(),
             write_spacing: RoundSpacing::new(context.settings.round_interval_from_requests),
             read_spacing: RoundSpacing::new(context.settings.round_interval_from_requests),
             announced: 0,
@@ -149,18 +156,22 @@ impl Leading {
         }
     }
 
+    /// Has a server told at once when the rounds that are in the log commit.
+    pub(super) fn add_waiter(&mut self, server: ServerId) {
+        self.rounds.iter_mut().for_each(|round| _ = round.waiters.insert(server));
+    }
+
     pub(super) fn tick(&mut self) {
+        self.window.tick();
         self.ticked = true;
         self.probed.clear();
     }
 
     /// When [`Leading::flush`] must be called again, if anything is waiting for the round interval.
     pub(super) fn due(&self, confirmation: &Confirmation) -> Option<Moment> {
-        if confirmation.has_waiting() {
-            self.write_spacing.next().or(self.read_spacing.next())
-        } else {
-            self.write_spacing.next().filter(|_| !self.proposals.is_empty())
-        }
+        let reads = self.read_spacing.next().filter(|_| confirmation.has_waiting());
+        let writes = self.write_spacing.next().filter(|_| !self.proposals.is_empty());
+        reads.into_iter().chain(writes).min()
     }
 
     /// Starts the rounds that are due, and answers those who waited for earlier ones. The log may
@@ -208,10 +219,13 @@ impl Leading {
             tracing::debug!("proposals wait for the round interval");
         }
         self.is_overdue = (self.is_overdue || ticked && may_append) && !self.proposals.is_empty();
-        let may_read = self.read_spacing.allows(now) && may_append;
+        let may_read = self.read_spacing.allows(now);
         let may_stage = may_append && confirmation.has_room() && !raft.is_transferring_leadership();
         let has_room = self.rounds.len() + self.staging.rounds() < ROUNDS_IN_FLIGHT;
         let mut staged = Staged::default();
+        let appended_bytes: u64 = self.rounds.iter().map(|round| round.bytes).sum();
+        let room_bytes = self.window.room_bytes(appended_bytes + self.staging.bytes());
+        let allowance_bytes = allowance_bytes.min(room_bytes);
         if may_stage && allowance_bytes > 0 && (self.is_overdue || has_room && is_awaited()) {
             staged = self.take_proposals(shared, allowance_bytes, now);
         }
@@ -227,6 +241,9 @@ impl Leading {
             followers.into_iter().for_each(|follower| raft.send_heartbeat(follower));
             let reads = confirmation.unconfirmed_reads();
             self.read_spacing.begin(now, reads, spacing::period(context) / READ_INTERVAL_DIVISOR);
+            if self.write_spacing.next().is_some() {
+                self.read_spacing.defer(now + spacing::read_period(context));
+            }
         }
         // A lone voter confirms a round as soon as it begins.
         self.finish_rounds(raft, confirmation, commit, &mut owed);
@@ -247,10 +264,11 @@ impl Leading {
         raft.set_claim(confirmation.claim());
         // Raft would drop the entries while it hands over, and the hand-over may yet fail.
         while !raft.is_transferring_leadership()
-            && let Some(Staged { entries, waiters }) = self.staging.pop(confirmation)
+            && let Some(staged) = self.staging.pop(confirmation)
         {
+            let (bytes, Staged { entries, waiters }) = (staged.bytes(), staged);
             raft.propose(entries);
-            self.rounds.push_back((raft.last_index(), waiters));
+            self.rounds.push_back(Uncommitted { last_index: raft.last_index(), bytes, waiters });
             // The new entries carry the commit index to everyone.
             (self.announced, self.is_busy) = (commit.index, true);
             owed.clear();
@@ -262,10 +280,9 @@ impl Leading {
     /// could have carried it and none did, all servers are told.
     fn take_owed(&mut self, commit: Commit, ticked: bool, shared: &Shared) -> BTreeSet<ServerId> {
         let mut owed = BTreeSet::new();
-        while let Some((_, mut waiters)) =
-            self.rounds.pop_front_if(|(last, _)| *last <= commit.index)
-        {
-            owed.append(&mut waiters);
+        while let Some(mut round) = self.rounds.pop_front_if(|it| it.last_index <= commit.index) {
+            self.window.note_commit(round.bytes);
+            owed.append(&mut round.waiters);
         }
         if !self.eager.is_empty() && self.announced_to_eager < commit.index {
             self.announced_to_eager = commit.index;

@@ -14,10 +14,11 @@ mod inbound;
 mod leading;
 mod overruling;
 mod persistence;
+mod polling;
 mod quorum;
 mod recovery;
 mod retention;
-mod spacing;
+pub(super) mod spacing;
 mod staging;
 mod unpersisted;
 mod votes;
@@ -41,6 +42,7 @@ use shardwright_core::recovery::tail::LogEnd;
 use shardwright_core::voting::backpressure::Backpressure;
 use shardwright_core::voting::headway::Headway;
 use shardwright_core::voting::pacing::Pacing;
+use shardwright_core::voting::poll::Polls;
 use shardwright_core::voting::raft::RaftView;
 use shardwright_core::voting::renewal::Renewal;
 use shardwright_runtime::context::Context;
@@ -48,7 +50,7 @@ use shardwright_runtime::rpc::message::{Commit, Notice, RaftMessage, Reply};
 use shardwright_runtime::stop::Stop;
 use shardwright_store::archive::ArchiveFile;
 use shardwright_store::{Base, Recovered};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use self::catch_up::{Feeder, Throttle};
 use self::confirmation::Confirmation;
@@ -94,6 +96,7 @@ pub(super) struct Driver {
     history: History,
     leading: Leading,
     confirmation: Confirmation,
+    polls: Polls<oneshot::Sender<u64>>,
     pacing: Pacing,
     retention: Retention,
     feeder: Feeder,
@@ -153,6 +156,7 @@ impl Driver {
             history: History::new(context.clone(), meta.lineage.clone()),
             leading: Leading::new(context),
             confirmation: Confirmation::new(identity.shape, context.settings.read_spares as usize),
+            polls: Polls::new(identity.shape, context.settings.read_spares as usize),
             pacing: Pacing::default(),
             retention: Retention::default(),
             feeder: Feeder::default(),
@@ -204,6 +208,7 @@ impl Driver {
             self.append_fetched_tail();
             self.check_votes();
             self.advance(None)?;
+            self.finish_polls();
             self.hold_answers();
             self.persistence.save_commit_if_idle(&self.raft);
             self.feeder.read_pages(&self.shared, &self.raft);
@@ -230,12 +235,10 @@ impl Driver {
                 self.history.shown(from, &history, is_own);
             }
             Event::Propose(proposal) => self.leading.propose(&self.raft, proposal),
-            Event::Committed(Commit { index, term }) => {
-                let is_following = self.raft.is_follower();
-                if is_following && self.recovery.is_recovered() && term > 0 {
-                    self.raft.commit(LogEnd { term, index });
-                }
-            }
+            Event::Committed(commit) => self.learn_commit(commit),
+            Event::BeginPoll(reader) => self.begin_poll(reader),
+            Event::Poll { from, number } => self.answer_poll(from, number),
+            Event::Polled { from, number, standing } => self.take_standing(from, number, standing),
             Event::WantCommits(follower) => {
                 self.leading.send_commits_to(follower, self.shared.context.env.now())
             }
@@ -278,6 +281,12 @@ impl Driver {
             }
         }
         Ok(())
+    }
+
+    fn learn_commit(&mut self, Commit { index, term }: Commit) {
+        if self.raft.is_follower() && self.recovery.is_recovered() && term > 0 {
+            self.raft.commit(LogEnd { term, index });
+        }
     }
 
     /// Gives Raft a snapshot that has been copied. If Raft still needs it, it is in the very next

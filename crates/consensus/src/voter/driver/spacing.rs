@@ -4,6 +4,8 @@
 //! would follow each other as quickly as the processors allow. So after a round that served 8
 //! requests or more, the next one waits for the *round interval*. By default that is 5 ms, and it
 //! grows to 20 ms as the leader runs short of processor time. Under a light load no request waits.
+//!
+//! Reads do not wait for those rounds. They have their own, which write nothing and ask fewer voters.
 
 use std::time::Duration;
 
@@ -19,6 +21,12 @@ pub(super) fn period(context: &Context) -> Duration {
     let voters = context.identity.shape.servers().min(FULL_VOTERS);
     let longest = Duration::from_millis(context.settings.round_interval_ms);
     context.cpu_pressure.batching_time(longest * voters as u32 / FULL_VOTERS as u32)
+}
+
+/// The least time between two rounds of reads while there are many writes, and between two of one
+/// server's requests for them that overlap.
+pub(in crate::voter) fn read_period(context: &Context) -> Duration {
+    period(context) * 2 / 5
 }
 
 pub(super) struct RoundSpacing {
@@ -37,6 +45,11 @@ impl RoundSpacing {
     /// where rounds are slow anyway.
     pub(super) fn begin(&mut self, now: Moment, requests: usize, period: Duration) {
         self.next = (requests as u64 >= self.loaded_requests).then(|| now + period);
+    }
+
+    /// Makes the next round wait until then.
+    pub(super) fn defer(&mut self, until: Moment) {
+        self.next = Some(until);
     }
 
     /// Lets the next round begin at once.

@@ -64,7 +64,7 @@ impl Staging {
 }
 
 impl Staged {
-    fn bytes(&self) -> u64 {
+    pub(super) fn bytes(&self) -> u64 {
         self.entries.iter().map(|entry| cost(&entry.data)).sum()
     }
 }

@@ -37,6 +37,7 @@ use shardwright_core::recovery::loss::LostPack;
 use shardwright_core::recovery::snapshot::Summary;
 use shardwright_core::recovery::{Run, Stage, restart};
 use shardwright_core::voting::disk_budget::IndexRoom;
+use shardwright_core::voting::poll::Standing;
 use shardwright_env::{Frame, MAX_FRAME_BYTES};
 use shardwright_erasure::{Fingerprint, Level};
 
@@ -223,6 +224,10 @@ pub enum Notice {
         random: u64,
         flow: Flow,
     },
+    /// From a follower to a voter: answer the poll with this number.
+    Poll(u64),
+    /// That answer. Unlike a reply, it is dropped after a break in contact, as Raft's messages are.
+    Polled(u64, Standing),
 }
 
 /// A message that gets the [`Reply`] of the same name, or [`Reply::Refused`].
