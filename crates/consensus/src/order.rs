@@ -92,7 +92,7 @@ impl Order {
     /// Proposes a record until it has been applied, and returns its effect.
     pub async fn propose(&self, record: Record) -> Effect {
         match self {
-            Order::Voter(voter) => voter.propose(&record, |meta| record.effect(meta)).await,
+            Order::Voter(voter) => voter.decide(record).await,
             Order::Subscriber(subscriber) => subscriber.propose(record).await,
         }
     }

@@ -130,7 +130,7 @@ impl Relay {
             RelayRequest::Propose(record) => {
                 let bytes = postcard::experimental::serialized_size(&record).ok()?;
                 let _memory = self.records.try_reserve(bytes as u64)?;
-                RelayReply::Propose(self.voter.propose(&record, |meta| record.effect(meta)).await)
+                RelayReply::Propose(self.voter.decide(record).await)
             }
             RelayRequest::Ask(queries, followed) => {
                 let state = match Flaw::RelayStale.is_planted() {

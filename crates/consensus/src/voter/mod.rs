@@ -20,6 +20,7 @@ mod event;
 mod handover;
 mod library;
 mod log;
+mod proposers;
 mod reads;
 mod replaced;
 mod shared;
@@ -38,6 +39,7 @@ use parking_lot::MutexGuard;
 use shardwright_api::{Error, Name, SnapshotProgress};
 use shardwright_core::flaws::Flaw;
 use shardwright_core::model::catalog::Catalog;
+use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{Incarnation, ServerId};
 use shardwright_core::model::index::{self, IndexError};
 use shardwright_core::model::lineage::Lineage;
@@ -63,6 +65,7 @@ use self::change_log::ChangeLog;
 pub use self::disk_budget::DiskBudget;
 use self::driver::Driver;
 use self::event::{Event, Proposal};
+use self::proposers::Proposers;
 use self::reads::Reads;
 pub use self::replaced::Replaced;
 use self::shared::Shared;
@@ -84,6 +87,7 @@ const LAST_RETRY: Duration = Duration::from_secs(4);
 /// A running voter, as the rest of the server sees it.
 pub struct Voter {
     shared: Arc<Shared>,
+    proposers: Arc<Proposers>,
     reads: Arc<Reads>,
     watches: Arc<Watches>,
     snapshot_source: Arc<SnapshotSource>,
@@ -101,6 +105,7 @@ impl Voter {
     ) -> Arc<Voter> {
         let (shared, inbox) = Shared::new(context, &storage);
         let VoterStorage { log, recovered, archived, owed, machine, .. } = storage;
+        let proposers = Proposers::new(&shared);
         let reads = Reads::new(&shared);
         let watches = Watches::new(&shared);
         let lookahead = Lookahead::new(&shared);
@@ -115,10 +120,11 @@ impl Voter {
         context.spawn_vital(snapshot_source.clone().run());
         context.env.spawn(shared.disk_budget.clone().run());
         context.env.spawn(lookahead.run());
+        context.env.spawn(proposers.clone().run());
         context.env.spawn(reads.clone().run());
         context.env.spawn(watches.clone().run());
         let threads = QueryThreads::new(&context.env);
-        Arc::new(Voter { shared, reads, watches, snapshot_source, threads })
+        Arc::new(Voter { shared, proposers, reads, watches, snapshot_source, threads })
     }
 
     /// What this server has applied. It may be stale; see [`Voter::current`].
@@ -230,6 +236,16 @@ impl Voter {
             biased;
             outcome = self.wait(outcome) => outcome,
             never = self.keep_proposing(record) => match never {},
+        }
+    }
+
+    /// The same for a record that has an [`Effect`]. It stays cheap however many are in flight.
+    pub async fn decide(&self, record: Record) -> Effect {
+        let record = Arc::new(record);
+        tokio::select! {
+            biased;
+            effect = self.proposers.effect_of(&record) => effect,
+            never = self.keep_proposing(&record) => match never {},
         }
     }
 
