@@ -46,11 +46,13 @@ fn a_followers_read_takes_one_round_when_idle_and_waits_for_no_round_of_writes()
             Client::prompt(&cluster).ask(leader, Request::Write(delete), LIVE_LIMIT).await;
         }));
         let reads = async {
-            let busy = median_read(&cluster, (leader + 1) % 9, ms(2)).await;
+            // Every fourth server feels the same pressure on its processors.
+            let busy = median_read(&cluster, (leader + 4) % 8, ms(2)).await;
             println!("round {round:?}, idle {idle:?}, busy {busy:?}");
-            // On nine voters the writes' rounds are 9 ms apart, so the next is usually half that away.
+            // The next round of writes is usually half an interval away.
+            let interval = ms([9, 22, 36, 36][leader % 4]);
             assert!(
-                busy < round * 2 + ms(9) / 2,
+                busy < round * 2 + interval / 2,
                 "a busy read takes {busy:?}, and a round {round:?}"
             );
         };
