@@ -192,9 +192,15 @@ impl SimNetwork {
     /// Delivers the frames of another run, in order, at the times at which they were sent there.
     #[cfg(test)]
     pub async fn replay(self: &Arc<Self>, tape: Tape, adapt: impl Fn(usize, Bytes) -> Bytes) {
+        // A tape cannot repeat an append that another has overtaken, so each link keeps its order.
+        let mut arrived_by = std::collections::BTreeMap::<_, Duration>::new();
         for (at, link, frame) in tape {
             self.world.sleep(Pid::HARNESS, at.saturating_sub(self.world.now())).await;
-            self.launch(link, adapt(link.to, frame), Duration::ZERO);
+            let latency = Duration::from_micros(self.state.lock().conditions.latency_us);
+            let last = arrived_by.entry((link.from, link.to, link.lane as usize)).or_default();
+            let wait = last.saturating_sub(self.world.now());
+            *last = self.world.now() + wait + latency;
+            self.launch(link, adapt(link.to, frame), wait);
         }
     }
 
