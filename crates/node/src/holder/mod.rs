@@ -72,7 +72,7 @@ use self::drives::Mounts;
 use self::intake::Intake;
 use self::label::Label;
 pub(crate) use self::lost::LossSearch;
-pub(crate) use self::needs::bytes_wanted;
+pub(crate) use self::needs::{ROUND_PACKS, ROUND_TIME, bytes_wanted};
 pub(crate) use self::sparse::SparsePacks;
 use self::stores::{Store, Stores};
 

@@ -17,8 +17,10 @@ use shardwright_store::Delivery;
 use tokio::sync::oneshot;
 
 use super::{Holder, LOADING_POLL};
-use crate::repair::{ROUND_PACKS, ROUND_TIME};
 
+/// The most packs in one round, and the time after which a round starts no further repair.
+pub(crate) const ROUND_PACKS: usize = 32_768;
+pub(crate) const ROUND_TIME: Duration = Duration::from_secs(5);
 /// The pause between two steps of forgiving, which hold the planner's lock.
 const FORGIVING_PAUSE: Duration = Duration::from_millis(10);
 

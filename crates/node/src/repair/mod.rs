@@ -27,7 +27,7 @@ use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Reply, Request};
 use shardwright_store::Delivery;
 
-use crate::holder::{Holder, bytes_wanted};
+use crate::holder::{Holder, ROUND_PACKS, ROUND_TIME, bytes_wanted};
 use crate::read::Reader;
 
 /// The time between rounds. A pack is repaired only if it was committed before the previous round,
@@ -37,9 +37,6 @@ const INTERVAL: Duration = Duration::from_millis(500);
 /// The pack is covered without it, and most live video has been deleted by then.
 const YOUNG: Duration = Duration::from_secs(30);
 
-/// The most packs in one round, and the time after which a round starts no further repair.
-pub(crate) const ROUND_PACKS: usize = 32_768;
-pub(crate) const ROUND_TIME: Duration = Duration::from_secs(5);
 /// What a pack's messages count in the repair window, in addition to its length.
 const PACK_OVERHEAD_BYTES: u64 = 32 << 10;
 /// While clients write, only a quarter of the repair window is used, unless the server is recovering.
