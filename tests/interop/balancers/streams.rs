@@ -1,13 +1,16 @@
 //! Segments that are read while they are being put, with a balancer on both paths.
 
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
 use super::{Balancer, Program, with_each_program};
+use crate::harness::front::send_to;
 use crate::harness::streams::{Broadcast, Viewer};
 use crate::harness::{BUCKET, Cluster, Request, eventually, shardwright, succeeds};
 
 with_each_program!(chunks_pass_at_once_both_ways_and_only_a_commit_ends_a_viewer_cleanly);
 
 async fn chunks_pass_at_once_both_ways_and_only_a_commit_ends_a_viewer_cleanly(program: Program) {
-    let cluster = Cluster::new(3).await;
+    let mut cluster = Cluster::new(3).await;
     let run = async |words: &str, last: &str| {
         succeeds(shardwright(words).arg(last).arg("--cluster").arg(cluster.site.dir())).await
     };
@@ -41,4 +44,23 @@ async fn chunks_pass_at_once_both_ways_and_only_a_commit_ends_a_viewer_cleanly(p
     let (put, viewer) = begin("live.1/2.m4s").await;
     drop(put);
     viewer.breaks_within(b"").await;
+
+    // A segment that states its length is kept, so it outlives whichever server would have had it.
+    let put = Request::new("PUT", &balancer.url(&format!("/{BUCKET}/live.1/3.m4s")));
+    let start = put.header(&format!("Authorization: Bearer {}", token.trim())).head(6) + "one";
+    let mut put = send_to(&balancer.address, start.as_bytes()).await;
+    begin("live.1/4.m4s").await;
+    cluster.kill(&cluster.all());
+    cluster.start(&cluster.all());
+    cluster.recovered().await;
+    eventually("the balancer to find a server", async || {
+        let status = Request::get(&balancer.url(&format!("/{BUCKET}/live.1/1.m4s"))).send().await.0;
+        anyhow::ensure!(status == 200, "it answers {status}");
+        Ok(())
+    })
+    .await;
+    put.write_all(b"two").await.unwrap();
+    let mut status = [0; 12];
+    put.read_exact(&mut status).await.unwrap();
+    assert_eq!(String::from_utf8_lossy(&status[9..]), "200");
 }

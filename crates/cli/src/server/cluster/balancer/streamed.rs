@@ -25,7 +25,7 @@ pub(super) async fn paths(cluster: &ClusterFile) -> Vec<String> {
 pub(super) fn warn(paths: &[String]) {
     if !paths.is_empty() {
         eprintln!(
-            "Uploads to {}* are passed on as they arrive, so one is lost if its server dies. \
+            "Chunked uploads to {}* are passed on at once, so one is lost if its server dies. \
              `shardwright front` would send it again. So would --buffer-streams, which delays it.",
             printable(&paths.join("*, "))
         );
