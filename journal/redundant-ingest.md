@@ -32,6 +32,21 @@ None of these was measured. Each was given up for a case in which it fails.
 
 One wrong guess showed in the first test with real servers: only a playlist that could be parsed counted as a sign of life. One empty playlist from the spare then let the other end the stream.
 
+## Three stubs that still got through
+
+A second reader stopped one of two ffmpegs, 0.3 s apart, half a second into a segment, with two sets of three servers.
+
+| case | what a viewer got | now |
+|---|---|---|
+| Low-latency DASH, and the followed encoder stops. | A clean end after 16,534 of 56,645 bytes, with `max-age=3600`. Later viewers got the stub whichever encoder stopped. | A segment with fewer frames than its predecessor gives way to uploads that are still arriving. |
+| HLS with `omit_endlist`. | Only the end had kept a stub's playlist out. So it was published, and its viewer got 12,408 of 59,784 bytes. | A playlist that ends with its shortest segment needs a second input's word. |
+| An empty segment, put by hand. | It had no count of frames, and so was never replaced. | It has 0. |
+
+For the first, every upload could wait for its rival. But each segment would then end at the pace of the slower encoder. Comparing with the predecessor costs one lookup before the commit.
+A segment that both encoders cut short, as at an advertisement, is delayed by 0.1 s and the gap between them.
+
+The same runs found nothing wrong with 600 reads that raced a commit, 14 odd ranges, a revocation, a graceful stop of either server of a stream, or reloads of a playlist with a BOM and CRLF.
+
 ## Blocking reloads
 
 The playlist's edge could be stored at each put. But it is parsed when it is read, so that copies, uploads in parts and old objects work too, and ordinary writes pay nothing.

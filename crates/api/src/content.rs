@@ -20,6 +20,14 @@ pub enum Content {
     Playlist(Window),
 }
 
+impl Content {
+    /// Whether this segment has fewer frames than that one. Two whole ones may differ by one, since
+    /// audio's frames do not divide a segment evenly.
+    pub fn is_stub_of(self, whole: Content) -> bool {
+        matches!((self, whole), (Content::Frames(own), Content::Frames(whole)) if whole.saturating_sub(own) > 1)
+    }
+}
+
 /// The part of a stream that a playlist or a manifest lists.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Window {
@@ -31,6 +39,8 @@ pub struct Window {
     pub target_ms: u32,
     /// Whether it says that the stream is over.
     pub has_ended: bool,
+    /// Whether it ends with a segment that is shorter than all its others, and so may be a stub.
+    pub ends_short: bool,
 }
 
 /// How far a stream has come.

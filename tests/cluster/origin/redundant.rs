@@ -8,6 +8,7 @@ use shardwright_client::{LogOp, LogQuery};
 use super::{Answer, ENDLIST, get, open, playlist, run, send, to};
 use crate::harness::front::Front;
 use crate::harness::monitoring::watch;
+use crate::harness::streams::segment;
 use crate::harness::{BUCKET, Cluster};
 
 const OUTCOME: &str = "x-shardwright-outcome";
@@ -44,11 +45,6 @@ impl Encoder {
     async fn put(&self, name: &str, body: impl AsRef<[u8]>) -> String {
         self.write("PUT", name, body).await.header(OUTCOME).into()
     }
-}
-
-/// A transport stream with this many frames, each filled with one byte.
-fn segment(frames: usize, filler: u8) -> Vec<u8> {
-    [&[0x47, 0x41, 0, 0x10, 0, 0, 1, 0xe0][..], &[filler; 180]].concat().repeat(frames)
 }
 
 fn version(answer: &Answer) -> [&str; 2] {
@@ -140,6 +136,21 @@ async fn an_encoder_that_stops_leaves_no_stub_and_the_stream_ends_with_the_other
     assert_eq!(a.put("a.m3u8", playlist(5..10, ENDLIST)).await, "duplicate");
     assert_eq!(b.put("a.m3u8", playlist(2..8, ENDLIST)).await, "merged");
     assert_eq!(read("a.m3u8").await.text(), playlist(5..9, ENDLIST));
+}
+
+#[tokio::test]
+async fn a_stub_is_not_listed_for_want_of_an_end_and_is_replaced_even_if_it_is_empty() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    assert_eq!(a.put("a.m3u8", playlist(0..3, "")).await, "");
+    assert_eq!(b.put("a.m3u8", playlist(0..3, "")).await, "duplicate");
+    let outcomes = [
+        a.put("3.ts", "").await,
+        a.put("a.m3u8", playlist(0..3, "#EXTINF:0.04,\n3.ts\n")).await,
+        b.put("3.ts", segment(50, 2)).await,
+        b.put("a.m3u8", playlist(0..4, "")).await,
+    ];
+    assert_eq!(outcomes, ["", "duplicate", "", ""]);
 }
 
 #[tokio::test]

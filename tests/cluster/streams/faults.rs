@@ -10,7 +10,7 @@ use tokio::time::timeout;
 use super::Origin;
 use crate::harness::front::{Front, send_to};
 use crate::harness::monitoring::total;
-use crate::harness::streams::{Broadcast, Viewer};
+use crate::harness::streams::{Broadcast, Viewer, segment};
 use crate::harness::{BUCKET, eventually};
 
 const KEY: &str = "live/1.m4s";
@@ -101,6 +101,41 @@ async fn a_redundant_encoder_that_loses_breaks_its_viewers_unless_the_winner_has
             false => all_break(viewers, own).await,
         }
     }
+}
+
+#[tokio::test]
+async fn the_viewers_of_a_stopped_encoder_break_while_the_other_is_still_sending() {
+    let origin = &Origin::of_three().await;
+    origin.run(&format!("bucket ingest {BUCKET} live/ --redundant")).await;
+    let spare = origin.run(&format!("token create --bucket {BUCKET} --prefix live")).await;
+    let (stub, whole) = (&segment(18, 1), &segment(100, 2));
+    assert_eq!(origin.put(0, "live/0.m4s", whole).await.finish().await, 200);
+    let mut stopped = origin.put(0, KEY, &stub[..1]).await;
+    let mut viewers = origin.viewers(&[0, 2], KEY, &stub[..1]).await;
+    let mut running = Broadcast::begin(origin.cluster.endpoint(1), &spare, KEY, "").await;
+    running.send(&whole[..1]).await;
+    origin.until("streamed_uploads_total", 3).await;
+    // News of the second upload travels the same links as these writes do.
+    for id in [1, 0] {
+        origin.cluster.at(id).put(BUCKET, "later", "").await.unwrap();
+    }
+    stopped.send(&stub[1..]).await;
+    join_all(viewers.iter_mut().map(|viewer| viewer.receives(&stub[1..]))).await;
+    stopped.send(b"").await;
+
+    let (mut broken, mut unsent) = (pin!(all_break(viewers, b"")), &whole[1..]);
+    while timeout(Duration::from_millis(20), &mut broken).await.is_err() {
+        running.send(unsent.split_off(..1).unwrap()).await;
+    }
+    running.send(unsent).await;
+    assert_eq!(running.finish().await, 200);
+    assert_eq!(origin.stored(KEY).await.as_ref(), Some(whole));
+
+    // With no rival, a short segment is as good as any.
+    let last = origin.put(1, "live/2.m4s", stub).await;
+    let viewer = origin.viewer(2, "live/2.m4s", stub).await;
+    assert_eq!(last.finish().await, 200);
+    viewer.ends_with(b"").await;
 }
 
 #[tokio::test]

@@ -16,8 +16,6 @@ use crate::flaws::Flaw;
 
 /// A key remembers this many inputs, and forgets the one that has been silent for longest.
 const MOST_INPUTS: usize = 8;
-/// Two whole segments may differ by this many frames, since audio's do not divide a segment evenly.
-const FRAMES_OF_ROUNDING: u32 = 1;
 /// What is assumed of a playlist that states no target duration.
 const DEFAULT_TARGET_MS: u64 = 10_000;
 /// Players never come back from an end, so before one an input gets this much longer to be heard.
@@ -78,6 +76,11 @@ impl Contest {
         contest
     }
 
+    /// What the key's value is.
+    pub fn content(&self) -> Content {
+        self.content
+    }
+
     /// Decides a write to a key that has a value, and remembers it. Its condition holds.
     pub fn decide(&mut self, bid: Bid, key: &str, condition: &Condition, now_ms: u64) -> Ruling {
         self.inputs.retain(|it| it.token != bid.input);
@@ -95,7 +98,7 @@ impl Contest {
                 Ruling::Wins if is_blind => Ruling::NeedsMerging,
                 ruling => ruling,
             },
-            false => Ruling::wins_if(amends || is_stub_of(self.content, content)),
+            false => Ruling::wins_if(amends || self.content.is_stub_of(content)),
         };
         if ruling == Ruling::Wins {
             (self.winner, self.content) = (Some(bid.input), content);
@@ -126,8 +129,8 @@ impl Contest {
         };
         let is_defended =
             self.inputs.iter().any(|it| Some(it.token) == self.winner && is_live(it, 0));
+        let is_last = !self.inputs.iter().any(|rival| is_live(rival, GRACE_MS));
         let is_wanted = if new.has_ended {
-            let is_last = !self.inputs.iter().any(|rival| is_live(rival, GRACE_MS));
             let is_own = self.winner == Some(input);
             let is_news =
                 !held.has_ended || new.edge > held.edge || is_own && new.edge == held.edge;
@@ -136,7 +139,10 @@ impl Contest {
             // An encoder that has just started lists few segments. For a lead of a moment it must not
             // take the others away from viewers.
             let is_shorter = length(new) < length(held);
-            !(is_defended && is_shorter && new.edge.segment - held.edge.segment <= 1)
+            let is_hasty = is_defended && is_shorter && new.edge.segment - held.edge.segment <= 1;
+            // One that is stopped may list its stub, and yet write no end.
+            let is_as_far = |it: &Input| it.heard.is_some_and(|it| it.segment >= new.edge.segment);
+            !is_hasty && (!new.ends_short || is_last || self.inputs.iter().any(is_as_far))
         } else {
             new.edge == held.edge && !held.has_ended && !is_defended
                 || Flaw::PublishLaggingPlaylist.is_planted()
@@ -153,10 +159,6 @@ impl Ruling {
     fn wins_if(wins: bool) -> Ruling {
         if wins { Ruling::Wins } else { Ruling::Loses }
     }
-}
-
-fn is_stub_of(held: Content, new: Content) -> bool {
-    matches!((held, new), (Content::Frames(held), Content::Frames(new)) if new.saturating_sub(held) > FRAMES_OF_ROUNDING)
 }
 
 /// What lists no segments is behind every playlist that does.

@@ -27,7 +27,7 @@ fn from(input: u64, content: Content, command: Command) -> Command {
 
 fn live(segments: Range<u64>) -> Window {
     let edge = Edge { segment: segments.end, within: 0 };
-    Window { first: segments.start, edge, target_ms: 2000, has_ended: false }
+    Window { first: segments.start, edge, target_ms: 2000, ..Window::default() }
 }
 
 fn ended(segments: Range<u64>) -> Window {
@@ -148,4 +148,18 @@ fn a_stream_ends_with_its_last_encoder() {
     // B has died.
     then(&[(6, A, ended(0..6), Wins)]);
     then(&[(1, A, live(0..8), Wins), (1, A, ended(0..8), Wins)]);
+}
+
+#[test]
+fn a_playlist_that_ends_short_wins_once_no_other_encoder_can_better_its_segment() {
+    let short = |segments| Window { ends_short: true, ..live(segments) };
+    let both = [(0, A, live(0..5), Wins), (0, B, live(0..5), Loses), (1, A, short(0..6), Loses)];
+    for next in [
+        (2, B, live(0..6), Wins),
+        (1, B, short(0..6), Wins),
+        (3, A, live(0..7), Wins),
+        (6, A, short(0..6), Wins),
+    ] {
+        publish(&[&both[..], &[next]].concat());
+    }
 }

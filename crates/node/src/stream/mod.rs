@@ -16,6 +16,7 @@ mod follow;
 mod publish;
 mod replica;
 mod search;
+mod stubs;
 mod tape;
 
 use std::collections::BTreeMap;

@@ -11,16 +11,20 @@ use shardwright_core::flaws::Flaw;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Flow, Notice, StreamEnd, StreamId, StreamKey};
 
-use super::Streaming;
 use super::directory::{self, RENEWAL};
 use super::search::Search;
 use super::tape::Tape;
+use super::{Streaming, stubs};
 
 /// How long other servers can still learn an upload's outcome.
 const OUTCOME_LINGER: Duration = Duration::from_secs(5);
 /// Redundant encoders end a segment at nearly the same moment, and readers follow the one that began
 /// first. Another waits this long for that to commit, or half of all segments would break their readers.
 const RIGHT_OF_WAY: Duration = Duration::from_millis(500);
+/// A segment that may be a stub waits this long for the others that are still arriving.
+const STUB_WAIT: Duration = Duration::from_secs(6);
+/// An announcement shows in a search after this long, beyond two round trips.
+const ECHO: Duration = Duration::from_millis(100);
 
 struct Published {
     upload: Box<dyn Upload>,
@@ -88,8 +92,7 @@ impl Upload for Published {
             tape.end(StreamEnd::Committed { position: Position(u64::MAX), size });
         }
         if let Some(rivals) = rivals {
-            let is_first = rivals.until(|ids| ids.first().is_none_or(|&first| first == tape.id));
-            streaming.context.env.timeout(RIGHT_OF_WAY, is_first).await;
+            Box::pin(streaming.give_way(tape, &rivals, &command)).await;
         }
         let own_etag = match command.plain() {
             Command::Put { attributes, .. } => Some(attributes.etag),
@@ -109,6 +112,38 @@ impl Upload for Published {
     }
 }
 
+impl Streaming {
+    /// Waits until it is the turn of a redundant encoder's upload to commit.
+    async fn give_way(&self, tape: &Tape, rivals: &Search, command: &Command) {
+        let Context { env, peers, .. } = &*self.context;
+        let is_first = || rivals.until(|ids| ids.first().is_none_or(|&first| first == tape.id));
+        let is_short = async {
+            rivals.until(|_| true).await.iter().any(|&id| id != tape.id)
+                && stubs::is_short(&self.order, command).await
+        };
+        let is_short = env.timeout(STUB_WAIT, is_short).await == Some(true);
+        if is_short {
+            // It falls behind those that are arriving. If they end short too, it is in its place again.
+            tape.set_short();
+            self.announce(&rivals.key, tape, Flow::Stalled);
+            env.sleep(ECHO + 2 * peers.round_trip()).await;
+        }
+        if env.timeout(RIGHT_OF_WAY, is_first()).await.is_none() && is_short {
+            // Its readers can then follow the rival.
+            tape.end(StreamEnd::Broken);
+            env.timeout(STUB_WAIT, is_first()).await;
+        }
+    }
+
+    fn announce(&self, key: &StreamKey, tape: &Tape, flow: Flow) {
+        let Context { peers, identity, .. } = &*self.context;
+        for voter in directory::keepers(*identity, key) {
+            let notice = Notice::Stream { key: key.clone(), random: tape.id.random, flow };
+            peers.notify_on(directory::lane(*identity), voter, notice);
+        }
+    }
+}
+
 struct Announcer {
     streaming: Arc<Streaming>,
     key: StreamKey,
@@ -122,7 +157,7 @@ impl Announcer {
         let Context { env, isolation, .. } = &*streaming.context;
         let mut flow = Flow::Arriving;
         while tape.is_open() {
-            self.announce(flow);
+            streaming.announce(key, tape, flow);
             let len = tape.peek(|state| state.len);
             // One that is whole may be waiting for its own commit.
             let is_silent = || tape.peek(|state| state.len == len && !state.is_whole);
@@ -138,23 +173,15 @@ impl Announcer {
             if isolation.is_cut_off() {
                 tape.end(StreamEnd::Broken);
             }
-            flow = if is_silent() { Flow::Stalled } else { Flow::Arriving };
+            let is_short = tape.peek(|state| state.is_short);
+            flow = if is_short || is_silent() { Flow::Stalled } else { Flow::Arriving };
         }
-        self.announce(Flow::Over);
+        streaming.announce(key, tape, Flow::Over);
         tape.wait(|state| state.end).await;
         streaming.retire(key, tape, OUTCOME_LINGER).await;
     }
 
     async fn key_exists(&self) -> bool {
         Box::pin(self.streaming.order.ask(Name::Key(self.key.key.clone()))).await.is_ok()
-    }
-
-    fn announce(&self, flow: Flow) {
-        let Context { peers, identity, .. } = &*self.streaming.context;
-        for voter in directory::keepers(*identity, &self.key) {
-            let notice =
-                Notice::Stream { key: self.key.clone(), random: self.tape.id.random, flow };
-            peers.notify_on(directory::lane(*identity), voter, notice);
-        }
     }
 }

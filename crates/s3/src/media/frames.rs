@@ -55,7 +55,7 @@ impl Frames {
     /// It is `None` unless all the bytes made sense.
     pub fn count(&self) -> Option<u32> {
         let count = if self.frames > 0 { self.frames } else { self.audio_packets };
-        (self.format != Format::Other && count > 0).then_some(count)
+        (self.format != Format::Other).then_some(count)
     }
 
     fn wanted_bytes(&self) -> usize {
@@ -123,7 +123,7 @@ mod tests {
         let run = boxed("trun", &[0, 0, 0, 1, 0, 0, 0, 5, 9, 9]);
         let fragment = [boxed("moof", &boxed("traf", &run)), boxed("mdat", &run)].concat();
         assert_eq!(count(&[boxed("styp", b"msdh"), fragment.repeat(3)].concat()), Some(15));
-        assert_eq!(count(&boxed("moov", &run)), None);
+        assert_eq!([count(&boxed("moov", &run)), count(b"")], [Some(0); 2]);
     }
 
     #[test]

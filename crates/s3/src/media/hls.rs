@@ -10,6 +10,8 @@ const SEQUENCE: &str = "#EXT-X-MEDIA-SEQUENCE";
 const DISCONTINUITIES: &str = "#EXT-X-DISCONTINUITY-SEQUENCE";
 const DATE: &str = "#EXT-X-PROGRAM-DATE-TIME";
 const END: &str = "#EXT-X-ENDLIST";
+/// Segments that are meant to be equally long may differ by this much, which is about a frame.
+const ROUNDING_S: f64 = 0.05;
 
 /// What a media playlist lists.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -33,6 +35,7 @@ impl Outline {
     pub fn of(text: &str) -> Option<Outline> {
         let (mut outline, mut segments, mut is_media) = (Outline::default(), 0u64, false);
         let window = &mut outline.window;
+        let (mut last_s, mut shortest_s) = (f64::INFINITY, f64::INFINITY);
         for (tag, value) in lines(text)?.map(split) {
             match tag {
                 "#EXT-X-TARGETDURATION" => window.target_ms = (number::<f64>(value) * 1e3) as u32,
@@ -43,7 +46,10 @@ impl Outline {
                 "#EXT-X-SKIP" => segments = number(attribute(value, "SKIPPED-SEGMENTS")),
                 "#EXT-X-PART" => window.edge.within += 1,
                 END => window.has_ended = true,
-                "#EXTINF" => {}
+                "#EXTINF" => {
+                    shortest_s = shortest_s.min(last_s);
+                    last_s = number(value.split(',').next()?);
+                }
                 _ if tag.starts_with('#') => continue,
                 _ => {
                     segments = segments.saturating_add(1);
@@ -54,6 +60,8 @@ impl Outline {
             is_media = true;
         }
         window.edge.segment = window.first.saturating_add(segments);
+        window.ends_short =
+            window.edge.within == 0 && shortest_s.is_finite() && last_s + ROUNDING_S < shortest_s;
         is_media.then_some(outline)
     }
 

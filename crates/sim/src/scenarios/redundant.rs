@@ -71,7 +71,7 @@ impl Encoder {
         self.put(segment(number), number, 20 * u64::from(frames), Content::Frames(frames)).await;
         let (edge, first) =
             (Edge { segment: number + 1, within: 0 }, number.saturating_sub(WINDOW));
-        let window = Window { first, edge, target_ms: TARGET_MS, has_ended };
+        let window = Window { first, edge, target_ms: TARGET_MS, has_ended, ends_short: false };
         let size = 100 + u64::from(has_ended);
         self.put(key(PLAYLIST), number, size, Content::Playlist(window)).await;
     }

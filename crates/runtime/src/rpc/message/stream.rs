@@ -28,7 +28,7 @@ pub struct StreamId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Flow {
     Arriving,
-    /// Its client has sent nothing for a while.
+    /// Its client has sent nothing for a while, or has ended it early.
     Stalled,
     /// It takes no new readers.
     Over,
