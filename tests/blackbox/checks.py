@@ -10,6 +10,7 @@ import encoder_checks
 import feature_checks
 import linearize
 import live_checks
+import origin_checks
 import restart_checks
 import restore_checks
 import stream_checks
@@ -244,7 +245,7 @@ CHECKS = [
     durable, unaltered, survives, linearizable, conditions, one_order, refusals, at_most_once, no_false_404,
     needs_majority, disk, recovers, *feature_checks.CHECKS, *bulk_checks.CHECKS, *aimed_checks.CHECKS,
     *restart_checks.CHECKS, *upkeep_checks.CHECKS, *live_checks.CHECKS, *drive_checks.CHECKS,
-    *drill_checks.CHECKS, *encoder_checks.CHECKS, *restore_checks.CHECKS, *stream_checks.CHECKS, *video_checks.CHECKS,
+    *drill_checks.CHECKS, *encoder_checks.CHECKS, *restore_checks.CHECKS, *stream_checks.CHECKS, *origin_checks.CHECKS, *video_checks.CHECKS,
 ]  # fmt: skip
 USUAL = [promise.__name__ for promise in CHECKS if promise not in video_checks.CHECKS]
 NEED_NO_LOG = (survives, needs_majority, recovers, restart_checks.comes_back, restart_checks.hidden_logs, drill_checks.advice)

@@ -15,6 +15,7 @@ import balancer_drills  # noqa: F401
 import disk_drills  # noqa: F401
 import front_drills  # noqa: F401
 import identity_drills  # noqa: F401
+import origin_drills  # noqa: F401
 import quorum_drills  # noqa: F401
 import readback
 import request_drills  # noqa: F401

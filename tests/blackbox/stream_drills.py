@@ -12,7 +12,7 @@ from functools import partial
 
 import background
 from client import Client
-from drill import READ_S, Drill, plan
+from drill import READ_S, Drill, plan, wait_for
 from recorder import note
 from values import digest
 
@@ -58,7 +58,12 @@ def _view(drill: Drill, path: str, values: list[bytes], kind: str) -> None:
         while piece := answer.read1():
             body += piece
         ended_cleanly = True
-    if answer is None or answer.getheader("x-shardwright-provisional") != "true":
+    if answer is None or answer.status not in (200, 206):
+        return
+    if answer.getheader("x-shardwright-provisional") != "true":
+        stored = drill.call(drill.everyone, "GET", path, seconds=READ_S)
+        if stored.status in (200, 404):
+            drill.saw("unmarked answers that have committed bytes", path, stored.status == 200 and stored.body.startswith(body, start), True)
         return
     after = drill.call(drill.everyone, "HEAD", path, seconds=READ_S) if ended_cleanly and kind != "closed" else None
     sources = [value for value in values if value.startswith(body, start)]
@@ -84,19 +89,34 @@ def _broadcast(drill: Drill, channel: int, stop: threading.Event) -> None:
             list(pool.map(lambda client: client(), clients))
 
 
+def stream_a_bucket(drill: Drill, *settings: list[str]) -> None:
+    for words in (["create", BUCKET], ["open", BUCKET], ["stream", BUCKET, "live/"], *settings):
+        drill.saw("commands that stream a bucket", words, drill.ask("bucket", *words).returncode, 0)
+
+
+def strike_each(drill: Drill, evidence: str) -> None:
+    """Each server is frozen, killed and stopped, and then a majority. The clients must make notes of this kind meanwhile."""
+    groups = [*([server] for server in drill.everyone[:6]), drill.voters[: drill.tolerated + 1]]
+    for servers, action in itertools.product(groups, ["pause", "resume", "kill", "restart", "terminate", "restart"]):
+        time.sleep(drill.random.uniform(1, 3))
+        if action == "terminate":
+            # A process that has only just been started has no streams, and may have no handler yet.
+            drill.felt("stops of serving servers", all(wait_for(partial(drill.target.healthy, drill.endpoint(s)), READ_S) for s in servers))
+        drill.do(action, servers)
+        if action == "terminate":
+            drill.await_exits("stopped", servers)
+    drill.felt(f"notes of the kind {evidence}", (drill.directory / "notes.jsonl").read_text().count(f'"note": "{evidence}"'))
+    drill.heal()
+
+
 @plan(nodes=3, sets=2)
 def read_while_writing(drill: Drill) -> Callable[[], None]:
-    """Each server is frozen and killed, and then a majority."""
+    """Viewers follow uploads that race and hang up, while the servers fail."""
 
     def stream() -> None:
-        for words in (["create", BUCKET], ["open", BUCKET], ["stream", BUCKET, "live/"]):
-            drill.saw("commands that stream a bucket", words, drill.ask("bucket", *words).returncode, 0)
+        stream_a_bucket(drill)
         stop = threading.Event()
         with background.running([partial(_broadcast, drill, channel, stop) for channel in range(CHANNELS)], stop):
-            groups = [*([server] for server in drill.everyone[:6]), drill.voters[: drill.tolerated + 1]]
-            for servers, action in itertools.product(groups, ["pause", "resume", "kill", "restart"]):
-                time.sleep(drill.random.uniform(1, 3))
-                drill.do(action, servers)
-            drill.heal()
+            strike_each(drill, "provisional")
 
     return stream

@@ -11,6 +11,7 @@ import drive_checks
 import encoder_checks
 import feature_checks
 import live_checks
+import origin_checks
 import restart_checks
 import restore_checks
 import stream_checks
@@ -25,7 +26,7 @@ SIZE = 100
 EXPIRY = {"prefix": "brief/", "seconds": 4}
 PARTS = (
     feature_checks, bulk_checks, aimed_checks, restart_checks, upkeep_checks, live_checks, drive_checks,
-    drill_checks, encoder_checks, restore_checks, stream_checks, video_checks,
+    drill_checks, encoder_checks, restore_checks, stream_checks, origin_checks, video_checks,
 )  # fmt: skip
 FEATURES = [check.__name__ for part in PARTS for check in part.CHECKS]
 

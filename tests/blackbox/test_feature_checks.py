@@ -157,7 +157,9 @@ class FeatureChecks(unittest.TestCase):
             del verdicts[promise]
         for promise in ("large_segments", "waiting_reads", "tokens", "usage", "drives", "posts", "front", "backups", "video"):
             del verdicts[promise]
-        for promise in ("read_conditions", "advice", "mirror", "recovery", "lost_values", "as_documented", "drills", "provisional_reads"):
+        for promise in ("read_conditions", "advice", "mirror", "recovery", "lost_values", "as_documented", "drills"):
+            del verdicts[promise]
+        for promise in ("provisional_reads", "blocking_reloads", "redundant_ingest"):
             del verdicts[promise]
         self.assertEqual(verdicts, dict.fromkeys(verdicts, PASSED))
 

@@ -1,0 +1,46 @@
+"""The checks of a redundant channel must pass a good record, and catch each way of doctoring it."""
+
+import unittest
+from collections.abc import Callable
+from types import SimpleNamespace
+from typing import Any
+
+from finding import PASSED, VIOLATED, Finding
+from origin_checks import CHECKS, blocking_reloads, redundant_ingest
+
+RECORD: dict[str, dict[str, object]] = {
+    "winner": {"note": "segment put", "number": 4, "sent": "a", "etag": "a", "lost": False},
+    "loser": {"note": "segment put", "number": 4, "sent": "b", "etag": "a", "lost": True},
+    "playlist": {"note": "playlist put", "at": 1, "first": 1, "last": 3},
+    "reload": {"note": "reload", "began": 2, "at": 3, "wanted": 4, "first": 2, "last": 4, "ended": False},
+    "read": {"note": "segment read", "number": 4, "got": "a", "provisional": False},
+}
+
+
+def verdict(check: Callable[[Any, Finding], None], doctored: str = "", **changes: object) -> object:
+    notes = [{"channel": "c", "status": 200, **note, **(changes if name == doctored else {})} for name, note in RECORD.items()]
+    finding = Finding()
+    check(SimpleNamespace(notes=notes), finding)
+    return finding.verdict
+
+
+class RedundantChannel(unittest.TestCase):
+    def test_a_good_record_passes(self) -> None:
+        self.assertEqual([verdict(check) for check in CHECKS], [PASSED, PASSED])
+
+    def test_each_wrong_answer_is_caught(self) -> None:
+        for name, found in {
+            "did not block": verdict(blocking_reloads, "reload", last=3),
+            "refused": verdict(blocking_reloads, "reload", status=400),
+            "start went back": verdict(blocking_reloads, "reload", first=0),
+            "edge went back": verdict(blocking_reloads, "playlist", last=5),
+            "ended": verdict(redundant_ingest, "reload", ended=True),
+            "two winners": verdict(redundant_ingest, "loser", etag="b", lost=False),
+            "not told of its loss": verdict(redundant_ingest, "loser", lost=False),
+            "failed": verdict(redundant_ingest, "playlist", status=409),
+            "missing": verdict(redundant_ingest, "read", status=404),
+            "listed too soon": verdict(redundant_ingest, "read", provisional=True),
+            "replaced": verdict(redundant_ingest, "read", got="b"),
+            "stub": verdict(redundant_ingest, "read", got="c"),
+        }.items():
+            self.assertEqual(found, VIOLATED, name)
