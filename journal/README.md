@@ -41,6 +41,7 @@ In this order, they explain why the system is as it is.
 
 - [The path of a read](read-path.md), and [one cache owner for each small value](homes.md)
 - [Reads in fewer rounds](read-rounds.md)
+- [A request's own path, quick refusals, and one setting for memory](request-path.md)
 - [Batching rounds of Raft](beat.md), and [what limits the rate of mutations](order-rate.md)
 - [Avoiding a slow server](strain.md), [giving up on stragglers sooner](stragglers.md), and [a budget for hedged requests](hedge-budget.md)
 - [Writing with twelve servers down](lending.md)
