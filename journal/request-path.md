@@ -80,3 +80,12 @@ Instead the server reads its resident size four times a second, and the cache of
 
 We did not refuse requests by resident size. The allocator keeps freed memory for a while, and a large index never shrinks, so a server could refuse for ever.
 So this is no hard limit: clients that fill every budget at once can take a server beyond it, and it then logs a warning.
+
+Three servers and the generator on five cores were offered `live` at 600 MB/s, with huge pages on. These are the largest server's peaks in MiB, one run each:
+
+| `memory_bytes` | clients give up | clients send again |
+|---|---|---|
+| 1 GiB | 490 | 669 |
+| 512 MiB | 467 | 517 |
+
+Those runs stored only 57 to 153 MB/s, and reads took seconds. Refused bodies are still sent and read, and there they took the cores from all else.
