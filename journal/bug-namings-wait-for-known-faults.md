@@ -28,3 +28,8 @@ A voter whose pre-vote is refused from a later term now asks again in its turn. 
 Each cost 3 s, and up to F could be tried in a row while a bare majority waited for the copy. After one has failed to answer, all are now asked at once, and the silent go last among their equals.
 With five such sources among 13 servers, the longest of six waits fell from 9.4 to 4.4 s. With one, it grows by 1 s. The scenario is `sources_that_only_ping_…`.
 A source that answers that request and no other still costs 3 s.
+
+## A second reading
+
+The proof needs one sound member of a second named quorum to wait for a sound member of the first. That one is no fellow member, and a sound voter is never `Deaf`, so neither fix shortens that wait. The model checker's 47 default tests pass.
+Ticks that make up for lateness can end a notice after 750 ms, so the lease is now 680 ms, to keep the margin of a tenth for clocks.

@@ -37,6 +37,7 @@ The old build was a release, and the new one had debug assertions. The two chang
 | | | leader killed | | 0.07 |
 
 The 2.43 came seconds after the cluster had started, and its logs were not kept.
+Three more freezes of the leader of 25, 3 s after the start and without a front, did not repeat it. On four shared cores, 2 ms apart, the slowest PUT took 0.67, 0.72 and 0.75 s. Two kills took 0.15 and 0.21 s, of which the election was 0.07.
 
 Starved voters tick slowly, since only half a tick is made up for. In [the overloaded run with 12 down](checking-the-promises.md#the-check-of-187fbd4), two voters took 16 s to recover.
 The others took from 3 to 9 s to report the missing leader, and an inquiry cannot begin before all 13 know of it. We have left that: a voter that counted the time in which it did not run would blame its peers for it.

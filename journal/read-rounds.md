@@ -24,3 +24,22 @@ Its messages are notices, so that a break in contact stops them as it does Raft'
 
 `core/tests/model/polls.rs` enumerates, for 3 and 5 servers, every majority that may hold a write, every voter that may have gone back, every reader and every set of answers. It has no change of membership, which is left to the simulator.
 It finds a stale read if a poll trusts a bare majority, the leader alone, or the leader's commit index alone. A scenario catches the second of those too (`PollLeaderAlone`).
+
+## Figures
+
+In the simulator, on nine voters, one round takes 1.45 ms. A poll takes 1.5 ms. Beside rounds of writes that are 9 ms apart, a read takes 5.2 to 6.2 ms, and 17 ms if they are 36 ms apart.
+
+The real servers were 2 ms apart, and all machines were short of processor time, so nothing here shows an idle cluster. The three changes were not timed apart, but the first row has only light load, and the second too many reads for polls.
+
+| before, after | median GET, ms | median PUT, ms | CPU |
+|---|---|---|---|
+| 25 servers on four shared cores, `live` at 5 MB/s, one run | 17.4, 15.3 | 46, 52 | 26.1 s, 29.0 s |
+| nine there, `mix` at 700 a second, with the interval of 25, one run | 36, 28 | 71, 77 | 32.4 s, 33.3 s |
+| 25 on 32 cores, `live` at 400 MB/s, two runs; from `16c6663` to a build with other changes too | 39 and 47, 43 and 30 | 79 and 102, 135 and 89 | 17.6 cores, 16.7 |
+
+So where processors are scarce, the extra messages seem to cost the writes a tenth. In the last setting, `pack_wait_ms` of 16 with `round_interval_ms` of 8 took 18.7 cores, and reads still took 44 and 27 ms. The defaults stay.
+
+## Waking proposers
+
+Every published state woke every proposal that was waiting. A prototype had the applier name its batches, and rechecked on a timer for those that a fence or a snapshot decides. With 2,000 records in flight and applying stubbed out, it raised a relay from under 93,000 to 213,000 a second.
+What ships is one task that looks up all the waiting records in each new state (`voter/proposers.rs`). That needs no timer, and nothing of the applier. It has not been timed.
