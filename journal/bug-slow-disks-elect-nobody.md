@@ -17,6 +17,7 @@ And a voter judged its disk by two *finished* syncs. If the disks had only just 
 **The last cause was not in the election.** Five of 40 seeds on five servers still failed, all as the frozen servers came back. Each of those retracts its acknowledgements, which took up to 13 s to be ordered.
 Meanwhile it took shares, so writes counted on it, were refused after the retraction, and had no time to be ordered again within their 8 s. Two such servers spoiled two attempts.
 A server that has been out of contact now refuses clients' shares until it has retracted, if a majority of others can take them. A restarted one still takes them, since every start retracts.
+Our first version refused until the pack table had been loaded too, and after a restart as well. Voters that restarted together then took no write, which an existing scenario showed.
 
 **What is left.** With 800 ms for every disk operation and `SCENARIO_SEEDS=40`, 10 of 960 waits are 12 to 14 s, and the rest under 8 s. An attempt that misses its 8 s is followed by one of 5.
 On real servers, a write and a read after the freeze take up to 8 s with syncs of 400 ms, and 13 s with 800 ms. The read is 2 s of the former, where `16c6663` took under 0.1 s. That has not been traced.

@@ -49,11 +49,10 @@ impl Holder {
 
     /// Whether writes should do without this server, which has been out of contact. One that counted on
     /// it now would have to be ordered a second time, after the retraction.
-    pub(super) fn is_best_left_out(&self, planner: &mut PrunePlanner<Stores>) -> bool {
+    pub(super) fn is_best_left_out(&self) -> bool {
         let (identity, peers) = (self.context.identity, &self.context.peers);
         let others = identity.peers().filter(|&peer| peers.can_do(peer, Work::Necessary));
-        self.pass_on_doubts(planner) > 0
-            && planner.is_retracting()
+        peers.doubts() > self.retracted_doubts.load(Ordering::Relaxed)
             && others.count() >= identity.shape.threshold()
     }
 
@@ -97,12 +96,14 @@ pub(super) async fn retract(holder: Arc<Holder>, order: Order) -> Result<(), Sto
             tracing::warn!("another machine has run as this server, which may lack its shares");
             holder.planner.lock().doubt_acknowledgements();
         }
+        let doubts = holder.pass_on_doubts(&mut holder.planner.lock());
         if holder.planner.lock().begin_retraction() {
             let record =
                 Record::Retract { server, incarnation, seen: order.current().await.applied };
             while order.propose(record.clone()).await != Effect::Retracted {
                 holder.env().sleep(RETRACT_INTERVAL).await;
             }
+            holder.retracted_doubts.store(doubts, Ordering::Relaxed);
             holder.await_table(order.current().await.applied).await;
             own = holder.retracted_at();
             holder.planner.lock().end_retraction();

@@ -130,11 +130,11 @@ impl Holder {
     ) {
         let is_closed = !self.label.is_trusted() && self.context.peers.set_health().may_be_closed();
         let is_unwanted = {
-            let mut planner = self.planner.lock();
+            let planner = self.planner.lock();
             // An orphan could still commit, if its gateway follows another history.
             planner.is_orphan(delivery.pack)
                 || is_closed && !planner.is_live(delivery.pack)
-                || purpose == Purpose::Write && self.is_best_left_out(&mut planner)
+                || purpose == Purpose::Write && self.is_best_left_out()
         };
         if is_unwanted || self.label.is_just_missed(&self.context) {
             return reply(Reply::Refused);

@@ -104,6 +104,8 @@ pub(crate) struct Holder {
     ahead: Mutex<Option<Lineage>>,
     /// How many of this run's doubts about its memory the planner has been told of.
     doubts: AtomicU64,
+    /// How many of those its last retraction covered. It is the most possible before this run's first.
+    retracted_doubts: AtomicU64,
     label: Label,
     compaction: Mutex<sparse::Compaction>,
     /// When the log last grew by a write or a pack.
@@ -148,6 +150,7 @@ impl Holder {
             order: OnceLock::new(),
             ahead: Mutex::default(),
             doubts: AtomicU64::new(context.peers.doubts()),
+            retracted_doubts: AtomicU64::new(u64::MAX),
             label,
             last_write: Mutex::new(context.env.now()),
             pace: Mutex::default(),
