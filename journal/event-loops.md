@@ -22,7 +22,8 @@ With 25 servers at 39 MB/s, a segment cost 535 context switches, and over half o
 - Another thread is called when a job has waited 1 ms. If the loops worked for 85% of the last 100 ms, that is 30 µs, or a few clients who each wait for their answer would get one core.
 - Each place that calls `Env::blocking` is timed. If its mean is under 0.3 ms a loop does the work, but only one loop at a time, and a spare thread stands ready.
 - A watchdog looks every 8 ms whether the loops are stuck. On an idle server it looks every 100 ms, and no disk work is done on a loop.
-- Raft's task gives up [its own thread](lookahead.md), and instead joins the queue at place 32 at the latest.
+- Raft's task gives up [its own thread](lookahead.md), and instead waits behind at most 32 of the server's other jobs.
+- Beyond 0.5 ms, the server's own jobs wait only an eighth as long as its clients' connections.
 
 ## What each part gains
 
@@ -38,6 +39,31 @@ These are nine servers under `live` on tmpfs, in core-seconds a GB. The builds i
 | **as chosen** | | 96.6 | 212 |
 | **and TLS records in place** | | 92.9 | 211 |
 
+## A busy server
+
+These are three servers on the same eight cores, in turn, with 2 s measured.
+
+| | Tokio | loops |
+|---|---|---|
+| one writer of 64 KiB: the median, ms | 2.8 | 1.6 |
+| 16 readers: reads a second, and the servers' cores | 5,394 with 2.0 | 5,549 with 1.2 |
+| `put-1m`, MB/s | 1,311 and 1,022 | 515, 1,017 and 1,116 |
+
+The slow run had 1 s of warm-up, and three times the usual time in the kernel. We suspect fresh memory, but did not profile it. The other two took 6.6 and 6.7 cores.
+
+**Clients wait longest.** With one queue in order of arrival, each of a write's dozen steps waited behind every connection. These pairs of sets of three ran at the same time, and filled the cores.
+
+| | in order of arrival | own work first |
+|---|---|---|
+| `mix` at 2,000 writes a second: median PUT / GET, ms | 336 / 103 | 158 / 57 |
+| at 1,900 | 114 / 35 | 97 / 32 |
+| `put-64k`, writes a second | 5,243 | 5,533 |
+| `get-64k`, reads a second | 16,928 | 20,285 |
+
+In sets of nine, whose queues are short, the medians did not move. Their p99 was lower under `live`, and higher under `mix` (201 ms against 160).
+
+**Four threads for each voter of `cluster up`,** in place of two, cost no CPU, and took the median 4 MiB PUT from 142 to 114 ms in one pair, and from 73 to 65 in another.
+
 ## TLS records in place
 
 This was [built and taken out](cost-of-a-byte.md#tls-records-in-place-built-and-taken-out) once, since its gain was within the noise of runs in turn. Runs at the same time agree far better, and show 4% even where few bytes move. So it is back.
@@ -50,3 +76,23 @@ This was [built and taken out](cost-of-a-byte.md#tls-records-in-place-built-and-
 | the program's code in huge pages | 47.8 |
 | `SCHED_BATCH` | 48.3 |
 | Reno in place of BBR | 49.0 |
+
+| later runs of the same kind | core-seconds a GB, without and with | median PUT / GET, ms |
+|---|---|---|
+| a *pulse*: the loop sleeps until 1 ms after its last look | 63.7, 63.0 | from 48 / 17 to 54 / 20 |
+| a pulse of 3 ms | 63.7, 60.0 | from 48 / 17 to 79 / 26 |
+| shares and fragments of up to 64 KiB on the ordering connection | 48.0, 48.3; under `mix` 88.1, 86.2 | the same |
+| jemalloc | 92.9, 94.3, with a fifth less memory; `put-1m` 5.9 to 6.6, 7.6 | |
+| a stack of 32 freed blocks of each small size, in front of mimalloc | 92.9, 89.7; 63.7, 62.7 | |
+
+The last tested a guess: mimalloc takes 5% of a server, mostly in misses of the cache, since it does not reuse the block that was freed last. The gain is too small for an allocator of our own with `unsafe` code.
+[The patch](event-loops-tried.patch) has the pulse, the one connection and that allocator.
+
+Telling disk work that waits from work that computes, by `getrusage`, was written and dropped unmeasured: moving the limit from 0.3 to 2 ms had changed only 1%.
+
+Two trials collapsed in all of their four or six clusters at once, with most of the time in the kernel. Tokio's build was in neither. When both were then offered too much side by side, it collapsed further than the loops.
+
+## What is left
+
+The profile is flat, and nearly all of it runs on cold caches: a message costs about 45 µs from end to end. With 25 servers at 90 MB/s, the kernel's sending, receiving and waiting for peers are 22%, and the links' own code 9%.
+So the lever is the number of rounds and messages. Encoding messages straight into a link's buffer, and pooling frames, could each save about 1%, and were not built.

@@ -1,10 +1,9 @@
-//! The queue of jobs, and the rules for waking threads.
+//! The rules for waking threads.
 //!
 //! A thread is running jobs, polling the reactor, or asleep. At least one is always awake. While a job
 //! is queued, some thread is running or has been woken.
 
 use std::cell::Cell;
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
@@ -12,14 +11,13 @@ use std::time::{Duration, Instant};
 use async_task::Runnable;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use crate::queue::{Queue, Urgency};
 use crate::watchdog::Load;
 
 /// Another thread is called when work has waited this long.
 pub(crate) const PATIENCE: Duration = Duration::from_millis(1);
 /// The same, while the server needs more than one core anyway.
 const BUSY_PATIENCE: Duration = Duration::from_micros(30);
-/// An urgent task waits for at most this many others. It waits at all so that it finds a batch.
-const URGENT_PLACE: usize = 32;
 
 thread_local! {
     pub(crate) static ROLE: Cell<Role> = const { Cell::new(Role::Stranger) };
@@ -38,12 +36,6 @@ pub(crate) enum Job {
     DiskWork(Box<dyn FnOnce() + Send>),
 }
 
-#[derive(Clone, Copy)]
-pub(crate) enum Urgency {
-    Usual,
-    Urgent,
-}
-
 pub(crate) struct Crew {
     pub state: Mutex<State>,
     /// Wakes the watchdog when it must become alert.
@@ -51,8 +43,7 @@ pub(crate) struct Crew {
 }
 
 pub(crate) struct State {
-    /// Each job with the time at which it was queued.
-    pub queue: VecDeque<(Instant, Job)>,
+    pub queue: Queue<Job>,
     threads: usize,
     /// The threads that are asleep. The last has the warmest cache, and is woken first.
     pub sleepers: Vec<Arc<Condvar>>,
@@ -73,7 +64,7 @@ impl Crew {
     pub fn new(threads: usize) -> Crew {
         let now = Instant::now();
         let state = State {
-            queue: VecDeque::new(),
+            queue: Queue::new(),
             threads,
             sleepers: Vec::new(),
             is_polled: false,
@@ -91,12 +82,7 @@ impl Crew {
     pub fn push(&self, urgency: Urgency, job: Job) {
         let now = Instant::now();
         let mut state = self.state.lock();
-        match urgency {
-            Urgency::Urgent if state.queue.len() > URGENT_PLACE => {
-                state.queue.insert(URGENT_PLACE, (now, job))
-            }
-            _ => state.queue.push_back((now, job)),
-        }
+        state.queue.push(now, urgency, job);
         let is_late = now > state.turned_at + state.patience();
         let needs_help = match ROLE.get() {
             Role::Stranger => state.is_polled || is_late,

@@ -7,12 +7,13 @@
 //!
 //! Tokio still provides the sockets, the timers and the threads for long disk work.
 //!
-//! - `crew` is the queue, and the rules for waking threads.
+//! - `queue` orders the jobs, and `crew` has the rules for waking threads.
 //! - `worker` is the loop, and `watchdog` calls for another thread when it is stuck.
 //! - `forecast` tells which disk work is so short that a loop had better do it itself.
 
 mod crew;
 mod forecast;
+mod queue;
 #[cfg(test)]
 mod tests;
 mod watchdog;
@@ -29,8 +30,9 @@ use std::thread;
 use async_task::Task;
 use tokio::runtime::{Builder, Runtime};
 
-use self::crew::{Crew, Job, Urgency};
+use self::crew::{Crew, Job};
 use self::forecast::Forecast;
+use self::queue::Urgency;
 
 type Hosted<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 
@@ -120,20 +122,27 @@ impl Loops {
     }
 }
 
-/// Moves a future to the current loops, if there are any, for code that keeps its tasks in Tokio's
+/// Moves a future that serves clients to the current loops, if there are any, for code that keeps its tasks in Tokio's
 /// `JoinSet`. A task of Tokio's own would run only inside the reactor, and so on one core. Dropping
 /// the result cancels the future.
 pub fn hosted<F: Future<Output: Send> + Send + 'static>(future: F) -> Hosted<F::Output> {
-    hosted_on(Loops::current().as_ref(), future)
+    host(Loops::current().as_ref(), Urgency::Client, future)
 }
 
-/// The same, for given loops.
+/// The same, for the server's own work, and on given loops.
 pub fn hosted_on<F>(loops: Option<&Loops>, future: F) -> Hosted<F::Output>
 where
     F: Future<Output: Send> + Send + 'static,
 {
+    host(loops, Urgency::Usual, future)
+}
+
+fn host<F>(loops: Option<&Loops>, urgency: Urgency, future: F) -> Hosted<F::Output>
+where
+    F: Future<Output: Send> + Send + 'static,
+{
     match loops {
-        Some(loops) => Box::pin(loops.begin(Urgency::Usual, future)),
+        Some(loops) => Box::pin(loops.begin(urgency, future)),
         None => Box::pin(future),
     }
 }

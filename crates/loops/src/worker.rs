@@ -21,7 +21,7 @@ pub(crate) fn run(shared: &Shared) -> ! {
         state.turned_at = state.turned_at.max(now);
         if !state.is_polled && (state.queue.is_empty() || now > state.polled_at + POLL_INTERVAL) {
             now = poll(shared, &mut state);
-        } else if let Some((queued_at, job)) = state.queue.pop_front() {
+        } else if let Some((queued_at, job)) = state.queue.pop(now) {
             let is_late = now > queued_at + state.patience() && !state.queue.is_empty();
             let is_unwatched = state.load.is_heavy()
                 && !state.is_polled

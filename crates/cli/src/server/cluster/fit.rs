@@ -46,9 +46,9 @@ impl Machine {
     /// Limits one of `servers` to its share of the machine.
     pub fn fit(&self, config: &mut Config, servers: usize) {
         let has_subscribers = servers > config.peers.len();
-        // Twice a fair share of the cores, because the load on servers is uneven. Voters also work
-        // for all the other sets.
-        let least = if has_subscribers && config.voters.is_empty() { 4 } else { 2 };
+        // Twice a fair share of the cores, because the load on servers is uneven. A voter may lead,
+        // and works for all the other sets. Threads that are not needed stay asleep.
+        let least = if config.voters.is_empty() { 4 } else { 2 };
         config.threads = NonZero::new((2 * self.cores / servers).max(least).min(self.cores).max(2));
         // Turn fan-out off. It spends processor time to save network bandwidth, which is free on
         // loopback.
