@@ -1,7 +1,7 @@
 # CPU for each request
 
 **What holds now.** The index's memtable is one buffer with a hash table, and sorts its keys only for a scan or a flush. Entries
-are still applied on a thread of their own, since applying them in the Raft task gained only 1 to 3%. Small values are cached by
+are applied [on the event loop while that is quick](event-loops.md). Small values are cached by
 [one owner each](homes.md). The profiles here are of early versions.
 
 ## The problem

@@ -39,6 +39,15 @@ These are nine servers under `live` on tmpfs, in core-seconds a GB. The builds i
 | **as chosen** | | 96.6 | 212 |
 | **and TLS records in place** | | 92.9 | 211 |
 
+**The gain shrinks with the load.** Batches pace themselves, so what a server saves it spends on smaller ones. With 25 servers at 500 MB/s on 32 cores, a build with this and other changes took 17.9 cores where `16c6663` took 18.5.
+Under `mix` on full cores, loops cost 57 and 58 core-seconds a GB and Tokio 52 and 59, though the median PUT fell from 430 ms to 217 and 289.
+
+## A hung disk, and slow links
+
+Five servers with `threads = 1` ran `mix` on tmpfs, and every sync of each in turn was made to hang. Each time one hung on a loop. That server stayed `up` and answered HTTP within 5 ms, and the slowest write took 66 ms.
+
+Behind links of 250 Mbit/s at 35 MB/s, the median PUT took 80 and 58 ms with loops, and 56 and 75 with Tokio. That is no difference.
+
 ## A busy server
 
 These are three servers on the same eight cores, in turn, with 2 s measured.
@@ -85,7 +94,18 @@ This was [built and taken out](cost-of-a-byte.md#tls-records-in-place-built-and-
 | jemalloc | 92.9, 94.3, with a fifth less memory; `put-1m` 5.9 to 6.6, 7.6 | |
 | a stack of 32 freed blocks of each small size, in front of mimalloc | 92.9, 89.7; 63.7, 62.7 | |
 
-The last tested a guess: mimalloc takes 5% of a server, mostly in misses of the cache, since it does not reuse the block that was freed last. The gain is too small for an allocator of our own with `unsafe` code.
+With 15 servers alone on nearly full cores, at 150 MB/s, a pulse saved more, and still cost more waiting than it saved. These runs were in turn.
+
+| pulse | the servers' cores | median PUT / GET, ms |
+|---|---|---|
+| none | 5.8, 6.0, 5.3 | 51 / 22, 59 / 24, 35 / 16 |
+| 2 ms | 5.2 | 71 / 31 |
+| 5 ms | 4.5 | 115 / 52 |
+| none, but never eager for threads, disk work of up to 1.5 ms on the loop, and a look at the sockets every 1 ms | 5.5, 5.3 | 45 / 22, 45 / 20 |
+
+Two further runs in a row, of the second and the last kind, stalled for seconds, and we did not find why. The last row is within the noise, and would put real disks' syncs on the loop.
+
+The stack of freed blocks tested a guess: mimalloc takes 5% of a server, mostly in misses of the cache, since it does not reuse the block that was freed last. The gain is too small for an allocator of our own with `unsafe` code.
 [The patch](event-loops-tried.patch) has the pulse, the one connection and that allocator.
 
 Telling disk work that waits from work that computes, by `getrusage`, was written and dropped unmeasured: moving the limit from 0.3 to 2 ms had changed only 1%.

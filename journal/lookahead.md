@@ -66,7 +66,7 @@ A GET used to look its key up on the thread that took the request, and any such 
 few reads could thus hold up heartbeats. Those threads now try the caches alone (`View::get_cached`), and pass a miss to a
 thread that may wait. A cached lookup can still wait for the memtable's lock, so Raft's task has its own thread too.
 
-That thread is for isolation, and it is not free. Two sets of five on the same crowded machine, in alternate runs:
+([Event loops](event-loops.md) have since replaced it.) That thread is for isolation, and it is not free. Two sets of five on the same crowded machine, in alternate runs:
 
 | | shared threads | a thread of its own |
 |---|---|---|
