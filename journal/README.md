@@ -60,6 +60,7 @@ In this order, they explain why the system is as it is.
 
 - [The share store](share-store.md), [reusing its dead files](spare-segments.md), and [not waiting for blocks to be freed](freeing-blocks.md)
 - [Cold memory, and writing past the page cache](cold-memory.md)
+- [Hash tables for young packs](young-packs.md)
 - [Verifying bytes before they are committed](verified-bytes.md)
 - [Compaction](compaction.md), and [the tables of contents that it reads](tables-of-contents.md)
 - [Full and unequal disks](unequal-disks.md), and [voters that fill](full-voters.md)

@@ -233,3 +233,23 @@ async fn files_of_shares_that_go_missing_while_running_are_noticed_and_replaced(
     cluster.start(&[0]);
     values.check(&cluster.client()).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shares_that_bypass_the_page_cache_survive_the_kill_of_every_server() {
+    let tuning = [("direct_bytes_per_s", 1), ("segment_bytes", 4 * MIB)];
+    let mut cluster = Cluster::tuned(3, &[&tuning[..], &UNCACHED].concat()).await;
+    let mut load = Load::start(&cluster).await;
+    let mut values = Values::default();
+    for _ in 0..2 {
+        load.advance(50).await;
+        values.write_more(&cluster.client(), [1, 5000, 300 * KIB, 7 * MIB]).await;
+        values.check(&cluster.client()).await;
+        cluster.kill(&cluster.all());
+        cluster.start(&cluster.all());
+        cluster.serving().await;
+    }
+    values.merge(load.finish().await);
+    let status = cluster.settled().await;
+    values.check(&cluster.client()).await;
+    assert!(status.nodes.iter().all(|node| node.damaged_shares == 0));
+}

@@ -46,7 +46,8 @@ impl<K: Ord + Copy, V: Copy> DenseMap<K, V> {
     pub fn last_up_to(&self, key: K) -> Option<(K, V)> {
         visits::count();
         let (_, chunk) = self.chunks.range(..=key).next_back()?;
-        Some(chunk[chunk.partition_point(|&(other, _)| other <= key) - 1])
+        // A scan misses the cache less than a binary search does, and new keys are at the end.
+        chunk.iter().rfind(|&&(other, _)| other <= key).copied()
     }
 
     /// The entries in a range of keys, in order.
@@ -111,7 +112,7 @@ pub(crate) mod visits {
     #[cfg(test)]
     thread_local!(static VISITS: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
 
-    pub(super) fn count() {
+    pub(crate) fn count() {
         #[cfg(test)]
         VISITS.set(VISITS.get() + 1);
     }

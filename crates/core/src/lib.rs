@@ -33,6 +33,7 @@ pub mod dense;
 pub mod flaws;
 pub mod maintenance;
 pub mod model;
+pub mod nursery;
 pub mod policy;
 pub mod prune;
 pub mod recovery;

@@ -37,6 +37,7 @@ mod recover;
 mod scrub;
 mod segment;
 mod share_index;
+mod slots;
 mod space;
 mod writer;
 

@@ -6,52 +6,19 @@
 
 use std::ops::Bound;
 
-use shardwright_core::dense::DenseMap;
 use shardwright_core::flaws::Flaw;
-use shardwright_core::model::ids::{BatchId, PackId};
+use shardwright_core::model::ids::PackId;
 use shardwright_erasure::Level;
 
 use super::hints::HintTable;
 use super::history::Stamps;
 use super::quarantine::Quarantine;
-use super::segment::{LayerEntry, ReadFailure, SegmentId};
+use super::segment::{LayerEntry, ReadFailure};
+use super::slots::Slots;
 use super::space::SpaceAccounting;
 
-/// A pack id and a layer. The id's fields are repeated here so that the layer fits in their
-/// padding.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Key {
-    batch: BatchId,
-    number: u32,
-    layer: Level,
-}
-
-/// The fields of a [`LayerEntry`] that are not in its key.
-#[derive(Clone, Copy)]
-struct Slot {
-    segment: SegmentId,
-    offset: u32,
-    len: u32,
-    top: Level,
-}
-
-const _: () = assert!(size_of::<Key>() + size_of::<Slot>() == 40);
-
-fn key(pack: PackId, layer: Level) -> Key {
-    Key { batch: pack.batch, number: pack.number, layer }
-}
-
-fn split(&LayerEntry { pack, layer, top, len, offset, segment }: &LayerEntry) -> (Key, Slot) {
-    (key(pack, layer), Slot { segment, offset, len, top })
-}
-
-fn join((Key { batch, number, layer }, slot): (Key, Slot)) -> LayerEntry {
-    let Slot { segment, offset, len, top } = slot;
-    LayerEntry { pack: PackId { batch, number }, layer, top, len, offset, segment }
-}
-
 pub struct ShareIndex {
-    slots: DenseMap<Key, Slot>,
+    slots: Slots,
     pub quarantine: Quarantine,
     pub space: SpaceAccounting,
     pub hints: HintTable,
@@ -61,7 +28,7 @@ pub struct ShareIndex {
 impl ShareIndex {
     pub fn new(space: SpaceAccounting) -> ShareIndex {
         ShareIndex {
-            slots: DenseMap::default(),
+            slots: Slots::default(),
             quarantine: Quarantine::default(),
             space,
             hints: HintTable::default(),
@@ -72,37 +39,36 @@ impl ShareIndex {
     /// Fills an empty index with sorted entries. They must form a prefix of each pack's layers, and
     /// be accounted as held already. Doing that in bulk is much faster than adding them one by one.
     pub fn fill(&mut self, entries: Vec<LayerEntry>) {
-        self.slots = DenseMap::from_sorted(entries.iter().map(split));
+        self.slots = Slots::from_sorted(&entries);
     }
 
     pub fn level(&self, pack: PackId) -> Option<Level> {
-        self.last_up_to(pack, Level::MAX).map(|entry| entry.top)
+        self.slots.last_up_to(pack, Level::MAX).map(|entry| entry.top)
     }
 
     /// The entry that contains a layer, if the layer is held.
     pub fn find(&self, pack: PackId, layer: Level) -> Option<LayerEntry> {
-        self.last_up_to(pack, layer).filter(|entry| layer <= entry.top)
+        self.slots.last_up_to(pack, layer).filter(|entry| layer <= entry.top)
     }
 
     /// The current version of this entry, unless it has been pruned or copied elsewhere.
     pub fn current(&self, entry: &LayerEntry) -> Option<LayerEntry> {
-        let key = key(entry.pack, entry.layer);
-        let now = join((key, self.slots.get(key)?));
+        let now =
+            self.slots.last_up_to(entry.pack, entry.layer).filter(|it| it.layer == entry.layer)?;
         ((now.segment, now.offset) == (entry.segment, entry.offset)).then_some(now)
     }
 
-    pub fn entries_after(&self, last: Option<LayerEntry>) -> impl Iterator<Item = LayerEntry> {
-        let start = last.map_or(Bound::Unbounded, |at| Bound::Excluded(key(at.pack, at.layer)));
-        self.slots.range((start, Bound::Unbounded)).map(join)
+    pub fn entries_after(&mut self, last: Option<LayerEntry>) -> impl Iterator<Item = LayerEntry> {
+        self.slots.onwards(last.map_or(Bound::Unbounded, |at| Bound::Excluded((at.pack, at.layer))))
     }
 
     /// A pack's entries, lowest first.
     pub fn entries_of(&self, pack: PackId) -> impl Iterator<Item = LayerEntry> {
-        self.slots.range(key(pack, 0)..).map(join).take_while(move |entry| entry.pack == pack)
+        self.slots.of(pack)
     }
 
-    pub fn packs_from(&self, first: PackId) -> impl Iterator<Item = PackId> {
-        let entries = self.slots.range(key(first, 0)..).map(join);
+    pub fn packs_from(&mut self, first: PackId) -> impl Iterator<Item = PackId> {
+        let entries = self.slots.onwards(Bound::Included((first, 0)));
         entries.filter(|entry| entry.layer == 0).map(|entry| entry.pack)
     }
 
@@ -136,13 +102,12 @@ impl ShareIndex {
         level: Option<Level>,
         dispose: fn(&mut ShareIndex, LayerEntry),
     ) {
-        while let Some(last) = self.last_up_to(pack, Level::MAX) {
-            let key = key(pack, last.layer);
+        while let Some(last) = self.slots.last_up_to(pack, Level::MAX) {
             if let Some(level) = level.filter(|&level| level >= last.layer) {
-                self.slots.insert(key, split(&LayerEntry { top: last.top.min(level), ..last }).1);
+                self.slots.insert(LayerEntry { top: last.top.min(level), ..last });
                 return;
             }
-            self.slots.remove(key);
+            self.slots.remove(pack, last.layer);
             self.space.release(&last);
             dispose(self, last);
         }
@@ -199,21 +164,15 @@ impl ShareIndex {
         true
     }
 
-    fn last_up_to(&self, pack: PackId, layer: Level) -> Option<LayerEntry> {
-        let last = self.slots.last_up_to(key(pack, layer));
-        last.map(join).filter(|entry| entry.pack == pack)
-    }
-
     fn insert(&mut self, entry: LayerEntry) {
-        let (key, slot) = split(&entry);
-        self.slots.insert(key, slot);
+        self.slots.insert(entry);
         self.space.hold(entry.segment, &[entry]);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use shardwright_core::model::ids::SessionId;
+    use shardwright_core::model::ids::{BatchId, SessionId};
 
     use super::super::ShareOptions;
     use super::super::segment::Listing;

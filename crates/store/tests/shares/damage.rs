@@ -220,3 +220,31 @@ fn a_miscoded_layer_that_has_been_replaced_does_not_return_after_a_crash() {
         assert_eq!(open(&disk).read(pack(1), 0, ALL).as_ref(), right.first());
     }
 }
+
+#[test]
+fn a_stream_keeps_the_scrub_only_from_young_segments_and_only_while_it_lasts() {
+    let disk = MemoryDisk::new(0);
+    let store = open(&disk);
+    store.set_streaming(true);
+    (0..20).for_each(|number| store.append(&[delivery(number, 0, &[20_000])]).unwrap());
+    [2, 18].into_iter().for_each(|number| rot(&disk, &layer(pack(number), 0, 20_000)));
+    scrub_all(&store);
+    assert_eq!(store.take_damaged(), [pack(2)]);
+    store.set_streaming(false);
+    scrub_all(&store);
+    assert_eq!(store.take_damaged(), [pack(18)]);
+}
+
+#[test]
+fn a_restart_does_not_take_the_zeros_of_a_direct_write_for_damage() {
+    let disk = MemoryDisk::new(0);
+    let options = ShareOptions::default();
+    let open = || ShareStore::open(disk.shared(), OWNER, next_run(), options).unwrap();
+    let store = open();
+    store.set_streaming(true);
+    store.append(&[delivery(0, 0, &[5000])]).unwrap();
+    assert_eq!(segments(&disk)[0].1, 8192);
+    disk.crash();
+    let usage = open().usage();
+    assert_eq!((usage.held_bytes, usage.reclaim_bytes), (5000, 0));
+}

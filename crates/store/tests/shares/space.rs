@@ -215,3 +215,16 @@ fn shares_of_volumes_are_not_copied_when_the_young_packs_around_them_die() {
     settle(&store);
     assert_eq!(store.usage().written_bytes, written_bytes);
 }
+
+#[test]
+fn a_segment_is_nearly_dead_once_it_is_closed_and_an_eighth_of_it_is_left() {
+    let store = open(&MemoryDisk::new(0));
+    store.append(&Vec::from_iter((0..20).map(|number| delivery(number, 0, &[1000])))).unwrap();
+    store.append(&[delivery(20, 0, &[1000])]).unwrap();
+    (4..=20).for_each(|number| store.prune_to(pack(number), None));
+    assert!(!store.has_nearly_dead_segment());
+    (2..4).for_each(|number| store.prune_to(pack(number), None));
+    assert!(store.has_nearly_dead_segment());
+    while store.reclaim_steadily().unwrap() {}
+    assert!(!store.has_nearly_dead_segment());
+}

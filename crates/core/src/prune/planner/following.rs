@@ -94,7 +94,8 @@ impl<S: LocalShares> PrunePlanner<S> {
         from: PackId,
     ) -> Result<PackId, Contradiction> {
         let rows = &page.rows[page.rows.partition_point(|&(id, _)| id < from)..];
-        let known = |end| self.packs.range(from..end).map(|(id, _)| id);
+        let packs = self.packs.sorted();
+        let known = |end| packs.range(from..end).map(|(id, _)| id);
         let end = rows.get(self.step_packs).map_or(page.ids.end, |&(id, _)| id);
         let end = known(end).nth(self.step_packs).unwrap_or(end);
         let rows = &rows[..rows.partition_point(|&(id, _)| id < end)];

@@ -52,6 +52,7 @@ use crate::model::meta::ClusterMeta;
 use crate::model::rows::Pack;
 use crate::model::set::SetView;
 use crate::model::watermarks::{Floors, Watermarks};
+use crate::nursery::AgingMap;
 pub use crate::prune::shortfall::Backlog;
 use crate::prune::shortfall::{RepairRank, Shortfall};
 
@@ -129,7 +130,7 @@ pub struct PrunePlanner<S> {
     /// The floors of the latest state that it has had any rows from.
     floors: Arc<Floors>,
     /// The pack table. It is keyed by id because it is loaded in that order.
-    packs: DenseMap<PackId, Pack>,
+    packs: AgingMap<PackId, Pack>,
     /// The id of each live pack, by serial.
     ids: DenseMap<Serial, PackId>,
     /// The packs that are held below their floors.
@@ -165,7 +166,7 @@ impl<S: LocalShares> PrunePlanner<S> {
             step_packs,
             set_view: ClusterMeta::genesis(shape).voters_set_view(),
             floors: Arc::default(),
-            packs: DenseMap::default(),
+            packs: AgingMap::default(),
             ids: DenseMap::default(),
             short: Shortfall::default(),
             candidates: Candidates::default(),
