@@ -78,6 +78,10 @@ Nine servers on five cores, `live` at 100 MB/s for 11 s, without huge pages, in 
 
 With warm memory the CPU is the same, since what the kernel saves is spent on copies. The gain is that cold memory no longer matters.
 
+In a similar run the servers read 84 MB from the disk while they wrote 3,085. On the machine of 32 cores, with other changes too and a fifth of the CPU stolen, 25 servers at 400 MB/s had a worst p99 of 340 to 430 ms: no collapse, but over the limit.
+
+We also ran 28 tests of failing disks, replaced files and miscoded shares with `direct_bytes_per_s = 1`. One failed, which compares a file with its earlier bytes; by our reading those then include zeros that are cut off at rest.
+
 ## What it costs
 
 - A server keeps up to 64 MiB of fragments, for 2.5 s. It keeps none of a kind, plain or parity, that nobody is reading.
