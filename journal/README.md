@@ -452,6 +452,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [With a short request timeout, one slow disk could make every write late](bug-straggler-wait-outlasts-attempt.md)
 - [A subscriber's requests waited behind its relay's merging](bug-subscriber-behind-upkeep.md)
 - [Many deletes at once left voters with a tiny reserve full for good](bug-deletes-outgrow-tiny-reserve.md)
+- [A nearly full follower joined two records into a checkpoint that did not fit](bug-joined-checkpoints-do-not-fit.md)
 - [A follower with room fell behind while the others had little](bug-follower-refuses-for-kept-tail.md)
 - [With the least memory for writes, every large upload was refused](bug-least-write-memory.md)
 - [Many miscoded shares of one pack can keep it from being read](bug-many-miscoded-shares-of-one-pack.md)

@@ -211,6 +211,5 @@ None of these has a test. They were found by reading, unless a row says that it 
 | encoders | Seen once in five freezes, and not traced: with the leader of 25 newly started servers on three cores frozen, writes through `front` [waited up to 2.4 s](frozen-servers.md). Through nginx, with three servers, they took up to 21 s. |
 | backups | The client holds all keys in memory. [Five other suspects](backups.md#five-suspects) have been settled, with tests. |
 | recovery | A list in `revocations/` that is put back from an older copy is trusted. A fork that halted an earlier release, and is settled by hand after the upgrade, suspends nothing. |
-| full voters | **Seen:** the scenario of deletes that must be committed together gets `LogFull` in 1 of 240 seeds, and still does 20 s later. A follower with a reserve of 512 KiB had 257 kB free, and neither wrote its checkpoint nor compacted. Which write did not fit is unknown. |
 | voting | A naming [can still wait 5 s](bug-namings-wait-for-known-faults.md), and two of those after an inquiry of 10 s would pass 20 s. |
 | applying | DeleteBucket scans up to 200,000 rows of tokens, and the first record of format 11 up to two million lines of history, on the thread that applies. |

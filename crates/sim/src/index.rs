@@ -124,6 +124,10 @@ impl Index for ObservedIndex {
         self.real.flush()
     }
 
+    fn flush_oldest(&self) -> Result<bool> {
+        self.real.flush_oldest()
+    }
+
     fn must_compact_first(&self) -> Result<bool> {
         self.real.must_compact_first()
     }

@@ -98,6 +98,12 @@ pub trait Index: Send + Sync {
     /// `false`, and may be tried again.
     fn flush(&self) -> Result<bool>;
 
+    /// Like [`Index::flush`], but only the oldest checkpoint that is not yet durable has to become so.
+    /// Later ones go with it as far as there is ample room.
+    fn flush_oldest(&self) -> Result<bool> {
+        self.flush()
+    }
+
     /// Whether a flush should wait for the running compaction, because it would take the space that
     /// compaction needs. Deletes make the index larger, and free nothing until they are compacted.
     fn must_compact_first(&self) -> Result<bool>;

@@ -61,6 +61,9 @@ use self::transfer::{Copies, Export, Replacement};
 use self::tree::Tree;
 use crate::{Result, StoreError};
 
+/// A flush of up to 1/8 of the free space leaves compaction the room that it needs.
+const FLUSH_DIVISOR: u64 = 8;
+
 /// A key and its value, or a tombstone: `None`, which hides the key's older values.
 type Entry = (Bytes, Option<Bytes>);
 
@@ -218,12 +221,18 @@ impl LsmIndex {
         Ok(())
     }
 
-    fn flush_sealed(&self) -> Result<()> {
+    /// Flushes the oldest sealed memtable, and later ones up to a total of `most_bytes`.
+    fn flush_sealed(&self, most_bytes: u64) -> Result<()> {
         let _flushing = self.flushing.lock();
         // Free old memtables here too, or they would pile up during a long compaction.
         self.shared.free_retired();
         self.catch_up_on_compaction()?;
-        let basis = self.shared.basis()?;
+        let mut basis = self.shared.basis()?;
+        while basis.sealed.len() > 1
+            && basis.sealed.iter().map(|sealed| sealed.bytes()).sum::<u64>() > most_bytes
+        {
+            basis.sealed.remove(0);
+        }
         if basis.sealed.is_empty() {
             return Ok(());
         }
@@ -262,10 +271,11 @@ impl Index for LsmIndex {
     }
 
     fn flush(&self) -> index::Result<bool> {
-        match self.flush_sealed() {
-            Err(StoreError::Full) => Ok(false),
-            outcome => Ok(outcome.map(|()| true)?),
-        }
+        found_room(self.flush_sealed(u64::MAX))
+    }
+
+    fn flush_oldest(&self) -> index::Result<bool> {
+        found_room(self.flush_sealed(self.shared.table_dir.free_bytes()? / FLUSH_DIVISOR))
     }
 
     fn must_compact_first(&self) -> index::Result<bool> {
@@ -277,7 +287,7 @@ impl Index for LsmIndex {
         drop(state);
         let free_bytes = self.shared.table_dir.free_bytes()?;
         Ok(Totals::of_runs(&tree.fresh).file_bytes > free_bytes / 4
-            || sealed_bytes > free_bytes / 8
+            || sealed_bytes > free_bytes / FLUSH_DIVISOR
             || plan::garbage_bytes(&tree) > free_bytes)
     }
 
@@ -326,6 +336,13 @@ impl Index for LsmIndex {
 
     fn stored_bytes(&self) -> u64 {
         self.shared.state.lock().tree.totals().file_bytes
+    }
+}
+
+fn found_room(flushed: Result<()>) -> index::Result<bool> {
+    match flushed {
+        Err(StoreError::Full) => Ok(false),
+        outcome => Ok(outcome.map(|()| true)?),
     }
 }
 

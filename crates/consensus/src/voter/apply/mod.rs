@@ -38,6 +38,9 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 /// While the disk is low on space, each task runs at least this often. Even a round with no entries
 /// can begin a checkpoint that the leader is waiting for.
 const LOW_DISK_INTERVAL: Duration = Duration::from_millis(100);
+/// While the disk is low on space, this many checkpoints may wait to be flushed, so that each stays small
+/// enough to fit however far the flushes lag. Otherwise one may.
+const QUEUED_CHECKPOINTS: usize = 32;
 const COMPACTION_POLL: Duration = Duration::from_millis(10);
 /// On a nearly full disk, compaction may take a flush's space for a moment. So a flush is reported
 /// as waiting for space only after this long.
@@ -84,7 +87,7 @@ pub(super) fn start(
     lookahead: &Arc<Lookahead>,
 ) -> mpsc::UnboundedSender<Apply> {
     let (applies, queue) = mpsc::unbounded_channel();
-    let (checkpoints, metas) = mpsc::channel(1);
+    let (checkpoints, metas) = mpsc::channel(QUEUED_CHECKPOINTS);
     let sealed = shared.state().meta.applied;
     let applier = Applier {
         shared: shared.clone(),
@@ -143,13 +146,13 @@ impl Applier {
     /// Applies up to 64 KiB of entries, and publishes the state. Returns whether it stopped at a
     /// snapshot for which there is no space.
     fn round(&mut self) -> Result<bool, Stop> {
-        let mut bytes = 0;
+        let (mut bytes, round_bytes) = (0, self.round_bytes());
         let mut lacks_room = false;
         let mut puts = Vec::new();
-        while let Some(apply) = self.work.pop_front_if(|_| bytes < ROUND_BYTES) {
+        while let Some(apply) = self.work.pop_front_if(|_| bytes < round_bytes) {
             match apply {
                 Apply::Entries(mut entries) => {
-                    while let Some(entry) = entries.pop_front_if(|_| bytes < ROUND_BYTES) {
+                    while let Some(entry) = entries.pop_front_if(|_| bytes < round_bytes) {
                         bytes += cost(&entry.data);
                         self.apply(entry)?;
                         self.watches.collect(self.machine.last_writes(), &mut puts);
@@ -207,6 +210,13 @@ impl Applier {
         Ok(())
     }
 
+    fn round_bytes(&self) -> u64 {
+        match self.shared.disk_budget.is_low_on_disk() {
+            true => ROUND_BYTES.min(self.shared.disk_budget.limits().checkpoint_log_bytes),
+            false => ROUND_BYTES,
+        }
+    }
+
     fn resume_from_snapshot(&mut self) -> Result<(), Stop> {
         self.machine =
             Machine::open(self.shared.index.clone(), self.shared.context.identity.shape)?;
@@ -248,7 +258,12 @@ impl Applier {
             || log_bytes >= max_log_bytes
             || meta.membership != self.shared.checkpoint.get().membership
             || context.env.since(since) >= CHECKPOINT_INTERVAL;
-        if due && let Ok(slot) = self.checkpoints.try_reserve() {
+        let may_queue = self.checkpoints.capacity() == QUEUED_CHECKPOINTS
+            || self.shared.disk_budget.is_low_on_disk() && log_bytes >= max_log_bytes;
+        if due
+            && may_queue
+            && let Ok(slot) = self.checkpoints.try_reserve()
+        {
             self.machine.checkpoint();
             self.sealed = meta.applied;
             slot.send(meta);
@@ -277,7 +292,8 @@ async fn flush(
         let mut wait = None;
         loop {
             let cloned = shared.clone();
-            let flush = move || cloned.index.flush().inspect(|_| cloned.disk_budget.measure_room());
+            let flush =
+                move || cloned.index.flush_oldest().inspect(|_| cloned.disk_budget.measure_room());
             if env.blocking(flush).await? {
                 break;
             }

@@ -469,3 +469,22 @@ fn the_format_is_pinned() {
         ]
     );
 }
+
+#[test]
+fn checkpoints_that_do_not_fit_together_are_flushed_one_at_a_time() {
+    let (disk, mut model, mut rng) = (MemoryDisk::new(0), Model::new(), SmallRng::seed_from_u64(0));
+    let index = create(&disk);
+    let checkpoints = [1, 2].map(|number| {
+        let value = (0..10_000).map(|_| rng.random()).collect();
+        write(&index, &mut model, [(key(number), Some(value))]);
+        index.seal();
+        model.clone()
+    });
+    disk.set_capacity(Some(disk.used_bytes() + 15_000));
+    assert_eq!(index.flush(), Ok(false));
+    for rows in checkpoints {
+        assert_eq!(index.flush_oldest(), Ok(true));
+        assert_eq!(stored(&disk), Ok(rows));
+        disk.set_capacity(None);
+    }
+}
