@@ -69,6 +69,7 @@ In this order, they explain why the system is as it is.
 **Keeping a year of data**
 
 - [Packs of 64 MiB](volumes.md), [20 million packs in memory](pack-ledger.md), and [a share store with 1.5 million files](many-segments.md)
+- [Applying in lanes](lanes.md), and [remembering write ids at a high rate](write-id-pages.md)
 - [Voters that hold no values](dedicated-voters.md), and [lookups ahead of applying](lookahead.md)
 - Catching up: [from the Raft log on disk](log-archive.md), [from a snapshot](snapshots.md), and [as a subscriber](subscriber-reload.md)
 - [Expiry's schedule in the index](expiry-schedule.md), and [what else grew with the keys](bounded-upkeep.md)

@@ -12,4 +12,4 @@ Making the applier wait for each flush would have been simpler, but a full follo
 
 **Cost.** More and smaller flushes on a nearly full disk. Beyond 32 waiting checkpoints, entries are joined again.
 
-**Tests.** `checkpoints_that_do_not_fit_together_are_flushed_one_at_a_time`, and `deletes_that_must_be_committed_together_are_refused_unless_the_voters_have_room_for_them` with `SEEDS=0..750`.
+**Tests.** `checkpoints_that_do_not_fit_together_are_flushed_one_at_a_time`, and `deletes_that_must_be_committed_together_are_refused_unless_the_voters_have_room_for_them` with `SCENARIO_SEEDS=750`.

@@ -38,6 +38,10 @@ pub enum Flaw {
     VoteAsFormerSelf,
     /// A batch that is proposed twice is applied twice.
     ApplyTwice,
+    /// Writes are dealt to the lanes in turn, whatever their keys.
+    SplitKeyAmongLanes,
+    /// A voter that starts does not load the ids of balancers' writes from its index.
+    ForgetIdsAtRestart,
     /// A move takes effect even if its key has been overwritten since the value was read.
     MoveBlindly,
     /// A set that is being drained is removed, whatever it still holds.
@@ -216,7 +220,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 67] = [
+    pub const ALL: [Flaw; 69] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -229,6 +233,8 @@ impl Flaw {
         Flaw::DropUnfenced,
         Flaw::VoteAsFormerSelf,
         Flaw::ApplyTwice,
+        Flaw::SplitKeyAmongLanes,
+        Flaw::ForgetIdsAtRestart,
         Flaw::MoveBlindly,
         Flaw::RemoveUnemptied,
         Flaw::RemoveUnclosed,

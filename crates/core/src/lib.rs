@@ -19,7 +19,8 @@
 //! | [`state`] | The replicated state machine: applying a record, and querying the result. |
 //!
 //! Each of these imports only from those above it in the table. All may use [`dense`], a compact
-//! sorted map, and [`flaws`], the bugs that the simulator plants to test itself. Beside them,
+//! sorted map, [`lanes`], which shares work among threads that the caller supplies,
+//! and [`flaws`], the bugs that the simulator plants to test itself. Beside them,
 //! [`clocks`] tells the time although some servers' clocks are wrong.
 //!
 //! Throughout, a *set* has N = 2F+1 servers and tolerates F failures, and K = F+1. The examples use
@@ -31,6 +32,7 @@ pub mod bit_flips;
 pub mod clocks;
 pub mod dense;
 pub mod flaws;
+pub mod lanes;
 pub mod maintenance;
 pub mod model;
 pub mod nursery;

@@ -130,6 +130,8 @@ pub struct Cluster {
     pub shape: Shape,
     pub settings: Settings,
     index_sizes: IndexSizes,
+    /// In how many lanes the servers that start from now on flush and compact.
+    pub merge_lanes: Mutex<usize>,
     pub oracle: Arc<Mutex<Oracle>>,
     pub history: Mutex<Vec<Operation>>,
     /// One for each set that has been added so far.
@@ -176,6 +178,7 @@ impl Cluster {
             shape,
             settings,
             index_sizes,
+            merge_lanes: Mutex::new(1),
             oracle,
             history,
             stages,
@@ -428,7 +431,11 @@ impl Cluster {
 
     /// The index on a server's disk, or on a copy of it.
     pub fn index_on(&self, id: usize, disk: &MemoryDisk) -> ObservedDir {
-        let real = LsmDir { disk: disk.shared(), owner: owner(id), sizes: self.index_sizes };
+        let real = LsmDir {
+            disk: disk.shared(),
+            owner: owner(id),
+            sizes: index::with_lanes(self.index_sizes, id, *self.merge_lanes.lock()),
+        };
         ObservedDir { real, oracle: self.oracle.clone() }
     }
 }

@@ -10,10 +10,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use shardwright_core::lanes::Lanes;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::index::{
     Change, Exported, IncomingTable, Index, Result, Row, Staged, TableInfo, View,
 };
+use shardwright_core::model::row_map::HashedRow;
 use shardwright_core::model::rows;
 use shardwright_node::{IndexDir, LsmDir};
 use shardwright_store::IndexSizes;
@@ -43,7 +45,16 @@ pub fn random_sizes(rng: &mut SimRng) -> IndexSizes {
         section_cache_bytes: rng.pick(&[0, 2000, 60_000]),
         block_cache_bytes: rng.pick(&[0, 4000, 60_000]),
         filter_cache_bytes: rng.pick(&[0, 2000, 60_000]),
+        has_threads: false,
+        ..IndexSizes::default()
     }
+}
+
+/// Gives the servers of a set different lanes. Every third has only one, and is the oracle for the others,
+/// since all checkpoints at one entry must have the same rows.
+pub fn with_lanes(sizes: IndexSizes, server: usize, merge_lanes: usize) -> IndexSizes {
+    let (lanes, job_bytes) = [(1, 0), (2, 0), (5, 60)][server % 3];
+    IndexSizes { lanes, merge_lanes, job_bytes, ..sizes }
 }
 
 /// Where a server keeps its index.
@@ -102,17 +113,24 @@ impl Index for ObservedIndex {
         Arc::new(CheckedView { real: self.real.view(), expected: self.expected.lock().clone() })
     }
 
-    fn write(&self, changes: Vec<Change>) {
+    fn write_rows(&self, hashed: &[HashedRow]) {
+        let owned = hashed.iter().map(|row| (row.key.into(), row.value.map(Vec::from)));
+        let mut changes: Vec<Change> = owned.collect();
+        changes.sort();
         self.oracle.lock().observe(&changes);
         let mut expected = self.expected.lock();
         let rows = &mut Arc::make_mut(&mut expected).0;
-        for (key, value) in changes.iter().cloned() {
+        for (key, value) in changes {
             match value {
                 Some(value) => rows.insert(key.into(), value.into()),
                 None => rows.remove(&key[..]),
             };
         }
-        self.real.write(changes);
+        self.real.write_rows(hashed);
+    }
+
+    fn lanes(&self) -> Lanes {
+        self.real.lanes()
     }
 
     fn seal(&self) {

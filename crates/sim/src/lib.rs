@@ -127,6 +127,7 @@ where
     let plan = RunPlan::random(&mut rng, options);
     let world = World::new(rng);
     let cluster = Cluster::new(world.clone(), plan.shape, plan.sets, plan.settings.clone());
+    *cluster.merge_lanes.lock() = 1 + seed as usize % 3;
     if options.garble {
         cluster.network.garble();
     }

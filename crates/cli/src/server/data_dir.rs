@@ -163,7 +163,7 @@ impl DataDir {
         let disk = OsDisk::open(path).with_context(|| format!("cannot use {}", path.display()))?;
         let disk = Arc::new(disk);
         let mut index = LsmDir::new(disk.clone(), config.identity()?.owner());
-        index.sizes = super::memory::index_sizes(&config.settings()?);
+        index.sizes = shardwright_store::IndexSizes::for_memory(config.settings()?.memory_bytes);
         Ok(DataDir { index: Arc::new(index), disk })
     }
 }

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_node::{Node, Settings};
-use shardwright_store::IndexSizes;
 use toml::Table;
 
 const GIB: u64 = 1 << 30;
@@ -25,6 +24,15 @@ pub fn divide(settings: &mut Settings, given: &Table) {
             added_bytes += most_bytes.min(*bytes).saturating_sub(usual_bytes);
         } else {
             *bytes = scaled(usual_bytes, total_bytes).min(most_bytes);
+        }
+    }
+    // A large voter has a busy index. Beyond four times, a checkpoint would outgrow the log in memory.
+    for (key, bytes) in [
+        ("checkpoint_bytes", &mut settings.checkpoint_bytes),
+        ("snapshot_bytes_per_s", &mut settings.snapshot_bytes_per_s),
+    ] {
+        if !given.contains_key(key) {
+            *bytes *= (total_bytes / GIB).clamp(1, 4);
         }
     }
     if !given.contains_key("memory_bytes") {
@@ -44,16 +52,6 @@ fn budgets(settings: &mut Settings) -> [(&'static str, &mut u64, u64); 7] {
         ("dispersal_bytes", &mut settings.dispersal_bytes, Settings::default().dispersal_bytes),
         ("log_memory_bytes", &mut settings.log_memory_bytes, Settings::default().log_memory_bytes),
     ]
-}
-
-/// The index's sizes, with caches in proportion to the memory.
-pub fn index_sizes(settings: &Settings) -> IndexSizes {
-    let mut sizes = IndexSizes::default();
-    let IndexSizes { section_cache_bytes, block_cache_bytes, filter_cache_bytes, .. } = &mut sizes;
-    for bytes in [section_cache_bytes, block_cache_bytes, filter_cache_bytes] {
-        *bytes = scaled(*bytes, settings.memory_bytes);
-    }
-    sizes
 }
 
 fn scaled(usual_bytes: u64, total_bytes: u64) -> u64 {
@@ -98,6 +96,17 @@ mod tests {
         assert_eq!(read("memory_bytes = '1 TiB'").unwrap(), [1 << 20, 4095, 192 << 10]);
         assert_eq!(read("memory_bytes = '4 GiB'\ncache_bytes = 0").unwrap(), [4096, 384, 0]);
         assert_eq!(read("cache_bytes = '2 GiB'").unwrap(), [2880, 96, 2048]);
+    }
+
+    #[test]
+    fn a_large_voter_has_larger_checkpoints_and_copies_faster() {
+        let sizes = |text: &str| {
+            let it = tuning::settings(&text.parse().unwrap()).unwrap();
+            [it.checkpoint_bytes >> 20, it.snapshot_bytes_per_s >> 20]
+        };
+        assert_eq!(sizes("memory_bytes = '512 MiB'"), [8, 128]);
+        assert_eq!(sizes("memory_bytes = '64 GiB'"), [32, 512]);
+        assert_eq!(sizes("memory_bytes = '2 GiB'\nsnapshot_bytes_per_s = '9 MiB'"), [16, 9]);
     }
 
     #[test]

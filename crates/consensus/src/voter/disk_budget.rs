@@ -6,8 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use shardwright_core::maintenance::compaction;
+use shardwright_core::maintenance::history::LastHour;
 use shardwright_core::model::index::Index;
+use shardwright_core::model::retained::Caps;
 use shardwright_core::policy::room::{Purpose, Room};
 use shardwright_core::state::read::State;
 use shardwright_core::voting::disk_budget::{
@@ -23,8 +26,12 @@ const MEASURE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The settings that take room, lowered to what a file system of `total_bytes` can bear.
 pub(super) fn limits_for(settings: &Settings, total_bytes: u64) -> Limits {
+    limits_with(settings, settings.caps(), total_bytes)
+}
+
+fn limits_with(settings: &Settings, caps: Caps, total_bytes: u64) -> Limits {
     let configured = Configured {
-        caps: settings.caps(),
+        caps,
         log_bytes: settings.log_tail_bytes(),
         ballast_bytes: settings.ballast_bytes,
         reserve_bytes: settings.reserve(total_bytes),
@@ -38,6 +45,7 @@ pub struct DiskBudget {
     index: Arc<dyn Index>,
     state: Arc<Watch<State>>,
     limits: Watch<Limits>,
+    last_hour: Mutex<LastHour>,
     own: Watch<IndexRoom>,
     majority: Watch<Room>,
     record_limit: Watch<RecordLimit>,
@@ -62,6 +70,7 @@ impl DiskBudget {
             index,
             state,
             limits: Watch::new(limits),
+            last_hour: Mutex::default(),
             own: Watch::new(IndexRoom::default()),
             majority: Watch::new(Room::Plenty),
             record_limit: Watch::new(RecordLimit::default()),
@@ -201,7 +210,7 @@ impl DiskBudget {
     pub(super) fn measure_room(&self) {
         let Context { disk, settings, room_waits, identity, .. } = &*self.context;
         let (Ok(space), Ok(ballast_bytes)) = (disk.space(), ballast::len(&**disk)) else { return };
-        let limits = limits_for(settings, space.total_bytes);
+        let limits = limits_with(settings, self.caps(), space.total_bytes);
         let measured = Measurement {
             total_bytes: space.total_bytes,
             free_bytes: space.free_bytes,
@@ -229,6 +238,17 @@ impl DiskBudget {
             own.has_reserve = limits.has_reserve(&measured);
             own.record_limit = limits.record_limit(&measured);
         });
+    }
+
+    /// The default cap on history grows to hold the last hour. Any other is kept as it is.
+    fn caps(&self) -> Caps {
+        let (mut caps, meta) = (self.context.settings.caps(), self.state.get().meta);
+        if caps.history_bytes == Settings::default().history_bytes {
+            let mut last_hour = self.last_hour.lock();
+            let bytes = last_hour.bytes(self.context.env.now(), meta.position, &meta.retained);
+            caps.history_bytes = caps.history_bytes.max(bytes);
+        }
+        caps
     }
 
     fn refill_ballast(&self) -> std::io::Result<()> {

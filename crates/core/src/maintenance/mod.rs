@@ -6,8 +6,10 @@
 //!   server.
 //! - [`candidates`] keeps the packs sorted for both, so that neither scans the pack table.
 //! - [`expiry`] finds the objects and uploads that have outlived a lifecycle rule.
+//! - [`history`] says how much of the log a trim should leave.
 
 pub mod candidates;
 pub mod compaction;
 pub mod expiry;
+pub mod history;
 pub mod merging;

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::lanes::Lanes;
 use crate::model::ids::ServerId;
+use crate::model::row_map::{self, HashedRow};
 
 /// A key and its value.
 pub type Row = (Bytes, Bytes);
@@ -89,7 +91,22 @@ pub trait Index: Send + Sync {
     fn view(&self) -> Arc<dyn View>;
 
     /// Makes changes to distinct keys, all at once. Never waits for the disk.
-    fn write(&self, changes: Vec<Change>);
+    fn write_rows(&self, changes: &[HashedRow]);
+
+    /// The same, for keys that have not been hashed.
+    fn write(&self, changes: Vec<Change>) {
+        let hashed = changes.iter().map(|(key, value)| HashedRow {
+            hash: row_map::hash(key),
+            key,
+            value: value.as_deref(),
+        });
+        self.write_rows(&Vec::from_iter(hashed));
+    }
+
+    /// The lanes in which its writer may work.
+    fn lanes(&self) -> Lanes {
+        Lanes::ONE
+    }
 
     /// Marks a checkpoint after the writes so far. Never waits for the disk.
     fn seal(&self);

@@ -19,8 +19,8 @@
 //! | `n` reader | the Raft index of its latest pinned [`Mark`](shardwright_api::Mark) |
 //! | `o` bucket, 0, key | an object's [`Value`] |
 //! | `p` set, pack | a live [`Pack`], and what it leaves [`Unlisted`]: the pack table |
-//! | `q` number | a [`WriteId`], and when it was ordered, so that the oldest can be found |
-//! | `r` digest | the result of the write with that id |
+//! | `q` number | a page of [`WriteId`]s from that number on, with their results |
+//! | `r` digest | the result of the write with that id, if it was ordered before format 11 |
 //! | `s` number | a [`PartGc`] task |
 //! | `t` serial number | a [`TokenRecord`](shardwright_api::TokenRecord) |
 //! | `u` bucket, 0, key, 0, upload | a [`Pending`](shardwright_api::Pending) upload |
@@ -327,8 +327,11 @@ pub(crate) fn number_in(key: &[u8]) -> Result<u16> {
 /// a delete frees room in the index. Only keys of one bucket can share a name.
 pub(crate) fn tombstone_name(object: &[u8]) -> Vec<u8> {
     let bucket = object.split_inclusive(|&byte| byte == 0).next().unwrap_or_default();
-    let checksum = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, object);
-    [bucket.get(1..).unwrap_or_default(), &checksum.to_be_bytes()].concat()
+    [bucket.get(1..).unwrap_or_default(), &object_checksum(object).to_be_bytes()].concat()
+}
+
+pub(crate) fn object_checksum(object: &[u8]) -> u64 {
+    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, object)
 }
 
 pub(crate) fn tombstone(name: &[u8]) -> Vec<u8> {
@@ -349,7 +352,7 @@ pub(crate) fn write_result(id: &WriteId) -> Vec<u8> {
     [b"r", &id.digest[..]].concat()
 }
 
-pub(crate) fn write_id(number: u64) -> Vec<u8> {
+pub(crate) fn write_ids(number: u64) -> Vec<u8> {
     [b"q", &number.to_be_bytes()[..]].concat()
 }
 

@@ -134,6 +134,13 @@ impl Session {
         }
     }
 
+    /// Corrects an outcome that nobody has seen yet, unless it has been released.
+    pub(crate) fn amend(&mut self, sequence: u64, outcome: Outcome) {
+        if let Ok(at) = self.index_of(sequence) {
+            self.outcomes[at].outcome = outcome;
+        }
+    }
+
     /// Forgets the outcomes of released batches. A malformed release is ignored.
     pub(crate) fn release(&mut self, release: &Release) {
         if !release.is_valid() {

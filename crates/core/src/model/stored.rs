@@ -56,10 +56,16 @@ pub trait Stored: DeserializeOwned {
 /// The bytes of a row or a record.
 pub fn encode<T: Stored + Serialize>(value: &T) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(128);
+    encode_to(value, &mut bytes);
+    bytes
+}
+
+/// Adds those bytes to others.
+pub(crate) fn encode_to<T: Stored + Serialize>(value: &T, bytes: &mut Vec<u8>) {
     if T::SINCE > Format::V10 {
         bytes.extend([0x80 | T::SINCE.0, 0]);
     }
-    postcard::to_extend(value, bytes).expect("a row serializes")
+    *bytes = postcard::to_extend(value, std::mem::take(bytes)).expect("a row serializes");
 }
 
 /// Decodes a row of this format or an earlier one, or the start of one.

@@ -6,10 +6,10 @@ use std::borrow::Cow;
 use serde::Serialize;
 use shardwright_api::{
     Etag, Name, Op, Pending, Point, Position, Refusal, Sent, Snapshot, TokenRecord, UploadId,
-    WriteId,
 };
 
 use crate::model::forgotten::Forgotten;
+use crate::model::id_page::IdPage;
 use crate::model::ids::SetId;
 use crate::model::losses::Fallback;
 use crate::model::meta::ClusterMeta;
@@ -52,7 +52,7 @@ pub fn in_current_format<'a>(key: &[u8], row: &'a [u8]) -> Option<Cow<'a, [u8]>>
         b'n' if is_number => exactly::<u64>(row),
         b'o' if name.contains(&0) => exactly::<Value>(row),
         b'p' if is_pack(key, row) => exactly::<(Pack, Unlisted)>(row),
-        b'q' if is_number => exactly::<(WriteId, u64)>(row),
+        b'q' if is_number => exactly::<IdPage>(row),
         b'r' => exactly::<(Result<Position, Refusal>, Option<Etag>)>(row),
         b's' if is_number => exactly::<PartGc>(row),
         b't' if is_number => exactly::<TokenRecord>(row),

@@ -1,7 +1,9 @@
-//! Prefetching the rows that a record will need, so that applying it does not wait for the disk.
+//! Reading the rows that a record will need ahead of applying it, so that the one thread which decides
+//! does not wait for them.
 //!
-//! Prefetching only fills the index's caches of immutable files. So it may use any state, even for
-//! an entry that never commits, and no answer depends on it.
+//! Lanes keep what they read for their round. Before that, [`State::touch`] only fills the index's
+//! caches of immutable files, so it may use any state, even for an entry that never commits. No answer
+//! depends on which rows are named here.
 
 use std::sync::Arc;
 
@@ -9,14 +11,18 @@ use bytes::Bytes;
 use shardwright_api::Command;
 
 use crate::model::index::{IndexError, Result, Row, View};
+use crate::model::meta::ClusterMeta;
 use crate::model::record::{Action, Record};
-use crate::model::rows::{self, ByKey};
+use crate::model::row_map::{self, RowMap};
+use crate::model::rows::{self, ByKey, Value};
 use crate::model::schedule::ExpiryTarget;
 use crate::state::read::State;
 
 /// For a value in many packs, only this many packs' rows are prefetched. The rest are adjacent in
 /// the index.
 const EXTENTS: usize = 16;
+/// A lane stops reading for a job when it holds this much. A short delete can name a very long row.
+const FOUND_BYTES: usize = 2 << 20;
 
 /// A row that applying a record will read.
 pub enum Lookup {
@@ -27,12 +33,26 @@ pub enum Lookup {
     Other(Vec<u8>),
 }
 
+/// What decides whether writes read the rows that they seldom need.
+#[derive(Clone, Copy)]
+pub struct Needs {
+    has_tombstones: bool,
+    forgotten_ms: u64,
+}
+
+impl Needs {
+    /// Those of the writes that soon follow this state.
+    pub fn of(meta: &ClusterMeta) -> Needs {
+        Needs { has_tombstones: meta.tombstones > 0, forgotten_ms: meta.forgotten_ms }
+    }
+}
+
 impl Record {
     /// The rows that applying this record is known to read. Range scans are not included.
-    pub fn lookups(&self) -> Vec<Lookup> {
+    pub fn lookups(&self, needs: Needs) -> Vec<Lookup> {
         match self {
             Record::Batch(batch) => {
-                batch.writes.iter().filter_map(|write| lookup(&write.action)).collect()
+                batch.writes.iter().flat_map(|write| lookups(&write.action, needs)).collect()
             }
             Record::Expire(expiry) if expiry.rule.target != ExpiryTarget::Upload => {
                 let row = |key| Lookup::Value(ByKey::Objects.start(&expiry.rule.bucket, key));
@@ -43,19 +63,44 @@ impl Record {
     }
 }
 
-fn lookup(action: &Action) -> Option<Lookup> {
-    match action {
-        Action::Client(command) => match command.plain() {
-            Command::Put { key, .. }
-            | Command::Delete { key, .. }
-            | Command::Multipart { key, .. } => Some(Lookup::Value(rows::object(key))),
-            Command::Append { idempotency_key: Some(key), .. } => {
-                Some(Lookup::Other(rows::idempotency(shardwright_api::unseal(key).0)))
-            }
-            _ => None,
-        },
-        Action::Move { name, .. } => Some(Lookup::Value(rows::value(name))),
+fn lookups(action: &Action, needs: Needs) -> impl Iterator<Item = Lookup> {
+    let plain = action.command().map(Command::plain);
+    let subject = match (action, plain) {
+        (Action::Move { name, .. }, _) => Some(Lookup::Value(rows::value(name))),
+        (_, Some(Command::Append { idempotency_key: Some(key), .. })) => {
+            Some(Lookup::Other(rows::idempotency(shardwright_api::unseal(key).0)))
+        }
+        _ => plain.and_then(Command::key).map(|key| Lookup::Value(rows::object(key))),
+    };
+    let tombstone = match (&subject, plain) {
+        (Some(Lookup::Value(row)), Some(Command::Put { .. })) if needs.has_tombstones => {
+            Some(rows::tombstone(&rows::tombstone_name(row)))
+        }
         _ => None,
+    };
+    let id = action.command().and_then(Command::id);
+    let series = id.and_then(|id| id.series).map(rows::series);
+    let late = id.filter(|id| id.sent.ms <= needs.forgotten_ms);
+    let others = [tombstone, series, late.map(|id| rows::forgotten_writes(id.token))];
+    subject.into_iter().chain(others.into_iter().flatten().map(Lookup::Other))
+}
+
+impl Lookup {
+    /// Adds its rows to `found`, unless they are there, or that has grown too large.
+    pub(crate) fn read(&self, view: &dyn View, found: &mut RowMap) -> Result<()> {
+        let mut read = |key: &[u8]| {
+            if found.bytes() > FOUND_BYTES || found.get(row_map::hash(key), key).is_some() {
+                return Ok(None);
+            }
+            view.get(key).inspect(|row| found.insert(key, row.as_deref()))
+        };
+        let (Lookup::Value(key) | Lookup::Other(key)) = self;
+        if let (Some(row), Lookup::Value(_)) = (read(key)?, self) {
+            for extent in rows::decode::<Value>(&row)?.extents.iter().take(EXTENTS) {
+                read(&rows::pack(extent.set, extent.pack))?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -68,14 +113,7 @@ impl State {
 
     /// Reads what applying a write will read, and so leaves it in the caches.
     pub fn touch(&self, lookup: &Lookup) -> Result<()> {
-        match lookup {
-            Lookup::Other(row) => self.view.get(row).map(drop),
-            Lookup::Value(row) => {
-                let extents = self.get(row)?.map(|value| value.extents).unwrap_or_default();
-                let packs = extents.iter().map(|extent| rows::pack(extent.set, extent.pack));
-                packs.take(EXTENTS).try_for_each(|row| self.view.get(&row).map(drop))
-            }
-        }
+        lookup.read(&*self.view, &mut RowMap::default())
     }
 }
 

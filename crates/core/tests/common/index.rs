@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use shardwright_core::model::index::{Change, Exported, Index, Result, Row, Staged, View};
+use shardwright_core::lanes::Lanes;
+use shardwright_core::model::index::{Exported, Index, Result, Row, Staged, View};
+use shardwright_core::model::row_map::HashedRow;
 
 thread_local! {
     /// The bytes of the rows that this test's scans have yielded.
@@ -28,21 +30,32 @@ impl View for Rows {
 }
 
 #[derive(Default)]
-pub struct MemoryIndex(Mutex<Arc<Rows>>);
+pub struct MemoryIndex(Mutex<Arc<Rows>>, Option<Lanes>);
+
+impl MemoryIndex {
+    #[allow(dead_code, reason = "not every program that has this file uses it")]
+    pub fn with_lanes(lanes: Lanes) -> MemoryIndex {
+        MemoryIndex(Mutex::default(), Some(lanes))
+    }
+}
 
 impl Index for MemoryIndex {
     fn view(&self) -> Arc<dyn View> {
         self.0.lock().unwrap().clone()
     }
 
-    fn write(&self, changes: Vec<Change>) {
+    fn write_rows(&self, changes: &[HashedRow]) {
         let mut rows = self.0.lock().unwrap();
-        for (key, value) in changes {
+        for &HashedRow { key, value, .. } in changes {
             match value {
-                Some(value) => Arc::make_mut(&mut rows).0.insert(key, value.into()),
-                None => Arc::make_mut(&mut rows).0.remove(&key),
+                Some(value) => Arc::make_mut(&mut rows).0.insert(key.into(), value.to_vec().into()),
+                None => Arc::make_mut(&mut rows).0.remove(key),
             };
         }
+    }
+
+    fn lanes(&self) -> Lanes {
+        self.1.clone().unwrap_or(Lanes::ONE)
     }
 
     fn seal(&self) {}

@@ -12,7 +12,7 @@ use crate::story::{Story, VALUE_BYTES, append, delete, key, put};
 
 const ROOMY: Caps = Caps { history_bytes: u64::MAX, idempotency_keys: u64::MAX };
 
-fn change(story: &mut Story, change: BackupChange) -> bool {
+pub fn change(story: &mut Story, change: BackupChange) -> bool {
     let mut batch = story.batch(1, [delete("unused")]);
     let change = Change::Backup { change: Box::new(change), founder: "f".into() };
     batch.writes[0].action = Action::Change(Author::FoundingKey("f".into()), change);

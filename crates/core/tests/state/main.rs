@@ -9,6 +9,7 @@ mod formats;
 #[path = "../common/index.rs"]
 mod index;
 mod keyring;
+mod lanes;
 mod lifecycle;
 mod migration;
 mod pins;

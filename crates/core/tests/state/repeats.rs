@@ -66,3 +66,28 @@ fn a_balancer_whose_clock_is_behind_or_set_back_has_only_its_copies_refused() {
         }
     }
 }
+
+#[test]
+fn ids_last_two_minutes_however_many_follow_and_then_fall_back_to_a_million() {
+    let mut story = Story::new();
+    let token = issue(&mut story, 0, None);
+    let first = story.write_dated(Time::exactly(NOW_MS), once(put("k"), token, 1));
+    let mut sent_ms = 2..;
+    let mut write_many = |story: &mut Story, count, after_ms| {
+        let deletes = sent_ms.by_ref().take(count).map(|ms| once(delete("j"), token, ms));
+        let mut batch = story.batch(1, deletes);
+        batch.ordered = Some(Time::exactly(NOW_MS + after_ms));
+        batch.release.below = batch.id.sequence;
+        story.outcome(&batch).unwrap();
+        story.write_dated(Time::exactly(NOW_MS + after_ms), once(put("k"), token, 1))
+    };
+    for _ in 0..11 {
+        assert_eq!(write_many(&mut story, 92_000, 0), first);
+    }
+    assert_eq!(write_many(&mut story, 1, 120_000), first);
+    for _ in 0..8 {
+        assert_eq!(write_many(&mut story, 1, 130_000), Err(Refusal::TooLate));
+    }
+    let remembered = story.state.meta.write_ids.clone().count();
+    assert!((999_980..1_001_000).contains(&remembered), "{remembered}");
+}

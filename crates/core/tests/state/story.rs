@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use shardwright_api::{
     Attributes, Command, Condition, Etag, Key, Name, Position, Refusal, Step, Time,
 };
@@ -23,6 +24,8 @@ pub struct Story {
     pub machine: Machine,
     pub state: State,
     pub changes: PackChanges,
+    /// The entries so far.
+    pub log: Vec<Bytes>,
     pub set: SetId,
     pub session: SessionId,
     sequence: u64,
@@ -38,6 +41,7 @@ impl Story {
             machine,
             state,
             changes,
+            log: Vec::new(),
             set: SetId::FIRST,
             session: SessionId(1),
             sequence: 0,
@@ -56,6 +60,7 @@ impl Story {
     }
 
     pub fn apply(&mut self, record: Record) {
+        self.log.push(record.encode().into());
         let record = Record::decode(&record.encode()).unwrap();
         self.machine
             .apply(

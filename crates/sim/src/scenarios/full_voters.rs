@@ -55,7 +55,8 @@ async fn strand(cluster: &Arc<Cluster>) -> (usize, Vec<String>) {
     keys.extend(put_keys(cluster, leader, 20).await);
     let used_bytes = cluster.disk(late).used_bytes();
     let room_bytes = index_bytes(cluster, leader) / 2;
-    cluster.limit_disk(late, used_bytes + room_bytes);
+    // It is about to free its archive and its log. With all that room too, the snapshot could fit.
+    cluster.limit_disk(late, used_bytes + room_bytes / 8);
     cluster.start(late);
     let wait = || cluster.own_status(late).and_then(|own| own.waits_for_room);
     until(cluster, || wait() == Some(RoomFor::Snapshot)).await;

@@ -22,6 +22,7 @@ mod idle_servers;
 mod index;
 mod isolation;
 mod keys;
+mod lanes;
 mod lasting;
 mod late_mounts;
 mod later_selves;

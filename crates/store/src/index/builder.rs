@@ -7,18 +7,21 @@ use bytes::Bytes;
 use shardwright_core::model::seal::checksum;
 use shardwright_env::File;
 
+use super::IndexSizes;
 use super::block::BlockBuilder;
 use super::files::table_path;
 use super::filter::{self, KeyHash};
 use super::run::Run;
 use super::table::{BlockGroup, Contents, Pointer, Table, TableRef};
 use super::table_dir::TableDir;
-use super::{Entry, IndexSizes};
 use crate::{Result, StoreError};
 
 /// A larger level has larger tables, so that it has about this many, up to the limit of
 /// [`IndexSizes::table_growth`].
 const TABLES_IN_LEVEL: u64 = 256;
+/// A level gets sieves while it is at most this many times the size of the cache for filters. With
+/// rows of the usual size, they then take a tenth of that.
+const SIEVED_LEVEL_FACTOR: u64 = 8;
 /// A section lists twice as many block groups as a group has blocks.
 const SECTION_FACTOR: usize = 2;
 
@@ -29,10 +32,12 @@ pub struct RunBuilder {
     open: Option<TableBuilder>,
     tables: Vec<Arc<Table>>,
     made: Vec<u64>,
-    last_key: Option<Bytes>,
+    last_key: Option<Vec<u8>>,
     /// The total size of the tables that it has finished.
     ended_bytes: u64,
     max_file_bytes: u64,
+    /// The keys of the open table, if its tables get sieves.
+    sieved: Option<Vec<KeyHash>>,
 }
 
 impl RunBuilder {
@@ -47,6 +52,7 @@ impl RunBuilder {
             last_key: None,
             ended_bytes: 0,
             max_file_bytes,
+            sieved: Some(Vec::new()),
         }
     }
 
@@ -58,6 +64,7 @@ impl RunBuilder {
             (level_bytes / TABLES_IN_LEVEL / sizes.table_bytes).clamp(1, sizes.table_growth);
         sizes.table_bytes *= growth;
         sizes.table_tombstones *= growth;
+        builder.sieved.take_if(|_| level_bytes / SIEVED_LEVEL_FACTOR > sizes.filter_cache_bytes);
         builder
     }
 
@@ -65,45 +72,48 @@ impl RunBuilder {
     /// show that they lack its key, so a short-lived key is never compacted down the tree.
     pub fn add_above<'a>(
         &mut self,
-        entry: Entry,
+        key: &[u8],
+        value: Option<&[u8]>,
         older: impl IntoIterator<Item = &'a Run>,
     ) -> Result<()> {
-        if entry.1.is_some() {
-            return self.add(entry, 0);
+        if value.is_some() {
+            return self.add(key, value, 0);
         }
-        let hash = KeyHash::of(&entry.0);
+        let hash = KeyHash::of(key);
         for run in older {
-            if let Some(table) = run.table_for(&entry.0)
-                && let Some(group) = table.probe(&entry.0, hash)?
+            if let Some(table) = run.table_for(key)
+                && let Some(group) = table.probe(key, hash)?
             {
-                return self.add(entry, group.mean_entry_bytes);
+                return self.add(key, value, group.mean_entry_bytes);
             }
         }
         Ok(())
     }
 
-    pub fn add(&mut self, entry: Entry, hidden_bytes: u64) -> Result<()> {
-        let ascends = self.last_key.as_ref().is_none_or(|last| *last < entry.0);
+    pub fn add(&mut self, key: &[u8], value: Option<&[u8]>, hidden_bytes: u64) -> Result<()> {
+        let ascends = self.last_key.as_deref().is_none_or(|last| last < key);
         assert!(ascends, "the keys of a run must ascend");
         let table = match &mut self.open {
             Some(table) => table,
             None => {
-                let table = TableBuilder::create(&self.table_dir, &entry.0)?;
+                let table = TableBuilder::create(&self.table_dir, key)?;
                 self.made.push(table.id);
                 self.open.insert(table)
             }
         };
-        table.add(&entry, hidden_bytes)?;
-        self.last_key = Some(entry.0);
+        let hash = KeyHash::of(key);
+        self.sieved.iter_mut().for_each(|keys| keys.push(hash));
+        table.add(key, hash, value, hidden_bytes)?;
+        key.clone_into(self.last_key.get_or_insert_default());
         let is_full = table.is_full() || table.file_bytes() >= self.max_file_bytes;
         if is_full { self.end_table() } else { Ok(()) }
     }
 
     /// Adds an entry without checking its order, to build the malformed tables that tests need.
     #[cfg(test)]
-    pub fn add_in_any_order(&mut self, entry: Entry) -> Result<()> {
+    pub fn add_in_any_order(&mut self, (key, value): super::Entry) -> Result<()> {
         self.last_key = None;
-        self.add(entry, 0)
+        self.add(&key, value.as_deref(), 0)
     }
 
     /// Whether a table is under a quarter of the size that this builder makes. The file's length
@@ -114,6 +124,11 @@ impl RunBuilder {
         let full_bytes = table_bytes.max((block_bytes * group_blocks) as u64);
         table.weight_bytes() < full_bytes / 4
             && table.file_bytes().min(table.contents.raw_bytes) < self.max_file_bytes / 4
+    }
+
+    /// The size at which its tables end.
+    pub fn table_bytes(&self) -> u64 {
+        self.table_dir.sizes.table_bytes
     }
 
     /// Whether a table has been begun and not yet ended.
@@ -133,9 +148,27 @@ impl RunBuilder {
         Ok(())
     }
 
+    /// Takes over the tables of a builder whose keys all follow those of this one.
+    pub fn append(&mut self, mut later: RunBuilder) -> Result<()> {
+        self.end_table()?;
+        later.end_table()?;
+        if let Some((last, next)) = self.tables.last().zip(later.tables.first()) {
+            assert!(last.last_key() < next.first_key(), "the keys of a run must ascend");
+        }
+        self.tables.append(&mut later.tables);
+        self.made.append(&mut later.made);
+        self.ended_bytes += later.ended_bytes;
+        self.last_key = later.last_key.take().or(self.last_key.take());
+        Ok(())
+    }
+
     pub fn end_table(&mut self) -> Result<()> {
         if let (Some(table), Some(last_key)) = (self.open.take(), &self.last_key) {
             let table = self.table_dir.open(table.finish(last_key)?)?;
+            if let Some(keys) = &mut self.sieved {
+                table.add_sieve(keys);
+                keys.clear();
+            }
             self.ended_bytes += table.file_bytes();
             self.tables.push(table);
         }
@@ -189,7 +222,7 @@ struct GroupBuilder {
 }
 
 impl TableBuilder {
-    fn create(table_dir: &TableDir, first_key: &Bytes) -> Result<TableBuilder> {
+    fn create(table_dir: &TableDir, first_key: &[u8]) -> Result<TableBuilder> {
         let id = table_dir.new_id();
         Ok(TableBuilder {
             id,
@@ -197,7 +230,10 @@ impl TableBuilder {
             file: table_dir.directory.create_table(id)?,
             written_bytes: 0,
             pending: table_dir.directory.table_header(id),
-            contents: Contents { first_key: first_key.clone(), ..Contents::default() },
+            contents: Contents {
+                first_key: Bytes::copy_from_slice(first_key),
+                ..Contents::default()
+            },
             block: BlockBuilder::default(),
             group: GroupBuilder::default(),
             section: BlockBuilder::default(),
@@ -214,21 +250,27 @@ impl TableBuilder {
             || self.contents.tombstones >= self.sizes.table_tombstones
     }
 
-    fn add(&mut self, entry: &Entry, hidden_bytes: u64) -> Result<()> {
-        self.block.add(&entry.0, entry.1.as_deref());
-        self.group.keys.push(KeyHash::of(&entry.0));
-        self.contents.tombstones += u64::from(entry.1.is_none());
+    fn add(
+        &mut self,
+        key: &[u8],
+        hash: KeyHash,
+        value: Option<&[u8]>,
+        hidden_bytes: u64,
+    ) -> Result<()> {
+        self.block.add(key, value);
+        self.group.keys.push(hash);
+        self.contents.tombstones += u64::from(value.is_none());
         self.contents.hidden_bytes += hidden_bytes;
         if self.block.raw_bytes() >= self.sizes.block_bytes {
-            self.end_block(&entry.0);
+            self.end_block(key);
         }
         if self.group.directory.len() == self.sizes.group_blocks {
-            self.end_group(&entry.0)?;
+            self.end_group(key)?;
         }
         Ok(())
     }
 
-    fn end_block(&mut self, last_key: &Bytes) {
+    fn end_block(&mut self, last_key: &[u8]) {
         self.group.raw_bytes += self.block.raw_bytes() as u64;
         let stored = self.block.finish();
         let pointer = self.push(&stored);
@@ -257,7 +299,7 @@ impl TableBuilder {
         self.contents.has_sections = true;
     }
 
-    fn finish(mut self, last_key: &Bytes) -> Result<TableRef> {
+    fn finish(mut self, last_key: &[u8]) -> Result<TableRef> {
         if self.block.raw_bytes() > 0 {
             self.end_block(last_key);
         }

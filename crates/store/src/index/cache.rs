@@ -5,6 +5,7 @@
 //! run.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{UnitWeighter, Weighter};
@@ -59,6 +60,8 @@ pub struct Caches {
     /// Sections and roots.
     pub sections: Cache<Block>,
     pub filters: Cache<[u8]>,
+    /// The memory that is left for [sieves](super::sieve).
+    pub sieve_budget: Arc<AtomicU64>,
     /// The reads that have missed them.
     pub reads: Reads,
 }
@@ -78,7 +81,8 @@ impl Caches {
             ),
             blocks: new_cache(sizes.block_cache_bytes, 4096),
             sections: new_cache(sizes.section_cache_bytes, 4096),
-            filters: new_cache(sizes.filter_cache_bytes, 2048),
+            filters: new_cache(sizes.filter_cache_bytes / 4 * 3, 2048),
+            sieve_budget: Arc::new(AtomicU64::new(sizes.filter_cache_bytes / 4)),
             reads: Reads::default(),
         }
     }

@@ -4,6 +4,8 @@
 //! Flushes and snapshot installs go on meanwhile. The simulator never interrupts a step, so the
 //! break between the two is what lets it test those races.
 //!
+//! If there is much to merge and room for it, the lanes each write a [`stretch`] of the level.
+//!
 //! In the lower levels of a large index the first step would take so long that flushes had to wait
 //! for it. So it pauses between tables, and the fresh runs are compacted meanwhile.
 //!
@@ -13,18 +15,21 @@
 //! equal rows that were merged from it. So the tree has the same rows throughout, and after a crash
 //! the compaction simply begins again.
 
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use shardwright_core::lanes::Lanes;
 
-use super::Entry;
 use super::builder::RunBuilder;
 use super::merge::Merge;
 use super::plan::{self, Job};
 use super::run::{self, Run};
 use super::shared::Shared;
+use super::stretch::{self, Stretch};
 use super::table::{CachePolicy, Table};
 use super::tree::Tree;
+use super::{Entries, Entry};
 use crate::{Result, StoreError};
 
 /// A slice writes about a quarter of the free space, and reads no more than that from the upper
@@ -34,8 +39,8 @@ const SLICE_DIVISOR: u64 = 4;
 const TABLES_IN_STEP: u64 = 4;
 
 /// The state of compaction between two steps.
-#[derive(Default)]
 pub struct Compactor {
+    lanes: Lanes,
     /// The compaction that is under way.
     pass: Option<Pass>,
     /// A long compaction that has paused, so that `pass` can compact the fresh runs.
@@ -73,6 +78,10 @@ impl Pass {
 }
 
 impl Compactor {
+    pub fn new(lanes: Lanes) -> Compactor {
+        Compactor { lanes, pass: None, waiting: None, settled: Weak::new() }
+    }
+
     /// Plans a thorough compaction, unless another is under way or due.
     pub fn be_thorough(&mut self, shared: &Shared) -> Result<()> {
         let basis = shared.basis()?;
@@ -121,20 +130,50 @@ impl Compactor {
             return Ok(false);
         };
         let slice_bytes = free_bytes / SLICE_DIVISOR;
-        let Slice { builder, progress } = pass.slice.take().unwrap_or_else(|| {
+        let lower = &tree.levels[pass.job.level];
+        let new_builder = || RunBuilder::for_level(table_dir, lower.totals().raw_bytes);
+        let Slice { mut builder, progress } = pass.slice.take().unwrap_or_else(|| {
             pass.job.narrow(slice_bytes);
-            let level_bytes = tree.levels[pass.job.level].totals().raw_bytes;
             let progress = Progress::Paused { from: pass.from.clone(), table: 0 };
-            Slice { builder: RunBuilder::for_level(table_dir, level_bytes), progress }
+            Slice { builder: new_builder(), progress }
         });
         let (from, table) = match progress {
             Progress::Written { next } => return self.commit(shared, builder, next).map(|()| true),
             Progress::Paused { from, table } => (from, table),
         };
-        let rewrite = Rewrite::new(&tree, &pass.job, from, builder, slice_bytes);
-        let lower = &tree.levels[pass.job.level];
-        let step_bytes = TABLES_IN_STEP * table_dir.sizes.table_bytes;
-        let slice = pass.slice.insert(rewrite.run(lower, table, &pass.from, step_bytes)?);
+        let job = &pass.job;
+        let room_bytes = slice_bytes.saturating_sub(builder.written_bytes());
+        let rest = Stretch { from, to: None, tables: table..lower.len() };
+        // A pass that has had to commit a slice is short of room.
+        let lanes = if pass.from.is_empty() { self.lanes.count } else { 1 };
+        let slice =
+            match stretch::divide(&rest, job, lower, lanes, builder.table_bytes(), room_bytes) {
+                None => {
+                    let step_bytes = TABLES_IN_STEP * table_dir.sizes.table_bytes;
+                    let rewrite = Rewrite::new(&tree, job, &rest, builder, slice_bytes);
+                    rewrite.run(lower, table, &pass.from, step_bytes)?
+                }
+                Some(stretches) => {
+                    let write = |stretch: &Stretch| {
+                        let rewrite = Rewrite::new(&tree, job, stretch, new_builder(), u64::MAX);
+                        let Range { start, end } = stretch.tables;
+                        let mut builder = rewrite.run(&lower[..end], start, &[], u64::MAX)?.builder;
+                        builder.end_table().map(|()| builder)
+                    };
+                    for written in self.lanes.map(&stretches, write) {
+                        builder.append(written?)?;
+                    }
+                    tracing::debug!("compacted stretches of the index in lanes");
+                    let progress = match stretches.into_iter().next_back() {
+                        Some(Stretch { to: Some(from), tables, .. }) => {
+                            Progress::Paused { from, table: tables.end }
+                        }
+                        _ => Progress::Written { next: None },
+                    };
+                    Slice { builder, progress }
+                }
+            };
+        let slice = pass.slice.insert(slice);
         if matches!(slice.progress, Progress::Paused { .. })
             && let Some(job) = plan::meanwhile(&shared.basis()?.tree, &table_dir.sizes, &pass.job)
         {
@@ -198,12 +237,15 @@ impl<'a> Rewrite<'a> {
     fn new(
         tree: &'a Tree,
         job: &'a Job,
-        from: Bytes,
+        Stretch { from, to, .. }: &Stretch,
         builder: RunBuilder,
         slice_bytes: u64,
     ) -> Self {
-        let scan =
-            |run: &'a Run| run::scan(run.tables_from(&from), from.clone(), CachePolicy::Bypass);
+        let scan = |run: &'a Run| -> Entries<'a> {
+            let entries = run::scan(run.tables_from(from), from.clone(), CachePolicy::Bypass);
+            let Some(to) = to.clone() else { return entries };
+            Box::new(entries.take_while(move |entry| !matches!(entry, Ok((key, _)) if *key >= to)))
+        };
         Rewrite {
             upper: Merge::new(job.upper.iter().map(scan)),
             builder,
@@ -218,7 +260,7 @@ impl<'a> Rewrite<'a> {
     /// keys before `merged_to`. It pauses after rewriting about `step_bytes` of the level.
     fn run(
         mut self,
-        lower: &Run,
+        lower: &[Arc<Table>],
         first: usize,
         merged_to: &[u8],
         step_bytes: u64,
@@ -277,8 +319,8 @@ impl<'a> Rewrite<'a> {
     }
 
     fn copy_upper(&mut self, wanted: impl Fn(&[u8]) -> bool) -> Result<()> {
-        while let Some(entry) = self.next_upper_if(&wanted)? {
-            self.builder.add_above(entry, self.older)?;
+        while let Some((key, value)) = self.next_upper_if(&wanted)? {
+            self.builder.add_above(&key, value.as_deref(), self.older)?;
         }
         Ok(())
     }
@@ -288,7 +330,8 @@ impl<'a> Rewrite<'a> {
             let entry = entry?;
             self.copy_upper(|key| key < &entry.0[..])?;
             let newer = self.next_upper_if(|key| key == &entry.0[..])?;
-            self.builder.add_above(newer.unwrap_or(entry), self.older)?;
+            let (key, value) = newer.unwrap_or(entry);
+            self.builder.add_above(&key, value.as_deref(), self.older)?;
         }
         Ok(())
     }

@@ -15,6 +15,12 @@ impl KeyHash {
         KeyHash(xxhash_rust::xxh3::xxh3_64(key))
     }
 
+    /// Its word in a sieve of so many, and its bits there.
+    pub fn in_word(self, words: usize) -> (usize, u64) {
+        let bits = [0, 6, 12, 18].iter().fold(0, |bits, shift| bits | 1 << (self.0 >> shift & 63));
+        ((((self.0 >> 32) * words as u64) >> 32) as usize, bits)
+    }
+
     /// The byte and the mask of each of its bits.
     fn probes(self, filter_bytes: usize) -> impl Iterator<Item = (usize, u8)> {
         let (start, step) = (self.0 as u32, (self.0 >> 32) as u32);

@@ -43,7 +43,7 @@ impl LsmIndex {
         let work = || -> Result<()> {
             while let Some(mut range) = next() {
                 let mut builder = RunBuilder::for_level(&self.shared.table_dir, raw_bytes);
-                range.try_for_each(|(key, value)| builder.add((key, Some(value)), 0))?;
+                range.try_for_each(|(key, value)| builder.add(&key, Some(&value), 0))?;
                 let run = builder.finish()?;
                 builder.adopt();
                 tables.lock().extend_from_slice(&run);

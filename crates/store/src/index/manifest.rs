@@ -175,7 +175,7 @@ fn write_inventory(table_dir: &TableDir, tree: &Tree) -> Result<(RunBuilder, Run
         for (table, place) in run.iter().zip(0u32..) {
             let key = [&[level], &place.to_be_bytes()[..]].concat();
             let value = postcard::to_stdvec(&table.summary()).expect("a summary can be encoded");
-            builder.add((key.into(), Some(value.into())), 0)?;
+            builder.add(&key, Some(&value), 0)?;
             if builder.written_bytes() > max_bytes {
                 return Err(StoreError::Full);
             }

@@ -4,50 +4,78 @@
 //! only a version number.
 //!
 //! Every voter applies every write, so this is laid out for few cache misses: the bytes lie end to
-//! end in one buffer, a hash table finds a key, and keys are sorted only when a scan needs it.
+//! end, and a hash table finds a key. Keys are divided among *shards* by their hash, so that each lane
+//! can fill its own. They are sorted only when a scan needs it, and then only the *family* that it
+//! reaches: the keys with one first byte.
 
-#![allow(clippy::disallowed_types, reason = "nothing depends on the order of the hash table")]
-
-use std::hash::{BuildHasher, RandomState};
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use hashbrown::HashTable;
-use parking_lot::{Mutex, RwLock};
-use shardwright_core::model::index::Change;
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use shardwright_core::lanes::Lanes;
+use shardwright_core::model::row_map::HashedRow;
 
 use super::{Entries, Entry};
 
 /// A scan releases its locks after this many keys, so that it does not hold up the writer.
 const SCAN_STEP_KEYS: usize = 32;
+/// What a row counts for, in deciding whether a write is shared among lanes.
+const ROW_WEIGHT_BYTES: usize = 64;
+const SHARDS: usize = 16;
 
 /// An index into [`Writes::values`] or [`Writes::keys`].
 type Number = u32;
 
-/// The two locks are taken in the order of the fields.
+/// The locks are taken in the order of the fields, and of the shards.
 #[derive(Default)]
 pub struct Memtable {
-    /// The keys that there were at the last scan, in ascending order.
-    sorted: Mutex<Vec<Number>>,
-    writes: RwLock<Writes>,
+    order: Mutex<Order>,
+    shards: [RwLock<Writes>; SHARDS],
+    /// The last write that has reached all its shards.
+    version: AtomicU64,
 }
 
 #[derive(Default)]
+struct Order {
+    /// How many of each shard's keys are in the families.
+    known: [usize; SHARDS],
+    families: BTreeMap<u8, Family>,
+}
+
+#[derive(Default)]
+struct Family {
+    sorted: Vec<Place>,
+    unsorted: Vec<Place>,
+}
+
+/// Where a key is.
+#[derive(Clone, Copy)]
+struct Place {
+    /// See [`start_of`].
+    start: u64,
+    shard: u8,
+    key: Number,
+}
+
+/// One shard. It has its cache lines to itself.
+#[derive(Default)]
+#[repr(align(64))]
 struct Writes {
-    version: u64,
     bytes: Vec<u8>,
     /// The distinct keys, in the order in which they were first written.
     keys: Vec<Key>,
     values: Vec<Value>,
     by_hash: HashTable<Number>,
-    /// Clients choose the keys, so the hash has a secret. With a known one, a client could make all its
-    /// keys collide, and every voter would compare each with all the others.
-    hasher: RandomState,
 }
 
 struct Key {
     bytes: Range<usize>,
     hash: u64,
+    family: u8,
+    start: u64,
     latest: Number,
 }
 
@@ -59,80 +87,169 @@ struct Value {
     earlier: Option<Number>,
 }
 
+/// All the shards, locked for reading.
+pub struct Shards<'a>([RwLockReadGuard<'a, Writes>; SHARDS]);
+
+fn shard_of(hash: u64) -> usize {
+    (hash >> 32) as usize % SHARDS
+}
+
+/// A key's family, and its next eight bytes, which decide many comparisons.
+fn start_of(key: &[u8]) -> (u8, u64) {
+    let mut start = [0; 9];
+    start.iter_mut().zip(key).for_each(|(to, from)| *to = *from);
+    let [family, next @ ..] = start;
+    (family, u64::from_be_bytes(next))
+}
+
 impl Memtable {
     /// The number of writes so far.
     pub fn version(&self) -> u64 {
-        self.writes.read().version
+        self.version.load(Ordering::Acquire)
     }
 
     /// The size of its keys and values.
     pub fn bytes(&self) -> u64 {
-        self.writes.read().bytes.len() as u64
+        self.shards.iter().map(|shard| shard.read().bytes.len() as u64).sum()
     }
 
-    pub fn write(&self, changes: Vec<Change>) {
-        let mut writes = self.writes.write();
-        writes.version += 1;
-        changes.iter().for_each(|(key, value)| writes.put(key, value.as_deref()));
+    pub fn write(&self, changes: &[HashedRow], lanes: &Lanes) {
+        let version = self.version() + 1;
+        let fill = |shard: usize| {
+            let mut writes = None;
+            for change in changes.iter().filter(|change| shard_of(change.hash) == shard) {
+                writes.get_or_insert_with(|| self.shards[shard].write()).put(change, version);
+            }
+        };
+        if lanes.share(changes.len() * ROW_WEIGHT_BYTES) {
+            lanes.map(0..SHARDS, fill);
+        } else {
+            (0..SHARDS).for_each(fill);
+        }
+        self.version.store(version, Ordering::Release);
     }
 
     /// The key's value or tombstone at `version`, if it had been written by then.
-    pub fn get(&self, key: &[u8], version: u64) -> Option<Option<Bytes>> {
-        let writes = self.writes.read();
-        let key = writes.find(key, writes.hasher.hash_one(key))?;
-        Some(writes.value(key, version)?.map(Bytes::copy_from_slice))
+    pub fn get(&self, key: &[u8], hash: u64, version: u64) -> Option<Option<Bytes>> {
+        let writes = self.shards[shard_of(hash)].read();
+        Some(writes.value(writes.find(key, hash)?, version)?.map(Bytes::copy_from_slice))
     }
 
-    /// The entries at `version`, starting at `from`.
-    pub fn scan(&self, from: &[u8], version: u64) -> Entries<'_> {
-        self.sort();
-        let mut start = from.to_vec();
+    pub fn read(&self) -> Shards<'_> {
+        Shards(self.shards.each_ref().map(RwLock::read))
+    }
+
+    /// The entries at `version`, starting at `from`. They may go on beyond `to`.
+    pub fn scan(&self, from: &Bytes, to: &[u8], version: u64) -> Entries<'_> {
+        let wanted = start_of(from).0..=start_of(to).0;
+        let (mut families, from) = (self.families(), from.clone());
+        families.retain(|family| wanted.contains(family));
+        let scan = move |family| self.scan_family(family, from.to_vec(), version);
+        Box::new(families.into_iter().flat_map(scan).map(Ok))
+    }
+
+    /// Puts the new keys into their families, and lists those.
+    fn families(&self) -> Vec<u8> {
+        let Order { known, families } = &mut *self.order.lock();
+        for ((writes, known), shard) in self.shards.iter().zip(known).zip(0..) {
+            let keys = &writes.read().keys;
+            for (&Key { family, start, .. }, key) in keys[*known..].iter().zip(*known as Number..) {
+                families.entry(family).or_default().unsorted.push(Place { start, shard, key });
+            }
+            *known = keys.len();
+        }
+        families.keys().copied().collect()
+    }
+
+    fn scan_family(
+        &self,
+        family: u8,
+        mut from: Vec<u8>,
+        version: u64,
+    ) -> impl Iterator<Item = Entry> {
         let steps = std::iter::from_fn(move || {
-            let sorted = self.sorted.lock();
-            let writes = self.writes.read();
-            let rest = &sorted[sorted.partition_point(|&key| writes.key(key) < &start[..])..];
+            let (mut order, shards) = (self.order.lock(), self.read());
+            let sorted = order.families.get_mut(&family)?.sort(&shards);
+            let start = start_of(&from);
+            let is_before = |place: &Place| {
+                let by_start = (family, place.start).cmp(&start);
+                by_start.then_with(|| shards.key(place).cmp(&from)).is_lt()
+            };
+            let rest = &sorted[sorted.partition_point(is_before)..];
             let step = &rest[..rest.len().min(SCAN_STEP_KEYS)];
-            start = [writes.key(*step.last()?), &[0]].concat();
-            Some(writes.entries(step, version))
+            from = [shards.key(step.last()?), &[0]].concat();
+            Some(shards.entries(step, version))
         });
-        Box::new(steps.flatten().map(Ok))
+        steps.flatten()
     }
+}
 
+impl Family {
     /// Merges the new keys into the sorted ones, from the back, so that each moves only once.
-    fn sort(&self) {
-        let mut sorted = self.sorted.lock();
-        let writes = self.writes.read();
+    fn sort(&mut self, shards: &Shards) -> &[Place] {
+        let compare = |a: &Place, b: &Place| {
+            a.start.cmp(&b.start).then_with(|| shards.key(a).cmp(shards.key(b)))
+        };
+        let (sorted, mut new) = (&mut self.sorted, std::mem::take(&mut self.unsorted));
         let mut unmoved = sorted.len();
-        let numbers = unmoved as Number..writes.keys.len() as Number;
-        let mut new: Vec<_> = numbers.map(|number| (writes.key(number), number)).collect();
-        new.sort_unstable();
-        sorted.resize(writes.keys.len(), 0);
-        for (lower, &(key, number)) in new.iter().enumerate().rev() {
-            let at = sorted[..unmoved].partition_point(|&old| writes.key(old) < key);
+        new.sort_unstable_by(compare);
+        sorted.extend(&new);
+        for (lower, place) in new.iter().enumerate().rev() {
+            let at = sorted[..unmoved].partition_point(|old| compare(old, place).is_lt());
             sorted.copy_within(at..unmoved, at + lower + 1);
-            sorted[at + lower] = number;
+            sorted[at + lower] = *place;
             unmoved = at;
         }
+        sorted
+    }
+}
+
+impl Shards<'_> {
+    /// The number of distinct keys.
+    pub fn len(&self) -> usize {
+        self.0.iter().map(|writes| writes.keys.len()).sum()
+    }
+
+    /// Each key with its last value, in no order.
+    pub fn latest(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+        self.0.iter().flat_map(|writes| {
+            let entry = |key| (writes.key(key), writes.value(key, u64::MAX).flatten());
+            (0..writes.keys.len() as Number).map(entry)
+        })
+    }
+
+    fn key(&self, place: &Place) -> &[u8] {
+        self.0[usize::from(place.shard)].key(place.key)
+    }
+
+    /// Copies of these keys' entries, which share one allocation.
+    fn entries(&self, places: &[Place], version: u64) -> Vec<Entry> {
+        let value = |place: &Place| self.0[usize::from(place.shard)].value(place.key, version);
+        let entry = |place| Some((self.key(place), value(place)?));
+        let entries: Vec<_> = places.iter().filter_map(entry).collect();
+        let parts = entries.iter().flat_map(|&(key, value)| [key, value.unwrap_or_default()]);
+        let mut copy = Bytes::from(parts.collect::<Vec<_>>().concat());
+        let mut next = |part: &[u8]| copy.split_to(part.len());
+        entries.into_iter().map(|(key, value)| (next(key), value.map(&mut next))).collect()
     }
 }
 
 impl Writes {
-    fn put(&mut self, key: &[u8], value: Option<&[u8]>) {
+    fn put(&mut self, &HashedRow { hash, key, value }: &HashedRow, version: u64) {
         let latest = Number::try_from(self.values.len()).expect("the Raft log is bounded");
-        let hash = self.hasher.hash_one(key);
         let earlier = match self.find(key, hash) {
             Some(known) => Some(std::mem::replace(&mut self.keys[known as usize].latest, latest)),
             None => {
                 let number = self.keys.len() as Number;
-                let bytes = self.keep(key);
-                self.keys.push(Key { bytes, hash, latest });
+                let (bytes, (family, start)) = (self.keep(key), start_of(key));
+                self.keys.push(Key { bytes, hash, family, start, latest });
                 let rehash = |&number: &Number| self.keys[number as usize].hash;
                 self.by_hash.insert_unique(hash, number, rehash);
                 None
             }
         };
         let bytes = value.map(|value| self.keep(value));
-        self.values.push(Value { version: self.version, bytes, earlier });
+        self.values.push(Value { version, bytes, earlier });
     }
 
     fn keep(&mut self, bytes: &[u8]) -> Range<usize> {
@@ -155,20 +272,11 @@ impl Writes {
         }
         Some(value.bytes.clone().map(|range| &self.bytes[range]))
     }
-
-    /// Copies of these keys' entries, which share one allocation.
-    fn entries(&self, keys: &[Number], version: u64) -> Vec<Entry> {
-        let entry = |&key: &Number| Some((self.key(key), self.value(key, version)?));
-        let entries: Vec<_> = keys.iter().filter_map(entry).collect();
-        let parts = entries.iter().flat_map(|&(key, value)| [key, value.unwrap_or_default()]);
-        let mut copy = Bytes::from(parts.collect::<Vec<_>>().concat());
-        let mut next = |part: &[u8]| copy.split_to(part.len());
-        entries.into_iter().map(|(key, value)| (next(key), value.map(&mut next))).collect()
-    }
 }
 
 #[cfg(test)]
 mod tests {
+    use shardwright_core::model::row_map;
     use xxhash_rust::xxh3::xxh3_64;
 
     use super::*;
@@ -180,9 +288,10 @@ mod tests {
         let key = |number: u64| [&start[..], &number.to_be_bytes(), &[0; 16]].concat();
         assert_eq!(xxh3_64(&key(1)), xxh3_64(&key(2)));
 
-        let memtable = Memtable::default();
-        memtable.write((0..1000).map(|number| (key(number), None)).collect());
-        let writes = memtable.writes.read();
+        let mut writes = Writes::default();
+        for key in (0..1000).map(key) {
+            writes.put(&HashedRow { hash: row_map::hash(&key), key: &key, value: None }, 1);
+        }
         let rivals = writes.keys.iter().map(|key| writes.by_hash.iter_hash(key.hash).count());
         assert!(rivals.max() < Some(50));
     }

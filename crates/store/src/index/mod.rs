@@ -4,7 +4,8 @@
 //! Writes go to a [`memtable`]. A checkpoint seals it, and a flush turns the sealed ones into
 //! immutable [`table`]s. The [`tree`] says which tables there are, and replacing its [`manifest`]
 //! is the only step that changes what a crash leaves. Tables are [`compact`]ed as [`plan`] directs,
-//! a step at a time, on the caller's thread. Reads, writes and seals never wait for a lock that is
+//! a step at a time, on the caller's thread. Large jobs are shared with other [`threads`].
+//! Reads, writes and seals never wait for a lock that is
 //! held across I/O.
 //!
 //! Memory holds a summary of each table, of about 250 bytes, and [`cache`]s of a fixed size. A
@@ -21,6 +22,7 @@ mod cache;
 mod compact;
 mod files;
 mod filter;
+mod flush;
 mod import;
 mod manifest;
 mod memtable;
@@ -30,10 +32,13 @@ mod reads;
 mod run;
 mod scrub;
 mod shared;
+mod sieve;
+mod stretch;
 mod table;
 mod table_dir;
 #[cfg(test)]
 mod tests;
+mod threads;
 mod transfer;
 mod tree;
 mod view;
@@ -43,15 +48,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use shardwright_core::lanes::Lanes;
 use shardwright_core::model::ids::Owner;
-use shardwright_core::model::index::{self, Change, Exported, Index, IndexError, Staged, View};
+use shardwright_core::model::index::{self, Exported, Index, IndexError, Staged, View};
+use shardwright_core::model::row_map::HashedRow;
 use shardwright_env::Disk;
 
-use self::builder::RunBuilder;
 use self::compact::Compactor;
 use self::files::{Directory, Numbered};
 pub use self::import::{ImportedLevel, RowRange};
-use self::merge::Merge;
 use self::run::{PAGE_BYTES, Totals};
 use self::scrub::Scrubber;
 use self::shared::Shared;
@@ -105,6 +110,14 @@ pub struct IndexSizes {
     pub block_cache_bytes: u64,
     /// The size of the cache for Bloom filters.
     pub filter_cache_bytes: u64,
+    /// Among how many threads a large round of writes is shared.
+    pub lanes: usize,
+    /// The same for a large flush, and for a large compaction.
+    pub merge_lanes: usize,
+    /// See [`Lanes::job_bytes`].
+    pub job_bytes: usize,
+    /// Whether the lanes are real threads. The simulator's are not.
+    pub has_threads: bool,
 }
 
 impl Default for IndexSizes {
@@ -124,6 +137,25 @@ impl Default for IndexSizes {
             section_cache_bytes: 32 << 20,
             block_cache_bytes: 48 << 20,
             filter_cache_bytes: 40 << 20,
+            lanes: threads::usual_lanes(),
+            merge_lanes: threads::usual_lanes(),
+            job_bytes: 32 << 10,
+            has_threads: true,
+        }
+    }
+}
+
+impl IndexSizes {
+    /// The sizes for a server that may use this much memory. The defaults suit 1 GiB.
+    pub fn for_memory(memory_bytes: u64) -> IndexSizes {
+        let usual = IndexSizes::default();
+        let scaled = |bytes: u64| (bytes >> 10) * (memory_bytes >> 20);
+        IndexSizes {
+            open_files: usual.open_files * (memory_bytes >> 30).clamp(1, 4) as usize,
+            section_cache_bytes: scaled(usual.section_cache_bytes),
+            block_cache_bytes: scaled(usual.block_cache_bytes),
+            filter_cache_bytes: scaled(usual.filter_cache_bytes),
+            ..usual
         }
     }
 }
@@ -152,7 +184,8 @@ pub struct LsmIndex {
     /// The tables copied so far by an interrupted snapshot transfer, which the next attempt can
     /// reuse.
     copies: Arc<Copies>,
-    flushing: Mutex<()>,
+    writing: Lanes,
+    flushing: Mutex<Lanes>,
     compactor: Mutex<Compactor>,
     scrubber: Mutex<Scrubber>,
 }
@@ -196,10 +229,19 @@ impl LsmIndex {
             orphans: Mutex::new(orphans),
             replaced: Mutex::new(replaced),
             scrubber: Mutex::new(Scrubber::resume(&tree)),
+            writing: threads::lanes("lane", table_dir.sizes.lanes, &table_dir.sizes),
+            flushing: Mutex::new(threads::lanes(
+                "flush",
+                table_dir.sizes.merge_lanes,
+                &table_dir.sizes,
+            )),
+            compactor: Mutex::new(Compactor::new(threads::lanes(
+                "compact",
+                table_dir.sizes.merge_lanes,
+                &table_dir.sizes,
+            ))),
             shared: Arc::new(Shared::new(table_dir, tree)),
             copies: Arc::default(),
-            flushing: Mutex::default(),
-            compactor: Mutex::default(),
         }
     }
 
@@ -223,7 +265,7 @@ impl LsmIndex {
 
     /// Flushes the oldest sealed memtable, and later ones up to a total of `most_bytes`.
     fn flush_sealed(&self, most_bytes: u64) -> Result<()> {
-        let _flushing = self.flushing.lock();
+        let lanes = self.flushing.lock();
         // Free old memtables here too, or they would pile up during a long compaction.
         self.shared.free_retired();
         self.catch_up_on_compaction()?;
@@ -236,12 +278,8 @@ impl LsmIndex {
         if basis.sealed.is_empty() {
             return Ok(());
         }
-        let mut builder = RunBuilder::new(&self.shared.table_dir);
-        for entry in Merge::new(basis.sealed.iter().map(|sealed| sealed.scan(&[], u64::MAX))) {
-            builder.add_above(entry?, basis.tree.runs())?;
-        }
+        let mut builder = flush::write_sealed(&basis, &self.shared.table_dir, &lanes)?;
         let flushed = basis.sealed.len();
-        builder.end_table()?;
         let flushed_bytes = builder.written_bytes();
         self.shared.commit(
             Some(basis.epoch),
@@ -261,9 +299,13 @@ impl Index for LsmIndex {
         Arc::new(self.shared.view())
     }
 
-    fn write(&self, changes: Vec<Change>) {
+    fn write_rows(&self, changes: &[HashedRow]) {
         let active = self.shared.state.lock().active.clone();
-        active.write(changes);
+        active.write(changes, &self.writing);
+    }
+
+    fn lanes(&self) -> Lanes {
+        self.writing.clone()
     }
 
     fn seal(&self) {

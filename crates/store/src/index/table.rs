@@ -14,7 +14,7 @@
 //! else, including the open file, goes through the [`Caches`].
 
 use std::iter;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -26,6 +26,7 @@ use super::block::Block;
 use super::cache::{Cache, Caches, Part};
 use super::files::table_path;
 use super::filter::{self, KeyHash};
+use super::sieve::Sieve;
 use super::{Entries, Entry};
 use crate::{Result, StoreError};
 
@@ -80,11 +81,12 @@ pub struct Table {
     pub contents: Contents,
     last_key: Bytes,
     caches: Arc<Caches>,
+    sieve: OnceLock<Sieve>,
 }
 
 impl Table {
     pub fn new((table_ref, contents, last_key): Summary, caches: Arc<Caches>) -> Table {
-        Table { table_ref, contents, last_key, caches }
+        Table { table_ref, contents, last_key, caches, sieve: OnceLock::new() }
     }
 
     pub fn open(table_ref: TableRef, caches: Arc<Caches>) -> Result<Table> {
@@ -94,6 +96,18 @@ impl Table {
         let last_key = root.len().checked_sub(1).and_then(|last| root.key(last));
         let last_key = Bytes::copy_from_slice(last_key.ok_or_else(|| table.malformed())?);
         Ok(Table { contents, last_key, ..table })
+    }
+
+    /// Gives it a sieve of these keys, which are all that it has, if there is memory for one.
+    pub fn add_sieve(&self, keys: &[KeyHash]) {
+        Sieve::new(keys, &self.caches.sieve_budget).map(|sieve| self.sieve.set(sieve));
+    }
+
+    /// Whether what is in memory shows that it lacks a key.
+    fn rules_out(&self, key: &[u8], hash: KeyHash) -> bool {
+        self.sieve.get().is_some_and(|sieve| !sieve.may_hold(hash))
+            || key < self.first_key()
+            || key > self.last_key()
     }
 
     pub fn id(&self) -> u64 {
@@ -125,7 +139,7 @@ impl Table {
     /// The block group that may hold `key`. Returns `None` if the key range or the Bloom filter
     /// rules it out.
     pub fn probe(&self, key: &[u8], hash: KeyHash) -> Result<Option<BlockGroup>> {
-        if key < self.first_key() || key > self.last_key() {
+        if self.rules_out(key, hash) {
             return Ok(None);
         }
         let mut section = self.root(CachePolicy::Cached)?;
@@ -134,6 +148,9 @@ impl Table {
                 self.section(self.listed(&section, section.seek(key))?, CachePolicy::Cached)?;
         }
         let group: BlockGroup = self.listed(&section, section.seek(key))?;
+        if self.sieve.get().is_some() {
+            return Ok(Some(group));
+        }
         let load = || self.read(group.filter).map(Arc::from);
         let filter = self.fetch(&self.caches.filters, group.filter, CachePolicy::Cached, load)?;
         Ok(filter::may_hold(&filter, hash).then_some(group))
@@ -151,7 +168,7 @@ impl Table {
 
     /// What [`Table::get`] would find, or `None` if that needs a part that is not cached.
     pub fn get_cached(&self, key: &[u8], hash: KeyHash) -> Option<Option<Option<Bytes>>> {
-        if key < self.first_key() || key > self.last_key() {
+        if self.rules_out(key, hash) {
             return Some(None);
         }
         let Caches { sections, filters, blocks, .. } = &*self.caches;
@@ -162,7 +179,9 @@ impl Table {
             section = sections.get(&below(&section)?)?;
         }
         let group: BlockGroup = section.listed(section.seek(key))?;
-        if !filter::may_hold(&filters.get(&place(group.filter))?, hash) {
+        if self.sieve.get().is_none()
+            && !filter::may_hold(&filters.get(&place(group.filter))?, hash)
+        {
             return Some(None);
         }
         let directory = blocks.get(&place(group.directory))?;

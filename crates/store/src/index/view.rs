@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shardwright_core::model::index::{IndexError, Result, Row, View};
+use shardwright_core::model::row_map;
 
 use super::filter::KeyHash;
 use super::memtable::Memtable;
@@ -36,7 +37,8 @@ impl LsmView {
         key: &[u8],
         search: impl Fn(&Table, KeyHash) -> Result<Option<Option<Bytes>>>,
     ) -> Result<Option<Bytes>> {
-        let in_memory = self.memtables().find_map(|(table, version)| table.get(key, version));
+        let hash = row_map::hash(key);
+        let in_memory = self.memtables().find_map(|(table, version)| table.get(key, hash, version));
         if let Some(found) = in_memory {
             return Ok(found);
         }
@@ -69,7 +71,7 @@ impl View for LsmView {
         to: &[u8],
     ) -> Box<dyn Iterator<Item = Result<Option<Row>>> + '_> {
         let (from, to) = (Bytes::copy_from_slice(from), Bytes::copy_from_slice(to));
-        let in_memory = self.memtables().map(|(table, version)| table.scan(&from, version));
+        let in_memory = self.memtables().map(|(table, version)| table.scan(&from, &to, version));
         let tables = self.tree.runs().map(|run| run.overlapping(&from, &to));
         let tables = tables.filter(|tables| !tables.is_empty());
         let on_disk = tables.map(|tables| run::scan(tables, from.clone(), CachePolicy::Cached));

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use shardwright_core::model::index::IndexError;
 use shardwright_core::model::record::Record;
-use shardwright_core::state::lookahead::Lookup;
+use shardwright_core::state::lookahead::{Lookup, Needs};
 use shardwright_core::state::read::State;
 use shardwright_env::Pool;
 use tokio::sync::Notify;
@@ -23,7 +23,8 @@ use crate::voter::shared::Shared;
 
 /// The most bytes of entries that wait to be looked at. The driver adds more at least once a tick.
 const QUEUE_BYTES: u64 = 2 << 20;
-/// A round of applying ends after this much of the log. So a voter with much to apply keeps
+/// A round of applying ends after this much of the log, and twice as much for each further lane.
+/// So a voter with much to apply keeps
 /// publishing states and making checkpoints, and the lookahead knows how far it has got.
 pub(in crate::voter) const ROUND_BYTES: u64 = 64 << 10;
 /// How far this runs ahead of the applier. Much further, and the block cache would have dropped a
@@ -140,6 +141,6 @@ fn uncached(state: &State, entries: Vec<(u64, Bytes)>) -> Vec<Lookup> {
     let cached = state.cached();
     let unapplied = entries.iter().filter(|(index, _)| *index > state.meta.applied);
     let records = unapplied.filter_map(|(_, data)| Record::decode(data));
-    let lookups = records.flat_map(|record| record.lookups());
+    let lookups = records.flat_map(|record| record.lookups(Needs::of(&state.meta)));
     lookups.filter(|lookup| cached.touch(lookup) == Err(IndexError::Uncached)).collect()
 }

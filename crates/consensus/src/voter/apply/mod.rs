@@ -11,14 +11,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bytes::Bytes;
 use shardwright_api::RoomFor;
 use shardwright_core::model::ids::{Incarnation, SetId};
 use shardwright_core::model::index::{IndexError, Staged};
-use shardwright_core::model::membership::{Membership, raft_id};
+use shardwright_core::model::membership::raft_id;
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::state::audit;
-use shardwright_core::state::machine::{Machine, Payload};
+pub(super) use shardwright_core::state::machine::Committed;
+use shardwright_core::state::machine::{Machine, RoundError};
 use shardwright_core::state::read::State;
 use shardwright_env::Moment;
 use shardwright_runtime::stop::Stop;
@@ -32,9 +32,13 @@ use super::shared::Shared;
 use super::watches::Watches;
 use crate::pack_table::PackTableObserver;
 use crate::superseded::is_superseded;
+use shardwright_runtime::rpc::message::KeyHash;
 
 /// The longest that applied entries wait for a checkpoint.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
+/// A checkpoint is also due once applying its entries has taken this long. A restart may have to replay
+/// those of three.
+const REPLAY_TIME: Duration = Duration::from_secs(2);
 /// While the disk is low on space, each task runs at least this often. Even a round with no entries
 /// can begin a checkpoint that the leader is waiting for.
 const LOW_DISK_INTERVAL: Duration = Duration::from_millis(100);
@@ -54,14 +58,6 @@ pub(super) enum Apply {
     Snapshot { staged: Arc<dyn Staged>, done: oneshot::Sender<()> },
 }
 
-pub(super) struct Committed {
-    pub(super) index: u64,
-    pub(super) term: u64,
-    pub(super) data: Bytes,
-    /// Raft's configuration after this entry, if the entry changed it.
-    pub(super) membership: Option<Membership>,
-}
-
 struct Applier {
     shared: Arc<Shared>,
     incarnation: Incarnation,
@@ -71,6 +67,8 @@ struct Applier {
     work: VecDeque<Apply>,
     /// How many bytes have been applied since the last checkpoint, and when the first of them were.
     dirty: Option<(u64, Moment)>,
+    /// How long applying them took.
+    replay_time: Duration,
     /// The last entry of the last checkpoint, which may not be durable yet.
     sealed: u64,
     checkpoints: mpsc::Sender<Arc<ClusterMeta>>,
@@ -97,6 +95,7 @@ pub(super) fn start(
         watches: watches.clone(),
         work: VecDeque::new(),
         dirty: None,
+        replay_time: Duration::ZERO,
         sealed,
         checkpoints,
     };
@@ -143,25 +142,25 @@ async fn run(
 }
 
 impl Applier {
-    /// Applies up to 64 KiB of entries, and publishes the state. Returns whether it stopped at a
+    /// Applies a round of entries, and publishes the state. Returns whether it stopped at a
     /// snapshot for which there is no space.
     fn round(&mut self) -> Result<bool, Stop> {
         let (mut bytes, round_bytes) = (0, self.round_bytes());
         let mut lacks_room = false;
-        let mut puts = Vec::new();
+        let (mut round, mut puts) = (Vec::new(), Vec::new());
         while let Some(apply) = self.work.pop_front_if(|_| bytes < round_bytes) {
             match apply {
                 Apply::Entries(mut entries) => {
                     while let Some(entry) = entries.pop_front_if(|_| bytes < round_bytes) {
                         bytes += cost(&entry.data);
-                        self.apply(entry)?;
-                        self.watches.collect(self.machine.last_writes(), &mut puts);
+                        round.push(entry);
                     }
                     if !entries.is_empty() {
                         self.work.push_front(Apply::Entries(entries));
                     }
                 }
                 Apply::Snapshot { staged, done } => {
+                    self.apply(&std::mem::take(&mut round), &mut puts)?;
                     match staged.install() {
                         Err(IndexError::Full) => {
                             self.work.push_front(Apply::Snapshot { staged, done });
@@ -175,6 +174,7 @@ impl Applier {
                 }
             }
         }
+        self.apply(&round, &mut puts)?;
         let (state, changes) = self.machine.publish();
         let mut ours = Vec::new();
         let mut change_log = self.shared.change_log.lock();
@@ -193,27 +193,27 @@ impl Applier {
         Ok(lacks_room)
     }
 
-    fn apply(
-        &mut self,
-        Committed { index, term, data, membership }: Committed,
-    ) -> Result<(), Stop> {
-        let unknown = || Stop::Fatal(format!("Raft entry {index} was written by a newer version"));
-        let payload = match membership {
-            Some(membership) => Payload::Membership(membership),
-            None => Payload::decode(&data).ok_or_else(unknown)?,
-        };
-        self.dirty.get_or_insert_with(|| (0, self.shared.context.env.now())).0 += data.len() as u64;
-        self.machine.apply(index, term, payload)?;
+    fn apply(&mut self, entries: &[Committed], puts: &mut Vec<KeyHash>) -> Result<(), Stop> {
+        let began = self.shared.context.env.now();
+        for Committed { data, .. } in entries {
+            self.dirty.get_or_insert((0, began)).0 += data.len() as u64;
+        }
+        let applied =
+            self.machine.apply_round(entries, |writes| self.watches.collect(writes, puts));
+        self.replay_time += self.shared.context.env.since(began);
         for audit::Event { index, author, description } in self.machine.take_audit_events() {
             tracing::info!(target: "shardwright::audit", index, author = %author.id(), "{description}");
         }
-        Ok(())
+        applied.map_err(|error| match error {
+            RoundError::Index(error) => error.into(),
+            RoundError::Unknown(_) => Stop::Fatal(error.to_string()),
+        })
     }
 
     fn round_bytes(&self) -> u64 {
         match self.shared.disk_budget.is_low_on_disk() {
             true => ROUND_BYTES.min(self.shared.disk_budget.limits().checkpoint_log_bytes),
-            false => ROUND_BYTES,
+            false => ROUND_BYTES * (2 * self.shared.index.lanes().count as u64 - 1),
         }
     }
 
@@ -256,6 +256,7 @@ impl Applier {
         };
         let due = bytes >= context.settings.checkpoint_bytes
             || log_bytes >= max_log_bytes
+            || self.replay_time >= REPLAY_TIME
             || meta.membership != self.shared.checkpoint.get().membership
             || context.env.since(since) >= CHECKPOINT_INTERVAL;
         let may_queue = self.checkpoints.capacity() == QUEUED_CHECKPOINTS
@@ -267,7 +268,7 @@ impl Applier {
             self.machine.checkpoint();
             self.sealed = meta.applied;
             slot.send(meta);
-            self.dirty = None;
+            (self.dirty, self.replay_time) = (None, Duration::ZERO);
         }
     }
 }

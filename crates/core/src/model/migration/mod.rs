@@ -25,6 +25,7 @@ use shardwright_api::{
 
 use self::convert::Upgrade;
 use crate::model::forgotten::Forgotten;
+use crate::model::id_page::{IdPage, PageHead};
 use crate::model::losses::Fallback;
 use crate::model::meta::ClusterMeta;
 use crate::model::record::Record;
@@ -45,14 +46,16 @@ macro_rules! stored {
     )*};
 }
 
-// A record's mark also says which rules apply to it, so `Record` changes with every format. `Info` and
-// `Pack` are read from the start of the row above them, and so change with it.
+// A record's mark also says which rules apply to it, so `Record` changes with every format. `Info`,
+// `Pack` and `PageHead` are read from the start of the row above them, and so change with it.
 stored! {
     Record: since V11 from v10::Record;
     ClusterMeta: since V11 from v10::ClusterMeta;
     Value: since V11 from v10::Value;
     Info: since V11 from v10::Info;
     Fallback: since V11 from v10::Fallback;
+    IdPage: since V11 from (WriteId, u64);
+    PageHead: since V11 from (WriteId, u64);
     Point: since V11;
     Snapshot: since V11;
     Name: since V11;
@@ -69,7 +72,6 @@ stored! {
     Forgotten;
     Sent;
     (Position, Etag);
-    (WriteId, u64);
     (Result<Position, Refusal>, Option<Etag>);
     String;
     u64;
@@ -78,4 +80,17 @@ stored! {
     v10::Value;
     v10::Info;
     v10::Fallback;
+    (WriteId, u64);
+}
+
+impl Upgrade<PageHead> for (WriteId, u64) {
+    fn upgrade(self) -> PageHead {
+        PageHead { ordered_ms: self.1, ids: 1 }
+    }
+}
+
+impl Upgrade<IdPage> for (WriteId, u64) {
+    fn upgrade(self) -> IdPage {
+        IdPage { ordered_ms: self.1, ids: vec![(self.0, None)] }
+    }
 }

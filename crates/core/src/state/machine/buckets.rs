@@ -15,6 +15,7 @@ use crate::model::stored::Format;
 const MOST_BUCKETS: usize = 10_000;
 
 /// What an entry adds to a bucket's [`Usage`].
+#[derive(Clone, Copy)]
 pub(super) struct UsageChange {
     objects: i64,
     bytes: i64,
@@ -92,7 +93,7 @@ impl Machine {
         self.change_usage(bucket, UsageChange { objects: -1, bytes });
     }
 
-    fn change_usage(&mut self, bucket: &str, change: UsageChange) {
+    pub(super) fn change_usage(&mut self, bucket: &str, change: UsageChange) {
         match self.usage_changes.get_mut(bucket) {
             Some(sum) => {
                 sum.objects += change.objects;
@@ -112,8 +113,9 @@ impl Machine {
             let old: Usage = self.buffer.get(&row)?.unwrap_or_default();
             let objects = old.objects.wrapping_add_signed(change.objects);
             let bytes = old.bytes.wrapping_add_signed(change.bytes);
+            // An old directory may lack counts. Even then, changes must add up alike in any grouping.
             match objects {
-                0 => self.buffer.remove(row),
+                0 if bytes == 0 || self.meta.format < Format::V11 => self.buffer.remove(row),
                 _ => self.buffer.put(row, &Usage { objects, bytes }),
             }
         }

@@ -45,7 +45,7 @@ impl Machine {
             Ruling::Loses => Refusal::Duplicate { position, etag },
             Ruling::NeedsMerging => Refusal::GoesBack { position, etag },
         };
-        self.buffer.put(row.into(), &held);
+        self.buffer.put(row, &held);
         Ok(Err(refusal))
     }
 }

@@ -38,17 +38,21 @@ impl Date {
     }
 }
 
+/// Moves `passed_ms` on for a batch that was ordered at `time`, and returns the date of its writes.
+pub(super) fn note_time(passed_ms: &mut u64, time: Time) -> u64 {
+    // A leader that has not heard a majority's clocks gives no lower bound.
+    let is_set_back =
+        time.earliest_ms > 0 && time.latest_ms.saturating_add(SET_BACK_MS) < *passed_ms;
+    if time.earliest_ms > *passed_ms || is_set_back {
+        *passed_ms = time.earliest_ms;
+    }
+    time.latest_ms.max(*passed_ms)
+}
+
 impl Machine {
     /// Takes note of the time at which a batch was ordered, and returns the date of its writes.
     pub(super) fn advance_time(&mut self, time: Time, writes: usize) -> Result<u64> {
-        let passed_ms = &mut self.meta.passed_ms;
-        // A leader that has not heard a majority's clocks gives no lower bound.
-        let is_set_back =
-            time.earliest_ms > 0 && time.latest_ms.saturating_add(SET_BACK_MS) < *passed_ms;
-        if time.earliest_ms > *passed_ms || is_set_back {
-            *passed_ms = time.earliest_ms;
-        }
-        let date_ms = time.latest_ms.max(*passed_ms);
+        let date_ms = note_time(&mut self.meta.passed_ms, time);
         self.remove_passed_tombstones(TOMBSTONES_PER_BATCH + writes)?;
         Ok(date_ms)
     }
@@ -76,8 +80,7 @@ impl Machine {
     }
 
     /// The start of the earliest second in which a write can still be dated.
-    fn open_second_ms(&self) -> u64 {
-        let passed_ms = self.meta.passed_ms;
+    fn open_second_ms(&self, passed_ms: u64) -> u64 {
         if self.meta.format >= Format::V11 { passed_ms - passed_ms % 1000 } else { passed_ms }
     }
 
@@ -86,7 +89,7 @@ impl Machine {
         let meta = &self.meta;
         let keeps_time = self.is_batch_timed || meta.passed_ms > 0;
         let may_recur = date_ms > meta.passed_ms
-            || self.meta.format >= Format::V11 && date_ms >= self.open_second_ms();
+            || self.meta.format >= Format::V11 && date_ms >= self.open_second_ms(meta.passed_ms);
         if keeps_time && may_recur {
             let name = rows::tombstone_name(row);
             let date_ms = date_ms.max(self.take_tombstone(&name)?.unwrap_or(0));
@@ -110,11 +113,15 @@ impl Machine {
         Ok(Some(date_ms))
     }
 
-    /// A scan is costly, so this waits until the first date is a second behind.
+    /// A scan is costly, so it waits until the first date, `from_ms`, is a second behind.
+    pub(super) fn are_tombstones_due(&self, from_ms: u64, passed_ms: u64) -> bool {
+        from_ms.saturating_add(1000) <= self.open_second_ms(passed_ms)
+    }
+
     fn remove_passed_tombstones(&mut self, most: usize) -> Result<()> {
         let meta = &self.meta;
-        let (from_ms, passed_ms) = (meta.tombstones_from_ms, self.open_second_ms());
-        if meta.tombstones == 0 || from_ms.saturating_add(1000) > passed_ms {
+        let (from_ms, passed_ms) = (meta.tombstones_from_ms, self.open_second_ms(meta.passed_ms));
+        if meta.tombstones == 0 || !self.are_tombstones_due(from_ms, meta.passed_ms) {
             return Ok(());
         }
         let view = self.view();

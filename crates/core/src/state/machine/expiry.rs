@@ -14,68 +14,70 @@ const UNSCHEDULED_RUNS: usize = 1024;
 
 impl Machine {
     pub(super) fn expire(&mut self, expiry: Expiry) -> Result<()> {
-        let Expiry { nonce, time_ms, rule, keys, scanned } = expiry;
-        self.meta.last_expiry = nonce;
+        self.reschedule_scanned(&expiry)?;
+        let mut ops = Vec::new();
+        expiry.keys.iter().try_for_each(|key| self.delete_expired(&expiry, key, &mut ops))?;
+        self.add_history(&ops);
+        Ok(())
+    }
+
+    pub(super) fn reschedule_scanned(&mut self, expiry: &Expiry) -> Result<()> {
+        let Expiry { nonce, rule, scanned, .. } = expiry;
+        self.meta.last_expiry = *nonce;
         // If the rule has been removed, the keys are not deleted. Their runs must then stay due, in
         // case it returns.
         if rule.is_in_force(&self.meta.catalog) {
-            let schedule = Schedule::of(&rule);
+            let schedule = Schedule::of(rule);
             for range in scanned {
-                self.reschedule(&schedule, range)?;
+                self.reschedule(&schedule, range.clone())?;
             }
         }
-        self.delete_expired(rule, keys, time_ms)
+        Ok(())
     }
 
-    /// Deletes each key only if it still holds the same write, and a current rule says that it has
+    /// Deletes a key only if it still holds the same write, and a current rule says that it has
     /// expired by `time_ms`. The leader had that time from a majority of the voters.
-    fn delete_expired(
+    pub(super) fn delete_expired(
         &mut self,
-        rule: ExpiryRule,
-        keys: Vec<(String, u64)>,
-        time_ms: u64,
+        &Expiry { rule: ExpiryRule { ref bucket, ref target, .. }, time_ms, .. }: &Expiry,
+        &(ref key, number): &(String, u64),
+        ops: &mut Vec<Op>,
     ) -> Result<()> {
-        let ExpiryRule { bucket, target, .. } = rule;
-        let Some(config) = self.meta.catalog.configs.get(&bucket).cloned() else { return Ok(()) };
-        let is_over = |key: &Key, start_ms| {
-            let mut lifetimes = config.rules_for(&key.key).filter_map(|r| target.lifetime(r));
+        let Some(config) = self.meta.catalog.configs.get(bucket).cloned() else { return Ok(()) };
+        let is_over = |start_ms| {
+            let mut lifetimes = config.rules_for(key).filter_map(|r| target.lifetime(r));
             lifetimes.any(|lifetime| lifetime.end_ms(start_ms) <= time_ms)
         };
-        let mut ops = Vec::new();
-        for (key, number) in keys {
-            let key = Key { bucket: bucket.clone(), key };
-            let replays = self.replays_of(&Name::Key(key.clone()))?;
-            match target {
-                ExpiryTarget::Object | ExpiryTarget::ObjectEndingIn(_) => {
-                    let row = rows::object(&key);
-                    let Some(Value { info, .. }) = self.buffer.get(&row)? else { continue };
-                    let is_replaced = info.position != Position(number)
-                        || replays.iter().any(|it| it.changes_object());
-                    if !is_replaced && is_over(&key, info.modified_ms) {
-                        self.free_object(&bucket, &row, &Condition::Always)?
-                            .expect("there is no condition");
-                        // A rule with a date can delete an object whose own second has not passed.
-                        if self.meta.format >= Format::V11 || info.modified_ms > time_ms {
-                            self.leave_tombstone(&row, info.modified_ms)?;
-                        }
-                        self.buffer.remove(row);
-                        self.meta.position += 1;
-                        self.note_expiry(&key, time_ms);
-                        ops.push(Op::Delete { key });
+        let key = Key { bucket: bucket.clone(), key: key.clone() };
+        let replays = self.replays_of(&Name::Key(key.clone()))?;
+        match target {
+            ExpiryTarget::Object | ExpiryTarget::ObjectEndingIn(_) => {
+                let row = rows::object(&key);
+                let Some(Value { info, .. }) = self.buffer.get(&row)? else { return Ok(()) };
+                let is_replaced = info.position != Position(number)
+                    || replays.iter().any(|it| it.changes_object());
+                if !is_replaced && is_over(info.modified_ms) {
+                    self.free_object(bucket, &row, &Condition::Always)?
+                        .expect("there is no condition");
+                    // A rule with a date can delete an object whose own second has not passed.
+                    if self.meta.format >= Format::V11 || info.modified_ms > time_ms {
+                        self.leave_tombstone(&row, info.modified_ms)?;
                     }
+                    self.buffer.remove(row);
+                    self.meta.position += 1;
+                    self.note_expiry(&key, time_ms);
+                    ops.push(Op::Delete { key });
                 }
-                ExpiryTarget::Upload => {
-                    let row = rows::upload(&key, number);
-                    let Some(pending) = self.buffer.get::<Pending>(&row)? else { continue };
-                    let may_be_complete =
-                        replays.iter().any(|it| it.step() == Some((number, None)));
-                    if is_over(&key, pending.begun_ms) && !may_be_complete {
-                        self.abort(row, &pending);
-                    }
+            }
+            ExpiryTarget::Upload => {
+                let row = rows::upload(&key, number);
+                let Some(pending) = self.buffer.get::<Pending>(&row)? else { return Ok(()) };
+                let may_be_complete = replays.iter().any(|it| it.step() == Some((number, None)));
+                if is_over(pending.begun_ms) && !may_be_complete {
+                    self.abort(row, &pending);
                 }
             }
         }
-        self.add_history(&ops);
         Ok(())
     }
 

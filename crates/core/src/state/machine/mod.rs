@@ -18,13 +18,20 @@ mod damage;
 mod dates;
 mod disaster;
 mod expiry;
+mod id_table;
 mod known_uploads;
+mod lane_fork;
+mod lane_keys;
+mod lane_ledgers;
+mod lane_outline;
+mod lane_run;
 mod old_recovery;
 mod overruled;
 mod pins;
 mod repeats;
 mod replays;
 mod restores;
+mod round;
 mod sessions;
 mod sets;
 mod snapshots;
@@ -34,6 +41,7 @@ mod tokens;
 mod trim;
 mod upgrade;
 mod uploads;
+mod write_ids;
 mod writes;
 
 use std::collections::BTreeMap;
@@ -45,8 +53,12 @@ use shardwright_erasure::Shape;
 use self::buckets::UsageChange;
 use self::buffer::WriteBuffer;
 use self::known_uploads::KnownUploads;
+use self::lane_fork::Deferred;
+pub use self::round::{Committed, RoundError};
 use self::tail::{Note, Tail};
+use self::write_ids::WriteIds;
 use crate::flaws::Flaw;
+use crate::lanes::Lanes;
 use crate::model::catalog::Catalog;
 use crate::model::ids::{COUNTER_LIMIT, Incarnation, PackId, ServerId, SetId};
 use crate::model::index::{Index, Result, View};
@@ -104,11 +116,17 @@ pub struct Machine {
     /// What the running hash is to cover of that entry. See `snapshots.rs`.
     absorbed: Vec<u8>,
     known_uploads: KnownUploads,
+    write_ids: WriteIds,
     audit_events: Vec<Event>,
     /// The clients' writes that took effect in the entry that was applied last.
     last_writes: Vec<Op>,
     /// What `cluster recover` has rehearsed, once it is past the commit index.
     tail: Option<Box<Tail>>,
+    /// Those of the round that is being applied. A small round has one.
+    lanes: Lanes,
+    steps_in_lanes: u64,
+    /// It has this if it is itself the lane of some keys.
+    deferred: Option<Deferred>,
 }
 
 impl Machine {
@@ -119,30 +137,32 @@ impl Machine {
             Some(row) => ClusterMeta::decode(&row)?,
             None => ClusterMeta::genesis(shape),
         };
-        let buffer = WriteBuffer::new(view);
-        let packs = PackChanges::new();
-        Ok(Machine {
+        Ok(Machine::new(index, meta, view))
+    }
+
+    fn new(index: Arc<dyn Index>, meta: ClusterMeta, view: Arc<dyn View>) -> Machine {
+        Machine {
             index,
             meta,
-            buffer,
-            packs,
+            buffer: WriteBuffer::new(view),
+            packs: PackChanges::new(),
             freed_extents: 0,
             is_batch_timed: false,
             usage_changes: BTreeMap::new(),
             absorbed: Vec::new(),
             known_uploads: KnownUploads::default(),
+            write_ids: WriteIds::default(),
             audit_events: Vec::new(),
             last_writes: Vec::new(),
             tail: None,
-        })
+            lanes: Lanes::ONE,
+            steps_in_lanes: 0,
+            deferred: None,
+        }
     }
 
     /// Applies the next entry. Nobody sees its effect until [`Machine::publish`].
     pub fn apply(&mut self, index: u64, term: u64, payload: Payload) -> Result<()> {
-        assert_eq!(index, self.meta.applied + 1, "entries are applied in order");
-        assert!(term >= self.meta.term, "terms never fall along the log");
-        self.meta.applied = index;
-        self.meta.term = term;
         let (format, record) = match payload {
             Payload::Record(record) => (Format::CURRENT, Some(record)),
             Payload::Earlier(format, record) => (format, Some(record)),
@@ -152,8 +172,28 @@ impl Machine {
                 (self.meta.format, None)
             }
         };
+        self.begin_entry(index, term, format, record.as_ref())?;
+        let keyring = self.meta.catalog.keyring.clone();
+        record.map_or(Ok(()), |record| self.apply_record(record))?;
+        self.remember_revoked(&keyring);
+        self.take_skipped_positions();
+        self.extend_running_hash()?;
+        self.save_usage()
+    }
+
+    fn begin_entry(
+        &mut self,
+        index: u64,
+        term: u64,
+        format: Format,
+        record: Option<&Record>,
+    ) -> Result<()> {
+        assert_eq!(index, self.meta.applied + 1, "entries are applied in order");
+        assert!(term >= self.meta.term, "terms never fall along the log");
+        self.meta.applied = index;
+        self.meta.term = term;
         self.enter_format(format)?;
-        let nonce = if let Some(Record::Lead(nonce)) = record { Some(nonce) } else { None };
+        let nonce = if let Some(&Record::Lead(nonce)) = record { Some(nonce) } else { None };
         let begins_era = term >= self.meta.lineage.next_era();
         self.meta.lineage.extend(term, nonce);
         if self.meta.format < Format::V11 {
@@ -170,14 +210,11 @@ impl Machine {
         self.is_batch_timed =
             matches!(&record, Some(Record::Batch(batch)) if batch.ordered.is_some());
         self.last_writes.clear();
-        let keyring = self.meta.catalog.keyring.clone();
-        record.map_or(Ok(()), |record| self.apply_record(record))?;
-        self.remember_revoked(&keyring);
-        self.take_skipped_positions();
-        if self.add_point() {
-            self.trim_points(2)?;
-        }
-        self.save_usage()
+        Ok(())
+    }
+
+    fn extend_running_hash(&mut self) -> Result<()> {
+        if self.add_point() { self.trim_points(2) } else { Ok(()) }
     }
 
     /// The clients' writes that took effect in the entry that was applied last.
@@ -194,8 +231,8 @@ impl Machine {
 
     /// Marks a checkpoint at the last entry applied.
     pub fn checkpoint(&mut self) {
-        self.buffer.put_bytes(rows::META.to_vec(), self.meta.encode());
-        self.buffer.write_to(&*self.index);
+        self.buffer.put_bytes(rows::META, self.meta.encode());
+        self.view();
         self.index.seal();
     }
 
@@ -254,29 +291,31 @@ impl Machine {
     }
 
     /// Applies a batch exactly once, provided that its session is open and its covers still stand.
-    fn apply_batch(&mut self, batch: Batch) -> Result<()> {
-        let (id, digest) = (batch.id, batch.digest);
-        let set = batch.set;
-        let Some(session) = self.session(set, id.session) else { return Ok(()) };
-        let gateway = session.server;
-        session.release(&batch.release);
-        if session.is_decided(id.sequence) && !Flaw::ApplyTwice.is_planted() {
-            return Ok(());
-        }
-        if !self.meta.is_covered(&batch) {
-            return Ok(());
-        }
+    fn apply_batch(&mut self, mut batch: Batch) -> Result<()> {
+        let Some(gateway) = self.admit(&batch) else { return Ok(()) };
         let outcome = if batch.is_valid() {
             let writes = batch.writes.len();
-            let results = self.apply_writes(batch, gateway)?;
+            let results = self.apply_writes(&mut batch, gateway)?;
             assert_eq!(results.len(), writes, "each write of a batch gets one result");
             Outcome::Applied(results.into())
         } else {
             Outcome::Uncovered
         };
-        let session = self.session(set, id.session).expect("it was open above");
-        session.decide(Decision { sequence: id.sequence, digest, outcome });
+        self.give_outcome(&batch, outcome);
         Ok(())
+    }
+
+    /// Applies a batch's release. Returns its gateway, if the batch is to be applied too.
+    fn admit(&mut self, batch: &Batch) -> Option<ServerId> {
+        let session = self.session(batch.set, batch.id.session)?;
+        session.release(&batch.release);
+        let is_new = !session.is_decided(batch.id.sequence) || Flaw::ApplyTwice.is_planted();
+        Some(session.server).filter(|_| is_new && self.meta.is_covered(batch))
+    }
+
+    fn give_outcome(&mut self, &Batch { id, set, digest, .. }: &Batch, outcome: Outcome) {
+        let session = self.session(set, id.session).expect("it has admitted the batch");
+        session.decide(Decision { sequence: id.sequence, digest, outcome });
     }
 
     /// Stops counting a server's earlier acknowledgements, unless it has retracted since `seen`.
@@ -323,6 +362,10 @@ impl Machine {
     /// The rows as they are now, for a range scan. Scans are rare, so this writes the buffer to the
     /// index instead of merging it into the scan.
     fn view(&mut self) -> Arc<dyn View> {
+        if self.deferred.is_some() {
+            return self.buffer.unchanged();
+        }
+        self.write_ids.save(&mut self.buffer);
         self.buffer.write_to(&*self.index)
     }
 

@@ -5,21 +5,14 @@
 //! unknown write that its balancer sent no later is refused. Those times are never compared with a
 //! server's, so a balancer's clock need not be right, and a token can shut out only itself.
 
-use shardwright_api::{Command, Etag, Position, Refusal, Sent, Step, TokenRecord, WriteId};
+use shardwright_api::{Command, Etag, Position, Refusal, Sent, Step, WriteId};
 
 use super::Machine;
+use super::write_ids::is_listed;
 use super::writes::{Incoming, Verdict};
 use crate::model::forgotten::Forgotten;
-use crate::model::index::{IndexError, Result};
+use crate::model::index::Result;
 use crate::model::rows;
-
-/// The most ids that are remembered.
-const MOST_IDS: u64 = 1_000_000;
-/// An id is remembered for no longer than this. A balancer gives up after two minutes.
-const REMEMBERED_MS: u64 = 600_000;
-
-/// What a write was answered, and the tag of its value.
-type Remembered = (std::result::Result<Position, Refusal>, Option<Etag>);
 
 impl Machine {
     pub(super) fn apply_once(
@@ -29,9 +22,7 @@ impl Machine {
         incoming: &mut Incoming,
     ) -> Result<Verdict> {
         let etag = etag_of(&command);
-        if let Some((first, first_etag)) =
-            self.buffer.get::<Remembered>(&rows::write_result(&id))?
-        {
+        if let Some((first, first_etag)) = self.recall(&id)? {
             let result = if etag == first_etag { first } else { Err(Refusal::IdempotencyMismatch) };
             return Ok(result.map_or_else(Verdict::Refused, Verdict::Done));
         }
@@ -48,14 +39,14 @@ impl Machine {
             Verdict::Created(number) => Ok(Position(number)),
             Verdict::Refused(refusal) => Err(refusal),
         };
-        self.remember_id(id, (result, etag));
+        self.remember_id(id, (result, etag))?;
         Ok(verdict)
     }
 
     /// Whether this is a copy of a write whose result is remembered.
-    pub(super) fn is_remembered(&self, command: &Command) -> Result<bool> {
+    pub(super) fn is_remembered(&mut self, command: &Command) -> Result<bool> {
         let Some(id) = command.id() else { return Ok(false) };
-        Ok(self.buffer.get::<Remembered>(&rows::write_result(&id))?.is_some())
+        Ok(self.recall(&id)?.is_some())
     }
 
     /// Gives this result to the copies of a write from before a recovery, if it has an id.
@@ -67,47 +58,7 @@ impl Machine {
         if let Some(id) = command.id()
             && !self.is_remembered(command)?
         {
-            self.remember_id(id, (result, etag_of(command.plain())));
-        }
-        Ok(())
-    }
-
-    fn remember_id(&mut self, id: WriteId, (result, etag): Remembered) {
-        if let (Some(series), Ok(_)) = (id.series, result) {
-            self.buffer.put(rows::series(series), &id.sent);
-        }
-        let meta = &mut self.meta;
-        self.buffer.put(rows::write_result(&id), &(result, etag));
-        self.buffer.put(rows::write_id(meta.write_ids.end), &(id, meta.passed_ms));
-        meta.write_ids.end += 1;
-    }
-
-    /// Forgets up to `most` of the ids that are too old or too many.
-    pub(super) fn forget_write_ids(&mut self, most: usize) -> Result<()> {
-        for number in self.meta.write_ids.clone().take(most) {
-            let missing = || IndexError::Invalid("the id of a write is missing".into());
-            let (id, ordered_ms): (WriteId, u64) =
-                self.buffer.get(&rows::write_id(number))?.ok_or_else(missing)?;
-            let meta = &mut self.meta;
-            let is_recent = meta.passed_ms.abs_diff(ordered_ms) < REMEMBERED_MS;
-            if is_recent && meta.write_ids.end - number <= MOST_IDS {
-                break;
-            }
-            meta.write_ids.start = number + 1;
-            meta.forgotten_ms = meta.forgotten_ms.max(id.sent.ms);
-            self.buffer.remove(rows::write_id(number));
-            self.buffer.remove(rows::write_result(&id));
-            if self.is_listed(&id)? {
-                let row = rows::forgotten_writes(id.token);
-                let mut forgotten: Forgotten = self.buffer.get(&row)?.unwrap_or_default();
-                forgotten.add(id.sent);
-                self.buffer.put(row, &forgotten);
-            }
-            if let Some(series) = id.series
-                && self.latest_of_series(&id)? == Some(id.sent)
-            {
-                self.buffer.remove(rows::series(series));
-            }
+            self.remember_id(id, (result, etag_of(command.plain())))?;
         }
         Ok(())
     }
@@ -115,16 +66,13 @@ impl Machine {
     /// A token that has expired or been revoked keeps no rows, so its last writes are judged by
     /// those of all tokens.
     fn may_be_forgotten(&self, id: &WriteId) -> Result<bool> {
+        if id.sent.ms > self.meta.forgotten_ms {
+            return Ok(false);
+        }
         match self.buffer.get::<Forgotten>(&rows::forgotten_writes(id.token))? {
             Some(forgotten) => Ok(forgotten.may_include(id.sent)),
-            None => Ok(!self.is_listed(id)? && id.sent.ms <= self.meta.forgotten_ms),
+            None => Ok(!is_listed(id.token, &self.buffer)?),
         }
-    }
-
-    /// An access key always counts as listed, so its one row outlasts it.
-    fn is_listed(&self, id: &WriteId) -> Result<bool> {
-        Ok(id.token >= shardwright_api::FIRST_KEY_SERIAL
-            || self.buffer.get::<TokenRecord>(&rows::token(id.token))?.is_some())
     }
 
     fn latest_of_series(&self, id: &WriteId) -> Result<Option<Sent>> {

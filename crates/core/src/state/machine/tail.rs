@@ -172,7 +172,7 @@ impl Machine {
         for note in notes {
             match note {
                 Note::Set(record) => self.apply_record(record)?,
-                Note::Packs(batch) => self.add_packs(&batch),
+                Note::Packs(batch) => self.add_packs(&batch, batch.time_ms),
                 Note::Unused(extents) => self.free(&extents)?,
                 Note::Write(write) => self.carry_write(write.0, write.1, lost_from)?,
                 Note::Begun(upload, command) if continued.contains(&upload) => {

@@ -1,7 +1,8 @@
 //! Removing trimmed appends, old history and old idempotency keys, a bounded amount in each record
 //! so that none is slow to apply.
 
-use shardwright_api::{Op, Position};
+use serde::Deserialize;
+use shardwright_api::{Etag, Op, Position};
 
 use super::Machine;
 use crate::model::index::{IndexError, Result};
@@ -39,7 +40,7 @@ impl Machine {
             let (key, row) = row?;
             let value: Value = rows::decode(&row)?;
             self.free_unless_held(&key, &value)?;
-            self.buffer.remove(key.to_vec());
+            self.buffer.remove(&key);
             self.note_removed(table, "", rows::position_in(&key)?);
             seen += value.extents.len().max(1);
             if seen >= EXTENTS {
@@ -58,17 +59,22 @@ impl Machine {
         }
         let table = ByPosition::History;
         self.begin_notes(table, before.history_from)?;
+        // The last of some consecutive rows of one bucket. Its note stands for them all.
+        let mut unnoted: Option<(String, Position)> = None;
         for row in self.view().scan(&table.key(before.history_from), &table.end()).take(ROWS) {
             let (key, row) = row?;
             let last = rows::position_in(&key)?;
-            let mut ops: Vec<Op> = rows::decode(&row)?;
-            let first = last.saturating_add(1).saturating_sub(ops.len() as u64);
+            let lines = || {
+                let ops: Vec<Op> = rows::decode(&row)?;
+                Ok((last.saturating_add(1).saturating_sub(ops.len() as u64), ops))
+            };
             let retained = &mut self.meta.retained;
             if last > self.meta.position || row.len() as u64 > retained.history_bytes {
                 return Err(miscounted());
             }
             if last >= retained.unwanted_before() && retained.history_bytes <= cap_bytes {
                 // The trim may end inside this row. Then only the row's first lines are removed.
+                let (first, mut ops) = lines()?;
                 let kept = match ops[..] {
                     // It may also end among the unused positions before a recovery's line.
                     [Op::Recover { .. } | Op::RecoverInDoubt { .. }] => 1,
@@ -78,19 +84,34 @@ impl Machine {
                 let rest = rows::encode(&ops.split_off(first_kept));
                 retained.history_from = retained.oldest();
                 retained.history_bytes -= (row.len() - rest.len()) as u64;
-                self.buffer.put_bytes(key.into(), rest);
+                self.buffer.put_bytes(key, rest);
+                self.note_last(unnoted.take());
                 self.note_removed_lines(first, &ops);
                 break;
             }
             retained.history_from = last + 1;
             retained.history_bytes -= row.len() as u64;
-            self.buffer.remove(key.into());
-            self.note_removed_lines(first, &ops);
+            self.buffer.remove(key);
+            match (sole_bucket(&row), &mut unnoted) {
+                (Some(bucket), Some((same, position))) if bucket == same => *position = last,
+                (Some(bucket), _) => self.note_last(unnoted.replace((bucket.into(), last))),
+                (None, _) => {
+                    self.note_last(unnoted.take());
+                    lines().map(|(first, ops)| self.note_removed_lines(first, &ops))?;
+                }
+            }
             if before.history_bytes - self.meta.retained.history_bytes >= HISTORY_BYTES {
                 break;
             }
         }
+        self.note_last(unnoted);
         Ok(())
+    }
+
+    fn note_last(&mut self, line: Option<(String, Position)>) {
+        if let Some((bucket, position)) = line {
+            self.note_removed(ByPosition::History, &bucket, position);
+        }
     }
 
     /// Nothing is known of what was removed before a table's first note.
@@ -136,12 +157,61 @@ impl Machine {
             self.meta.retained.idempotency_from = rows::position_in(&key)?.saturating_add(1);
             self.meta.retained.idempotency_keys -= 1;
             self.buffer.remove(rows::idempotency(&rows::decode::<String>(&row)?));
-            self.buffer.remove(key.into());
+            self.buffer.remove(key);
         }
         Ok(())
     }
 }
 
+/// The first variants of [`Op`], with their strings left where they are.
+#[derive(Deserialize)]
+#[allow(dead_code, reason = "the fields are there to be passed over")]
+enum Skimmed<'a> {
+    CreateBucket,
+    DeleteBucket,
+    Put(&'a [u8], &'a [u8], u64, Etag),
+    Delete(&'a [u8], &'a [u8]),
+}
+
+/// The bucket of a row of history that has only puts and deletes, all in that one. Most rows do.
+fn sole_bucket(row: &[u8]) -> Option<&str> {
+    let (lines, mut rest): (usize, _) = postcard::take_from_bytes(row).ok()?;
+    let mut sole = None;
+    for _ in 0..lines {
+        let line;
+        (line, rest) = postcard::take_from_bytes(rest).ok()?;
+        let (Skimmed::Put(bucket, ..) | Skimmed::Delete(bucket, _)) = line else { return None };
+        if *sole.get_or_insert(bucket) != bucket {
+            return None;
+        }
+    }
+    str::from_utf8(sole?).ok()
+}
+
 fn miscounted() -> IndexError {
     IndexError::Invalid("history does not match its bounds".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use shardwright_api::Key;
+
+    use super::*;
+
+    #[test]
+    fn a_row_is_skimmed_only_if_all_its_lines_are_puts_and_deletes_in_one_bucket() {
+        let key = |bucket: &str| Key { bucket: bucket.into(), key: "key".into() };
+        let put = |bucket| Op::Put { key: key(bucket), size: 1 << 40, etag: Etag::of([0xff; 16]) };
+        let delete = |bucket| Op::Delete { key: key(bucket) };
+        assert_eq!(sole_bucket(&rows::encode(&vec![put("a"), delete("a"), put("a")])), Some("a"));
+        let others = [
+            delete("b"),
+            Op::CreateBucket { bucket: "a".into() },
+            Op::DeleteBucket { bucket: "a".into() },
+            Op::Trim { before: Position(1) },
+        ];
+        for other in others {
+            assert_eq!(sole_bucket(&rows::encode(&vec![put("a"), other])), None);
+        }
+    }
 }

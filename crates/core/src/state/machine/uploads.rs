@@ -212,7 +212,7 @@ impl Machine {
             self.meta.retained.part_gc_cursor = u32::from(number) + 1;
             if !kept.contains(number) {
                 self.free(&part.extents)?;
-                self.buffer.remove(key.into());
+                self.buffer.remove(key);
             }
         }
         Ok(true)

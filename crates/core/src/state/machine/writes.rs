@@ -13,7 +13,7 @@ use crate::flaws::Flaw;
 use crate::model::contest::{Bid, Contest};
 use crate::model::ids::{PackId, ServerId, SetId};
 use crate::model::index::{IndexError, Result};
-use crate::model::record::{Action, Batch};
+use crate::model::record::{Action, Batch, Slice};
 use crate::model::rows::{self, ByPosition, Extent, Pack, Unlisted, Value};
 use crate::model::set::Set;
 use crate::state::read::Answer;
@@ -40,31 +40,38 @@ pub(super) struct Incoming {
     pub(super) bid: Option<Bid>,
 }
 
+impl Incoming {
+    pub(super) fn new(
+        batch: &Batch,
+        slices: &[Slice],
+        time_ms: u64,
+        gateway: ServerId,
+    ) -> Incoming {
+        let extents = slices.iter().map(|slice| batch.extent(slice)).collect();
+        Incoming { extents, time_ms, gateway, bid: None }
+    }
+}
+
 impl Machine {
     pub(super) fn apply_writes(
         &mut self,
-        mut batch: Batch,
+        batch: &mut Batch,
         gateway: ServerId,
     ) -> Result<Vec<std::result::Result<Position, Refusal>>> {
         if let Some(time) = batch.ordered {
             batch.time_ms = self.advance_time(time, batch.writes.len())?;
-            self.forget_write_ids(2 * batch.writes.len())?;
+            self.forget_write_ids(batch.writes.len())?;
         }
         // Each pack enters the table as if all its values were live. The values of refused writes
         // are then freed like deleted ones.
         let first_position = self.meta.position;
-        self.add_packs(&batch);
+        self.add_packs(batch, batch.time_ms);
         self.note(|| Note::Packs(batch.clone()));
         let mut results = Vec::with_capacity(batch.writes.len());
         let mut ops = Vec::new();
         for write in std::mem::take(&mut batch.writes) {
-            let extents = write.slices.iter().map(|slice| batch.extent(slice)).collect();
-            let mut incoming = Incoming { extents, time_ms: batch.time_ms, gateway, bid: None };
-            results.push(match self.tail {
-                None => self.apply_beside_replays(write.action, &mut incoming, &mut ops)?,
-                Some(_) => self.rehearse(write.action, &mut incoming, &mut ops)?,
-            });
-            self.free(&incoming.extents)?;
+            let incoming = Incoming::new(batch, &write.slices, batch.time_ms, gateway);
+            results.push(self.apply_write(write.action, incoming, &mut ops)?);
         }
         let taken = self.meta.position - first_position;
         assert_eq!(
@@ -75,6 +82,21 @@ impl Machine {
         self.add_history(&ops);
         self.last_writes = ops;
         Ok(results)
+    }
+
+    /// Applies one write of a batch, and frees its value unless that has been stored.
+    pub(super) fn apply_write(
+        &mut self,
+        action: Action,
+        mut incoming: Incoming,
+        ops: &mut Vec<Op>,
+    ) -> Answer<Position> {
+        let result = match self.tail {
+            None => self.apply_beside_replays(action, &mut incoming, ops)?,
+            Some(_) => self.rehearse(action, &mut incoming, ops)?,
+        };
+        self.free(&incoming.extents)?;
+        Ok(result)
     }
 
     /// Applies one write. If it takes a position, it is added to `ops`.
@@ -315,14 +337,14 @@ impl Machine {
         (size, etag)
     }
 
-    pub(super) fn add_packs(&mut self, batch: &Batch) {
+    pub(super) fn add_packs(&mut self, batch: &Batch, time_ms: u64) {
         let mut used = vec![0u32; batch.packs.len()];
         for slice in batch.writes.iter().flat_map(|write| &write.slices) {
             used[slice.number as usize] += slice.len;
         }
         let shape = self.meta.shape;
         let first_position = self.meta.position + 1;
-        let born_s = u32::try_from(batch.time_ms.div_ceil(1000)).unwrap_or(u32::MAX);
+        let born_s = u32::try_from(time_ms.div_ceil(1000)).unwrap_or(u32::MAX);
         for ((new, live_bytes), number) in batch.packs.iter().zip(used).zip(0..) {
             let set = self.set(batch.set).expect("the batch's session is in it");
             set.last_serial.0 += 1;
@@ -347,6 +369,10 @@ impl Machine {
     /// Counts these extents as dead. A pack leaves the table when its last live byte does.
     pub(super) fn free(&mut self, extents: &[Extent]) -> Result<()> {
         self.freed_extents += extents.len();
+        if let Some(deferred) = &mut self.deferred {
+            deferred.freed.extend(extents);
+            return Ok(());
+        }
         for extent in extents {
             let row = self.buffer.get::<(Pack, Unlisted)>(&rows::pack(extent.set, extent.pack))?;
             let row = row.filter(|(pack, _)| pack.live_bytes >= extent.len);

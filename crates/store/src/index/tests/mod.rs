@@ -1,5 +1,6 @@
 //! The index against a plain map, and through crashes and rot.
 
+mod lanes;
 mod large;
 mod transfer;
 mod untrusted;
@@ -9,10 +10,12 @@ use std::thread;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use shardwright_core::model::index::Change;
 use shardwright_core::model::seal::checksum;
 use shardwright_env::MemoryDisk;
 
 use self::transfer::{replace, stage};
+use super::builder::RunBuilder;
 use super::*;
 use crate::TEST_OWNER;
 
@@ -32,6 +35,10 @@ const TINY: IndexSizes = IndexSizes {
     section_cache_bytes: 64 << 10,
     block_cache_bytes: 64 << 10,
     filter_cache_bytes: 64 << 10,
+    lanes: 1,
+    merge_lanes: 1,
+    job_bytes: 100,
+    has_threads: false,
 };
 
 /// An offset in a table.
@@ -208,7 +215,7 @@ fn an_install_voids_a_flush_that_began_before_it() {
     let index = create(&disk);
     let epoch = index.shared.basis().unwrap().epoch;
     let mut builder = RunBuilder::new(&index.shared.table_dir);
-    builder.add((key(1).into(), Some(Bytes::new())), 0).unwrap();
+    builder.add(&key(1), Some(b""), 0).unwrap();
     replace(&index, &Model::new()).unwrap();
     index
         .shared
