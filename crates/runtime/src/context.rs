@@ -134,8 +134,8 @@ impl Context {
 
     /// A status for this server that says only which machine it is, and where.
     pub fn blank_status(&self) -> NodeStatus {
-        let cert_version = self.network.cert_version();
-        NodeStatus { cert_version, endpoint: self.endpoint.clone(), ..NodeStatus::default() }
+        let (id, cert_version) = (self.identity.me.0, self.network.cert_version());
+        NodeStatus { id, cert_version, endpoint: self.endpoint.clone(), ..NodeStatus::default() }
             .at(self.configured_location(self.identity.me))
     }
 
