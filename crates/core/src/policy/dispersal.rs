@@ -33,10 +33,30 @@ impl Dispersal {
         assert_eq!(absent.len(), shape.servers(), "each server of the set is absent or present");
         let none = vec![None; shape.servers()];
         let mut dispersal = Dispersal { shape, level: 0, sent: none.clone(), held: none, absent };
-        // Each level costs more than the last, so the slack shrinks to nothing as F comes near.
+        // Each level costs more than the last, so the slack shrinks, and beyond F/2 absent there is none.
         let absent = dispersal.absent();
+        let slack = if absent > shape.faults() / 2 { 0 } else { slack };
         dispersal.raise(absent + slack.min(shape.faults().saturating_sub(absent) / 3));
         dispersal
+    }
+
+    /// Sends nothing to the servers that have this level from an earlier attempt, or are still getting it.
+    /// Returns their places.
+    pub fn inherit(&mut self, earlier: &Dispersal) -> Vec<Place> {
+        let level = Some(self.level);
+        let is_kept = |&place: &Place| {
+            earlier.held[place] >= level || !earlier.absent[place] && earlier.sent[place] >= level
+        };
+        let kept = Vec::from_iter(self.present().filter(is_kept));
+        for &place in &kept {
+            (self.sent[place], self.held[place]) = (level, earlier.held[place].min(level));
+        }
+        kept
+    }
+
+    /// Notes that whatever has not been acknowledged may never arrive.
+    pub fn presume_lost(&mut self) {
+        self.sent.clone_from(&self.held);
     }
 
     /// The level being sent.
@@ -59,6 +79,11 @@ impl Dispersal {
     pub fn cost_of_giving_up(&self, pack_bytes: u64) -> u64 {
         let level = self.level.max(self.silent().min(self.shape.faults()));
         self.share_bytes_at(level, pack_bytes) - self.share_bytes(pack_bytes)
+    }
+
+    /// About how many bytes another attempt would send.
+    pub fn cost_of_repeating(&self, pack_bytes: u64) -> u64 {
+        self.bytes_per_share(pack_bytes) * u64::from(self.silent() - self.absent())
     }
 
     fn share_bytes_at(&self, level: Level, pack_bytes: u64) -> u64 {
@@ -153,8 +178,8 @@ mod tests {
 
     #[test]
     fn the_slack_shrinks_as_the_level_nears_f() {
-        let levels = [0, 3, 7, 10, 12].map(|absent| with_absent(absent).level());
-        assert_eq!(levels, [2, 5, 8, 10, 12]);
+        let levels = [0, 3, 6, 7, 10, 12].map(|absent| with_absent(absent).level());
+        assert_eq!(levels, [2, 5, 8, 7, 10, 12]);
         assert!(with_absent(13).is_hopeless() && !with_absent(12).is_hopeless());
     }
 
@@ -164,6 +189,22 @@ mod tests {
             [0, 3, 12].map(|absent| with_absent(absent).share_bytes(88)),
             [200, 242, 13 * 88]
         );
+    }
+
+    #[test]
+    fn another_attempt_sends_only_to_those_that_have_not_acknowledged_its_level() {
+        let mut first = with_absent(11);
+        first.sends();
+        (11..24).for_each(|place| first.acknowledged(Place(place), Some(11)));
+        let (mut same, mut higher) = (with_absent(11), with_absent(12));
+        assert_eq!(with_absent(11).inherit(&first).len(), 14);
+        first.presume_lost();
+        higher.inherit(&first);
+        assert_eq!(higher.sends().len(), 13);
+        same.inherit(&first);
+        assert_eq!((same.sends(), same.cover()), (vec![(Place(24), 0..=11)], None));
+        same.acknowledged(Place(24), Some(11));
+        assert_eq!(same.cover().map(|it| it.0), Some(11));
     }
 
     #[test]

@@ -104,8 +104,8 @@ impl Gateway {
             && (1..=identity.shape.servers()).contains(&plan.sources.len())
             && plan.level <= identity.shape.faults();
         // Reserve three times the pack: for the parts, the assembled pack and the share.
-        let _memory =
-            self.gather_memory.reserve(is_sane.then_some(u64::from(plan.len) * 3)?).await.ok()?;
+        let memory = self.gather_memory.wait_for(is_sane.then_some(u64::from(plan.len) * 3)?);
+        let _memory = context.env.timeout(context.settings.request_timeout() / 2, memory).await?;
         let runs =
             try_join_all(plan.runs().map(|(source, run)| self.fetch_part(pack, source, run)));
         let runs = context.env.timeout(context.settings.request_timeout(), runs).await?.ok()?;
