@@ -219,6 +219,10 @@ pub struct NodeStatus {
     pub written_bytes: u64,
     /// Shares that it has found damaged since it started.
     pub damaged_shares: u64,
+    /// The seconds since it was last scrubbed whole, by the disk whose last round is the oldest. There is
+    /// none until each of its disks has had a round.
+    #[serde(default)]
+    pub scrubbed_ago_s: Option<u64>,
     /// Files of shares that it cannot read at present, and keeps in case they are needed.
     #[serde(default)]
     pub unreadable_files: u64,

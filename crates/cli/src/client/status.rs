@@ -14,7 +14,7 @@ use shardwright_client::{
 
 use super::connect::Connect;
 use super::lost::KEPT_ADVICE;
-use super::units::bytes;
+use super::units::{self, bytes};
 use super::wait::{self, Goal};
 
 /// In a cluster of several sets, at most this many servers are listed without `--all`.
@@ -108,7 +108,9 @@ impl Overview<'_> {
         let repair = bytes(running().map(|node| node.repair_bytes).sum());
         let prune = bytes(running().map(|node| node.reclaim_bytes).sum());
         let seconds = running().filter_map(|node| node.repair_seconds).max();
-        let left = seconds.map(|seconds| format!(" (about {seconds} s)")).unwrap_or_default();
+        let left = seconds
+            .map(|seconds| format!(" (about {})", units::seconds(seconds)))
+            .unwrap_or_default();
         let down = self.count(NodeState::Down);
         match self.status.settled {
             true if down > 0 => format!(
@@ -121,6 +123,16 @@ impl Overview<'_> {
             }
             false => format!("settling: {repair} to repair{left}, {prune} to prune"),
         }
+    }
+
+    /// It says nothing until some server has been scrubbed whole.
+    fn scrub(&self) -> Option<String> {
+        let running = || self.status.nodes.iter().filter(|node| node.state != NodeState::Down);
+        let oldest = units::seconds(running().filter_map(|node| node.scrubbed_ago_s).max()? + 1);
+        Some(match running().filter(|node| node.scrubbed_ago_s.is_none()).count() {
+            0 => format!("every running server has finished a round in the last {oldest}"),
+            new => format!("{new} yet to finish a round; the others have in the last {oldest}"),
+        })
     }
 
     fn safety(&self) -> String {
@@ -162,6 +174,7 @@ impl Overview<'_> {
     }
 
     fn row(&self, node: &NodeStatus, place: &str) -> String {
+        let time = |seconds: Option<u64>| units::seconds(seconds.unwrap_or(0));
         let notes = [
             (self.status.leader == Some(node.id), "leader".to_owned()),
             (node.fault.is_some(), node.fault.clone().unwrap_or_default()),
@@ -184,6 +197,14 @@ impl Overview<'_> {
                 format!("WRITES MAY BE LOST: {} in its unapplied/", node.unapplied_writes),
             ),
             (node.copied_shares > 0, format!("{} shares on two disks", node.copied_shares)),
+            (
+                node.state == NodeState::Recovering && node.repair_seconds.is_some(),
+                format!("about {} left", time(node.repair_seconds)),
+            ),
+            (
+                self.all && node.state != NodeState::Down && node.scrubbed_ago_s.is_some(),
+                format!("scrubbed whole {} ago", time(node.scrubbed_ago_s)),
+            ),
         ];
         let [disk, repair, prune] =
             [node.disk_bytes, node.repair_bytes, node.reclaim_bytes].map(bytes_or_dash);
@@ -410,6 +431,7 @@ impl fmt::Display for Overview<'_> {
         }
         self.status.index.iter().try_for_each(|space| writeln!(f, "index     {}", index(space)))?;
         writeln!(f, "upkeep    {}", self.backlog())?;
+        self.scrub().iter().try_for_each(|scrub| writeln!(f, "scrub     {scrub}"))?;
         writeln!(f, "writes    {}", self.describe_traffic(&self.status.traffic.writes))?;
         writeln!(f, "reads     {}", self.describe_traffic(&self.status.traffic.reads))?;
         self.problems().try_for_each(|problem| writeln!(f, "PROBLEM   {problem}"))
@@ -428,6 +450,7 @@ mod tests {
             repair_bytes,
             repair_seconds: (repair_bytes > 0).then_some(u64::from(id) * 4),
             disk_bytes: 500_000_000,
+            scrubbed_ago_s: (id == 0).then_some(20 * 86_400),
             ..NodeStatus::default()
         };
         let nodes = vec![
@@ -448,7 +471,7 @@ mod tests {
         let expected = "\
 server  state           disk  to repair   to prune
      0  up          500.0 MB          -          -  leader
-     1  recovering  500.0 MB     2.0 MB          -
+     1  recovering  500.0 MB     2.0 MB          -  about 4s left
      2  down        500.0 MB     7.0 kB          -
 
 servers   1 of 3 up, 1 recovering, 1 down
@@ -457,11 +480,14 @@ leader    server 0
 position  0
 disk      1.5 GB for 1.0 GB live: 1.50x, of which the index is 0.01x (full copies would be 3x)
 index     3.0 MB, with room for 8.0 GB more on server 1: full in 40 days at the recent rate
-upkeep    settling: 2.0 MB to repair (about 4 s), 0 B to prune
+upkeep    settling: 2.0 MB to repair (about 4s), 0 B to prune
+scrub     1 yet to finish a round; the others have in the last 20d
 writes    5.0 MB/s, 2.5 a second, p50 12.3 ms, p99 80.0 ms, 3 failed in 10 s
 reads     none
 ";
         assert_eq!(Overview { status: &status, all: false }.to_string(), expected);
+        let all = Overview { status: &status, all: true }.to_string();
+        assert!(all.contains("leader, scrubbed whole 20d ago"), "{all}");
     }
 
     #[test]

@@ -112,6 +112,7 @@ pub(crate) struct Holder {
     last_write: Mutex<Moment>,
     pace: Mutex<needs::RepairRate>,
     patience: Mutex<Patience>,
+    rounds: scrub::Rounds,
     /// The bytes of all the shares that have been queued for a disk.
     taken_bytes: AtomicU64,
     repaired_bytes: AtomicU64,
@@ -155,6 +156,7 @@ impl Holder {
             last_write: Mutex::new(context.env.now()),
             pace: Mutex::default(),
             patience: Mutex::default(),
+            rounds: Default::default(),
             compaction: Mutex::default(),
             taken_bytes: AtomicU64::new(0),
             repaired_bytes: AtomicU64::new(0),
@@ -345,6 +347,7 @@ impl Holder {
             compacted_bytes: compaction.compacted_bytes,
             written_bytes: usage.written_bytes,
             damaged_shares: self.damaged_shares.load(Ordering::Relaxed),
+            scrubbed_ago_s: self.scrubbed_ago_s(),
             unreadable_files: usage.unreadable_files,
             copied_shares: self.shares.doubles.count_kept(),
             lost_packs: planner.count_postponed(Loss::Gone),

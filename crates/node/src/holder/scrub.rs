@@ -1,8 +1,12 @@
 //! Scrubbing: looking for damaged shares, and restoring those that become readable again. Each
 //! store has these tasks, which end only if it fails.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use shardwright_runtime::context::on_disk;
+use shardwright_runtime::notes;
 use shardwright_store::{ScrubPace, ShareStore, StoreError};
 
 use super::{Holder, Store};
@@ -14,6 +18,48 @@ const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 const RECHECK_PAUSE_FACTOR: u32 = 20;
 const MAX_RECHECK_PAUSE: Duration = Duration::from_secs(20);
 
+const NOTE: &str = "scrubbed";
+/// The end of a round is saved only if a restart would take longer than this to repeat the round.
+const NOTABLE_ROUND_S: u64 = 60;
+
+/// When each store's last round ended, by the wall clock. A drive is known by its id.
+#[derive(Default)]
+pub(super) struct Rounds {
+    ended_ms: Mutex<BTreeMap<Option<u64>, u64>>,
+    saving: tokio::sync::Mutex<()>,
+}
+
+fn id_of(store: &Store) -> Option<u64> {
+    if let Store::Drive(drive) = store { Some(drive.id) } else { None }
+}
+
+impl Holder {
+    /// How long ago the scrub ended its last round, on the store where that is longest.
+    pub(super) fn scrubbed_ago_s(&self) -> Option<u64> {
+        let ids = self.shares.drives().into_iter().map(|drive| Some(drive.id)).chain([None]);
+        let ended_ms = self.rounds.ended_ms.lock();
+        let oldest_ms = ids.map(|id| ended_ms.get(&id).copied()).min()??;
+        Some(self.env().wall_ms().saturating_sub(oldest_ms) / 1000)
+    }
+
+    async fn recall_round(&self, store: &Store) {
+        let saved = on_disk(&self.context, |context| notes::recall(context, NOTE)).await;
+        let mut saved: BTreeMap<Option<u64>, u64> = saved.ok().flatten().unwrap_or_default();
+        self.rounds.ended_ms.lock().extend(saved.remove_entry(&id_of(store)));
+    }
+
+    async fn end_round(&self, store: &Store) {
+        self.rounds.ended_ms.lock().insert(id_of(store), self.env().wall_ms());
+        if store.shares().usage().disk_bytes / NOTABLE_ROUND_S
+            > self.context.settings.scrub_bytes_per_s
+        {
+            let _turn = self.rounds.saving.lock().await;
+            let ended_ms = self.rounds.ended_ms.lock().clone();
+            _ = notes::save_note(&self.context, NOTE, ended_ms).await;
+        }
+    }
+}
+
 /// Reads all shares in the background. Ordinary reads never touch parity, so nothing else would
 /// find it corrupt before it is needed.
 pub(super) async fn scrub(holder: &Holder, store: &Store) -> StoreError {
@@ -23,6 +69,7 @@ pub(super) async fn scrub(holder: &Holder, store: &Store) -> StoreError {
         least_bytes_per_s: settings.scrub_bytes_per_s,
         longest_round: Duration::from_secs(settings.scrub_round_days * 86_400),
     };
+    holder.recall_round(store).await;
     if pace.least_bytes_per_s == 0 {
         return std::future::pending().await;
     }
@@ -32,8 +79,10 @@ pub(super) async fn scrub(holder: &Holder, store: &Store) -> StoreError {
         let _turn = holder.upkeep_turn(store).await;
         let elapsed = env.since(last_step);
         last_step += elapsed;
-        if let Err(error) = store.run(env, move |shares| shares.scrub_at(pace, elapsed)).await {
-            return error;
+        match store.run(env, move |shares| shares.scrub_at(pace, elapsed)).await {
+            Ok(true) => holder.end_round(store).await,
+            Ok(false) => {}
+            Err(error) => return error,
         }
     }
 }

@@ -108,8 +108,8 @@ impl Scrubber {
 
 impl ShareStore {
     /// Scrubs as many bytes as `pace` calls for in the time `elapsed` since the previous call
-    /// began.
-    pub fn scrub_at(&self, pace: ScrubPace, elapsed: Duration) -> Result<()> {
+    /// began. Returns whether that has ended a round.
+    pub fn scrub_at(&self, pace: ScrubPace, elapsed: Duration) -> Result<bool> {
         let scrubber = &mut *self.scrubber.lock();
         scrubber.round_bytes = scrubber.round_bytes.max(self.usage().disk_bytes);
         let needed_bytes_per_s = scrubber.round_bytes.div_ceil(pace.longest_round.as_secs().max(1));
@@ -118,7 +118,7 @@ impl ShareStore {
         let ahead_bytes = scrubber.ahead_bytes;
         let checked_bytes = self.scrub_some(scrubber, due_bytes.saturating_sub(ahead_bytes))?;
         scrubber.ahead_bytes = (ahead_bytes + checked_bytes).saturating_sub(due_bytes);
-        Ok(())
+        Ok(due_bytes > ahead_bytes && scrubber.segment == SegmentId::default())
     }
 
     /// Checks about this many more bytes, but stops at the end of a round. The next call then
