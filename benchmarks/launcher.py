@@ -60,7 +60,7 @@ def print_table(runs: dict[str, dict[str, list[float]]]) -> None:
     for figure, sides in runs.items():
         cells = [f"{side} " + " ".join(f"{it:.{int(it < 100)}f}" for it in values) for side, values in sides.items()]
         medians = {side: statistics.median(values) for side, values in sides.items()}
-        ratios = [f"new/{side} {medians['new'] / it:.2f}" for side, it in medians.items() if side != "new" and it]
+        ratios = [f"new/{side} {medians['new'] / it:.2f}" for side, it in medians.items() if side != "new" and it and "new" in medians]
         print(f"{figure}:", "; ".join(cells + ratios))
 
 

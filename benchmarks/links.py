@@ -58,8 +58,9 @@ class LinkedCluster(Cluster):
     def wait_for_probes(self) -> None:
         """A version that does not probe gets the same time to rest."""
         deadline = time.monotonic() + PROBING_S
-        probes = lambda: sum(self.log(id).count("probed the link") for id in self.ids)
-        while probes() < PROBES * SERVERS and time.monotonic() < deadline:
+        while sum(self.log(id).count("probed the link") for id in self.ids) < PROBES * SERVERS:
+            if time.monotonic() > deadline:
+                return
             time.sleep(0.2)
 
 

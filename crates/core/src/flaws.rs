@@ -69,6 +69,8 @@ pub enum Flaw {
     TrustBlocksOfRanges,
     /// Shares are sent as the coder made them, without a check.
     TrustCoder,
+    /// A helper does not check a decoded pack again for the servers that it has invited.
+    TrustDecodedPack,
     /// A move commits on its own server's word that the new pack is right.
     TrustMover,
     /// A cached value is served without a check.
@@ -220,7 +222,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 69] = [
+    pub const ALL: [Flaw; 70] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -248,6 +250,7 @@ impl Flaw {
         Flaw::FreeUnreadable,
         Flaw::TrustBlocksOfRanges,
         Flaw::TrustCoder,
+        Flaw::TrustDecodedPack,
         Flaw::TrustMover,
         Flaw::TrustCachedValue,
         Flaw::TrustCache,

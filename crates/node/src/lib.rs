@@ -28,6 +28,7 @@ mod keyring;
 mod links;
 mod maintenance;
 mod node;
+mod pieces;
 mod read;
 mod repair;
 mod server;

@@ -71,6 +71,11 @@ pub struct Label {
 }
 
 impl Label {
+    /// Whether these are the checksums of the blocks at `offset` in this layer.
+    pub fn verifies(self, offset: usize, bytes: &[u8], sums: &[u8]) -> bool {
+        self.sums(offset, bytes).flat_map(u32::to_le_bytes).eq(sums.iter().copied())
+    }
+
     fn sums(self, offset: usize, bytes: &[u8]) -> impl Iterator<Item = u32> {
         let mut name = [0; 21 + Owner::BYTES];
         name[..20].copy_from_slice(&self.pack.to_bytes());
@@ -111,8 +116,7 @@ impl Sealed {
     /// Verifies that these are the blocks at `offset` in the layer `label`, and returns their
     /// bytes.
     pub fn open(&self, label: Label, offset: usize) -> Result<&Bytes, Corrupt> {
-        let expected = label.sums(offset, &self.bytes).flat_map(u32::to_le_bytes);
-        if expected.eq(self.sums.iter().copied()) { Ok(&self.bytes) } else { Err(Corrupt) }
+        if label.verifies(offset, &self.bytes, &self.sums) { Ok(&self.bytes) } else { Err(Corrupt) }
     }
 }
 

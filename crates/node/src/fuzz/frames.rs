@@ -25,7 +25,8 @@ use shardwright_env::{Env, Frame, Inbox, Lane, MemoryDisk, Network, TokioRuntime
 use shardwright_erasure::Shape;
 use shardwright_runtime::identity::Identity;
 use shardwright_runtime::rpc::message::{
-    Body, Envelope, FanOutPlan, Follow, Notice, RelayRequest, Request, SnapshotRequest, StaleRows,
+    Body, Envelope, FanOutPlan, Follow, Notice, Rebuild, RelayRequest, Request, SnapshotRequest,
+    StaleRows,
 };
 use shardwright_runtime::rpc::peers::Handler;
 use shardwright_runtime::settings::Settings;
@@ -246,7 +247,16 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
                 end: len,
                 priority: Default::default(),
             },
-            Request::Rebuild { id: *id, pack, first_layer: 0, level: 1 },
+            Request::Rebuild(Rebuild {
+                id: *id,
+                pack,
+                first_layer: 0,
+                level: 1,
+                ticket: Some(1),
+                is_invited: false,
+            }),
+            Request::WholeFragment { pack: *id, len: 100, ticket: 1 },
+            Request::Piece { ticket: 1, offset: 0, bytes: vec![7; 100].into(), next_bytes: 100 },
             Request::Snapshot { pass: 1, request: SnapshotRequest::Tables { from: 0 } },
             Request::Snapshot {
                 pass: 1,

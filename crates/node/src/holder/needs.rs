@@ -95,7 +95,7 @@ impl Holder {
     /// A slow server puts off its repairs, to leave its disk to clients. It may stay slow for ever,
     /// so it does repair while clients are quiet, or while it is recovering and so counts as one of
     /// the F failures.
-    fn is_deferring_repairs(&self) -> bool {
+    pub(crate) fn is_deferring_repairs(&self) -> bool {
         !self.context.peers.can_do(self.context.identity.me, Work::Optional)
             && !self.is_quiet()
             && !self.planner.lock().is_recovering()

@@ -88,6 +88,10 @@ impl Remaining {
         Ok(remaining)
     }
 
+    pub(super) fn listed(&self) -> impl Iterator<Item = &Chunk> + Clone {
+        self.chunks.iter()
+    }
+
     /// The next chunk, if it needs no lookup and is no longer than `bytes`.
     pub(super) fn next_within(&mut self, bytes: usize) -> Option<Chunk> {
         self.chunks.pop_front_if(|chunk| chunk.range.len() <= bytes)

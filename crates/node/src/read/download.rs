@@ -18,6 +18,7 @@ use futures::future::{BoxFuture, join};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use shardwright_api::{Client, Error, Name, Refusal, Result};
+use shardwright_core::model::ids::PackId;
 use shardwright_env::{LinkQueue, Rank, Transfer};
 use shardwright_runtime::rpc::peers::SMALL_BYTES;
 use shardwright_runtime::settings::PACKS_IN_SEGMENT;
@@ -32,6 +33,12 @@ const MOVED_WAIT: Duration = Duration::from_secs(1);
 /// How many reads of a dead value may find too few fragments. One may only have been unlucky.
 const DEAD_ATTEMPTS: usize = 3;
 const CHUNKS_IN_FLIGHT: usize = 2;
+/// Each time that a fast client has to wait, one more chunk is read ahead, up to this many.
+const MAX_CHUNKS_IN_FLIGHT: u64 = 8;
+/// But they take no more than this part of a second on the link, since other clients queue behind them.
+const LINK_DIVISOR: u64 = 16;
+/// How many chunks are looked through for those of one volume.
+const HORIZON_CHUNKS: usize = 64;
 
 /// The unread range of a chunk, and the buffer that holds the start of that range.
 type Fetched = (Chunk, BufferHandle);
@@ -41,6 +48,10 @@ pub(super) struct DownloadStream {
     client: Client,
     current: Option<Fetched>,
     ahead: VecDeque<BoxFuture<'static, Result<Fetched>>>,
+    /// How many chunks a fast client has in flight.
+    depth: usize,
+    /// The last volumes that have been decoded whole for it.
+    decoded: [Option<PackId>; 4],
     remaining: Remaining,
     /// The bytes that the client has read since its last eviction.
     streak_bytes: u64,
@@ -69,6 +80,8 @@ impl DownloadStream {
             client,
             current: None,
             ahead: VecDeque::new(),
+            depth: CHUNKS_IN_FLIGHT,
+            decoded: [None; 4],
             remaining,
             streak_bytes: u64::MAX,
             owed_bytes: bytes,
@@ -146,20 +159,54 @@ impl DownloadStream {
         Ok(None)
     }
 
-    /// Starts up to two fetches for a fast client or one for a slow client, and waits for the
+    /// Starts several fetches for a fast client or one for a slow client, and waits for the
     /// first.
     async fn fetch_on(&mut self) -> Result<Option<Fetched>> {
         if self.remaining.follow_drain(&self.reader, self.owed_bytes).await? {
             self.ahead.clear();
         }
-        let in_flight = if self.is_fast() { CHUNKS_IN_FLIGHT } else { 1 };
+        let in_flight = if self.is_fast() { self.depth } else { 1 };
+        if self.is_fast() {
+            self.decode_ahead();
+        }
         while self.ahead.len() < in_flight
             && let Some(chunk) = self.remaining.next(&self.reader).await?
         {
             self.ahead.push_back(self.spawn_fetch(chunk));
         }
-        let Some(first) = self.ahead.pop_front() else { return Ok(None) };
-        first.await.map(Some)
+        let Some(mut first) = self.ahead.pop_front() else { return Ok(None) };
+        let ready = (&mut first).now_or_never();
+        self.depth = self.deepest().min(self.depth + usize::from(ready.is_none()));
+        match ready {
+            Some(fetched) => fetched.map(Some),
+            None => first.await.map(Some),
+        }
+    }
+
+    /// The most chunks in flight for which the link has time, and memory is plentiful.
+    fn deepest(&self) -> usize {
+        let (context, memory) = (&self.reader.context, &self.reader.read_ahead.memory);
+        let of_link = context.peers.inbound.bytes_per_s().unwrap_or(u64::MAX) / LINK_DIVISOR;
+        let of_memory = if memory.is_over(40) { 0 } else { memory.total_bytes() / 4 };
+        let chunks = of_link.min(of_memory) / context.settings.pack_bytes;
+        CHUNKS_IN_FLIGHT.max(chunks.min(MAX_CHUNKS_IN_FLIGHT) as usize)
+    }
+
+    /// Has a volume [decoded whole](super::sequential) if half of it is about to be read.
+    fn decode_ahead(&mut self) {
+        let coming = self.remaining.listed().take(HORIZON_CHUNKS);
+        for Chunk { extent, .. } in coming.clone().step_by(self.depth).take(2) {
+            let in_volume = coming.clone().skip_while(|it| it.extent.pack != extent.pack);
+            let in_volume = in_volume.take_while(|it| it.extent.pack == extent.pack);
+            if !self.decoded.contains(&Some(extent.pack))
+                && self.reader.is_worth_decoding(extent)
+                && in_volume.map(|it| it.range.len()).sum::<usize>() * 2 >= extent.pack_len as usize
+                && self.reader.decode_ahead(extent)
+            {
+                self.decoded.rotate_right(1);
+                self.decoded[0] = Some(extent.pack);
+            }
+        }
     }
 
     fn is_fast(&self) -> bool {

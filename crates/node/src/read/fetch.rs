@@ -29,6 +29,7 @@ use shardwright_runtime::hedges::HedgeBudget;
 use super::cache::Cache;
 use super::cache_owner::HitRate;
 use super::choices::Searches;
+use super::decodings::Decodings;
 use super::leases::Leases;
 use super::miscoded::Suspicions;
 use super::read_ahead::{BufferHandle, ReadAhead};
@@ -36,8 +37,10 @@ use super::rebuild::REBUILD_BYTES;
 use super::recent::UnpacedLink;
 use super::stripe::{Stripe, StripeRead, TooFew};
 use super::verify::Verified;
+use super::volume::SENDING_BYTES;
 use super::written::Recent;
 use crate::admission::Limiter;
+use crate::pieces::Tickets;
 
 /// The minimum time to wait for the servers that have been asked, once no others are left to ask.
 const MIN_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -68,7 +71,10 @@ pub(crate) struct Reader {
     /// The memory for downloads' lists of chunks.
     pub(super) lists: Budget,
     pub(super) leases: Leases,
-    pub(crate) rebuilds: Budget,
+    pub(super) rebuilds: Budget,
+    pub(super) sending: Budget,
+    pub(super) volumes: Arc<Decodings>,
+    pub(crate) tickets: Tickets,
     pub(super) decodes: Budget,
     /// A moving average of the time that a fragment takes to come.
     usual_wait: MovingAverage,
@@ -107,6 +113,9 @@ impl Reader {
             lists: Budget::new(context.env.clone(), context.settings.read_memory_bytes / 4),
             leases: Leases::default(),
             rebuilds: Budget::new(context.env.clone(), REBUILD_BYTES),
+            sending: Budget::new(context.env.clone(), SENDING_BYTES),
+            volumes: Decodings::new(&context.env, context.settings.read_memory_bytes * 9 / 8),
+            tickets: Tickets::default(),
             decodes: Budget::new(context.env.clone(), DECODE_BYTES),
             usual_wait: MovingAverage::default(),
             usual_background_wait: MovingAverage::default(),

@@ -1,10 +1,6 @@
 //! Reading whole extents and packs, for compaction and for other servers' repairs.
-//!
-//! A volume is read a few columns at a time, into one buffer. Each step is as large as the read of an
-//! ordinary pack, so it needs no larger frames, queues or timeouts, and a hedge repeats only that step.
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, stream};
 use md5::{Digest, Md5};
 use shardwright_core::model::contents::{self, LiveExtent, MAX_TABLE_BYTES, Table};
 use shardwright_core::model::ids::PackId;
@@ -13,13 +9,10 @@ use shardwright_env::{Lane, Rank};
 
 use super::Reader;
 use super::miscoded::NotFound;
-use super::stripe::{Stripe, StripeRead, TooFew};
+use super::stripe::Stripe;
 
-/// The memory for packs that are being decoded for other servers' repairs: two volumes.
+/// The memory for packs that are being read whole in order to check them: two volumes.
 pub(super) const REBUILD_BYTES: u64 = 2 * MAX_VOLUME_BYTES as u64;
-/// A volume is read in steps of `pack_bytes`, but in no more than this many.
-const MAX_STEPS: usize = 64;
-const STEPS_IN_FLIGHT: usize = 2;
 
 impl Reader {
     /// Reads and verifies a whole extent on the background lane. The extent may come from a peer,
@@ -67,14 +60,14 @@ impl Reader {
     pub(super) async fn read_unchecked(&self, extent: &Extent) -> Option<Bytes> {
         let all = 0..extent.len as usize;
         let stripes = Stripe::across(&self.context.code, extent, all.clone());
-        let ([stripe], true) = (&stripes[..], self.is_large(extent.len)) else {
+        let is_volume = extent.len == extent.pack_len && self.is_large(extent.len);
+        let ([stripe], true) = (&stripes[..], is_volume) else {
             let pieces = self.fetch_stripes(extent, all, self.background_rank()).await?;
             return Some(pieces.concat().into());
         };
-        match self.read_in_steps(extent, stripe).await {
-            Ok(bytes) => Some(bytes),
-            // Nearly every step would need the whole of the upper layers, so they are read just once.
-            Err(TooFew) => self.decode_shares(extent, stripe, Lane::Background).await,
+        match self.read_volume(extent).await {
+            None => self.decode_shares(extent, stripe, Lane::Background).await,
+            bytes => bytes,
         }
     }
 
@@ -94,27 +87,6 @@ impl Reader {
         self.context.peers.rank(Lane::Background, 0)
     }
 
-    async fn read_in_steps(&self, extent: &Extent, whole: &Stripe) -> Result<Bytes, TooFew> {
-        tracing::debug!("reading a volume in steps");
-        let fragment_len = self.context.code.layer_len(extent.pack_len as usize, 0);
-        let width = (self.context.settings.pack_bytes as usize).div_ceil(whole.pieces.len());
-        let steps: Vec<Stripe> = whole.narrowed(width.max(fragment_len / MAX_STEPS)).collect();
-        let read = |stripe: Stripe| {
-            StripeRead::new(self, extent, &stripe, self.background_rank())
-                .run()
-                .map(|pieces| (stripe, pieces))
-        };
-        let mut reads = stream::iter(steps).map(read).buffered(STEPS_IN_FLIGHT);
-        let mut bytes = vec![0; extent.len as usize];
-        while let Some((stripe, pieces)) = reads.next().await {
-            for ((row, range), piece) in stripe.pieces.iter().zip(pieces?) {
-                let start = row.0 * fragment_len + range.start - extent.offset as usize;
-                bytes[start..start + piece.len()].copy_from_slice(&piece);
-            }
-        }
-        Ok(bytes.into())
-    }
-
     /// Runs coding or checksumming of a pack. For a volume that takes tens of milliseconds, so it
     /// is kept off the threads that serve clients.
     pub(crate) async fn compute<T: Send + 'static>(
@@ -125,7 +97,7 @@ impl Reader {
         if self.is_large(len) { self.context.computations.run(work).await } else { work() }
     }
 
-    fn is_large(&self, len: u32) -> bool {
+    pub(crate) fn is_large(&self, len: u32) -> bool {
         u64::from(len) > 2 * self.context.settings.pack_bytes
     }
 }

@@ -48,16 +48,6 @@ impl Stripe {
             pieces.map(|piece| Stripe { columns: piece.1.clone(), pieces: vec![piece] }).collect()
         }
     }
-
-    /// The same pieces, in stripes of at most `width` columns.
-    pub(super) fn narrowed(&self, width: usize) -> impl Iterator<Item = Stripe> {
-        self.columns.clone().step_by(width).map(move |start| {
-            let end = self.columns.end.min(start + width);
-            let clip = |(row, range): &Piece| (*row, range.start.max(start)..range.end.min(end));
-            let pieces = self.pieces.iter().map(clip).filter(|(_, range)| !range.is_empty());
-            Stripe { columns: start..end, pieces: pieces.collect() }
-        })
-    }
 }
 
 /// A read of one stripe that is in progress.
@@ -273,8 +263,7 @@ impl<'a> StripeRead<'a> {
     }
 
     fn server(&self, row: CodeRow) -> ServerId {
-        let shape = self.reader.context.identity.shape;
-        self.extent.set.server(shape, self.extent.pack.place(shape, row))
+        self.reader.holder_of(self.extent, row)
     }
 
     fn threshold(&self) -> usize {

@@ -108,7 +108,10 @@ impl Reader {
         (before, after): (u32, u32),
         rank: Rank,
     ) -> Option<Vec<Bytes>> {
-        let pieces = self.fetch_stripes(extent, range.clone(), rank).await?;
+        let pieces = match self.decoded_range(extent, range.clone()).await {
+            Some(bytes) => vec![bytes],
+            None => self.fetch_stripes(extent, range.clone(), rank).await?,
+        };
         if extend_checksum(before, checksum_of(&pieces), range.len() as u32) == after {
             return Some(pieces);
         }

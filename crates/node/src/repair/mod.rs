@@ -1,34 +1,40 @@
 //! Repair: fetching the shares that this server lacks, starting with the least protected packs.
 //!
 //! Rebuilding a share reads K times what it yields, which would saturate one link. So the server
-//! asks its peers, as *helpers*, to do the decoding, and receives only finished shares.
+//! asks its peers, as *helpers*, to do the decoding, and receives only finished shares. It keeps
+//! them all busy ([`flights`]). Servers that lack the same packs each begin with different ones, and
+//! each [`helper`] invites the rest. Nobody waits for an invitation, so nobody depends on another's repair.
 //!
 //! Before it retries a pack, it asks the set whether enough shares are left. This is how lost packs
 //! are noticed without a scan: a lost pack lacks its share on at least F+1 servers, and they all
 //! try to repair it.
 
+mod fetch;
+mod flights;
 mod helper;
 
 use std::collections::VecDeque;
-use std::pin::pin;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
+use shardwright_api::{NodeState, NodeStatus};
 use shardwright_consensus::order::Order;
-use shardwright_core::model::ids::Serial;
+use shardwright_core::model::ids::{PackId, Serial, ServerId};
 use shardwright_core::model::rows::MAX_PACK_BYTES;
 use shardwright_core::policy::health::Work;
 use shardwright_core::prune::planner::RepairTask;
-use shardwright_env::{Lane, Moment};
+use shardwright_env::Moment;
+use shardwright_runtime::budget::Budget;
 use shardwright_runtime::context::Context;
-use shardwright_runtime::rpc::message::{Reply, Request};
-use shardwright_store::Delivery;
+use tokio::sync::Notify;
 
+use self::flights::{Flight, Flights};
 use crate::holder::{Holder, ROUND_PACKS, ROUND_TIME, bytes_wanted};
-use crate::read::Reader;
+use crate::read::{Decodings, Reader};
 
 /// The time between rounds. A pack is repaired only if it was committed before the previous round,
 /// since a straggler's share is usually just about to arrive.
@@ -37,21 +43,39 @@ const INTERVAL: Duration = Duration::from_millis(500);
 /// The pack is covered without it, and most live video has been deleted by then.
 const YOUNG: Duration = Duration::from_secs(30);
 
+/// The longest that a server's first repair waits for others that are starting too.
+const GATHERING: Duration = Duration::from_secs(2);
 /// What a pack's messages count in the repair window, in addition to its length.
 const PACK_OVERHEAD_BYTES: u64 = 32 << 10;
 /// While clients write, only a quarter of the repair window is used, unless the server is recovering.
 const BUSY_DIVISOR: u64 = 4;
-/// A helper may be silent for one request timeout, and one more for every 32 MiB of the pack.
-const BYTES_PER_TIMEOUT: u32 = 32 << 20;
-/// After that time, one that says that it is at work is given up only if it takes this many times as
-/// long for each byte as another has in the same round.
-const LAGGARD_FACTOR: f64 = 16.0;
+/// A pack counts for no more than this, so that the usual window has one for every helper. Each takes in
+/// K times what it yields, so fewer could not fill this server's link.
+const MAX_WEIGHT: u64 = 1 << 20;
+/// But it counts in full while clients write and the pressure on the processors reaches the end of this
+/// range. Otherwise repair would take their time, where servers share a machine.
+const PRESSURES: Range<f64> = 0.4..0.7;
+/// Invitations are taken until the window is this many times full.
+const INVITED_FACTOR: u64 = 3;
+/// Servers that repair together divide their packs in runs of this many, the most urgent run first.
+const DIVIDED_PACKS: usize = 1024;
+/// Volumes are begun this much faster than the link can bring their shares.
+const VOLUME_PACE: f64 = 1.25;
 
 /// The part of a server that fetches the shares that it lacks, and rebuilds those of others.
 pub(crate) struct Repairer {
     context: Arc<Context>,
     holder: Arc<Holder>,
     reader: Arc<Reader>,
+    flights: Mutex<Flights>,
+    landed: Notify,
+    /// When a share last came, and the seconds that it took for each byte of its pack.
+    latest_pace: Mutex<(Moment, f64)>,
+    /// Whether it has room for all of this round, and so may repair in any order.
+    has_ample_room: AtomicBool,
+    receiving: Budget,
+    decodings: Arc<Decodings>,
+    sending: Budget,
 }
 
 async fn run(repairer: Arc<Repairer>, order: Order) {
@@ -60,6 +84,7 @@ async fn run(repairer: Arc<Repairer>, order: Order) {
     // The time and the last serial of each earlier round, back to one that is at least `YOUNG` old.
     let env = &repairer.context.env;
     let mut looks = VecDeque::from([(Moment::ZERO, Serial(0))]);
+    let gathered_at = env.now() + GATHERING;
     loop {
         let started = env.now();
         let newest = holder.last_serial();
@@ -70,7 +95,12 @@ async fn run(repairer: Arc<Repairer>, order: Order) {
         let mut wants = holder.most_urgent(look.expect("one look is kept").1);
         let lost = holder.postpone_lost(&order, &wants).await;
         wants.retain(|want| !lost.contains(&want.id));
-        repairer.repair_all(&wants).await;
+        let is_any_lagging =
+            || repairer.context.peers.of_serving_peers(|it| it.is_lagging).contains(&true);
+        while !wants.is_empty() && env.now() < gathered_at && is_any_lagging() {
+            env.sleep(INTERVAL / 10).await;
+        }
+        repairer.repair_all(wants.clone()).await;
         holder.forgive_if_full(wants.first()).await;
         let has_kept_up = wants.len() < ROUND_PACKS && env.since(started) < ROUND_TIME;
         holder.wait_for_others(has_kept_up && order.leader().is_some());
@@ -86,8 +116,18 @@ impl Repairer {
         holder: &Arc<Holder>,
         reader: &Arc<Reader>,
     ) -> Arc<Repairer> {
-        let (holder, reader) = (holder.clone(), reader.clone());
-        let repairer = Arc::new(Repairer { context: context.clone(), holder, reader });
+        let repairer = Arc::new(Repairer {
+            context: context.clone(),
+            holder: holder.clone(),
+            reader: reader.clone(),
+            flights: Mutex::default(),
+            landed: Notify::new(),
+            latest_pace: Mutex::new((Moment::ZERO, f64::INFINITY)),
+            has_ample_room: AtomicBool::new(false),
+            receiving: Budget::new(context.env.clone(), fetch::RECEIVING_BYTES),
+            decodings: Decodings::new(&context.env, helper::DECODING_BYTES),
+            sending: Budget::new(context.env.clone(), helper::SENDING_BYTES),
+        });
         context.env.spawn(run(repairer.clone(), order.clone()));
         repairer
     }
@@ -98,84 +138,119 @@ impl Repairer {
     /// have caught up. So a server that runs out of room stops, and later resumes from the same
     /// pack. If it skipped ahead, it would spend its room on scattered packs, and no server could
     /// prune.
-    async fn repair_all(&self, wants: &[RepairTask]) {
+    async fn repair_all(self: &Arc<Self>, mut wants: Vec<RepairTask>) {
         let env = &self.context.env;
-        let window = self.context.settings.repair_window_bytes;
-        // A helper reads a volume a few MiB at a time, so that is all that it has in flight.
-        let weight =
-            |want: &RepairTask| u64::from(want.pack.len.min(MAX_PACK_BYTES)) + PACK_OVERHEAD_BYTES;
-        let bytes = |want: &RepairTask| {
-            bytes_wanted(&self.context.code, want.pack.len, want.held, want.level)
-        };
-        let started = env.now();
-        let mut wants = wants.iter().peekable();
-        let mut coming_bytes = 0;
-        let is_recovering = self.holder.owes_shares();
-        let best_s_per_byte = Mutex::new(f64::INFINITY);
-        let (mut repairs, mut in_flight) = (FuturesUnordered::new(), 0);
-        loop {
-            let is_urgent = is_recovering || self.holder.is_quiet();
-            let window = if is_urgent { window } else { window.div_ceil(BUSY_DIVISOR) };
-            while in_flight < window
-                && env.since(started) < ROUND_TIME
-                && let Some(want) =
-                    wants.next_if(|want| self.holder.has_room_to_repair(coming_bytes, bytes(want)))
-            {
-                coming_bytes += bytes(want);
-                in_flight += weight(want);
-                repairs.push(self.repair(*want, &best_s_per_byte).map(move |done| (want, done)));
-            }
-            let Some((want, done)) = repairs.next().await else { return };
-            in_flight -= weight(want);
-            coming_bytes -= bytes(want);
-            if done.is_none() && self.holder.has_room_to_repair(0, bytes(want)) {
-                self.holder.postpone(want);
-            }
+        let ends_at = env.now() + ROUND_TIME;
+        let fellows = self.divide(&mut wants);
+        let mut wants = VecDeque::from(wants);
+        while env.now() < ends_at && !(wants.is_empty() && self.flights.lock().is_empty()) {
+            let due = self.launch_some(&mut wants, fellows);
+            env.timeout(due.saturating_sub(env.now()).min(INTERVAL), self.landed.notified()).await;
         }
     }
 
-    /// Has a helper rebuild some layers. On slow links that may take any time, so a helper is judged
-    /// against the others.
-    async fn ask_helper(
-        &self,
-        request: Request,
-        pack_len: u32,
-        best_s_per_byte: &Mutex<f64>,
-    ) -> Option<Reply> {
-        let (context, env) = (&self.context, &self.context.env);
-        let helper = context.peers.any(Work::Optional)?;
-        let limit = context.settings.request_timeout() * (1 + pack_len / BYTES_PER_TIMEOUT);
-        let started = env.now();
-        let s_per_byte = || env.since(started).as_secs_f64() / f64::from(pack_len);
-        let mut reply =
-            pin!(context.peers.call_patiently(helper, Lane::Background, request, limit));
-        loop {
-            let reply = env.timeout(limit, &mut reply).await;
-            let mut best = best_s_per_byte.lock();
-            if let Some(Reply::Rebuild(_)) = reply {
-                *best = best.min(s_per_byte());
+    /// Begins as many repairs as it may. Returns when to go on, unless one ends before then.
+    fn launch_some(self: &Arc<Self>, wants: &mut VecDeque<RepairTask>, fellows: usize) -> Moment {
+        let (now, window) = (self.context.env.now(), self.window());
+        while let Some(&want) = wants.front() {
+            let is_coming = self.flights.lock().has(want.id);
+            if !is_coming && self.holder.need_of(want.id).is_some_and(|it| it.held == want.held) {
+                let (flight, coming_bytes) =
+                    (self.flight(&want), self.flights.lock().coming_bytes());
+                let due = self.flights.lock().due(&flight, window, fellows);
+                if due > now {
+                    return due;
+                }
+                let helpers = self.helpers();
+                let has_room = self.holder.has_room_to_repair(coming_bytes, flight.bytes);
+                let helper = self.flights.lock().idlest(&helpers, &flight, now);
+                match helper.filter(|_| has_room) {
+                    Some(helper) => self.launch(want, helper, false),
+                    None if coming_bytes > 0 => break,
+                    None if has_room => self.holder.postpone(&want),
+                    None => wants.clear(),
+                }
             }
-            if reply.is_some() || s_per_byte() > *best * LAGGARD_FACTOR {
-                return reply;
-            }
+            wants.pop_front();
+        }
+        Moment::MAX
+    }
+
+    /// Takes up a helper's invitation, if this server lacks the pack.
+    pub(crate) fn join(self: &Arc<Self>, pack: PackId, helper: ServerId) {
+        if self.has_ample_room.load(Ordering::Relaxed)
+            && let Some(want) = self.holder.need_of(pack)
+            && !self.holder.is_deferring_repairs()
+            && self.window() * INVITED_FACTOR > self.flights.lock().weight()
+        {
+            self.launch(want, helper, true);
         }
     }
 
-    async fn repair(&self, want: RepairTask, best_s_per_byte: &Mutex<f64>) -> Option<()> {
-        let (context, RepairTask { id, pack, held, level, .. }) = (&self.context, want);
-        assert!(held < Some(level) && level <= pack.level, "a repair adds layers, up to the floor");
-        if self.holder.need_of(id).is_none() {
-            return Some(());
+    /// Puts those packs first that fall to this server, among those with a like backlog. Returns how many
+    /// others there are.
+    fn divide(&self, wants: &mut [RepairTask]) -> usize {
+        let bytes = wants.iter().map(|want| self.flight(want).bytes).sum();
+        let has_ample_room = self.holder.has_room_to_repair(bytes, 0);
+        self.has_ample_room.store(has_ample_room, Ordering::Relaxed);
+        let fellows = self
+            .peers_that(|it| has_ample_room && (is_refilling(it) || it.repair_bytes > bytes / 4));
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        for run in wants.chunks_mut(DIVIDED_PACKS).filter(|_| !fellows.is_empty()) {
+            run.sort_by_cached_key(|want| {
+                let draw = |server: ServerId| hasher.hash_one((want.pack.serial.0, server.0));
+                let own = draw(self.context.identity.me);
+                fellows.iter().filter(|&&fellow| draw(fellow) > own).count()
+            });
         }
-        let bytes = bytes_wanted(&context.code, pack.len, held, level);
-        let first_layer = self.holder.first_layer_of(&want, bytes);
-        let request = Request::Rebuild { id, pack, first_layer, level };
-        let Reply::Rebuild(layers) = self.ask_helper(request, pack.len, best_s_per_byte).await?
-        else {
-            return None;
-        };
-
-        let delivery = Delivery { pack: id, first_layer, layers };
-        (self.holder.store_repaired(delivery, bytes).await > held).then_some(())
+        fellows.len()
     }
+
+    fn window(&self) -> u64 {
+        let is_urgent = self.holder.owes_shares() || self.holder.is_quiet();
+        self.context.settings.repair_window_bytes.div_ceil(if is_urgent { 1 } else { BUSY_DIVISOR })
+    }
+
+    fn flight(&self, want: &RepairTask) -> Flight {
+        let bytes = bytes_wanted(&self.context.code, want.pack.len, want.held, want.level);
+        let rate = self.context.peers.inbound.bytes_per_s().unwrap_or(u64::MAX);
+        let spacing = || Duration::from_secs_f64(bytes as f64 / rate as f64 / VOLUME_PACE);
+        let pressure =
+            self.context.cpu_pressure.get().filter(|_| !self.holder.is_quiet()).unwrap_or(0.0);
+        let scarcity =
+            ((pressure - PRESSURES.start) / (PRESSURES.end - PRESSURES.start)).clamp(0.0, 1.0);
+        let most = MAX_WEIGHT.max((f64::from(MAX_PACK_BYTES) * scarcity) as u64);
+        Flight {
+            weight: most.min(want.pack.len.into()) + PACK_OVERHEAD_BYTES,
+            bytes,
+            spacing: self.reader.is_large(want.pack.len).then(spacing),
+        }
+    }
+
+    /// The peers that may be asked to help, from a random one on. Those that are recovering need their
+    /// links for themselves, and are left out unless they are most.
+    fn helpers(&self) -> Vec<ServerId> {
+        let Context { env, identity, peers, .. } = &*self.context;
+        let mut helpers =
+            Vec::from_iter(identity.peers().filter(|&it| peers.can_do(it, Work::Optional)));
+        let recovering = self.peers_that(is_refilling);
+        if recovering.len() * 2 < helpers.len() {
+            helpers.retain(|helper| !recovering.contains(helper));
+        }
+        let first = env.random() as usize % helpers.len().max(1);
+        helpers.rotate_left(first);
+        helpers
+    }
+
+    fn peers_that(&self, holds: impl Fn(&NodeStatus) -> bool) -> Vec<ServerId> {
+        let found = self
+            .context
+            .peers
+            .of_serving_peers(|it| holds(&it.status).then_some(ServerId(it.status.id)));
+        found.into_iter().flatten().collect()
+    }
+}
+
+fn is_refilling(status: &NodeStatus) -> bool {
+    status.state == NodeState::Recovering && status.repair_packs > 0
 }

@@ -45,7 +45,7 @@ async fn put(cluster: &Cluster, gateway: usize, value: Value) -> Duration {
     cluster.world.now()
 }
 
-async fn read_back(cluster: &Cluster, server: usize, value: Value) {
+pub(super) async fn read_back(cluster: &Cluster, server: usize, value: Value) {
     let node = cluster.process(server).expect("it runs").1;
     let download = node.get(Default::default(), &Name::Key(key(value)), None).await.unwrap();
     let pieces: Vec<_> = download.body.try_collect().await.unwrap();

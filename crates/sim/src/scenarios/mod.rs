@@ -39,6 +39,7 @@ mod read_rounds;
 mod recovery;
 mod redundant;
 mod relays;
+mod repair;
 mod restarts;
 mod resumed;
 mod sets;

@@ -218,6 +218,8 @@ pub enum Notice {
     /// To the leader: reads are waiting for puts at the sender, so tell it of each commit at once
     /// for the next 2 s.
     WantCommits,
+    /// To a server that is repairing: the sender is decoding this pack, so its share is cheap to get.
+    Decoding(PackId),
     /// To a voter: the sender is the gateway of this upload, which readers may follow.
     Stream {
         key: StreamKey,
@@ -267,8 +269,12 @@ pub enum Request {
     /// Are the shares of this new pack right, so that values may be moved into it? If not, the reply
     /// is [`Reply::Miscoded`].
     VerifyMove { id: PackId, pack: NewPack },
-    /// Decode this pack, and code these layers of the asker's share.
-    Rebuild { id: PackId, pack: Pack, first_layer: Level, level: Level },
+    /// Decode a pack, and code some layers of the asker's share.
+    Rebuild(Rebuild),
+    /// Read all of layer 0, which has this length, and send it as [`Request::Piece`]s.
+    WholeFragment { pack: PackId, len: u32, ticket: u64 },
+    /// Some of the bytes that the receiver has asked for. The reply allows `next_bytes` more.
+    Piece { ticket: u64, offset: u32, bytes: Bytes, next_bytes: u32 },
     /// To the leader: how far must a voter have applied the log before it serves a linearizable
     /// read?
     ReadIndex,
@@ -321,6 +327,19 @@ pub enum Request {
     /// To a server of the gateway's set: send an upload's bytes from this offset on, once there are
     /// any. Without an offset, send only its outcome.
     Stream { key: StreamKey, id: StreamId, from: Option<u64> },
+}
+
+/// What a server asks of a helper.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Rebuild {
+    pub id: PackId,
+    pub pack: Pack,
+    pub first_layer: Level,
+    pub level: Level,
+    /// With one, the layers are sent as [`Request::Piece`]s.
+    pub ticket: Option<u64>,
+    /// The asker only joins a decoding that another has asked for.
+    pub is_invited: bool,
 }
 
 /// Which links to try.
@@ -470,6 +489,9 @@ pub enum Reply {
         unheard: Vec<ServerId>,
     },
     Rebuild(Vec<Sealed>),
+    Piece,
+    /// All pieces have been sent. These are the checksums of their layers.
+    Sums(Vec<Bytes>),
     ReadIndex(Commit),
     Tables {
         /// The Raft id of the asker's latest incarnation that the checkpoint knows.
@@ -550,6 +572,7 @@ impl Envelope {
                 _,
                 Request::Disperse { bytes, .. } | Request::FanOutPart { bytes, .. },
             )
+            | Body::Request(_, Request::Piece { bytes, .. })
             | Body::Reply(_, Reply::Extent { bytes, .. } | Reply::Chunk { bytes, .. })
             | Body::Reply(_, Reply::Fragment(Sealed { bytes, .. }) | Reply::Recent(bytes))
             | Body::Reply(_, Reply::Probe(bytes) | Reply::Stream(StreamPart { bytes, .. })) => {

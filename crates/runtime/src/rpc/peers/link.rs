@@ -16,7 +16,7 @@ use shardwright_env::{Class, Lane, Rank};
 
 use super::Peers;
 use super::errands::Errand;
-use crate::rpc::message::{Body, Priority, Reply, Report};
+use crate::rpc::message::{Body, Priority, Reply, Report, Request};
 
 /// A message smaller than this does not wait in a link queue.
 pub const SMALL_BYTES: u64 = 4096;
@@ -149,6 +149,7 @@ impl Peers {
 impl Body {
     fn is_for_reader(&self) -> bool {
         matches!(self, Body::Reply(_, Reply::Fragment(_) | Reply::Recent(_) | Reply::Extent { .. }))
+            || matches!(self, Body::Request(_, Request::Piece { .. }))
     }
 
     /// A probe measures the link, so it must not be held to the rate that is being measured.
