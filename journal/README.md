@@ -65,6 +65,8 @@ In this order, they explain why the system is as it is.
 - [Compaction](compaction.md), and [the tables of contents that it reads](tables-of-contents.md)
 - [Full and unequal disks](unequal-disks.md), and [voters that fill](full-voters.md)
 - [Repairing a wiped server](healing.md)
+- [Repair through every helper, with one decoding for all](repair-by-helper.md)
+- [Writes and cold reads while many servers are down](degraded-service.md)
 
 **Keeping a year of data**
 

@@ -3,7 +3,7 @@
 //! Rebuilding a share reads K times what it yields, which would saturate one link. So the server
 //! asks its peers, as *helpers*, to do the decoding, and receives only finished shares. It keeps
 //! them all busy ([`flights`]). Servers that lack the same packs each begin with different ones, and
-//! each [`helper`] invites the rest. Nobody waits for an invitation, so nobody depends on another's repair.
+//! each [`helper`] invites the rest. Nobody waits long for that, so nobody depends on another's repair.
 //!
 //! Before it retries a pack, it asks the set whether enough shares are left. This is how lost packs
 //! are noticed without a scan: a lost pack lacks its share on at least F+1 servers, and they all
@@ -140,11 +140,19 @@ impl Repairer {
     /// prune.
     async fn repair_all(self: &Arc<Self>, mut wants: Vec<RepairTask>) {
         let env = &self.context.env;
-        let ends_at = env.now() + ROUND_TIME;
-        let fellows = self.divide(&mut wants);
+        let (others_at, ends_at) = (env.now() + INTERVAL, env.now() + ROUND_TIME);
+        let (fellows, own) = self.divide(&mut wants);
+        let mut others = wants.split_off(own);
         let mut wants = VecDeque::from(wants);
-        while env.now() < ends_at && !(wants.is_empty() && self.flights.lock().is_empty()) {
+        while env.now() < ends_at
+            && !(wants.is_empty() && others.is_empty() && self.flights.lock().is_empty())
+        {
+            // By now the invitations to the others' first packs have come.
+            if env.now() >= others_at {
+                wants.extend(others.drain(..));
+            }
             let due = self.launch_some(&mut wants, fellows);
+            let due = if others.is_empty() { due } else { due.min(others_at) };
             env.timeout(due.saturating_sub(env.now()).min(INTERVAL), self.landed.notified()).await;
         }
     }
@@ -188,22 +196,21 @@ impl Repairer {
     }
 
     /// Puts those packs first that fall to this server, among those with a like backlog. Returns how many
-    /// others there are.
-    fn divide(&self, wants: &mut [RepairTask]) -> usize {
+    /// others there are, and how many packs to begin with.
+    fn divide(&self, wants: &mut [RepairTask]) -> (usize, usize) {
         let bytes = wants.iter().map(|want| self.flight(want).bytes).sum();
         let has_ample_room = self.holder.has_room_to_repair(bytes, 0);
         self.has_ample_room.store(has_ample_room, Ordering::Relaxed);
         let fellows = self
             .peers_that(|it| has_ample_room && (is_refilling(it) || it.repair_bytes > bytes / 4));
         let hasher = BuildHasherDefault::<DefaultHasher>::default();
-        for run in wants.chunks_mut(DIVIDED_PACKS).filter(|_| !fellows.is_empty()) {
-            run.sort_by_cached_key(|want| {
-                let draw = |server: ServerId| hasher.hash_one((want.pack.serial.0, server.0));
-                let own = draw(self.context.identity.me);
-                fellows.iter().filter(|&&fellow| draw(fellow) > own).count()
-            });
-        }
-        fellows.len()
+        let rank = |want: &RepairTask| {
+            let draw = |server: ServerId| hasher.hash_one((want.pack.serial.0, server.0));
+            let own = draw(self.context.identity.me);
+            fellows.iter().filter(|&&fellow| draw(fellow) > own).count()
+        };
+        wants.chunks_mut(DIVIDED_PACKS).for_each(|run| run.sort_by_cached_key(rank));
+        (fellows.len(), wants.iter().take_while(|want| rank(want) == 0).count())
     }
 
     fn window(&self) -> u64 {
