@@ -12,4 +12,7 @@ Making the applier wait for each flush would have been simpler, but a full follo
 
 **Cost.** More and smaller flushes on a nearly full disk. Beyond 32 waiting checkpoints, entries are joined again.
 
-**Tests.** `checkpoints_that_do_not_fit_together_are_flushed_one_at_a_time`, and `deletes_that_must_be_committed_together_are_refused_unless_the_voters_have_room_for_them` with `SCENARIO_SEEDS=750`.
+**Tests.** `checkpoints_that_do_not_fit_together_are_flushed_one_at_a_time`, and `deletes_that_must_be_committed_together_are_refused_unless_the_voters_have_room_for_them` with `SCENARIO_SEEDS=750`, of which all pass.
+
+**A scenario's set-up was wrong too.** `strand` gave a voter room for half a snapshot before it started. In a few seeds, also before this fix, the voter freed enough to install one, and never waited.
+It now starts with an eighth of that room, and gets the same as before once it waits.
