@@ -24,6 +24,6 @@ So the limit grows with what the links have just carried, as TCP's window does.
 
 **Cost.** After a rest, a burst of 4 MB of keys takes about three commits instead of one.
 
-**What is left.** If links that were carrying over 10 MB/s of entries slow to 1 MB/s just as the leader dies, the tail is as large as before.
+**What is left.** The links may slow to 1 MB/s just as the leader dies. By arithmetic, 25 voters can then miss the 20 s if they were committing 2.4 MB/s of entries or more. That has no test.
 
 **The test.** `megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links`.
