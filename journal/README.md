@@ -47,6 +47,7 @@ In this order, they explain why the system is as it is.
 - [Writing with twelve servers down](lending.md)
 - [The network between servers](network.md), and [what ten sets cost beyond one](ten-sets.md)
 - [One event loop, and more only while work waits](event-loops.md)
+- [Trying to break the faster paths](speed-under-faults.md)
 - Profiles: [25 small machines](small-machines.md), [CPU for each request](cpu-per-request.md), [the cost of a byte](cost-of-a-byte.md), and [memory](memory.md)
 
 **Overload**
