@@ -79,8 +79,7 @@ pub fn run(args: Args) -> Result<()> {
     file_system::objection(&config).into_iter().for_each(|why| warn!("{why}"));
     process::prepare();
 
-    let cores = thread::available_parallelism().unwrap_or(NonZero::<usize>::MIN);
-    let loops = Loops::start(config.threads.unwrap_or(cores))?;
+    let loops = Loops::start(config.threads.unwrap_or_else(default_threads))?;
     let disks = Arc::new(OpenDisks::default());
     let ending = loops.block_on(serve(&args.config, &config, mesh_options, &disks));
     disks.guard_names();
@@ -108,6 +107,12 @@ pub fn run(args: Args) -> Result<()> {
             Err(again.exec()).context("cannot restart")
         }
     }
+}
+
+/// As for any program built on Tokio: its variable, or else one for each core.
+fn default_threads() -> NonZero<usize> {
+    let given = env::var("TOKIO_WORKER_THREADS").ok().and_then(|count| count.parse().ok());
+    given.or(thread::available_parallelism().ok()).unwrap_or(NonZero::<usize>::MIN)
 }
 
 /// Whether the configuration now belongs to the machine that replaces this one. `cluster replace`
