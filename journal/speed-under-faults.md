@@ -4,6 +4,7 @@ Polled reads, direct appends, event loops, lanes and quick refusals came within 
 
 **What broke.** Quick refusals could last for ever. Bursts of 26 writes of 200 kB came every 250 ms, with 8 MiB for writes and syncs of 35 ms, and none was refused. After one pause of 0.75 s, 22% were refused from then on, in four runs of four.
 `16c6663` refused none a second later. Each refusal after the short wait renewed the short wait, although the queue emptied between bursts. It showed only when bodies came 30 ms after their heads.
+With shedding ended by a drained queue, seven runs of seven recovered within two seconds.
 
 **What held.**
 
