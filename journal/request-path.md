@@ -1,7 +1,7 @@
 # A request's own path
 
 **What holds now.** A new value of up to 4 MiB is read from its gateway where links are fast, and with no message or copy on that gateway itself. A connection has one timer and a body one more.
-`hyper` is still built for each request, and there is no separate path for plain requests. A gateway that is shedding refuses quickly, and one setting sizes a server's memory.
+`hyper` is still built for each request, and there is no separate path for plain requests. Quicker refusals were built and taken out. One setting sizes a server's memory.
 
 ## The problem
 
@@ -57,11 +57,11 @@ With five at 100 MB/s, in turn, they took 10.3 and 11.1. In the profiles, copyin
 ## Overload
 
 A write passes two gates: one before its body, and one once a sixteenth has arrived. Only the first shortened its queue while the gateway was shedding. Writes passed it in crowds, and waited 500 ms at the second.
-The later packs of admitted values waited behind them, once for each pack. Now both gates count as shedding, and the second then allows 50 ms.
+The later packs of admitted values waited behind them, once for each pack. In [a patch](quick-refusals.patch), both gates count as shedding, and the second then allows 50 ms.
 
 The later packs of a segment that was being read could be shed too, and each then slept for 100 ms and queued again. They now keep their place.
 
-Five servers on three cores, with clients that give up, one run each:
+Five servers on three cores, with clients that give up, one run each, before and after both changes:
 
 | offered | | stored | put p99, ms | `SlowDown` p99, ms | attempts that timed out | most memory, MiB |
 |---|---|---|---|---|---|---|
@@ -70,7 +70,13 @@ Five servers on three cores, with clients that give up, one run each:
 | 3,000 writes/s | before | 1,550 | 901 | 313 | 0 | 404 |
 | | after | 1,559 | 565 | 340 | 0 | 416 |
 
-Those servers were at the limits of `live` at 100 MB/s. `once_a_gateway_is_overloaded_it_refuses_quickly_and_afterwards_not_at_all` pins the refusals, and that none comes 3 s after the load has ended.
+Those servers were at the limits of `live` at 100 MB/s.
+
+**The patch was taken out,** for two reasons.
+
+- Each quick refusal renewed the shedding. Under bursts every 250 ms that fit, one stall of 0.75 s left 22% of writes refused for good. Ending it once nobody queues, and under a quarter of the limit is in flight, cured that in seven runs of seven.
+- A stalled upload keeps its permit for 200 ms, so a wait of 50 can refuse one that has been told `100 Continue`. `stalled_uploads_make_room_for_others_and_then_store_every_byte` failed once with such a 503, [as it had before](admission.md#wrong-guesses). We did not prove that this was the cause.
+
 We kept the floor of 4 MiB in flight. Without it, disks that are slow at any load would get encoders refused, and those do not retry.
 
 ## Memory

@@ -75,22 +75,12 @@ impl Limiter {
         if permit.place.try_grow(weight(bytes)) {
             return Ok(permit);
         }
-        self.unless_shed(1, client, pin!(permit.place.grow(weight(bytes)))).await?;
-        Ok(permit)
-    }
-
-    /// Awaits a client's admission, for `patience` times as long as a request may queue just now.
-    pub(super) async fn unless_shed<T>(
-        &self,
-        patience: u32,
-        client: Client,
-        admission: impl Future<Output = T> + Unpin,
-    ) -> Result<T> {
         let timeout = self.state.lock().queue_timeout(client, self.context.env.now());
-        self.within(timeout * patience, client, admission).await.ok_or_else(|| {
+        if self.within(timeout, client, permit.place.grow(weight(bytes))).await.is_none() {
             self.state.lock().note_shed(client, self.context.env.now());
-            Error::Overloaded
-        })
+            return Err(Error::Overloaded);
+        }
+        Ok(permit)
     }
 
     /// Awaits a client's admission for `timeout`. If one other principal is to blame for that wait,
@@ -99,10 +89,11 @@ impl Limiter {
         &self,
         timeout: Duration,
         client: Client,
-        mut admission: impl Future<Output = T> + Unpin,
+        admission: impl Future<Output = T>,
     ) -> Option<T> {
         let Context { env, settings, .. } = &*self.context;
-        match env.timeout(timeout, &mut admission).await {
+        let mut admission = pin!(admission);
+        match env.timeout(timeout, admission.as_mut()).await {
             None if self.in_flight.is_crowded_out(client) => {
                 env.timeout(settings.request_timeout().saturating_sub(timeout), admission).await
             }

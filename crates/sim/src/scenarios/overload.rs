@@ -91,30 +91,6 @@ fn the_least_memory_for_writes_is_enough_for_a_large_value() {
     run(3, settings, |cluster| all_get_through(cluster, 1, 512 << 10));
 }
 
-/// Each write counts as 16 KiB, so a thousand a second are about twice what such disks let in.
-#[test]
-fn once_a_gateway_is_overloaded_it_refuses_quickly_and_afterwards_not_at_all() {
-    let settings = Settings { write_memory_bytes: 8 << 20, ..Settings::default() };
-    run_on_sizes(&[(3, 2)], settings, |cluster| async move {
-        end_disk_stalls(&cluster);
-        check::recovers(&cluster).await;
-        let delay = Duration::from_millis(150);
-        cluster.ids().for_each(|id| cluster.server(id).timing.lock().disk_delay = delay);
-        let refusal = async |ms: u64| {
-            cluster.sleep(Duration::from_millis(ms)).await;
-            let began = cluster.world.now();
-            let outcome = put(&cluster, 0, Value { seed: ms, size: 100 }, false).await;
-            outcome.is_err().then(|| cluster.world.now() - began)
-        };
-        let outcomes = join_all((0..5000).chain(8000..8100).map(refusal)).await;
-        let waits = Vec::from_iter(outcomes[2000..5000].iter().flatten());
-        let slow = waits.iter().filter(|wait| wait.as_millis() > 100).count();
-        assert!((500..2700).contains(&waits.len()), "{} of 3000 are refused", waits.len());
-        assert!(slow * 20 < waits.len(), "{slow} of {} refusals are slow", waits.len());
-        assert!(outcomes[5000..].iter().all(Option::is_none), "it still refuses");
-    });
-}
-
 /// The clients do not wait for each other, and send 50 writes a second throughout.
 #[test]
 fn a_steady_load_is_served_promptly_again_after_all_disks_have_stalled() {
