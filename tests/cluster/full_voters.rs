@@ -251,8 +251,11 @@ async fn the_leaders_log_stays_bounded_while_a_majority_cannot_write() {
     stream::iter(0..40 * MIB / KEY_BYTES).for_each_concurrent(WAITING, delete).await;
     // The log in memory has the same entries, so this bounds it too.
     let log_bytes = files::allocated_bytes(&cluster.data_dir(leader).join(RAFT_LOG));
-    assert!(log_bytes > 8 * MIB as u64, "only {log_bytes} bytes reached the log");
-    assert!(log_bytes < 20 * MIB as u64, "the log has {log_bytes} bytes");
+    // A leader stops at 512 KiB uncommitted. It stops sooner if it must stand again for a follower that
+    // the load has starved, since no election ends on these disks.
+    let leads = cluster.at(leader).status().await.is_ok_and(|it| it.leader == Some(leader as u16));
+    assert!(log_bytes > MIB as u64 / 4 || !leads, "only {log_bytes} bytes reached the log");
+    assert!(log_bytes < 4 * MIB as u64, "the log has {log_bytes} bytes");
 
     drop(stall);
     let client = cluster.client_of(&[1, 2]);
