@@ -114,5 +114,8 @@ Two trials collapsed in all of their four or six clusters at once, with most of 
 
 ## What is left
 
+**Seen, and not traced:** in one run of the whole suite, at a load average of 300 to 440, busy servers sent no pings for 2 to 5 s, which failed several tests. A set of three under PUTs beside that run did the same twice.
+Servers then ignored `TOKIO_WORKER_THREADS`, and so had up to 32 threads where the tests ask for two. That does explain one failed limit on memory. With it fixed, two of those tests passed four runs each at a load of 100, which proves little.
+
 The profile is flat, and nearly all of it runs on cold caches: a message costs about 45 µs from end to end. With 25 servers at 90 MB/s, the kernel's sending, receiving and waiting for peers are 22%, and the links' own code 9%.
 So the lever is the number of rounds and messages. Encoding messages straight into a link's buffer, and pooling frames, could each save about 1%, and were not built.
