@@ -15,6 +15,7 @@ Raising the limit on a pack's length lets volumes be stored, but several paths a
 ## Writing
 
 A volume is at most K−L times 8 MiB with L servers away. If more fail while it is written it is abandoned, and the next is smaller.
+At first only a success made volumes grow again. If every pack was large enough to be kept for a full volume, none was tried, and merging stopped for good. So they also grow when such packs are all that waits.
 The alternative was to send a share in several frames, but then each holder would need to stage partial shares, and repair would too.
 A slow volume needed nothing new to keep its session: a resident is fenced only when its pings stop, and a guest renews its own.
 

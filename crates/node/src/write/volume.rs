@@ -146,6 +146,12 @@ impl Gateway {
         self.volumes.expected_level.load(Ordering::Relaxed)
     }
 
+    /// Lets volumes grow by a step, if an abandoned one has made them small.
+    pub(crate) fn expect_lower_level(&self) {
+        let level = self.expected_level().saturating_sub(1);
+        self.volumes.expected_level.store(level, Ordering::Relaxed);
+    }
+
     /// Plans a dispersal. It avoids slow servers, except after a failure, when they may be needed.
     fn plan_volume(&self, recipients: &Recipients) -> Dispersal {
         self.context.peers.set_health().dispersal_of_move(recipients, self.expected_level() == 0)
@@ -294,8 +300,7 @@ impl Gateway {
             }
             if let Some((level, absent)) = dispersal.cover() {
                 context.counters.covers[usize::from(level)].inc();
-                let expected_level = self.expected_level().saturating_sub(1);
-                self.volumes.expected_level.store(expected_level, Ordering::Relaxed);
+                self.expect_lower_level();
                 let cover = Cover { level, absent, as_of: set_view.applied };
                 let stands = set_view.set.is_covered(context.identity.shape, &cover);
                 assert!(

@@ -122,3 +122,24 @@ fn a_flip_in_a_move_is_caught_and_blamed_on_the_mover_only_if_it_was_there() {
         });
     }
 }
+
+#[test]
+fn merging_resumes_after_an_abandoned_volume_though_no_pack_suits_a_smaller_one() {
+    let settings =
+        Settings { merge_after_ms: 2000, volume_share_bytes: 2000, ..Settings::default() };
+    run(3, settings, |cluster| async move {
+        trace::begin(false);
+        trace::finish();
+        let merged = || counted("server: merged old values into a new pack");
+        check::recovers(&cluster).await;
+        for seed in 0..12 {
+            put(&cluster, 0, Value { seed, size: 1000 }, false).await.unwrap();
+        }
+        until(&cluster, || counted("server: dispersing a volume") > 0).await;
+        let links = crate::network::both_ways(&[0], &[1, 2]);
+        cluster.network.cut(&links);
+        cluster.sleep(Duration::from_secs(5)).await;
+        cluster.network.heal(&links);
+        until(&cluster, || merged() >= 2).await;
+    });
+}

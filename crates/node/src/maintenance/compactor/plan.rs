@@ -176,7 +176,13 @@ impl Compactor {
         }
         self.holder.postpone_merging(&waiting, now_s);
         match merging::round(due, volume_bytes, affordable_bytes) {
-            merging::Round::Nothing => None,
+            merging::Round::Nothing => {
+                // Packs that wait for larger volumes must not wait for a small one to succeed.
+                if !waiting.is_empty() {
+                    self.gateway.expect_lower_level();
+                }
+                None
+            }
             merging::Round::Full(packs) => {
                 let waited_s = now_s.saturating_sub(packs[0].1.born_s);
                 let is_urgent =
