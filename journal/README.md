@@ -46,6 +46,7 @@ In this order, they explain why the system is as it is.
 - [Avoiding a slow server](strain.md), [giving up on stragglers sooner](stragglers.md), and [a budget for hedged requests](hedge-budget.md)
 - [Writing with twelve servers down](lending.md)
 - [The network between servers](network.md), and [what ten sets cost beyond one](ten-sets.md)
+- [The main job, measured against `16c6663`](main-job.md)
 - [One event loop, and more only while work waits](event-loops.md)
 - [Trying to break the faster paths](speed-under-faults.md)
 - Profiles: [25 small machines](small-machines.md), [CPU for each request](cpu-per-request.md), [the cost of a byte](cost-of-a-byte.md), and [memory](memory.md)
@@ -464,6 +465,13 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [With 4 of 25 down, a few overwrites took the disk over 2.5 times](bug-dead-bytes-with-four-down.md)
 - [With 4 of 25 down and long keys or headers, disk settles over 2.5 times](bug-long-keys-with-four-down.md) (open)
 
+**Low latency and redundant encoders**
+
+- [A streamed upload through a balancer is lost if its server dies](bug-streamed-put-has-one-attempt.md) (open)
+- [A stub whose frames cannot be counted is never replaced](bug-opaque-stub-stays.md) (open)
+- [A cache can keep a stub that is then replaced](bug-cache-keeps-a-stub.md) (open)
+- [A stream gets no end if one encoder dies just before the other stops](bug-stream-without-an-end.md) (open)
+
 **Tests that failed by chance**
 
 - [A test assumed that every voter halts at a fork](bug-test-assumed-every-voter-halts.md)
@@ -477,6 +485,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [The shim crashed a server that synced a file in memory](bug-test-shim-crashed.md)
 - [Three checks misread a sign that something had ended](bug-test-misread-signs.md)
 - [A test stopped a voter that had applied writes, but not logged them](bug-test-survivor-had-not-logged.md)
+- [A test took a value for lost that one fragment held](bug-test-value-in-one-fragment.md)
 
 ## History
 

@@ -531,3 +531,22 @@ etcd gets larger limits and more patient elections, and a fresh cluster for each
 Its load came from a short program on the official Go client (3.5.21), which is not in this repository: a
 closed loop of `Put`, or of linearizable `Get` with Zipf exponent 0.99, going round the 25 members. The
 nearest public tool is etcd's own `benchmark`, which we did not run, and which does not verify what it reads.
+
+## One machine, before `16c6663`
+
+All servers and the load generator shared an idle 32-core machine. Each cell has runs of 5 to 20 s, in order, and gives the p99 of the worst class in ms. Before a semicolon they are of `6b6deb8`,
+and after it of `ea9d4939`, each in turn with the old version ([raw](../benchmarks/results/one-machine.txt)).
+
+| | those builds | `80c4248` |
+|---|---|---|
+| `live`, 450 MB/s, on disk | 171, 170, 192; 137, 132, 164 | 671, 167, 143; 374, 140, 220 |
+| `live`, 650 MB/s, on tmpfs | 208, 220, 352; 206, 222, 276 | 692, 288, 250; 294, 421, 198 |
+| `mix-64k`, 6,000 writes a second, on disk | 123, 117, 120; 105, 103, 121 | 116, 99, 109; 125, 90, 107 |
+| `live` behind links of 1 Gbit/s, `link_mbit` set, 190 MB/s | 294, 327, 218; 266, 207, 242 | at 76 MB/s: 385, 366, 460 |
+| the same with the rate measured, 152 MB/s | 204, 248, 202 | |
+
+Behind slow links, three of six runs at 190 MB/s missed the limit, and only for the 4 MiB puts.
+With 2 ms of delay between servers and a light load, the median write took 8.9 to 9.8 ms and the median read 5.7 to 6.3, at `27e28a7`.
+
+**Overload.** Offered twice those rates, in three runs each, the cluster stored 936 to 965 of 1,300 MB/s on tmpfs, where `80c4248` stored 633 to 813. One request failed in all. Behind slow links it stored 375 of 380 MB/s, while
+reads got `SlowDown` and took up to 8 s. In one series at 350 MB/s that alternated between two file systems, [9 of 24 runs fell seconds behind](spare-segments.md#on-and-off). The likely cause was [memory that the virtual machine had handed back to its host](cold-memory.md), of which servers now touch far less.

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 
+use anyhow::ensure;
 use futures::future::{join, join3};
 use shardwright_client::{LogOp, LogQuery};
 
@@ -9,7 +10,7 @@ use super::{Answer, ENDLIST, get, open, playlist, run, send, to};
 use crate::harness::front::Front;
 use crate::harness::monitoring::watch;
 use crate::harness::streams::segment;
-use crate::harness::{BUCKET, Cluster};
+use crate::harness::{BUCKET, Cluster, expect_failure, within};
 
 const OUTCOME: &str = "x-shardwright-outcome";
 const POSITION: &str = "x-shardwright-position";
@@ -202,4 +203,55 @@ async fn no_segment_is_missing_or_changes_when_an_encoder_and_two_leaders_fail()
     let lines = cluster.client().read_log(LogQuery::from(1)).await.unwrap();
     let puts = lines.into_iter().filter(|line| line.op == LogOp::Put).filter_map(|line| line.key);
     assert_eq!(puts.filter(|key| key.ends_with(".ts")).count() as u64, SEGMENTS);
+}
+
+#[tokio::test]
+async fn a_stub_is_replaced_even_if_its_frames_cannot_be_counted() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    let scrambled = |frames| Vec::from_iter(segment(frames, 1).iter().map(|byte| byte ^ 0x5a));
+    assert_eq!(a.put("1.ts", scrambled(5)).await, "");
+    b.put("1.ts", scrambled(50)).await;
+    let stored = get(&a.address, "1.ts").await.body;
+    assert!([5, 50].map(scrambled).contains(&stored));
+    let verdict = async {
+        ensure!(stored == scrambled(50), "the stub stays");
+        Ok(())
+    };
+    expect_failure("opaque-stub-stays", "the stub stays", verdict.await);
+}
+
+#[tokio::test]
+async fn no_cache_may_keep_a_stub_that_is_then_replaced() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    for (encoder, name, frames) in [(&a, "1.ts", 50), (&b, "1.ts", 50), (&a, "2.ts", 5)] {
+        encoder.put(name, segment(frames, 1)).await;
+    }
+    let early = send(to(&a.address, "GET", "2.ts").header("Prefer: wait=0"), "").await;
+    assert_eq!(b.put("2.ts", segment(50, 1)).await, "");
+    let verdict = async {
+        let control = early.header("cache-control");
+        ensure!(
+            early.status != 200 || control.contains("no-"),
+            "the stub is served with {control}"
+        );
+        Ok(())
+    };
+    expect_failure("cache-keeps-a-stub", "the stub is served", verdict.await);
+}
+
+#[tokio::test]
+async fn a_stream_ends_if_one_encoder_dies_just_before_the_other_stops() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    for (encoder, tail) in [(&a, ""), (&b, ""), (&a, ENDLIST)] {
+        encoder.put("a.m3u8", playlist(0..3, tail).replace(":600", ":2")).await;
+    }
+    // An input counts as gone after 5 s of silence.
+    let verdict = within(std::time::Duration::from_secs(7), async || {
+        ensure!(get(&a.address, "a.m3u8").await.text().contains(ENDLIST), "it has no end");
+        Ok(())
+    });
+    expect_failure("stream-without-an-end", "it has no end", verdict.await);
 }

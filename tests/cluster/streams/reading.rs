@@ -1,6 +1,5 @@
 //! What viewers get while all goes well.
 
-use anyhow::ensure;
 use futures::future::join_all;
 
 use super::Origin;
@@ -8,7 +7,7 @@ use crate::faults::allow_open_files;
 use crate::harness::front::Front;
 use crate::harness::monitoring::total;
 use crate::harness::streams::{Broadcast, Viewer};
-use crate::harness::{BUCKET, Cluster, KIB, MIB, Request, Value, eventually};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, Request, Value};
 
 const KEY: &str = "live/1.m4s";
 
@@ -107,12 +106,7 @@ async fn a_stalled_viewer_holds_up_nobody_and_keeps_no_memory_but_gets_its_value
     }
     assert_eq!(put.finish().await, 200);
     prompt.ends_with(b"").await;
-    eventually("the tapes to be evicted", async || {
-        let kept_bytes = total(&origin.cluster, &[0, 1], "memory_bytes{use=\"streams\"}").await;
-        ensure!(kept_bytes < 10_000, "they take {kept_bytes} bytes");
-        Ok(())
-    })
-    .await;
+    origin.until("memory_bytes{use=\"streams\"}", 0).await;
     join_all(stalled.map(|viewer| viewer.ends_with(value))).await;
 }
 

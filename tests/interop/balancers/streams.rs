@@ -5,7 +5,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use super::{Balancer, Program, with_each_program};
 use crate::harness::front::send_to;
 use crate::harness::streams::{Broadcast, Viewer};
-use crate::harness::{BUCKET, Cluster, Request, eventually, shardwright, succeeds};
+use crate::harness::{
+    BUCKET, Cluster, PATIENCE, Request, eventually, expect_failure, shardwright, succeeds,
+};
 
 with_each_program!(chunks_pass_at_once_both_ways_and_only_a_commit_ends_a_viewer_cleanly);
 
@@ -49,6 +51,13 @@ async fn chunks_pass_at_once_both_ways_and_only_a_commit_ends_a_viewer_cleanly(p
     let put = Request::new("PUT", &balancer.url(&format!("/{BUCKET}/live.1/3.m4s")));
     let start = put.header(&format!("Authorization: Bearer {}", token.trim())).head(6) + "one";
     let mut put = send_to(&balancer.address, start.as_bytes()).await;
+    let chunked = format!(
+        "PUT /{BUCKET}/live.1/5.m4s HTTP/1.1\r\nHost: {}\r\nAuthorization: Bearer {}\r\n\
+         Transfer-Encoding: chunked\r\n\r\n3\r\none\r\n",
+        balancer.address,
+        token.trim()
+    );
+    let mut chunked = send_to(&balancer.address, chunked.as_bytes()).await;
     begin("live.1/4.m4s").await;
     cluster.kill(&cluster.all());
     cluster.start(&cluster.all());
@@ -63,4 +72,18 @@ async fn chunks_pass_at_once_both_ways_and_only_a_commit_ends_a_viewer_cleanly(p
     let mut status = [0; 12];
     put.read_exact(&mut status).await.unwrap();
     assert_eq!(String::from_utf8_lossy(&status[9..]), "200");
+
+    let verdict = async {
+        let finish = async {
+            chunked.write_all(b"0\r\n\r\n").await?;
+            chunked.read_exact(&mut status).await
+        };
+        let answered = tokio::time::timeout(PATIENCE, finish).await?;
+        anyhow::ensure!(answered.is_ok() && status.ends_with(b"200"), "the chunked put is lost");
+        Ok(())
+    };
+    match program {
+        Program::Front => verdict.await.unwrap(),
+        _ => expect_failure("streamed-put-has-one-attempt", "is lost", verdict.await),
+    }
 }
