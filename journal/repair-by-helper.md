@@ -18,7 +18,22 @@ Memory is bounded at each step: 144 MiB of decoded packs, 64 of shares being sen
 
 ## Figures
 
-`benchmarks/failures` prints them for any two builds.
+`benchmarks/failures` prints them for any two builds. These are single runs of 25 servers on five cores of a crowded machine, which were the limit wherever volumes were rebuilt quickly.
+Each server had only 100 to 200 MB, so the seconds before the first share weigh heavily; the rate in brackets leaves out the first and the last tenth. They are of builds shortly before the last two fixes below.
+
+| | `16c6663` | new |
+|---|---|---|
+| volumes, one server, of 200 Mbit/s | 19% | 64% (100%) |
+| volumes, one server, links not held | 29 MB/s | 43 to 58 MB/s |
+| seeks for each MB | 81 | 2.7 |
+| CPU-seconds for each GB | 116 | 66 to 70 |
+| volumes, eight, links not held | 7 MB/s each, 14.9 bytes sent for each | 12 to 13 MB/s, 6.4 to 6.9 |
+| peak memory then | 261 MiB | 421 MiB |
+| young packs, one server, of 100 Mbit/s | 87% (97%) | 78% (100%) |
+| the same under load; the worst p99 | 66% (74%); 770 ms | 79% (87%); 852 ms |
+| young packs, eight | 13%, 14.4 bytes sent for each | 61% (70%), 2.9 |
+
+The seeks are the gain of whole fragments, the bytes sent that of one decoding, and the rest that of scheduling. The aim of 25 CPU-seconds for each GB was missed, and no profile has been taken.
 
 ## Wrong guesses
 

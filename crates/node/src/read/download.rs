@@ -37,6 +37,8 @@ const CHUNKS_IN_FLIGHT: usize = 2;
 const MAX_CHUNKS_IN_FLIGHT: u64 = 8;
 /// But they take no more than this part of a second on the link, since other clients queue behind them.
 const LINK_DIVISOR: u64 = 16;
+/// A client that has taken less may only have filled its connection's buffers, and gets no more.
+const PROVEN_BYTES: u64 = 16 << 20;
 /// How many chunks are looked through for those of one volume.
 const HORIZON_CHUNKS: usize = 64;
 
@@ -176,7 +178,8 @@ impl DownloadStream {
         }
         let Some(mut first) = self.ahead.pop_front() else { return Ok(None) };
         let ready = (&mut first).now_or_never();
-        self.depth = self.deepest().min(self.depth + usize::from(ready.is_none()));
+        let needs_more = ready.is_none() && self.bytes - self.owed_bytes >= PROVEN_BYTES;
+        self.depth = self.deepest().min(self.depth + usize::from(needs_more));
         match ready {
             Some(fetched) => fetched.map(Some),
             None => first.await.map(Some),
