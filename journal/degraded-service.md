@@ -19,7 +19,7 @@ So there is none from seven down. Two later runs beside the straggler gave 561 a
 A second attempt used to send everything again. It now keeps the acknowledgements, and the shares that are still on their way, unless a server has retracted. Sending again after a timeout is paid from the hedge budget, or waits for half of the request's time.
 The first version took a server that had stored less than it was sent for one that had yet to answer, and never sent it anything again. Review found that.
 
-With twelve down, 10 MB/s were held before and after. **At 30 MB/s, which is more than the links allow, both collapsed.** Two causes were then found by reading: a gather was refused after a second without memory, and a refusal made the gateway send everything again.
+With twelve down, 10 MB/s were held before and after. **At 30 MB/s, which is more than the links allow, both collapsed.** Two causes were then found by reading: a gather was refused after a second without memory, and a refusal made the gateway send everything again. With both mended **it still collapses:** 3 MB/s are stored, and 100 bytes are sent for each. The cause is not known.
 
 ## Cold reads
 
