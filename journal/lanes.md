@@ -16,7 +16,9 @@ These are single runs on tmpfs, on a machine of 32 cores with a load average of 
 | 12 lanes on 16 shared cores, with caches for 8 GiB and checkpoints of 64 MiB, before ids are forgotten | 110,000 to 130,000 | 23 | 4 | 5 | 6 |
 
 On an otherwise idle machine, whose host took a fifth of its time, ten lanes on 16 cores began at 205,000 a second and fell to 135,000–170,000, beside 50,000 lookups a second. That was before sessions were settled beside the lanes.
-**So 300,000 has not been reached,** and neither ten minutes nor 10⁹ keys have been tried. At some 33 µs in all, 16 cores could do 480,000. What stands between is a round's serial part of about 2 µs, and the waits at its joins.
+With that done (`ffcd6d6f`), on a quiet host, `apply-load --lanes 12 --memory-gib 8 --hurry 4 --lookups 50000` gave these thousands a second, for each two million positions from the second such stretch on:
+339, 298, 280, 276, 236; then 344, 307, 290, 266, 227; then 348, 294, 287, 292, 248. The lanes' time grew from 14 to 21 µs a mutation as the index reached 1.2 GB.
+**So 300,000 has not been sustained,** and neither ten minutes nor 10⁹ keys have been tried. At some 33 µs in all, 16 cores could do 480,000. What stands between is a round's serial part of about 2 µs, and the waits at its joins.
 
 Without write ids, with 3,000 streams and rounds of 4 KiB, applying fell only from 12–13 µs to 9–11.
 

@@ -48,3 +48,7 @@ Only the chosen ones were built. The others were judged on paper.
 
 The last two miss the aim. Their peaks were not measured, but their cores were saturated: the script's own timer was 15 and 41 ms late at p99.
 First chunks are a tenth of all, so the overall p99 is that of a linearizable read, and it is that which must get faster.
+
+## On an idle machine
+
+With 25 servers on 32 cores, 2 ms apart and beside 400 MB/s of `live`, three runs of `336eed51` gave 3.1 ms at the median, and 21.0, 18.1 and 22.9 ms at p99. A segment's first chunk took 14 to 16 ms at the median, and its end 36 to 38.
