@@ -541,3 +541,22 @@ A starved server counts as faulty, so this may be beyond the bound. But the load
 **Load at a high rate** comes from `bench live` in a bucket of its own. It reports only at its end, so it runs in rounds. Its lines of the log are compared between servers, but need no request in the record.
 
 **The first `quick` took 5 min 36 s.** About 90 s of that was the judging, which built a whole value of up to 16 MiB for each range that was read. It now builds only the range. And `quick` no longer deals `strike_during_small_writes`, which took 40 s. Together that made it 3 min 59 s, beside another run.
+
+## The check of `336eed51`
+
+All runs had their data on tmpfs, on a machine with a load of 125 to 280. Each reached its end. None found a lost write or a wrong answer.
+
+| run | requests | result |
+|---|---|---|
+| `quick`, seed 14102, 25 servers on 6 cores, 10 MB/s of video, 12 down three times, and leaders killed | 54,119 | **`survives` was violated 550 times, and `slow_downloads` twice.** |
+| the same on 16 cores, afterwards | 86,763 | No violation. |
+| `peak`, seed 14103, 25 servers on 16 cores, 450 MB/s offered, leaders killed, and 13 and then 12 paused | 35,440, beside 14,439 segments | No violation. `survives` was not exercised. |
+| `read_while_writing` | 482, beside 1,196 provisional answers | No violation. |
+| `redundant_encoders` | 470, beside 2,266 reloads and 4,104 writes | No violation. |
+
+**The violations are open.** On 6 cores the servers kept missing each other's pings. They answered almost nothing for 100 s, of which the first 30 had no fault. With 12 down, each such lapse cost the majority.
+Two downloads were cut short, with the right bytes, at a server that had lost contact with the rest. The run on 16 cores shows that this depends on the processors, not that it is mended.
+It is not new: `16c6663`, `187fbd4` and this build all lost contact under that load on 5 cores with no fault, in one run of about 30 s each.
+
+**`peak` never held its rate.** Its best round stored 189 MB/s. It answered almost nothing from the pause of 13 until over 20 s after the last restart, a minute in all.
+Rounds that were started during an outage began together, so up to three times the rate was offered for a while. The check is still to be made on an idle machine.
