@@ -550,7 +550,7 @@ All runs had their data on tmpfs, on a machine with a load of 125 to 280. Each r
 |---|---|---|
 | `quick`, seed 14102, 25 servers on 6 cores, 10 MB/s of video, 12 down three times, and leaders killed | 54,119 | **`survives` was violated 550 times, and `slow_downloads` twice.** |
 | the same on 16 cores, afterwards | 86,763 | No violation. |
-| `peak`, seed 14103, 25 servers on 16 cores, 450 MB/s offered, leaders killed, and 13 and then 12 paused | 35,440, beside 14,439 segments | No violation. `survives` was not exercised. |
+| `peak`, seed 14101, 25 servers on 16 cores, 450 MB/s offered, leaders killed, and 13 and then 12 paused | 35,440, beside 14,439 segments | No violation. `survives` was not exercised. |
 | `read_while_writing` | 482, beside 1,196 provisional answers | No violation. |
 | `redundant_encoders` | 470, beside 2,266 reloads and 4,104 writes | No violation. |
 
