@@ -79,3 +79,4 @@ def enter_own_network() -> None:
         die("only root can make the links")
     if not os.environ.get("IS_APART"):
         os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], {**os.environ, "IS_APART": "1"})
+    run(*"ip link set lo up".split())
