@@ -33,3 +33,16 @@ Shortening the pack's wait to 16 ms and the round interval to 8 took 18.7 cores 
 A profile at 450 MB/s, beside other work, had 45% in the kernel, of which about 8 points were for fresh pages. Copies took 5%, MD5 4%, the cipher 3%, and no module of ours over 1.5%. A segment still costs 87 sends and 17 syncs.
 
 **Left to try.** Fewer messages for each write; one pooled buffer from socket to disk; and fewer rounds for a put, whose median has hardly moved.
+
+## A server killed every 10 s
+
+**This is open, and looks worse than in `16c6663`.** `benchmarks/failures churn --churn-rate 350` ran on 32 otherwise idle cores. No answer was wrong.
+
+| build | seconds | requests that failed | worst p99, ms |
+|---|---|---|---|
+| `16c6663`, two runs | 60 | 390; 0 | 11,010; 889 |
+| `336eed51`, two runs in turn with those | 60 | 2,420; 24,089 | 11,010; 14,025 |
+| `336eed51` with eight threads for two | 24 | 2,557 | 14,942 |
+| `336eed51` with `MIMALLOC_ALLOW_THP=0` | 24 | 0 | 66 |
+
+So huge pages are the suspect: this machine is [slow to supply new ones](cold-memory.md). That rests on one short run. The choice to keep them, above, was made without any restarts.
