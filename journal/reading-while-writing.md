@@ -18,7 +18,7 @@ Only the chosen ones were built. The others were judged on paper.
 | How do the bytes travel? | Each reader's server pulls them, with one request that always waits at the gateway. It names an offset, so loss and repeats do no harm. | Pushing saves nothing while chunks are over a round trip apart, and needs windows and acknowledgements. A pack for each chunk would cost a sync on every server, and extents for ever. |
 | What of a slow reader, or too little memory? | The bytes are evicted, and readers take the rest from the committed value. | Keeping them lets stalled readers fill the memory. Breaking those readers turns a full budget into errors. |
 | Which of two redundant uploads is followed? | The first that was announced. The other waits up to 0.5 s before it commits. | Without that wait, locked encoders race at every segment's end, and the followed one would lose about half the time. |
-| What do balancers do? | They pass on the prefixes that were streamed when the file was printed, and the command says that those uploads get one attempt. Only chunked ones pass: one that states its length is whole already, and would lose its repeat for nothing. | Buffering by default would undo `bucket stream` without a word. It is `--buffer-streams`. |
+| What do balancers do? | They pass on the prefixes that were streamed when the file was printed, and the command says that those uploads get one attempt. Only chunked ones pass: one that states its length is whole already, and would lose its repeat for nothing. | Buffering by default would undo `bucket stream` without a word. It was `--buffer-streams`, until [this choice was reversed](bug-streamed-put-has-one-attempt.md). |
 
 ## What was not obvious
 

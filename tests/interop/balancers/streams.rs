@@ -1,13 +1,12 @@
 //! Segments that are read while they are being put, with a balancer on both paths.
 
+use anyhow::Context;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::{Balancer, Program, with_each_program};
-use crate::harness::front::send_to;
+use crate::harness::front::{Front, send_to};
 use crate::harness::streams::{Broadcast, Viewer};
-use crate::harness::{
-    BUCKET, Cluster, PATIENCE, Request, eventually, expect_failure, shardwright, succeeds,
-};
+use crate::harness::{BUCKET, Cluster, Request, eventually, shardwright, succeeds};
 
 with_each_program!(chunks_pass_at_once_both_ways_and_only_a_commit_ends_a_viewer_cleanly);
 
@@ -24,7 +23,12 @@ async fn chunks_pass_at_once_both_ways_and_only_a_commit_ends_a_viewer_cleanly(p
     for id in cluster.all() {
         eventually("a current catalog", async || Ok(cluster.at(id).buckets().await?)).await;
     }
-    let balancer = Balancer::start(program, &cluster.site, 3, "").await;
+    let mut front = None;
+    if program != Program::Front {
+        front = Some(Front::start(&cluster.site, "").await);
+    }
+    let options = front.as_ref().map_or(String::new(), |it| format!("--front {}", it.address));
+    let balancer = Balancer::start(program, &cluster.site, 3, &options).await;
     let begin = async |key: &str| {
         let mut put = Broadcast::begin(&balancer.address, token.trim(), key, "").await;
         put.send(b"one").await;
@@ -62,28 +66,55 @@ async fn chunks_pass_at_once_both_ways_and_only_a_commit_ends_a_viewer_cleanly(p
     cluster.kill(&cluster.all());
     cluster.start(&cluster.all());
     cluster.recovered().await;
-    eventually("the balancer to find a server", async || {
-        let status = Request::get(&balancer.url(&format!("/{BUCKET}/live.1/1.m4s"))).send().await.0;
-        anyhow::ensure!(status == 200, "it answers {status}");
-        Ok(())
-    })
-    .await;
+    finds_a_server(&balancer, &format!("/{BUCKET}/live.1/1.m4s")).await;
     put.write_all(b"two").await.unwrap();
     let mut status = [0; 12];
     put.read_exact(&mut status).await.unwrap();
     assert_eq!(String::from_utf8_lossy(&status[9..]), "200");
 
-    let verdict = async {
-        let finish = async {
-            chunked.write_all(b"0\r\n\r\n").await?;
-            chunked.read_exact(&mut status).await
-        };
-        let answered = tokio::time::timeout(PATIENCE, finish).await?;
-        anyhow::ensure!(answered.is_ok() && status.ends_with(b"200"), "the chunked put is lost");
-        Ok(())
-    };
-    match program {
-        Program::Front => verdict.await.unwrap(),
-        _ => expect_failure("streamed-put-has-one-attempt", "is lost", verdict.await),
+    chunked.write_all(b"0\r\n\r\n").await.unwrap();
+    chunked.read_exact(&mut status).await.unwrap();
+    assert_eq!(String::from_utf8_lossy(&status[9..]), "200");
+    assert_eq!(cluster.client().get(BUCKET, "live.1/5.m4s").await.unwrap().unwrap().bytes, "one");
+}
+
+#[tokio::test]
+async fn a_streamed_upload_outlives_its_server_with_no_front_or_a_dead_one() {
+    let mut cluster = Cluster::new(1).await;
+    let dir = cluster.site.dir().to_owned();
+    let run = async |words: String| succeeds(shardwright(&words).arg("--cluster").arg(&dir)).await;
+    run(format!("bucket stream {BUCKET} live/")).await;
+    let token = run(format!("token create --bucket {BUCKET}")).await;
+    let dead = format!("--front 127.0.0.1:{}", cluster.site.more_ports(3, 1));
+    for program in [Program::Haproxy, Program::Nginx] {
+        for options in ["", &dead] {
+            let balancer = Balancer::start(program, &cluster.site, 1, options).await;
+            for is_killed in [false, true] {
+                let key = format!("live/{}-{}-{is_killed}.m4s", program as u8, options.len());
+                let mut put = Broadcast::begin(&balancer.address, token.trim(), &key, "").await;
+                put.send(b"one").await;
+                if is_killed {
+                    cluster.kill(&[0]);
+                    cluster.start(&[0]);
+                    cluster.recovered().await;
+                }
+                finds_a_server(&balancer, "/shardwright/health").await;
+                put.send(b"two").await;
+                put.send(b"").await;
+                let read = async || {
+                    Ok(cluster.client().get(BUCKET, &key).await?.context("it is missing")?.bytes)
+                };
+                assert_eq!(eventually("the segment", read).await, "onetwo");
+            }
+        }
     }
+}
+
+async fn finds_a_server(balancer: &Balancer, path: &str) {
+    eventually("the balancer to find a server", async || {
+        let status = Request::get(&balancer.url(path)).send().await.0;
+        anyhow::ensure!(status == 200, "it answers {status}");
+        Ok(())
+    })
+    .await;
 }

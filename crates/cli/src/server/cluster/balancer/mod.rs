@@ -2,7 +2,7 @@
 //!
 //! The two templates beside this file explain their own choices. In them, `{name}` stands for a
 //! value, and a line with `{endpoint}` is repeated for each server. One with `{streamed}` is repeated
-//! for each streamed prefix.
+//! for each streamed prefix, and a paragraph with `{front}` is left out if there is none.
 
 mod streamed;
 
@@ -50,10 +50,10 @@ pub struct Args {
     /// The largest write that HAProxy can send again. It costs this much memory for each request.
     #[arg(long, value_name = "BYTES", default_value = "16M", value_parser = parse_bytes)]
     largest_segment: usize,
-    /// Receive uploads whole even under streamed prefixes. They can then be sent again if a server
-    /// dies, but viewers get no chunk before the last.
-    #[arg(long)]
-    buffer_streams: bool,
+    /// A `shardwright front` on the balancer's machine, without TLS. Chunked uploads under streamed
+    /// prefixes pass through it as they arrive. Otherwise viewers get no chunk before the last.
+    #[arg(long, value_name = "ADDRESS:PORT")]
+    front: Option<SocketAddr>,
     #[command(flatten)]
     connect: Connect,
 }
@@ -72,7 +72,7 @@ pub async fn run(args: Args) -> Result<()> {
     ensure!(!cluster.nodes.is_empty(), "cluster.json lists no server that holds values");
     let text = render(&args, &cluster)?;
     let paths = streamed::paths(&cluster).await;
-    if !args.buffer_streams {
+    if args.front.is_none() {
         streamed::warn(&paths);
     }
     Ok(io::stdout().write_all(streamed::repeat_for(&text, &paths).as_bytes())?)
@@ -137,12 +137,19 @@ fn render(args: &Args, cluster: &ClusterFile) -> Result<String> {
     // A buffer also holds the headers, and eight bytes for each block of the body.
     let buffer_bytes =
         (args.largest_segment + args.largest_segment / 128 + (64 << 10)).next_multiple_of(4096);
-    Ok(repeat_for_servers(template, &cluster.nodes)
+    ensure!(
+        args.front.is_none_or(|it| it.ip().is_loopback()),
+        "--front must be a loopback address"
+    );
+    ensure!(
+        args.front.is_none_or(|it| it.port() != listen.port()),
+        "--front and the balancer need different ports"
+    );
+    Ok(repeat_for_servers(&streamed::with_front(template, args.front), &cluster.nodes)
         .replace("{listen}", &listen.to_string())
         .replace("{carrier}", &carrier_address(listen).to_string())
         .replace("{read_carrier}", &carrier_address(carrier_address(listen)).to_string())
         .replace("{buffer_bytes}", &buffer_bytes.to_string())
-        .replace("{passes}", if args.buffer_streams { "0" } else { "1" })
         .replace("{media}", MEDIA_SUFFIXES)
         .replace("{zone_kib}", &zone_kib.to_string())
         .replace("{s}", if cluster.https { "s" } else { "" })

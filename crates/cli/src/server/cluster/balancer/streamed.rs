@@ -1,5 +1,6 @@
-//! The paths whose uploads a balancer must pass on as they arrive.
+//! The paths whose uploads a balancer should pass to a front as they arrive.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -25,8 +26,8 @@ pub(super) async fn paths(cluster: &ClusterFile) -> Vec<String> {
 pub(super) fn warn(paths: &[String]) {
     if !paths.is_empty() {
         eprintln!(
-            "Chunked uploads to {}* are passed on at once, so one is lost if its server dies. \
-             `shardwright front` would send it again. So would --buffer-streams, which delays it.",
+            "Uploads to {}* are received whole, so that none is lost if a server dies. For viewers to \
+             get each chunk at once, run `shardwright front` beside the balancer, and give --front.",
             printable(&paths.join("*, "))
         );
     }
@@ -42,6 +43,13 @@ async fn fetch(cluster: &ClusterFile) -> Result<Vec<String>> {
     };
     let buckets = stream::iter(client.buckets().await?);
     buckets.map(of_bucket).buffered(PARALLEL_BUCKETS).try_concat().await
+}
+
+pub(super) fn with_front(template: &str, front: Option<SocketAddr>) -> String {
+    match front {
+        Some(front) => template.replace("{front}", &front.to_string()),
+        None => template.split_inclusive("\n\n").filter(|it| !it.contains("{front}")).collect(),
+    }
 }
 
 /// Repeats each line that has `{streamed}` for each path, with a regular expression for it.
