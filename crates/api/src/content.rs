@@ -3,6 +3,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::token::TokenSerial;
+
 /// Whether a key is an HLS playlist or a DASH manifest, whose versions must stay in order.
 pub fn is_playlist(key: &str) -> bool {
     [".m3u8", ".mpd"].iter().any(|end| key.ends_with(end))
@@ -50,4 +52,15 @@ pub struct Edge {
     pub segment: u64,
     /// How many parts that segment has so far. In DASH, the milliseconds at which the timeline ends.
     pub within: u64,
+}
+
+/// An input's end of a playlist, which was ignored because another input seemed to be publishing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct IgnoredEnd {
+    /// Whose it was.
+    pub input: TokenSerial,
+    /// When it was ordered.
+    pub at_ms: u64,
+    /// It would win once the others have been silent for longer than this.
+    pub patience_ms: u64,
 }

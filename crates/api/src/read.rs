@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
+use crate::content::IgnoredEnd;
 use crate::{Attributes, Etag, Key, Position, Refusal, Result, UploadId};
 
 /// A way to name a value.
@@ -79,6 +80,8 @@ pub struct Download {
     /// Verified bytes. The first few megabytes have been fetched already, but a client that is
     /// slow to take them may need them fetched again. An error must cut the response short.
     pub body: BoxStream<'static, Result<Bytes>>,
+    /// An end that this playlist may still be owed.
+    pub ignored_end: Option<IgnoredEnd>,
 }
 
 /// A bucket.

@@ -181,7 +181,7 @@ async fn transfer(
     caller: Caller,
     client: Client,
     source: Name,
-    Download { info, range, mut body }: Download,
+    Download { info, range, mut body, .. }: Download,
     target: Target,
 ) -> Copied {
     let algorithm = match &target {

@@ -50,7 +50,7 @@ pub struct Dispatcher {
     service: Arc<dyn Service>,
     buckets: S3Service,
     configs: S3Service,
-    playlists: Playlists,
+    pub playlists: Playlists,
     founder: Arc<Credential>,
     before_revoking: BeforeRevoking,
     is_closing: Arc<AtomicBool>,
@@ -69,10 +69,10 @@ impl Dispatcher {
         let buckets = S3ServiceBuilder::new(Buckets { service: service.clone(), region }).build();
         let configs = S3ServiceBuilder::new(Configs(service.clone())).build();
         Dispatcher {
+            playlists: Playlists::new(service.clone()),
             service,
             buckets,
             configs,
-            playlists: Playlists::new(),
             founder,
             before_revoking,
             is_closing,

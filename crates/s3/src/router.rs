@@ -350,9 +350,9 @@ impl Router {
         let contender = Contender::enter(service, &operation, request, &mut payload)?;
         let mut outcome = self.dispatcher.perform(operation, request, caller, &mut payload).await;
         if let Some(contender) = contender {
+            let (inputs, endings) = (&self.requests.inputs, &self.dispatcher.playlists.endings);
             outcome =
-                Box::pin(contender.conclude(service, &self.requests.inputs, &mut payload, outcome))
-                    .await;
+                Box::pin(contender.conclude(service, inputs, endings, &mut payload, outcome)).await;
         }
         if let Some(grantee) = reader.filter(|_| !["", head::RESERVED].contains(&request.bucket)) {
             Box::pin(tenure::confirm(service, &grantee, request.bucket, Finding::of(&outcome)))

@@ -10,7 +10,7 @@ use super::{Answer, ENDLIST, get, open, playlist, run, send, to};
 use crate::harness::front::Front;
 use crate::harness::monitoring::watch;
 use crate::harness::streams::segment;
-use crate::harness::{BUCKET, Cluster, expect_failure, within};
+use crate::harness::{BUCKET, Cluster, eventually, expect_failure};
 
 const OUTCOME: &str = "x-shardwright-outcome";
 const POSITION: &str = "x-shardwright-position";
@@ -243,15 +243,24 @@ async fn no_cache_may_keep_a_stub_that_is_then_replaced() {
 
 #[tokio::test]
 async fn a_stream_ends_if_one_encoder_dies_just_before_the_other_stops() {
-    let cluster = &Cluster::new(1).await;
-    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
-    for (encoder, tail) in [(&a, ""), (&b, ""), (&a, ENDLIST)] {
-        encoder.put("a.m3u8", playlist(0..3, tail).replace(":600", ":2")).await;
-    }
+    let mut cluster = Cluster::new(1).await;
+    let [a, b] = Encoder::pair(&cluster, [cluster.endpoint(0); 2]).await;
     // An input counts as gone after 5 s of silence.
-    let verdict = within(std::time::Duration::from_secs(7), async || {
-        ensure!(get(&a.address, "a.m3u8").await.text().contains(ENDLIST), "it has no end");
-        Ok(())
-    });
-    expect_failure("stream-without-an-end", "it has no end", verdict.await);
+    let text = |end, tail| playlist(0..end, tail).replace(":600", ":2");
+    for (name, end, is_restarted) in [("a.m3u8", 4, false), ("b.m3u8", 3, true)] {
+        for (encoder, text) in [(&a, text(3, "")), (&b, text(3, "")), (&a, text(end, ENDLIST))] {
+            encoder.put(name, text).await;
+        }
+        if is_restarted {
+            cluster.kill(&[0]);
+            cluster.start(&[0]);
+            cluster.recovered().await;
+        }
+        eventually("the end", async || {
+            let stored = cluster.client().get(BUCKET, &format!("live/{name}")).await?;
+            ensure!(stored.is_some_and(|it| it.bytes == text(end, ENDLIST)), "it has no end");
+            Ok(())
+        })
+        .await;
+    }
 }

@@ -5,12 +5,13 @@
 //!   stub of its last segment, which ends sooner and so always comes first. Only a stub is replaced.
 //! - **A playlist** belongs to whichever input is furthest ahead, so none waits for a dead one's time
 //!   to run out. Neither its start nor its edge ever goes back, and it ends only with the last input.
+//!   An end that is ignored is noted, in case the other input proves to have died already.
 //! - **A delete** withdraws its input from the contest. The key goes when the last one has withdrawn.
 //!
 //! The time only says which inputs have fallen silent. No clock can make a playlist go back.
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Condition, Content, TokenSerial, Window, is_playlist};
+use shardwright_api::{Condition, Content, IgnoredEnd, TokenSerial, Window, is_playlist};
 
 use crate::flaws::Flaw;
 
@@ -40,6 +41,8 @@ pub struct Contest {
     content: Content,
     /// Those that have put the key and not deleted it, in the order of their last puts.
     inputs: Vec<Input>,
+    /// The latest end that has lost, until some input is known to have outlived it.
+    ignored_end: Option<IgnoredEnd>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,7 +74,7 @@ pub enum Ruling {
 impl Contest {
     /// The contest of a key that had no value before this put.
     pub fn opened_by(input: TokenSerial, content: Content, key: &str, now_ms: u64) -> Contest {
-        let mut contest = Contest { winner: Some(input), content, inputs: Vec::new() };
+        let mut contest = Contest { winner: Some(input), content, ..Contest::default() };
         contest.enter(input, content, key, now_ms);
         contest
     }
@@ -79,6 +82,11 @@ impl Contest {
     /// What the key's value is.
     pub fn content(&self) -> Content {
         self.content
+    }
+
+    /// An end that should be offered again if no input is heard.
+    pub fn ignored_end(&self) -> Option<IgnoredEnd> {
+        self.ignored_end
     }
 
     /// Decides a write to a key that has a value, and remembers it. Its condition holds.
@@ -104,7 +112,22 @@ impl Contest {
             (self.winner, self.content) = (Some(bid.input), content);
         }
         self.enter(bid.input, content, key, now_ms);
+        self.note_end(bid.input, window_of(content).has_ended, now_ms);
         ruling
+    }
+
+    fn note_end(&mut self, input: TokenSerial, has_ended: bool, at_ms: u64) {
+        let held = window_of(self.content);
+        self.ignored_end = if held.has_ended {
+            None
+        } else if has_ended {
+            let first = IgnoredEnd { input, at_ms, patience_ms: silence_ms(held) + GRACE_MS };
+            Some(self.ignored_end.filter(|end| end.input == input).unwrap_or(first))
+        } else {
+            // A dead encoder's last playlist may still have been on its way.
+            let is_soon = |end: &IgnoredEnd| at_ms.saturating_sub(end.at_ms) < GRACE_MS;
+            self.ignored_end.filter(|end| end.input != input && is_soon(end))
+        };
     }
 
     fn enter(&mut self, token: TokenSerial, content: Content, key: &str, at_ms: u64) {
@@ -117,13 +140,9 @@ impl Contest {
     /// `self.inputs` has only the rivals of `input`.
     fn judge_playlist(&self, input: TokenSerial, new: Window, now_ms: u64) -> Ruling {
         let held = window_of(self.content);
-        let target_ms = match held.target_ms {
-            0 => DEFAULT_TARGET_MS,
-            target_ms => target_ms.into(),
-        };
         let is_live = |rival: &Input, grace_ms: u64| {
             rival.heard.is_some_and(|heard| {
-                now_ms.saturating_sub(heard.at_ms) <= target_ms * 3 / 2 + grace_ms
+                now_ms.saturating_sub(heard.at_ms) <= silence_ms(held) + grace_ms
                     && held.edge.segment.saturating_sub(heard.segment) < MISSED_SEGMENTS
             })
         };
@@ -164,6 +183,12 @@ impl Ruling {
 /// What lists no segments is behind every playlist that does.
 fn window_of(content: Content) -> Window {
     if let Content::Playlist(window) = content { window } else { Window::default() }
+}
+
+/// The longest that a running encoder is expected to leave between two versions of this playlist.
+fn silence_ms(window: Window) -> u64 {
+    let target_ms = if window.target_ms == 0 { DEFAULT_TARGET_MS } else { window.target_ms.into() };
+    target_ms * 3 / 2
 }
 
 fn length(window: Window) -> u64 {

@@ -3,9 +3,11 @@
 use std::ops::Range;
 
 use shardwright_api::{
-    BucketSetting, Command, Condition, Content, Edge, Etag, Grantee, Mode, Refusal, Time, Window,
+    BucketSetting, Command, Condition, Content, Edge, Etag, Grantee, IgnoredEnd, Mode, Refusal,
+    Time, Window,
 };
 use shardwright_core::model::contest::Ruling::{self, Loses, NeedsMerging, Wins};
+use shardwright_core::model::contest::{Bid, Contest};
 
 use crate::repeats::once;
 use crate::story::{Story, delete, put, put_if};
@@ -161,5 +163,25 @@ fn a_playlist_that_ends_short_wins_once_no_other_encoder_can_better_its_segment(
         (6, A, short(0..6), Wins),
     ] {
         publish(&[&both[..], &[next]].concat());
+    }
+}
+
+#[test]
+fn an_ignored_end_is_noted_until_an_input_outlives_it_or_the_stream_ends() {
+    for case @ (at_ms, input, window, is_noted) in [
+        (1999, B, live(0..4), true),
+        (2000, B, live(0..4), false),
+        (1, A, live(0..1), false),
+        (5000, A, ended(0..3), true),
+        (5001, A, ended(0..3), false),
+        (1, B, ended(0..3), false),
+    ] {
+        let mut contest = Contest::opened_by(B, Content::Playlist(live(0..3)), "a.m3u8", 0);
+        for (at_ms, input, window) in [(0, A, ended(0..3)), (at_ms, input, window)] {
+            let bid = Bid { input, content: Some(Content::Playlist(window)) };
+            contest.decide(bid, "a.m3u8", &Condition::Always, at_ms);
+        }
+        let end = IgnoredEnd { input: A, at_ms: 0, patience_ms: 5000 };
+        assert_eq!(contest.ignored_end(), is_noted.then_some(end), "{case:?}");
     }
 }

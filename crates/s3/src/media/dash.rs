@@ -8,6 +8,8 @@ use std::str::FromStr;
 use quick_xml::Reader;
 use quick_xml::events::{BytesStart, Event};
 use shardwright_api::Window;
+use time::OffsetDateTime;
+use time::format_description::well_known::Iso8601;
 
 /// A timeline that is being read, in ticks.
 #[derive(Default)]
@@ -83,6 +85,42 @@ pub fn window(text: &str) -> Option<Window> {
     }
 }
 
+/// The same manifest, with a length and no promise of an update. One with no timeline ends at `at_ms`.
+pub fn ended(text: &str, at_ms: u64) -> Option<String> {
+    let text = text.trim_start_matches('\u{feff}');
+    let mut reader = Reader::from_str(text);
+    let (start, root) = loop {
+        match (reader.buffer_position() as usize, reader.read_event().ok()?) {
+            (start, Event::Start(root)) => break (start, root),
+            (_, Event::Eof) => return None,
+            _ => {}
+        }
+    };
+    let length_ms = match window(text)?.edge.within {
+        0 => at_ms.checked_sub(date_ms(&root, "availabilityStartTime")?)?,
+        edge_ms => edge_ms,
+    };
+    let mut edited = format!("{}<{}", text.get(..start)?, root.name().as_ref());
+    for attribute in root.attributes() {
+        let attribute = attribute.ok()?;
+        let (name, value) = (attribute.key.as_ref(), &attribute.value);
+        if !["minimumUpdatePeriod", "mediaPresentationDuration"].contains(&name) {
+            let quote = if value.contains('"') { '\'' } else { '"' };
+            edited += &format!(" {name}={quote}{value}{quote}");
+        }
+    }
+    let (length_s, rest) = (length_ms as f64 / 1e3, text.get(reader.buffer_position() as usize..)?);
+    Some(format!("{edited} mediaPresentationDuration=\"PT{length_s:.3}S\">{rest}"))
+}
+
+/// A date with no zone is in UTC.
+fn date_ms(tag: &BytesStart, name: &str) -> Option<u64> {
+    let parse = |text: &str| OffsetDateTime::parse(text, &Iso8601::DEFAULT).ok();
+    let text: String = get(tag, name)?;
+    let date = parse(&text).or_else(|| parse(&(text + "Z")))?;
+    (date.unix_timestamp_nanos() / 1_000_000).try_into().ok()
+}
+
 fn get<T: FromStr>(tag: &BytesStart, name: &str) -> Option<T> {
     tag.try_get_attribute(name).ok()??.value.parse().ok()
 }
@@ -128,5 +166,19 @@ mod tests {
         assert_eq!((found.edge.within, found.target_ms, found.has_ended), (66_500, 2500, false));
         assert!(window(&text.replace("dynamic", "static")).unwrap().has_ended);
         assert_eq!(window(text.strip_suffix("</MPD>").unwrap()), None);
+        let over = ended(&text, 0).unwrap();
+        assert_eq!(window(&over), Some(Window { has_ended: true, ..found }));
+        assert!(over.contains("PT66.500S"), "{over}");
+    }
+
+    #[test]
+    fn a_manifest_with_no_timeline_ends_by_the_clock() {
+        for zone in ["", "Z"] {
+            let start =
+                format!(r#"<!--é--> <MPD a='"' availabilityStartTime="1970-01-01T00:01:00{zone}""#);
+            let text = format!("\u{feff}{start}\n minimumUpdatePeriod='PT5S'><Period/></MPD>");
+            let over = format!(r#"{start} mediaPresentationDuration="PT1.250S"><Period/></MPD>"#);
+            assert_eq!(ended(&text, 61_250), Some(over));
+        }
     }
 }

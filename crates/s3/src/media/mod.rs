@@ -4,8 +4,10 @@
 //! between [`redundant`] encoders, and [`playlists`] answers the reads that depend on what one says.
 
 mod dash;
+pub mod endings;
 mod frames;
 mod hls;
+mod merge;
 pub mod playlists;
 pub mod redundant;
 pub mod summary;

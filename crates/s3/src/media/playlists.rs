@@ -20,6 +20,7 @@ use s3s::{S3Result, s3_error};
 use shardwright_api::{BucketConfig, Download, Etag, Info, Key, Name, Position, Right, Service};
 
 use super::MAX_PLAYLIST_BYTES;
+use super::endings::Endings;
 use super::hls::{self, Outline, Progress};
 use crate::auth::caller::Caller;
 use crate::body::payload::Payload;
@@ -42,7 +43,10 @@ const MOST_INLINE_BYTES: usize = 64 << 10;
 /// A blocking reload gives up after this many target durations.
 const TARGET_DURATIONS: u32 = 3;
 
-pub struct Playlists(Cache<(Position, Etag), Digest, BySize>);
+pub struct Playlists {
+    digests: Cache<(Position, Etag), Digest, BySize>,
+    pub endings: Arc<Endings>,
+}
 
 /// What is kept of one version.
 #[derive(Clone, Default)]
@@ -70,8 +74,9 @@ pub struct Whole {
 }
 
 impl Playlists {
-    pub fn new() -> Playlists {
-        Playlists(Cache::with_weighter(256, CACHE_BYTES, BySize))
+    pub fn new(service: Arc<dyn Service>) -> Playlists {
+        let digests = Cache::with_weighter(256, CACHE_BYTES, BySize);
+        Playlists { digests, endings: Endings::new(service) }
     }
 
     /// Answers a GET or a HEAD of a playlist or a manifest.
@@ -104,7 +109,7 @@ impl Playlists {
 
         let name = Name::Key(key);
         let known = |info: &Info| match needs_digest && fits(info) {
-            true => self.0.get(&(info.position, info.attributes.etag)),
+            true => self.digests.get(&(info.position, info.attributes.etag)),
             false => Some(Digest::default()),
         };
         let select = |info: &Info| match known(info) {
@@ -118,6 +123,9 @@ impl Playlists {
         let (download, digest, whole) = loop {
             let download = service.get_selected(connection.client(), &name, &select).await;
             let download = download.map_err(from_service)?;
+            if let (Some(end), Name::Key(key)) = (download.ignored_end, &name) {
+                self.endings.watch(key, end, None);
+            }
             // The cache may have gained or lost this version since its bytes were selected.
             match known(&download.info) {
                 Some(digest) if download.range == select(&download.info) => {
@@ -169,7 +177,8 @@ impl Playlists {
                 false => tokio::task::spawn_blocking(move || Digest::of(&text)).await,
             }
         };
-        let made = self.0.get_or_insert_async(&(info.position, info.attributes.etag), make).await;
+        let made =
+            self.digests.get_or_insert_async(&(info.position, info.attributes.etag), make).await;
         made.map_err(|error| s3_error!(ServiceUnavailable, "{error}"))
     }
 }
@@ -222,7 +231,7 @@ impl Whole {
     }
 
     async fn of(
-        Download { info, range, mut body }: Download,
+        Download { info, range, mut body, .. }: Download,
         memory: Reservation,
     ) -> S3Result<Whole> {
         reserve(&memory, range.end as usize).await?;

@@ -4,19 +4,19 @@
 //! A playlist can deserve to win and yet go back: it starts earlier than the stored one, or it is the
 //! last to end but was behind. The voters refuse it, and this puts a *merged* one in its place.
 
-use bytes::Bytes;
+use std::sync::Arc;
+
 use hyper::StatusCode;
 use hyper::header::{CONTENT_ENCODING, ETAG, HeaderValue};
-use md5_many::Md5State;
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
-    Attributes, Command, Condition, Content, Etag, Grantee, Key, Refusal, Service, TokenSerial,
-    is_playlist,
+    Condition, Content, Etag, Grantee, Key, Refusal, Service, TokenSerial, is_playlist,
 };
 
-use super::hls::{self, Outline};
+use super::endings::{Endings, LastPlaylist};
+use super::merge::{Merged, merged};
 use super::playlists::Whole;
-use super::summary::{Summary, window_of};
+use super::summary::Summary;
 use crate::body::payload::Payload;
 use crate::encoder::with_defaults;
 use crate::monitor::inputs::{Inputs, Outcome};
@@ -85,6 +85,7 @@ impl Contender {
         &self,
         service: &dyn Service,
         inputs: &Inputs,
+        endings: &Arc<Endings>,
         payload: &mut Payload<'_>,
         mut answer: S3Result<Reply>,
     ) -> S3Result<Reply> {
@@ -105,6 +106,13 @@ impl Contender {
             }
             _ => (won, answer?),
         };
+        if let (Outcome::Duplicate, Some(summary)) = (outcome, &payload.summary)
+            && matches!(summary.content, Content::Playlist(window) if window.has_ended)
+            && let Some(text) = summary.text()
+        {
+            let last = LastPlaylist { text: text.into(), headers: self.headers.clone() };
+            endings.keep(&self.key, last).await;
+        }
         inputs.count(self.input, &self.key.bucket, outcome, service.time().latest_ms);
         if !matches!(outcome, Outcome::Won | Outcome::Deleted) {
             reply.headers_mut().insert(OUTCOME, HeaderValue::from_static(outcome.name()));
@@ -112,8 +120,7 @@ impl Contender {
         Ok(reply)
     }
 
-    /// Puts a playlist that has what is new in the encoder's, and does not go back. That is judged like
-    /// any other, so it does no harm if it comes late or twice.
+    /// Puts a playlist that has what is new in the encoder's, and does not go back.
     async fn merge(
         &self,
         service: &dyn Service,
@@ -125,21 +132,12 @@ impl Contender {
         if let Some(refusal) = self.condition.refusal(Some(&held.info)) {
             return Err(from_service(refusal.into()));
         }
-        let Some(text) = merged(own, &held.text) else { return Ok(None) };
-        let Some(window) = window_of(&text) else { return Ok(None) };
+        let Some(text) = merged(own, &held.text, service.time().latest_ms) else { return Ok(None) };
         let outcome = if text == own { Outcome::Won } else { Outcome::Merged };
-
-        let mut md5 = Md5State::new();
-        md5.update(&text);
-        let etag = Etag::of(md5.finalize());
-        let attributes = Attributes { etag, headers: self.headers.clone() };
-        let condition = Condition::Unchanged(held.info.position);
-        let put = Command::Put { key: self.key.clone(), attributes, condition };
-        let by = Grantee::Encoder(self.input, Content::Playlist(window).into());
-        let upload = service.upload_as(connection.client(), Some(text.len() as u64), payload.class);
-        let mut upload = upload.await.map_err(from_service)?;
-        upload.push(Bytes::from(text)).await.map_err(from_service)?;
-        let position = upload.finish(put.by(Some(by))).await.map_err(from_service)?;
+        let (key, headers) = (self.key.clone(), self.headers.clone());
+        let merged = Merged { input: self.input, key, headers, text, replaces: held.info.position };
+        let stored = merged.put(service, connection.client(), payload.class).await;
+        let (position, etag) = stored.map_err(from_service)?;
         Ok(Some((outcome, reply::at(position, tagged(StatusCode::OK, etag)))))
     }
 
@@ -157,19 +155,6 @@ impl Contender {
             }
         }
         Ok(None)
-    }
-}
-
-fn merged(own_text: &[u8], held_text: &[u8]) -> Option<Vec<u8>> {
-    let (own, held) = (window_of(own_text)?, window_of(held_text).unwrap_or_default());
-    if own.edge < held.edge {
-        let held_text =
-            str::from_utf8(held_text).ok().filter(|_| own.has_ended && !held.has_ended)?;
-        Outline::of(held_text).map(|_| hls::ended(held_text).into())
-    } else if own.first < held.first {
-        hls::starting_at(str::from_utf8(own_text).ok()?, held.first).map(Into::into)
-    } else {
-        Some(own_text.into())
     }
 }
 

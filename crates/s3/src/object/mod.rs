@@ -91,7 +91,7 @@ pub async fn fetch(
 
 /// A download of none of a version's bytes.
 pub fn without_bytes(info: Info) -> Download {
-    Download { info, range: 0..0, body: Box::pin(futures::stream::empty()) }
+    Download { info, range: 0..0, body: Box::pin(futures::stream::empty()), ignored_end: None }
 }
 
 /// Judges the request's conditions and its range against the version that [`fetch`] found. HTTP

@@ -241,7 +241,7 @@ impl Service for Memory {
                 held.wait_for(|is_held| !is_held).await.unwrap();
                 stream::iter(pieces)
             });
-            Ok(Download { info, range, body: body.flatten().boxed() })
+            Ok(Download { info, range, body: body.flatten().boxed(), ignored_end: None })
         })
     }
 

@@ -1,0 +1,115 @@
+//! Ending a stream whose last encoder stopped while the other, which had died, still counted as publishing.
+//!
+//! The voters note such an [`IgnoredEnd`] in the playlist's row, and forget it if any input outlives it.
+//! The server that took it keeps its text, and offers it again if the note stays. In case that server
+//! dies, so does any other that sees the note in a read, by adding an end to the stored playlist.
+//!
+//! Only the time in which the cluster answers counts as an encoder's silence.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+use shardwright_api::{Client, Download, Error, IgnoredEnd, Info, Key, Name, Result, Service};
+use tokio::sync::Semaphore;
+
+use super::MAX_PLAYLIST_BYTES;
+use super::merge::{self, Merged};
+use crate::object::stored;
+
+const LOOK_EVERY_MS: u64 = 500;
+/// A server that lacks the encoder's text leaves the one that has it this long to be first.
+const DEFERENCE_MS: u64 = 1000;
+const OFFERS: usize = 3;
+/// An end that does not fit in this is left to a later read.
+const MEMORY_BYTES: usize = 32 << 20;
+const TASK_BYTES: usize = 8 << 10;
+/// Each of these has a stored playlist in memory.
+const PARALLEL_OFFERS: usize = 2;
+
+pub struct Endings {
+    service: Arc<dyn Service>,
+    /// The ends that this server is watching, and whether it has their text.
+    watched: Mutex<HashSet<(Key, IgnoredEnd, bool)>>,
+    memory: Arc<Semaphore>,
+    turns: Semaphore,
+}
+
+/// The playlist with which an encoder ended.
+pub struct LastPlaylist {
+    pub text: Vec<u8>,
+    pub headers: Vec<u8>,
+}
+
+impl Endings {
+    pub fn new(service: Arc<dyn Service>) -> Arc<Endings> {
+        let memory = Semaphore::new(MEMORY_BYTES).into();
+        let turns = Semaphore::new(PARALLEL_OFFERS);
+        Arc::new(Endings { service, watched: Mutex::default(), memory, turns })
+    }
+
+    /// Keeps an end that has just lost, if it may be needed.
+    pub async fn keep(self: &Arc<Self>, key: &Key, last: LastPlaylist) {
+        if let Ok(Download { ignored_end: Some(end), .. }) = self.read(key, 0).await {
+            self.watch(key, end, Some(last));
+        }
+    }
+
+    pub fn watch(self: &Arc<Self>, key: &Key, end: IgnoredEnd, last: Option<LastPlaylist>) {
+        let bytes = TASK_BYTES + last.as_ref().map_or(0, |it| it.text.len() + it.headers.len());
+        let Ok(memory) = self.memory.clone().try_acquire_many_owned(bytes as u32) else { return };
+        let (endings, entry) = (self.clone(), (key.clone(), end, last.is_some()));
+        if self.watched.lock().insert(entry.clone()) {
+            tokio::spawn(async move {
+                for _ in 0..OFFERS {
+                    if !endings.stays(&entry.0, end, last.is_some()).await
+                        || endings.offer(&entry.0, end, last.as_ref()).await.is_some()
+                    {
+                        break;
+                    }
+                }
+                endings.watched.lock().remove(&entry);
+                drop(memory);
+            });
+        }
+    }
+
+    /// Waits until the other inputs count as gone, and says whether the end is still owed.
+    async fn stays(&self, key: &Key, end: IgnoredEnd, has_text: bool) -> bool {
+        let mut silent_ms = 0;
+        while silent_ms < end.patience_ms + if has_text { 0 } else { DEFERENCE_MS } {
+            tokio::time::sleep(Duration::from_millis(LOOK_EVERY_MS)).await;
+            match self.read(key, 0).await {
+                Ok(held) if held.ignored_end == Some(end) => silent_ms += LOOK_EVERY_MS,
+                Ok(_) | Err(Error::Refused(_)) => return false,
+                Err(_) => silent_ms = 0,
+            }
+        }
+        true
+    }
+
+    async fn offer(&self, key: &Key, end: IgnoredEnd, last: Option<&LastPlaylist>) -> Option<()> {
+        let _turn = self.turns.acquire().await;
+        let held = self.read(key, MAX_PLAYLIST_BYTES as u64).await.ok();
+        let Download { info, body, .. } = held.filter(|held| held.ignored_end == Some(end))?;
+        let held = body.map_ok(Vec::from).try_concat().await.ok()?;
+        let (text, headers) = match last {
+            Some(last) => (merge::merged(&last.text, &held, end.at_ms)?, last.headers.clone()),
+            None => {
+                let headers = stored::without_checksums(&info.attributes.headers).ok()?;
+                (merge::ended(&held, end.at_ms)?, headers)
+            }
+        };
+        let merged =
+            Merged { input: end.input, key: key.clone(), headers, text, replaces: info.position };
+        merged.put(&*self.service, Client::default(), None).await.ok().map(drop)
+    }
+
+    /// Looks a playlist up, and fetches it unless it has over `most_bytes`.
+    async fn read(&self, key: &Key, most_bytes: u64) -> Result<Download> {
+        let select = |info: &Info| 0..if info.size <= most_bytes { info.size } else { 0 };
+        self.service.get_selected(Client::default(), &Name::Key(key.clone()), &select).await
+    }
+}

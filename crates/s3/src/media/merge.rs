@@ -1,0 +1,59 @@
+//! A playlist that the server puts in an encoder's name. It is judged like any other, so it does no
+//! harm if it comes late or twice.
+
+use md5_many::Md5State;
+use shardwright_api::{
+    Attributes, Client, Command, Condition, Content, Etag, Grantee, Key, Position, Result, Service,
+    TokenSerial, WriteClass,
+};
+
+use super::summary::window_of;
+use super::{dash, hls};
+
+pub struct Merged {
+    pub input: TokenSerial,
+    pub key: Key,
+    pub headers: Vec<u8>,
+    pub text: Vec<u8>,
+    /// The version that it was made from.
+    pub replaces: Position,
+}
+
+impl Merged {
+    pub async fn put(
+        self,
+        service: &dyn Service,
+        client: Client,
+        class: Option<WriteClass>,
+    ) -> Result<(Position, Etag)> {
+        let Merged { input, key, headers, text, replaces } = self;
+        let mut md5 = Md5State::new();
+        md5.update(&text);
+        let etag = Etag::of(md5.finalize());
+        let attributes = Attributes { etag, headers };
+        let put = Command::Put { key, attributes, condition: Condition::Unchanged(replaces) };
+        let content = window_of(&text).map(Content::Playlist).unwrap_or_default();
+        let mut upload = service.upload_as(client, Some(text.len() as u64), class).await?;
+        upload.push(text.into()).await?;
+        Ok((upload.finish(put.by(Some(Grantee::Encoder(input, content.into())))).await?, etag))
+    }
+}
+
+/// A playlist that has what is new in an encoder's own, and does not go back from the one that is held.
+pub fn merged(own_text: &[u8], held_text: &[u8], at_ms: u64) -> Option<Vec<u8>> {
+    let (own, held) = (window_of(own_text)?, window_of(held_text).unwrap_or_default());
+    if own.edge < held.edge {
+        ended(held_text, at_ms).filter(|_| own.has_ended && !held.has_ended)
+    } else if own.first < held.first {
+        hls::starting_at(str::from_utf8(own_text).ok()?, held.first).map(Into::into)
+    } else {
+        Some(own_text.into())
+    }
+}
+
+/// The same playlist or manifest, as that of a stream which ended at this time.
+pub fn ended(text: &[u8], at_ms: u64) -> Option<Vec<u8>> {
+    let text = str::from_utf8(text).ok()?;
+    let of_hls = hls::Outline::of(text).map(|_| hls::ended(text));
+    of_hls.or_else(|| dash::ended(text, at_ms)).map(Into::into)
+}
