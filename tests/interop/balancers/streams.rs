@@ -84,7 +84,7 @@ async fn a_streamed_upload_outlives_its_server_with_no_front_or_a_dead_one() {
     let dir = cluster.site.dir().to_owned();
     let run = async |words: String| succeeds(shardwright(&words).arg("--cluster").arg(&dir)).await;
     run(format!("bucket stream {BUCKET} live/")).await;
-    let token = run(format!("token create --bucket {BUCKET}")).await;
+    let token = run(format!("token create --bucket {BUCKET} --prefix live/")).await;
     let dead = format!("--front 127.0.0.1:{}", cluster.site.more_ports(3, 1));
     for program in [Program::Haproxy, Program::Nginx] {
         for options in ["", &dead] {
