@@ -1,14 +1,20 @@
 //! Counting a segment's frames as its bytes pass, to tell a stub from a whole one. Size cannot: two
 //! encoders spend different numbers of bytes on the same pictures.
 //!
-//! Both containers are a run of units that each state their length, so only the first few bytes of each
-//! are looked at: the `trun` boxes of fragmented MP4, and the packets of MPEG-TS that begin a frame.
+//! Each container is a run of units that state their length, so only the first few bytes of each are looked
+//! at: the `trun` boxes of fragmented MP4, the packets of MPEG-TS that begin a frame, and WebM's blocks.
 
 const PACKET_BYTES: usize = 188;
 const SYNC_BYTE: u8 = 0x47;
 const BOX_HEADER_BYTES: usize = 8;
 /// With these bytes come a box's 64-bit length, or a `trun`'s count.
 const LONG_HEADER_BYTES: usize = 16;
+/// The ids of WebM's elements. An init segment begins with the first, and any other with a cluster.
+const EBML: &[u8] = &[0x1a, 0x45, 0xdf, 0xa3];
+const SEGMENT: &[u8] = &[0x18, 0x53, 0x80, 0x67];
+const CLUSTER: &[u8] = &[0x1f, 0x43, 0xb6, 0x75];
+const SIMPLE_BLOCK: &[u8] = &[0xa3];
+const BLOCK_GROUP: &[u8] = &[0xa0];
 
 #[derive(Default)]
 pub struct Frames {
@@ -20,6 +26,8 @@ pub struct Frames {
     frames: u32,
     /// MPEG-TS packs several frames of audio together, so these count only where there is no video.
     audio_packets: u32,
+    /// Whether it has a unit that only segments have. Nearly any bytes pass for one unknown box.
+    is_segment: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -28,13 +36,18 @@ enum Format {
     Unread,
     Transport,
     Mp4,
+    WebM,
     Other,
 }
 
 impl Frames {
     pub fn update(&mut self, mut bytes: &[u8]) {
         if let (Format::Unread, Some(&first)) = (self.format, bytes.first()) {
-            self.format = if first == SYNC_BYTE { Format::Transport } else { Format::Mp4 };
+            self.format = match first {
+                SYNC_BYTE => Format::Transport,
+                _ if [EBML[0], CLUSTER[0]].contains(&first) => Format::WebM,
+                _ => Format::Mp4,
+            };
         }
         while !bytes.is_empty() && self.format != Format::Other {
             let skipped = self.to_skip.min(bytes.len() as u64);
@@ -44,23 +57,31 @@ impl Frames {
             self.start.extend_from_slice(&bytes[..taken]);
             bytes = &bytes[taken..];
             if self.start.len() == self.wanted_bytes() {
-                let read =
-                    if self.format == Format::Mp4 { self.read_box() } else { self.read_packet() };
+                let read = match self.format {
+                    Format::Mp4 => self.read_box(),
+                    Format::WebM => self.read_element(),
+                    _ => self.read_packet(),
+                };
                 self.format = read.map_or(Format::Other, |()| self.format);
                 self.start.clear();
             }
         }
     }
 
-    /// It is `None` unless all the bytes made sense.
+    /// It is `None` unless the bytes are a segment, and all made sense. No bytes have no frames.
     pub fn count(&self) -> Option<u32> {
         let count = if self.frames > 0 { self.frames } else { self.audio_packets };
-        (self.format != Format::Other).then_some(count)
+        let is_segment = count > 0 || self.is_segment || self.format == Format::Unread;
+        (is_segment && self.format != Format::Other).then_some(count)
     }
 
     fn wanted_bytes(&self) -> usize {
         match (self.format, &self.start[..]) {
             (Format::Transport, _) => PACKET_BYTES,
+            (Format::WebM, start) => {
+                let id_bytes = number_bytes(start.first());
+                id_bytes + number_bytes(start.get(id_bytes))
+            }
             (_, [0, 0, 0, 1, ..] | [_, _, _, _, b't', b'r', b'u', b'n', ..]) => LONG_HEADER_BYTES,
             _ => BOX_HEADER_BYTES,
         }
@@ -74,10 +95,26 @@ impl Frames {
         };
         self.to_skip = length.checked_sub(self.start.len() as u64)?;
         match &self.start[4..BOX_HEADER_BYTES] {
-            b"moof" | b"traf" => self.to_skip = 0,
+            b"styp" => self.is_segment = true,
+            b"moof" | b"traf" => (self.to_skip, self.is_segment) = (0, true),
             b"trun" => {
                 self.frames =
                     self.frames.saturating_add(u32::from_be_bytes(*self.start.last_chunk()?))
+            }
+            _ => {}
+        }
+        Some(())
+    }
+
+    fn read_element(&mut self) -> Option<()> {
+        let (id, length) = self.start.split_at(number_bytes(self.start.first()));
+        let marker = (id.len() <= 4 && length.len() <= 8).then(|| 1 << (7 * length.len()))?;
+        self.to_skip = length.iter().fold(0, |sum, &byte| sum << 8 | u64::from(byte)) - marker;
+        match id {
+            SEGMENT => self.to_skip = 0,
+            CLUSTER => (self.to_skip, self.is_segment) = (0, true),
+            SIMPLE_BLOCK | BLOCK_GROUP if self.is_segment => {
+                self.frames = self.frames.saturating_add(1)
             }
             _ => {}
         }
@@ -97,6 +134,11 @@ impl Frames {
         }
         Some(())
     }
+}
+
+/// The length of one of WebM's numbers, which its first byte states.
+fn number_bytes(first: Option<&u8>) -> usize {
+    first.map_or(0, |byte| byte.leading_zeros() as usize) + 1
 }
 
 #[cfg(test)]
@@ -123,7 +165,25 @@ mod tests {
         let run = boxed("trun", &[0, 0, 0, 1, 0, 0, 0, 5, 9, 9]);
         let fragment = [boxed("moof", &boxed("traf", &run)), boxed("mdat", &run)].concat();
         assert_eq!(count(&[boxed("styp", b"msdh"), fragment.repeat(3)].concat()), Some(15));
-        assert_eq!([count(&boxed("moov", &run)), count(b"")], [Some(0); 2]);
+        assert_eq!([count(&boxed("styp", b"msdh")), count(b"")], [Some(0); 2]);
+    }
+
+    #[test]
+    fn what_is_no_segment_has_no_count() {
+        let init = boxed("moov", &boxed("trun", &[0, 0, 0, 1, 0, 0, 0, 5]));
+        for bytes in [&init[..], b"WEBVTT\n\n00:01.000", b"a", b"GIF89a", &[EBML, &[0x80]].concat()] {
+            assert_eq!(count(bytes), None, "{bytes:?}");
+        }
+    }
+
+    #[test]
+    fn the_blocks_of_all_clusters_add_up() {
+        let unknown_length = [1, 255, 255, 255, 255, 255, 255, 255];
+        let blocks = [SIMPLE_BLOCK, &[0x40, 2, 0xa3, 0x80], BLOCK_GROUP, &[0x82, 0xa1, 0x80]].concat();
+        let cluster = [CLUSTER, &unknown_length, &[0xe7, 0x81, 0xa3], &blocks].concat();
+        assert_eq!(count(&cluster.repeat(3)), Some(6));
+        assert_eq!(count(&[EBML, &[0x80], SEGMENT, &[0xff], &cluster].concat()), Some(2));
+        assert_eq!(count(&[&cluster[..], &[0; 20]].concat()), None);
     }
 
     #[test]
