@@ -1,7 +1,15 @@
-# A cache can keep a stub that is then replaced
+# A cache could keep a stub that was then replaced
 
-**This is open.** No playlist lists a stopped encoder's stub. But a DASH player finds segments by the clock, and can fetch the stub before the other encoder's upload begins. It is served like any segment, so a cache may keep it.
+No playlist lists a stopped encoder's stub. But a DASH player finds segments by the clock, and can fetch the stub before the other encoder's upload begins. It was served like any segment, so a cache kept it for an hour.
 
-**Left to try.** Serve a segment that is shorter than the one before it with `no-store`, while another input is publishing.
+| option | |
+|---|---|
+| `no-cache` if it is shorter than the segment before it. | A first segment has none before it, and names with `$Time$` do not say which it is. |
+| `no-cache` until a second input has put it. | With one encoder dead, every viewer would come to the origin. |
+| Store the header with the value. | A segment that is meant to be short would never be cached, and each put would need a lookup first. |
+| **Decide at each read: `max-age=1` until a second input has put it, and `no-cache` if it is short too.** | Chosen. |
 
-**Test.** `no_cache_may_keep_a_stub_that_is_then_replaced` has the expected failure.
+Both end after a minute, so that a lone encoder's recording is cached. The lookup of the segment before runs beside the fetch, and on a voter is local.
+Keys under other prefixes pay nothing.
+
+**Test.** `no_cache_may_keep_a_stub_that_is_then_replaced`.

@@ -14,7 +14,7 @@ With two ffmpegs 3 s apart, a playlist's newest segment went 0 1 0 2 1 3 2. Stop
 | **A contest in each key's own row.** | Chosen. A decision needs that row and the catalog. A key elsewhere pays one byte in its row's encoding. |
 
 The voters never see bytes, so the gateway sends a summary with the write: a playlist's window, or a segment's frames. The voters decide whether the prefix is redundant.
-So a gateway with an old catalog cannot overwrite a winner: its playlist has no summary, and loses.
+So a gateway with an old catalog cannot overwrite a winner: its playlist has no summary, and loses. At first it then answered 409. Now the refusal itself tells it that the prefix is redundant.
 A stored playlist has none either if it is older than the mode, or comes from a restore. At first any input could replace that, and so take it back. Now its gateway reads and compares the two, and puts conditionally.
 A loser is a refusal that names the winner, and so frees its bytes, takes no position, and is remembered by its write id like any other.
 

@@ -149,6 +149,8 @@ pub enum Command {
     Limited { by: Grantee, command: Box<Command> },
     /// A restore's append at its old position, which must have been skipped or have the same value.
     Place { position: Position, attributes: Attributes },
+    /// Notes that a redundant encoder's playlist shows its segment to be short. It takes no position.
+    Disown { key: Key },
 }
 
 /// Adds the SHA-256 of an append's value to its idempotency key, since two values can be made to have
@@ -216,6 +218,7 @@ impl Command {
             Command::CreateBucket { bucket, .. } | Command::DeleteBucket { bucket } => Some(bucket),
             Command::Put { key, .. }
             | Command::Delete { key, .. }
+            | Command::Disown { key }
             | Command::Multipart { key, .. } => Some(&key.bucket),
             _ => None,
         }
@@ -259,6 +262,7 @@ impl Command {
         match self.plain() {
             Command::Put { key, .. }
             | Command::Delete { key, .. }
+            | Command::Disown { key }
             | Command::Multipart { key, .. } => Some(key),
             _ => None,
         }
@@ -287,6 +291,7 @@ impl Command {
             | Command::Append { .. }
             | Command::Place { .. } => true,
             Command::DeleteBucket { .. } | Command::Delete { .. } | Command::Trim { .. } => false,
+            Command::Disown { .. } => false,
             Command::Multipart { step, .. } => match **step {
                 Step::Begin { .. } | Step::Part { .. } => true,
                 Step::Complete { .. } | Step::Abort { .. } => false,

@@ -24,10 +24,26 @@ pub enum Content {
 
 impl Content {
     /// Whether this segment has fewer frames than that one. Two whole ones may differ by one, since
-    /// audio's frames do not divide a segment evenly.
+    /// audio's frames do not divide a segment evenly. One with none is the stub of any other.
     pub fn is_stub_of(self, whole: Content) -> bool {
-        matches!((self, whole), (Content::Frames(own), Content::Frames(whole)) if whole.saturating_sub(own) > 1)
+        match (self, whole) {
+            (Content::Frames(0), _) => whole != self,
+            (Content::Frames(own), Content::Frames(whole)) => whole.saturating_sub(own) > 1,
+            _ => false,
+        }
     }
+}
+
+/// How likely it is that another encoder's segment will replace a value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Standing {
+    /// It is no encoder's segment, or two agree on its length, or it is old.
+    #[default]
+    Settled,
+    /// Only one encoder has put it so far.
+    Unconfirmed,
+    /// Besides that, it is shorter than the segments before it.
+    Stub,
 }
 
 /// The part of a stream that a playlist or a manifest lists.

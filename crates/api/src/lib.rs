@@ -52,7 +52,7 @@ pub use command::{
 pub use config::{
     BucketConfig, BucketSetting, CorsRule, LifecycleRule, Lifetime, Policy, PrefixPattern,
 };
-pub use content::{Content, Edge, IgnoredEnd, Window, is_playlist};
+pub use content::{Content, Edge, IgnoredEnd, Standing, Window, is_playlist};
 pub use error::{Error, Refusal, Result};
 pub use fair::Client;
 pub use history::{History, Mark};

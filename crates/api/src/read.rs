@@ -8,7 +8,7 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
 use crate::content::IgnoredEnd;
-use crate::{Attributes, Etag, Key, Position, Refusal, Result, UploadId};
+use crate::{Attributes, Etag, Key, Position, Refusal, Result, Standing, UploadId};
 
 /// A way to name a value.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +80,8 @@ pub struct Download {
     /// Verified bytes. The first few megabytes have been fetched already, but a client that is
     /// slow to take them may need them fetched again. An error must cut the response short.
     pub body: BoxStream<'static, Result<Bytes>>,
+    /// Whether a redundant encoder may yet replace it.
+    pub standing: Standing,
     /// An end that this playlist may still be owed.
     pub ignored_end: Option<IgnoredEnd>,
 }

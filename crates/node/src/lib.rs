@@ -36,6 +36,7 @@ mod service;
 mod shutdown;
 mod startup;
 mod stream;
+mod stubs;
 mod telemetry;
 mod write;
 

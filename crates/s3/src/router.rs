@@ -347,12 +347,16 @@ impl Router {
         let reader = payload.grantee.take_if(|_| request.reads() && basis == Basis::Credential);
         let waiter = waiting::may_wait(service, request, &operation).then(|| caller.clone());
         let visitor = (basis == Basis::OpenBucket).then(|| caller.clone());
+        let input = Contender::input_of(&operation, &payload);
         let contender = Contender::enter(service, &operation, request, &mut payload)?;
         let mut outcome = self.dispatcher.perform(operation, request, caller, &mut payload).await;
-        if let Some(contender) = contender {
+        if let Some(contender) =
+            contender.or_else(|| Contender::unforeseen(input?, request, &outcome))
+        {
             let (inputs, endings) = (&self.requests.inputs, &self.dispatcher.playlists.endings);
             outcome =
-                Box::pin(contender.conclude(service, inputs, endings, &mut payload, outcome)).await;
+                Box::pin(contender.conclude(&self.service, inputs, endings, &mut payload, outcome))
+                    .await;
         }
         if let Some(grantee) = reader.filter(|_| !["", head::RESERVED].contains(&request.bucket)) {
             Box::pin(tenure::confirm(service, &grantee, request.bucket, Finding::of(&outcome)))

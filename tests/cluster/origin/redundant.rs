@@ -5,12 +5,13 @@ use std::cell::Cell;
 use anyhow::ensure;
 use futures::future::{join, join3};
 use shardwright_client::{LogOp, LogQuery};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::{Answer, ENDLIST, get, open, playlist, run, send, to};
-use crate::harness::front::Front;
+use crate::harness::front::{Front, send_to};
 use crate::harness::monitoring::watch;
 use crate::harness::streams::segment;
-use crate::harness::{BUCKET, Cluster, eventually, expect_failure};
+use crate::harness::{BUCKET, Cluster, eventually};
 
 const OUTCOME: &str = "x-shardwright-outcome";
 const POSITION: &str = "x-shardwright-position";
@@ -210,15 +211,23 @@ async fn a_stub_is_replaced_even_if_its_frames_cannot_be_counted() {
     let cluster = &Cluster::new(1).await;
     let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
     let scrambled = |frames| Vec::from_iter(segment(frames, 1).iter().map(|byte| byte ^ 0x5a));
+    let ended = |number| playlist(0..number, &format!("#EXTINF:0.2,\n{number}.ts\n{ENDLIST}"));
+    assert_eq!(b.put("a.m3u8", playlist(0..1, "")).await, "");
     assert_eq!(a.put("1.ts", scrambled(5)).await, "");
-    b.put("1.ts", scrambled(50)).await;
-    let stored = get(&a.address, "1.ts").await.body;
-    assert!([5, 50].map(scrambled).contains(&stored));
-    let verdict = async {
-        ensure!(stored == scrambled(50), "the stub stays");
+    assert_eq!(a.put("a.m3u8", ended(1)).await, "duplicate");
+    assert_eq!(get(&a.address, "1.ts").await.header("cache-control"), "no-cache");
+    assert_eq!(b.put("1.ts", scrambled(50)).await, "");
+    assert_eq!(get(&a.address, "1.ts").await.body, scrambled(50));
+
+    // The whole segment comes before the playlist that shows the stub to be one.
+    assert_eq!(a.put("2.ts", scrambled(5)).await, "");
+    assert_eq!(b.put("2.ts", scrambled(50)).await, "duplicate");
+    assert_eq!(a.put("a.m3u8", ended(2)).await, "duplicate");
+    eventually("the spare to be put", async || {
+        ensure!(get(&a.address, "2.ts").await.body == scrambled(50), "the stub stays");
         Ok(())
-    };
-    expect_failure("opaque-stub-stays", "the stub stays", verdict.await);
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -230,15 +239,32 @@ async fn no_cache_may_keep_a_stub_that_is_then_replaced() {
     }
     let early = send(to(&a.address, "GET", "2.ts").header("Prefer: wait=0"), "").await;
     assert_eq!(b.put("2.ts", segment(50, 1)).await, "");
-    let verdict = async {
-        let control = early.header("cache-control");
-        ensure!(
-            early.status != 200 || control.contains("no-"),
-            "the stub is served with {control}"
-        );
-        Ok(())
-    };
-    expect_failure("cache-keeps-a-stub", "the stub is served", verdict.await);
+    assert_eq!((early.status, early.header("cache-control")), (200, "no-cache"));
+
+    assert_eq!(b.put("3.ts", segment(50, 1)).await, "");
+    for method in ["GET", "HEAD"] {
+        for (name, control) in [("2.ts", "max-age=3600"), ("3.ts", "max-age=1")] {
+            let answer = send(to(&a.address, method, name), "").await;
+            assert_eq!(answer.header("cache-control"), control, "{method} {name}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_put_that_began_before_its_prefix_was_redundant_loses_like_any_other() {
+    let cluster = &Cluster::new(1).await;
+    let server = cluster.endpoint(0);
+    let token = run(cluster, &format!("token create --bucket {BUCKET} --prefix live/")).await;
+    let early = to(server, "PUT", "1.ts").header(&format!("Authorization: Bearer {token}"));
+    let mut stream = send_to(server, early.header("Expect: 100-continue").head(5).as_bytes()).await;
+    stream.read_exact(&mut b"HTTP/1.1 100 Continue\r\n\r\n".to_vec()).await.unwrap();
+
+    let [a, _] = Encoder::pair(cluster, [server; 2]).await;
+    assert_eq!(a.put("1.ts", "first").await, "");
+    stream.write_all(b"later").await.unwrap();
+    let mut answer = String::new();
+    stream.read_to_string(&mut answer).await.unwrap();
+    assert!(answer.starts_with("HTTP/1.1 200") && answer.contains(": duplicate"), "{answer}");
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 //!
 //! - **A segment** belongs to the first input that commits it. An encoder that is stopped flushes a
 //!   stub of its last segment, which ends sooner and so always comes first. Only a stub is replaced.
+//!   Where frames cannot be counted, a stub is what its own input's playlist *disowns*, by calling it short.
 //! - **A playlist** belongs to whichever input is furthest ahead, so none waits for a dead one's time
 //!   to run out. Neither its start nor its edge ever goes back, and it ends only with the last input.
 //!   An end that is ignored is noted, in case the other input proves to have died already.
@@ -11,7 +12,7 @@
 //! The time only says which inputs have fallen silent. No clock can make a playlist go back.
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Condition, Content, IgnoredEnd, TokenSerial, Window, is_playlist};
+use shardwright_api::{Condition, Content, IgnoredEnd, Standing, TokenSerial, Window, is_playlist};
 
 use crate::flaws::Flaw;
 
@@ -23,6 +24,8 @@ const DEFAULT_TARGET_MS: u64 = 10_000;
 const GRACE_MS: u64 = 2000;
 /// An input has also gone once the others have published this many segments since its last write.
 const MISSED_SEGMENTS: u64 = 3;
+/// No encoder that is locked to another lags by this much, so an older segment is left to caches.
+const SETTLING_MS: u64 = 60_000;
 
 /// One input's write.
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +44,8 @@ pub struct Contest {
     content: Content,
     /// Those that have put the key and not deleted it, in the order of their last puts.
     inputs: Vec<Input>,
+    /// Those of them whose playlists call this segment short.
+    disowned_by: Vec<TokenSerial>,
     /// The latest end that has lost, until some input is known to have outlived it.
     ignored_end: Option<IgnoredEnd>,
 }
@@ -89,6 +94,34 @@ impl Contest {
         self.ignored_end
     }
 
+    /// Whether the value may yet be replaced as a stub, as far as its own row shows.
+    pub fn standing(&self, age_ms: u64) -> Standing {
+        match self.content {
+            _ if age_ms > SETTLING_MS => Standing::Settled,
+            _ if self.is_disowned() && self.disowned_by.len() == 1 => Standing::Stub,
+            Content::Frames(_) if self.inputs.len() < 2 => Standing::Unconfirmed,
+            _ => Standing::Settled,
+        }
+    }
+
+    /// Notes that an input's playlist calls its own put of this segment short.
+    pub fn disown(&mut self, input: TokenSerial) {
+        self.disowned_by.retain(|&it| it != input);
+        self.disowned_by.push(input);
+        self.disowned_by.retain(|&token| self.inputs.iter().any(|it| it.token == token));
+    }
+
+    fn is_disowned(&self) -> bool {
+        self.winner.is_some_and(|winner| self.disowned_by.contains(&winner))
+    }
+
+    /// Whether the key holds a stub, which this put should replace.
+    fn yields_to(&self, input: TokenSerial, content: Content) -> bool {
+        let is_uncounted = [self.content, content].contains(&Content::Unknown);
+        let may_be_whole = !self.disowned_by.contains(&input) && !content.is_stub_of(self.content);
+        self.content.is_stub_of(content) || is_uncounted && self.is_disowned() && may_be_whole
+    }
+
     /// Decides a write to a key that has a value, and remembers it. Its condition holds.
     pub fn decide(&mut self, bid: Bid, key: &str, condition: &Condition, now_ms: u64) -> Ruling {
         self.inputs.retain(|it| it.token != bid.input);
@@ -106,7 +139,7 @@ impl Contest {
                 Ruling::Wins if is_blind => Ruling::NeedsMerging,
                 ruling => ruling,
             },
-            false => Ruling::wins_if(amends || self.content.is_stub_of(content)),
+            false => Ruling::wins_if(amends || self.yields_to(bid.input, content)),
         };
         if ruling == Ruling::Wins {
             (self.winner, self.content) = (Some(bid.input), content);

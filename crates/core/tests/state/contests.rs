@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use shardwright_api::{
-    BucketSetting, Command, Condition, Content, Edge, Etag, Grantee, IgnoredEnd, Mode, Refusal,
-    Time, Window,
+    BucketSetting, Command, Condition, Content, Edge, Etag, Grantee, IgnoredEnd, Key, Mode, Name,
+    Refusal, Standing, Time, Window,
 };
 use shardwright_core::model::contest::Ruling::{self, Loses, NeedsMerging, Wins};
 use shardwright_core::model::contest::{Bid, Contest};
@@ -87,6 +87,31 @@ fn only_a_stub_is_replaced() {
     let mut story = redundant();
     for (input, frames, ruling) in [(A, 18, Wins), (B, 50, Wins), (A, 18, Loses), (A, 51, Loses)] {
         assert_eq!(story.ruling(0, from(input, Content::Frames(frames), put("live/1"))), ruling);
+    }
+}
+
+#[test]
+fn an_uncounted_segment_is_replaced_only_if_its_own_input_alone_disowns_it() {
+    let key = Key { bucket: "b".into(), key: "live/1".into() };
+    let segment = |input| from(input, Content::Unknown, put("live/1"));
+    for (disowners, standing, ruling) in [
+        (&[A][..], Standing::Stub, Wins),
+        (&[A, 3, A], Standing::Stub, Wins),
+        (&[B], Standing::Settled, Loses),
+        (&[B, A], Standing::Settled, Loses),
+    ] {
+        let mut story = redundant();
+        let position = story.write([segment(A), segment(B)])[0].unwrap();
+        for &input in disowners {
+            let disown = Command::Disown { key: key.clone() }.by(Some(Grantee::Token(input)));
+            assert_eq!(story.write([disown]), [Ok(position)], "it takes no position");
+        }
+        let contest = story.state.value(&Name::Key(key.clone())).unwrap().unwrap().contest.unwrap();
+        assert_eq!([0, 61_000].map(|age| contest.standing(age)), [standing, Standing::Settled]);
+        assert_eq!(story.ruling(0, segment(A)), Loses);
+        assert_eq!(story.ruling(0, from(B, Content::Frames(0), put("live/1"))), Loses);
+        assert_eq!(story.ruling(0, segment(B)), ruling);
+        assert_eq!(story.ruling(0, segment(A)), Loses);
     }
 }
 

@@ -16,7 +16,6 @@ mod follow;
 mod publish;
 mod replica;
 mod search;
-mod stubs;
 mod tape;
 
 use std::collections::BTreeMap;

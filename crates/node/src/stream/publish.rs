@@ -11,10 +11,11 @@ use shardwright_core::flaws::Flaw;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Flow, Notice, StreamEnd, StreamId, StreamKey};
 
+use super::Streaming;
 use super::directory::{self, RENEWAL};
 use super::search::Search;
 use super::tape::Tape;
-use super::{Streaming, stubs};
+use crate::stubs;
 
 /// How long other servers can still learn an upload's outcome.
 const OUTCOME_LINGER: Duration = Duration::from_secs(5);

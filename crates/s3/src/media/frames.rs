@@ -171,7 +171,8 @@ mod tests {
     #[test]
     fn what_is_no_segment_has_no_count() {
         let init = boxed("moov", &boxed("trun", &[0, 0, 0, 1, 0, 0, 0, 5]));
-        for bytes in [&init[..], b"WEBVTT\n\n00:01.000", b"a", b"GIF89a", &[EBML, &[0x80]].concat()] {
+        for bytes in [&init[..], b"WEBVTT\n\n00:01.000", b"a", b"GIF89a", &[EBML, &[0x80]].concat()]
+        {
             assert_eq!(count(bytes), None, "{bytes:?}");
         }
     }
@@ -179,7 +180,8 @@ mod tests {
     #[test]
     fn the_blocks_of_all_clusters_add_up() {
         let unknown_length = [1, 255, 255, 255, 255, 255, 255, 255];
-        let blocks = [SIMPLE_BLOCK, &[0x40, 2, 0xa3, 0x80], BLOCK_GROUP, &[0x82, 0xa1, 0x80]].concat();
+        let blocks =
+            [SIMPLE_BLOCK, &[0x40, 2, 0xa3, 0x80], BLOCK_GROUP, &[0x82, 0xa1, 0x80]].concat();
         let cluster = [CLUSTER, &unknown_length, &[0xe7, 0x81, 0xa3], &blocks].concat();
         assert_eq!(count(&cluster.repeat(3)), Some(6));
         assert_eq!(count(&[EBML, &[0x80], SEGMENT, &[0xff], &cluster].concat()), Some(2));

@@ -6,6 +6,8 @@ use shardwright_api::{Edge, Window};
 use time::format_description::well_known::{Iso8601, Rfc3339};
 use time::{Duration, OffsetDateTime};
 
+use crate::query;
+
 const SEQUENCE: &str = "#EXT-X-MEDIA-SEQUENCE";
 const DISCONTINUITIES: &str = "#EXT-X-DISCONTINUITY-SEQUENCE";
 const DATE: &str = "#EXT-X-PROGRAM-DATE-TIME";
@@ -88,6 +90,42 @@ impl Outline {
             Progress::Coming
         }
     }
+}
+
+/// The URI of the last segment, if that may have been cut off by its encoder's stop.
+pub fn short_segment(text: &str) -> Option<&str> {
+    let (mut last_s, mut longest_s, mut uri) = (0.0, 0.0, None);
+    for line in lines(text)? {
+        match split(line) {
+            ("#EXTINF", value) => {
+                (longest_s, last_s) =
+                    (f64::max(longest_s, last_s), number(value.split(',').next()?))
+            }
+            ("#EXT-X-BYTERANGE", _) => return None,
+            _ if line.starts_with('#') => {}
+            _ => uri = Some(line),
+        }
+    }
+    let Window { ends_short, has_ended, target_ms, .. } = Outline::of(text)?.window;
+    let usual_s = if longest_s > 0.0 { longest_s } else { f64::from(target_ms) / 1e3 };
+    uri.filter(|_| ends_short || has_ended && last_s + ROUNDING_S < usual_s)
+}
+
+/// The key that a playlist means by a URI. An absolute one is taken to name a file beside the playlist.
+pub fn resolve(playlist: &str, uri: &str) -> Option<String> {
+    let path = query::decode(uri.split(['?', '#']).next()?).ok()?;
+    let is_absolute = path.starts_with('/') || path.contains("://");
+    let path = if is_absolute { path.rsplit('/').next()? } else { &path };
+    let mut names: Vec<&str> = playlist.split('/').collect();
+    names.pop();
+    for name in path.split('/') {
+        match name {
+            "." => {}
+            ".." => _ = names.pop()?,
+            name => names.push(name),
+        }
+    }
+    Some(names.join("/"))
 }
 
 /// Whether it is a playlist of playlists.
@@ -184,6 +222,20 @@ mod tests {
         let hint = "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"q\"\n";
         let text = [HEAD, &PART.repeat(4), "#EXTINF:2,\n8.ts\n", &PART.repeat(parts_of_9), hint];
         Outline::of(&text.concat()).unwrap().progress(segment, part)
+    }
+
+    #[test]
+    fn a_short_last_segment_is_found_by_its_key() {
+        let short = |body: &str| {
+            let text = format!("#EXTM3U\n#EXT-X-TARGETDURATION:2\n{body}");
+            resolve("live/720p/a.m3u8", short_segment(&text)?)
+        };
+        let after_whole = |last: &str| short(&format!("#EXTINF:2,\n1.ts\n#EXTINF:{last}\n"));
+        assert_eq!(after_whole("1.98,\n2.ts\n#EXT-X-ENDLIST"), None);
+        assert_eq!(after_whole("1,\n../a%20b.ts?c=d").unwrap(), "live/a b.ts");
+        assert_eq!(after_whole("1,\nhttps://cdn.example/x/2.ts").unwrap(), "live/720p/2.ts");
+        assert_eq!(short("#EXTINF:1,\n0.ts\n"), None);
+        assert_eq!(short("#EXTINF:1,\n0.ts\n#EXT-X-ENDLIST\n").unwrap(), "live/720p/0.ts");
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! A playlist that the server puts in an encoder's name. It is judged like any other, so it does no
+//! A value that the server puts in an encoder's name. It is judged like any other, so it does no
 //! harm if it comes late or twice.
 
 use md5_many::Md5State;
@@ -10,6 +10,7 @@ use shardwright_api::{
 use super::summary::window_of;
 use super::{dash, hls};
 
+#[derive(Clone)]
 pub struct Merged {
     pub input: TokenSerial,
     pub key: Key,

@@ -10,6 +10,7 @@ mod hls;
 mod merge;
 pub mod playlists;
 pub mod redundant;
+mod spares;
 pub mod summary;
 
 /// A larger playlist is stored and served like any value. This is a day of one-second segments.

@@ -6,38 +6,74 @@
 
 use std::sync::Arc;
 
-use hyper::StatusCode;
 use hyper::header::{CONTENT_ENCODING, ETAG, HeaderValue};
+use hyper::{Method, StatusCode};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
-    Condition, Content, Etag, Grantee, Key, Refusal, Service, TokenSerial, is_playlist,
+    Command, Condition, Content, Error, Etag, Grantee, Key, Position, Refusal, Service,
+    TokenSerial, is_playlist,
 };
 
 use super::endings::{Endings, LastPlaylist};
+use super::hls;
 use super::merge::{Merged, merged};
 use super::playlists::Whole;
+use super::spares::{self, Spare};
 use super::summary::Summary;
 use crate::body::payload::Payload;
 use crate::encoder::with_defaults;
 use crate::monitor::inputs::{Inputs, Outcome};
-use crate::object::{DEFECT, conditions, stored};
+use crate::object::{DEFECT, conditions, is_redundant, stored};
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
 use crate::supported::Operation;
 
 const OUTCOME: &str = "x-shardwright-outcome";
+const MAX_KEY_BYTES: usize = 1024;
 const MERGE_ATTEMPTS: usize = 3;
 
 pub struct Contender {
     input: TokenSerial,
     key: Key,
-    /// A playlist's stored headers and its condition, which a merged one has too.
+    is_put: bool,
+    /// A put's stored headers and its condition, which a merged playlist or a spare has too.
     headers: Vec<u8>,
     condition: Condition,
 }
 
 impl Contender {
+    fn new(input: TokenSerial, request: &Request) -> Box<Contender> {
+        let key = Key { bucket: request.bucket.into(), key: request.key.into() };
+        let is_put = request.head.method != Method::DELETE;
+        Box::new(Contender {
+            input,
+            key,
+            is_put,
+            headers: Vec::new(),
+            condition: Condition::Always,
+        })
+    }
+
+    /// The token of a PUT or a DELETE.
+    pub fn input_of(operation: &Operation, payload: &Payload) -> Option<TokenSerial> {
+        match (operation, &payload.grantee) {
+            (Operation::Put(_) | Operation::Delete(_), &Some(Grantee::Token(input))) => Some(input),
+            _ => None,
+        }
+    }
+
+    /// A write that has lost, although this server had not heard that its prefix is redundant.
+    pub fn unforeseen(
+        input: TokenSerial,
+        request: &Request,
+        answer: &S3Result<Reply>,
+    ) -> Option<Box<Contender>> {
+        let refusal = refusal_in(answer.as_ref().err()?)?;
+        matches!(refusal, Refusal::Duplicate { .. } | Refusal::GoesBack { .. })
+            .then(|| Contender::new(input, request))
+    }
+
     /// Has the payload summed up, if this is such a write.
     pub fn enter(
         service: &dyn Service,
@@ -50,21 +86,14 @@ impl Contender {
         else {
             return Ok(None);
         };
-        if !service.bucket(&key.bucket).is_some_and(|config| config.modes.is_redundant(&key.key)) {
+        if !is_redundant(service, key) {
             return Ok(None);
         }
-        let mut contender = Contender {
-            input,
-            key: key.clone(),
-            headers: Vec::new(),
-            condition: Condition::Always,
-        };
+        let mut contender = Contender::new(input, request);
         if let Operation::Put(_) = operation {
             let headers = &request.head.headers;
-            if is_playlist(&key.key) {
-                contender.headers = stored::encode(&with_defaults(&key.key, headers))?;
-                contender.condition = conditions::of_write(headers)?;
-            }
+            contender.headers = stored::encode(&with_defaults(&key.key, headers))?;
+            contender.condition = conditions::of_write(headers)?;
             if is_playlist(&key.key)
                 && headers.get(CONTENT_ENCODING).is_some_and(|it| it != "identity")
             {
@@ -73,25 +102,26 @@ impl Contender {
                     "a redundant encoder's playlist must be plain text"
                 ));
             }
-            let memory = || payload.budgets().playlists.open(payload.connection());
-            payload.summary =
-                Some(Summary::new(&key.key, headers.contains_key(DEFECT), memory).into());
+            let (budgets, connection) = (payload.budgets(), payload.connection());
+            let summary = Summary::new(&key.key, headers.contains_key(DEFECT), budgets, connection);
+            payload.summary = Some(summary.into());
         }
-        Ok(Some(contender.into()))
+        Ok(Some(contender))
     }
 
     /// The answer to the write, given what an ordinary one would get.
     pub async fn conclude(
         &self,
-        service: &dyn Service,
+        shared: &Arc<dyn Service>,
         inputs: &Inputs,
         endings: &Arc<Endings>,
         payload: &mut Payload<'_>,
         mut answer: S3Result<Reply>,
     ) -> S3Result<Reply> {
-        let (mut won, lost, status) = match payload.summary {
-            Some(_) => (Outcome::Won, Outcome::Duplicate, StatusCode::OK),
-            None => (Outcome::Deleted, Outcome::Kept, StatusCode::NO_CONTENT),
+        let service = &**shared;
+        let (mut won, lost, status) = match self.is_put {
+            true => (Outcome::Won, Outcome::Duplicate, StatusCode::OK),
+            false => (Outcome::Deleted, Outcome::Kept, StatusCode::NO_CONTENT),
         };
         if let Some(Refusal::GoesBack { .. }) = answer.as_ref().err().and_then(refusal_in) {
             match self.merge_persistently(service, payload).await {
@@ -102,6 +132,7 @@ impl Contender {
         }
         let (outcome, mut reply) = match answer.as_ref().err().and_then(refusal_in) {
             Some(Refusal::Duplicate { position, etag } | Refusal::GoesBack { position, etag }) => {
+                self.keep_spare(shared, payload, position);
                 (lost, reply::at(position, tagged(status, etag)))
             }
             _ => (won, answer?),
@@ -113,11 +144,36 @@ impl Contender {
             let last = LastPlaylist { text: text.into(), headers: self.headers.clone() };
             endings.keep(&self.key, last).await;
         }
+        if let Some(key) = self.short_segment(payload) {
+            let disown = Command::Disown { key }.by(Some(Grantee::Token(self.input)));
+            match service.execute(disown).await {
+                Ok(_) | Err(Error::Refused(_)) => {}
+                Err(error) => return Err(from_service(error)),
+            }
+        }
         inputs.count(self.input, &self.key.bucket, outcome, service.time().latest_ms);
         if !matches!(outcome, Outcome::Won | Outcome::Deleted) {
             reply.headers_mut().insert(OUTCOME, HeaderValue::from_static(outcome.name()));
         }
         Ok(reply)
+    }
+
+    /// The segment that this playlist shows to be short.
+    fn short_segment(&self, payload: &Payload) -> Option<Key> {
+        let summary = payload.summary.as_ref()?;
+        let Content::Playlist(window) = summary.content else { return None };
+        let text = summary.text().filter(|_| window.ends_short || window.has_ended)?;
+        let key = hls::resolve(&self.key.key, hls::short_segment(str::from_utf8(text).ok()?)?)?;
+        Some(Key { bucket: self.key.bucket.clone(), key })
+            .filter(|it| it.key.len() <= MAX_KEY_BYTES)
+    }
+
+    fn keep_spare(&self, service: &Arc<dyn Service>, payload: &mut Payload, replaces: Position) {
+        let spare = payload.summary.as_mut().and_then(|summary| summary.take_spare());
+        if let (Some(Spare { bytes: text, memory }), Condition::Always) = (spare, &self.condition) {
+            let (input, key, headers) = (self.input, self.key.clone(), self.headers.clone());
+            spares::keep(service.clone(), Merged { input, key, headers, text, replaces }, memory);
+        }
     }
 
     /// Puts a playlist that has what is new in the encoder's, and does not go back.

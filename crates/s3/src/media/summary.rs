@@ -1,13 +1,17 @@
 //! Summing up a value as it arrives, into the [`Content`] by which the voters judge it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use s3s::{S3Result, s3_error};
 use shardwright_api::{Content, Window, is_playlist};
 
 use super::frames::Frames;
+use super::spares::Spare;
 use super::{MAX_PLAYLIST_BYTES, dash, hls};
+use crate::budget::Budgets;
 use crate::budget::pool::{Reservation, UNCOUNTED_BYTES};
+use crate::connections::Connection;
 
 /// How long a segment that its encoder calls defective waits for a sound one to come first.
 const DEFECT_WAIT: Duration = Duration::from_millis(500);
@@ -20,8 +24,12 @@ pub struct Summary {
 }
 
 enum Reading {
-    Segment(Frames),
-    Playlist { text: Vec<u8>, memory: Reservation },
+    /// It has a spare for as long as no frames have been found.
+    Segment(Frames, Option<Spare>),
+    Playlist {
+        text: Vec<u8>,
+        memory: Reservation,
+    },
 }
 
 /// What a playlist or a manifest lists.
@@ -31,10 +39,17 @@ pub fn window_of(text: &[u8]) -> Option<Window> {
 }
 
 impl Summary {
-    pub fn new(key: &str, is_defective: bool, memory: impl FnOnce() -> Reservation) -> Summary {
+    pub fn new(
+        key: &str,
+        is_defective: bool,
+        budgets: &Budgets,
+        connection: &Arc<Connection>,
+    ) -> Summary {
         let reading = match is_playlist(key) {
-            true => Reading::Playlist { text: Vec::new(), memory: memory() },
-            false => Reading::Segment(Frames::default()),
+            true => {
+                Reading::Playlist { text: Vec::new(), memory: budgets.playlists.open(connection) }
+            }
+            false => Reading::Segment(Frames::default(), Spare::new(&budgets.spares)),
         };
         Summary { reading, is_defective, content: Content::Unknown }
     }
@@ -50,7 +65,11 @@ impl Summary {
 
     async fn update(&mut self, bytes: &[u8]) -> S3Result<()> {
         match &mut self.reading {
-            Reading::Segment(frames) => frames.update(bytes),
+            Reading::Segment(frames, spare) => {
+                frames.update(bytes);
+                let is_uncounted = frames.count().is_none() || bytes.is_empty();
+                *spare = spare.take().filter(|_| is_uncounted).and_then(|it| it.with(bytes));
+            }
             Reading::Playlist { text, .. } if text.len() + bytes.len() > MAX_PLAYLIST_BYTES => {
                 return Err(s3_error!(
                     EntityTooLarge,
@@ -71,7 +90,7 @@ impl Summary {
     /// Returns when the value may be committed.
     async fn end(&mut self) {
         let content = match &self.reading {
-            Reading::Segment(frames) => frames.count().map(Content::Frames),
+            Reading::Segment(frames, _) => frames.count().map(Content::Frames),
             Reading::Playlist { text, memory } => {
                 memory.await_server();
                 window_of(text).map(Content::Playlist)
@@ -81,6 +100,12 @@ impl Summary {
         if self.is_defective {
             tokio::time::sleep(DEFECT_WAIT).await;
         }
+    }
+
+    /// The value, if it is a segment whose frames could not be counted.
+    pub fn take_spare(&mut self) -> Option<Spare> {
+        let Reading::Segment(_, spare) = &mut self.reading else { return None };
+        spare.take().filter(|_| self.content == Content::Unknown)
     }
 
     /// The value, if it is a playlist.

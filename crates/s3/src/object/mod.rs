@@ -1,6 +1,7 @@
 //! PutObject, GetObject, HeadObject and DeleteObject. These are the hot path, and use no XML.
 
 pub mod attributes;
+mod caching;
 pub mod conditions;
 pub mod provisional;
 pub mod stored;
@@ -11,7 +12,9 @@ use hyper::header::{self, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, StatusCode};
 use s3s::{S3Result, s3_error};
-use shardwright_api::{Client, Command, Download, Error, Info, Key, Name, Refusal, Service};
+use shardwright_api::{
+    Client, Command, Download, Error, Info, Key, Name, Refusal, Service, Standing,
+};
 
 use self::conditions::Read;
 use crate::body::payload::Payload;
@@ -83,26 +86,43 @@ pub async fn fetch(
 ) -> S3Result<Download> {
     let read = Read::of(&request.headers)?;
     let download = match request.method {
+        // Caches refresh what they keep from a HEAD too, so that needs the standing.
+        Method::HEAD if matches!(name, Name::Key(key) if is_redundant(service, key)) => {
+            service.get_selected(client, name, &|_| 0..0).await
+        }
         Method::HEAD => service.head(name).await.map(without_bytes),
         _ => service.get_selected(client, name, &|info| read.select(info)).await,
     };
     download.map_err(from_service)
 }
 
+/// Whether several encoders may write a key, as far as this server has heard.
+pub fn is_redundant(service: &dyn Service, key: &Key) -> bool {
+    service.bucket(&key.bucket).is_some_and(|config| config.modes.is_redundant(&key.key))
+}
+
 /// A download of none of a version's bytes.
 pub fn without_bytes(info: Info) -> Download {
-    Download { info, range: 0..0, body: Box::pin(futures::stream::empty()), ignored_end: None }
+    Download {
+        info,
+        range: 0..0,
+        body: Box::pin(futures::stream::empty()),
+        ignored_end: None,
+        standing: Standing::Settled,
+    }
 }
 
 /// Judges the request's conditions and its range against the version that [`fetch`] found. HTTP
 /// gives a failed condition precedence over a bad range.
 pub fn answer(download: Download, request: &Parts, query: &Query) -> S3Result<Reply> {
     let (read, info) = (Read::of(&request.headers)?, &download.info);
-    if read.is_cached(info)? {
-        return authenticate(info, StatusCode::NOT_MODIFIED, request, query);
-    }
-    let mut reply = describe(info, read.range_of(info)?, request, query)?;
-    if request.method != Method::HEAD {
+    let is_cached = read.is_cached(info)?;
+    let mut reply = match is_cached {
+        true => authenticate(info, StatusCode::NOT_MODIFIED, request, query)?,
+        false => describe(info, read.range_of(info)?, request, query)?,
+    };
+    caching::limit(download.standing, reply.headers_mut());
+    if request.method != Method::HEAD && !is_cached {
         *reply.body_mut() = reply::stream(download.body);
     }
     Ok(reply)

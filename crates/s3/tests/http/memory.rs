@@ -80,6 +80,7 @@ impl State {
         let op = match command {
             Command::Limited { command, .. } => return self.apply(*command, value),
             Command::Once { .. } => unreachable!("no test here sends a write's id"),
+            Command::Disown { .. } => unreachable!("no test here has redundant encoders"),
             Command::CreateBucket { bucket, is_public } if self.buckets.contains_key(&bucket) => {
                 let was_public = self.configs.get(&bucket).is_some_and(|config| config.is_public);
                 return Err(match was_public == is_public {
@@ -241,7 +242,13 @@ impl Service for Memory {
                 held.wait_for(|is_held| !is_held).await.unwrap();
                 stream::iter(pieces)
             });
-            Ok(Download { info, range, body: body.flatten().boxed(), ignored_end: None })
+            Ok(Download {
+                info,
+                range,
+                body: body.flatten().boxed(),
+                ignored_end: None,
+                standing: Default::default(),
+            })
         })
     }
 

@@ -3,9 +3,10 @@
 use shardwright_api::{Command, Condition, Content, Grantee, Key, Refusal};
 
 use super::Machine;
-use super::writes::Incoming;
+use super::writes::{Incoming, Verdict};
 use crate::model::contest::{Bid, Contest, Ruling};
-use crate::model::rows::Value;
+use crate::model::index::Result;
+use crate::model::rows::{self, Value};
 use crate::state::read::Answer;
 
 impl Machine {
@@ -20,6 +21,17 @@ impl Machine {
         let content = (!matches!(command.plain(), Command::Delete { .. })).then_some(content);
         let is_redundant = self.meta.catalog.configs.get(bucket)?.modes.is_redundant(key);
         is_redundant.then_some(Bid { input, content })
+    }
+
+    pub(super) fn disown(&mut self, key: &Key, incoming: &Incoming) -> Result<Verdict> {
+        let row = rows::object(key);
+        if let (Some(bid), Some(mut held)) = (incoming.bid, self.buffer.get::<Value>(&row)?)
+            && let Some(contest) = &mut held.contest
+        {
+            contest.disown(bid.input);
+            self.buffer.put(row, &held);
+        }
+        Ok(Verdict::Done(self.meta.position))
     }
 
     /// Refuses a write whose bid loses. Otherwise returns the contest to store with its value.

@@ -78,6 +78,7 @@ fn step_of_command(command: &Command) -> Option<Step> {
             Some(Step::new(&rows::object(key), true))
         }
         Command::Limited { command, .. } => step_of_command(command),
+        Command::Disown { key } => Some(Step::new(&rows::object(key), false)),
         Command::Once { id, command } => Some(Step {
             id: Some(row_map::hash(&id.digest)),
             series: id.series.map(|series| row_map::hash(&series)),

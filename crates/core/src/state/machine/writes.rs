@@ -174,6 +174,7 @@ impl Machine {
                 }
             }
             Command::Place { position, attributes } => self.place(position, attributes, incoming),
+            Command::Disown { key } => self.disown(&key, incoming),
             Command::Once { id, command } => self.apply_once(id, *command, incoming),
         }
     }
